@@ -43,6 +43,7 @@ Whether an edit became a correction depended on which radio button was chosen. I
 
 - Reopening a question when Escape closed it. Chromium lets a page refuse only one request to close, and the third Escape closed the form below. The page now handles the key itself.
 - Answers that stuck to the bottom of the dialog. At 360 pixels they hid the changed text, with no sign that there was more.
-- A first name that is not in the name cannot always be refused: lists have "Bob" for "Robert Smith". The agent refuses only an edit that makes a part disagree, and imports are left as the file has them.
+- Having the agent refuse an edit that gives a first or last name that is not in the name. Of 22 edits by one person, it refused 15 that 0.5.0 took, such as "John" for "J. Smith", "Bob" for "Robert Smith" and "Mueller" for "Müller".
+  The agent cannot tell those from two people's changes. The page can, so it asks, and only when a colleague has changed the name under her form.
 
-**Tests.** `browser/shown.test.js`, each of whose tests fails on 0.5.0's program, and `worker/tests/unseen.rs`.
+**Tests.** `browser/shown.test.js`, `browser/details.test.js` and `worker/tests/unseen.rs`.

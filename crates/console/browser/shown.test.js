@@ -307,64 +307,6 @@ scene("a change of only the audience or the time is kept while she is elsewhere"
   await reachesOnly("Roof soon.", ["fay"], ["ada"]);
 });
 
-scene("where both changed a detail she sees both values, and must choose", async () => {
-  enrol("gil", "--name", "Gil", "--field", "Hearing=3 May", "--field", "Room=1");
-  await editPerson("Gil");
-  await page.getByTitle("Hearing").fill("4 May");
-  await page.getByTitle("Room").fill("2");
-  org("add", "gil", "--field", "Hearing=9 June", "--field", "Judge=Ames");
-  await button("Save").click();
-  await see("someone changed this person");
-  assert.deepEqual(await compared("Hearing", page.locator("#person")), ["3 May", "9 June", "4 May"]);
-  await inspect("person-conflict");
-  await button("Save").click();
-  await see("choose theirs or yours");
-  await page.getByRole("radio", { name: "Keep theirs" }).check();
-  await button("Save").click();
-  await see(/Saved .Gil/);
-  org("send", "--to", "gil", "--merge", "{{Hearing}}, room {{Room}}, {{Judge}}.");
-  await reaches("gil", "9 June, room 2, Ames.");
-});
-
-scene("two people's changes cannot leave a name and a last name at odds", async () => {
-  enrol("hal", "--name", "Hal Lee", "--field", "Last name=Lee");
-  await editPerson("Hal Lee");
-  await page.getByTitle("Last name").fill("Wu");
-  await demo.api("people", [{ id: "hal", name: "Hal Kim", renamed: "same" }]);
-  await button("Save").click();
-  await see("someone changed this person");
-  for (const hers of await page.getByRole("radio", { name: "Keep yours" }).all()) await hers.check();
-  await button("Save").click();
-  await see(/change them so that they agree|Saved .Hal/);
-  assert.equal(listed("hal").person.fields["Last name"], undefined);
-  await page.getByTitle("Last name").fill("Kim");
-  await button("Save").click();
-  await see(/Saved .Hal/);
-  org("send", "--to", "hal", "--merge", "{{name}}, or Mr {{Last name}}.");
-  await reaches("hal", "Hal Kim, or Mr Kim.");
-});
-
-scene("what she typed of a person outlasts its other buttons, Escape and an expired login", async () => {
-  enrol("ivo", "--name", "Ivo", "--field", "Hearing=1 May");
-  await editPerson("Ivo");
-  await page.getByTitle("Hearing").fill("2 May");
-  await button("Cut off the phone").click();
-  await answer("Cut it off");
-  await see(/Cut off the phone of .Ivo/);
-  assert.ok(await page.getByTitle("Hearing").isVisible());
-  await page.getByTitle("Hearing").press("Escape");
-  await answer("Go back");
-  await page.evaluate("sessionStorage.removeItem('lantern-session')");
-  await page.getByLabel("Your passphrase").fill("lantern demo passphrase");
-  await button("Log in").click();
-  await button("Save").click();
-  await see(/Saved .Ivo/);
-  org("accept", demo.join("ivo-new", org("invite", "ivo")));
-  demo.run("ivo-new");
-  org("send", "--to", "ivo", "--merge", "Come on {{Hearing}}.");
-  await reaches("ivo-new", "Come on 2 May.");
-});
-
 /** @param {string} search */
 async function openBatch(search, tab = page) {
   await tab.getByRole("link", { name: "People", exact: true }).click();

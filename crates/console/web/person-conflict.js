@@ -32,6 +32,32 @@ export function personOf(details) {
   };
 }
 
+/** Her details, with any that a colleague has in another case spelled as theirs.
+ * @param {Parts} hers @param {Parts} theirs @returns {Parts} */
+export function spelledAs(hers, theirs) {
+  const spelling = (/** @type {string} */ key) =>
+    [...theirs.keys()].find((it) => !hers.has(it) && it.toLowerCase() === key.toLowerCase());
+  return new Map([...hers].map(([key, it]) => [theirs.has(key) ? key : (spelling(key) ?? key), it]));
+}
+
+const wordsOf = (text = "") => text.toLowerCase().match(/[\p{L}\p{M}\p{N}]+/gu) ?? [];
+
+/** @param {string | undefined} part @param {string} name */
+const isIn = (part, name) =>
+  wordsOf(part).length > 0 && wordsOf(part).every((it) => new Set(wordsOf(name)).has(it));
+
+/** The fields that she changed as parts of a name, and that are not in the name as a colleague has changed it.
+ * @param {Person} opened when she began @param {Person} theirs @param {Person} hers */
+export function strayParts(opened, theirs, hers) {
+  if (opened.name === theirs.name) return [];
+  return Object.entries(hers.fields).filter(([field, value]) => {
+    const wasPart = isIn(opened.fields[field], opened.name) || isIn(value, opened.name);
+    // Where the name still has the old part, the agent puts the new one in its place.
+    const agrees = isIn(value, hers.name) || isIn(theirs.fields[field], hers.name);
+    return value !== theirs.fields[field] && wasPart && !agrees;
+  });
+}
+
 /** Each detail that they changed. Where she changed it too there is a choice, with no answer chosen.
  * @param {Parts[]} versions as it was, theirs and hers @param {string[]} clashes
  * @param {(key: string, value: string) => void} choose */

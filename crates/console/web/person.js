@@ -6,7 +6,7 @@ import { asked, confirmed, guardTyped, paragraphs, wholeList } from "./decide.js
 import { withAnswers } from "./departures.js";
 import { $, act, complain, isolated, make, nameAndId, names, own, people } from "./dom.js";
 import { differing, merged } from "./merge.js";
-import { colleaguesChanges, detailsOf, personOf } from "./person-conflict.js";
+import { colleaguesChanges, detailsOf, personOf, spelledAs, strayParts } from "./person-conflict.js";
 
 const [editor, fields, newField] = [
   $("dialog", "person"),
@@ -18,6 +18,8 @@ const [cutOff, withdraw, opt] = ["cut-off", "withdraw", "opt"].map((it) => $("bu
 const [SAME, NEW] = ["The same person", "Someone new"];
 /** Nobody, while one is being added. @type {Listed | undefined} */
 let shown;
+/** Her details when the form was opened. @type {Person | undefined} */
+let opened;
 /** She has said that the form is someone new's, who takes the id of the one that is shown. */
 let isNewcomer = false;
 /** The details that her changes were made to: as shown, but for any that she and a colleague both changed
@@ -34,7 +36,7 @@ export async function edit(listed) {
   // The list may have been on the screen for hours.
   const now = listed && (await findPerson(listed.uid));
   if (now === null) throw gone(listed);
-  isNewcomer = false;
+  [isNewcomer, opened] = [false, now?.person];
   await fill(now, now?.person);
   base = detailsOf(now?.person);
   newField.value = "";
@@ -157,7 +159,8 @@ async function catchUp(problem, outcome, advice) {
 /** Puts the person as she now is into the form, keeps what has been typed, and shows what others changed.
  * @param {Listed} now */
 async function refresh(now) {
-  const [was, theirs, hers] = [base, detailsOf(now.person), detailsOf(typed())];
+  const theirs = detailsOf(now.person);
+  const [was, hers] = [spelledAs(base, theirs), spelledAs(detailsOf(typed()), theirs)];
   const { all, clashes } = isNewcomer ? { all: hers, clashes: [] } : merged(was, theirs, hers);
   /** @param {string} key @param {string} value */
   const choose = (key, value) => {
@@ -217,7 +220,18 @@ const actOnPerson = (button, work) =>
     }),
   );
 
-act($("form", "person-form"), () => {
+/** Whether she means a first or last name that a colleague's change has left out of the name.
+ * @param {Person} person */
+async function meansStrayParts(person) {
+  const strays = opened && shown && !isNewcomer ? strayParts(opened, shown.person, person) : [];
+  const body = strays.map(
+    ([field, value]) =>
+      `The name is now ${isolated(person.name)}, and you have ${isolated(value)} under ${isolated(field)}.`,
+  );
+  return strays.length === 0 || confirmed("Save them though they disagree?", body, "Save both");
+}
+
+act($("form", "person-form"), async () => {
   notice.replaceChildren();
   const undecided = news.querySelector("tr:has(input):not(:has(:checked))");
   undecided?.querySelector("input")?.focus();
@@ -229,7 +243,7 @@ act($("form", "person-form"), () => {
     throw new Error(
       `Not saved: press Add to give ${isolated(newField.value.trim())} a value, or clear that box.`,
     );
-  return save(typed(), isNewcomer ? "new" : undefined);
+  if (await meansStrayParts(typed())) await save(typed(), isNewcomer ? "new" : undefined);
 });
 act($("button", "person-add-field"), () => {
   const field = newField.value.trim();

@@ -14,7 +14,6 @@ pub mod import;
 mod index;
 mod listing;
 mod moves;
-mod name_parts;
 pub mod names;
 mod notices;
 mod opt_outs;

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::index::Roster;
-use super::name_parts::check_name_parts;
 use super::person::{Arrival, Change, Listed, Person};
 use super::roles::check_new_id;
 use super::rows::{self, Record};
@@ -115,7 +114,6 @@ impl Roster {
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
             self.roles.settle(before, &mut person, false)?;
             check_new_id(before, &person)?;
-            check_name_parts(before, &person)?;
             person.check()?;
             let question = match (number, &known) {
                 (None, _) => (self.opt_outs.arrival(store, &person)? == Arrival::Undecided)

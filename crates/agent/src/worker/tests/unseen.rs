@@ -90,12 +90,15 @@ fn a_print_takes_back_only_invitations_that_nobody_else_holds() {
 }
 
 #[test]
-fn a_last_name_cannot_contradict_the_name() {
+fn a_first_or_last_name_need_not_be_in_the_name() {
     let mut bench = Bench::new(0);
-    let mut ana = Person::with_id("7".into());
-    ana.name = "Ana Kim".into();
-    bench.worker().upsert(vec![ana.clone()]).unwrap();
-    ana.fields.insert("Last name".into(), "Wu".into());
-    let outcome = bench.worker().upsert(vec![steps::same(ana)]);
-    assert!(matches!(outcome, Err(Error::Invalid(_))));
+    for (name, last) in [("J. Smith", "Smith"), ("Jürgen Müller", "Mueller")] {
+        let mut person = Person::with_id(last.into());
+        person.name = name.into();
+        bench.worker().upsert(vec![person.clone()]).unwrap();
+        let parts = [("First name", "John"), ("Last name", last)];
+        person.fields = parts.map(|(field, it)| (field.into(), it.into())).into();
+        bench.worker().upsert(vec![person.clone()]).unwrap();
+        assert_eq!(bench.worker().person(last).unwrap().person, person);
+    }
 }
