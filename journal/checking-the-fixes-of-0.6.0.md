@@ -12,6 +12,7 @@ Each change was tried once on real processes by a model that had not written it,
 | [Renamings](renamings.md) and [imports](import-shows-all.md) | 6 | After the upgrade, a newcomer to a group that 0.5.0 had guessed at got an alert that left it out |
 | [Revisions](revisions.md) | 3 | A correction written on a slow clock lost to the version that it corrected. A seeded test had failed on it, and its clocks had been aligned |
 | [Key eras](key-eras.md) and [the upgrade](step-to-0.6.0.md) | 2 losses | Before the upgrade's last step, a new phone erased a key that 0.5.0 kept |
+| [The console](console-decisions.md) | 3 | A new guard on first and last names refused 15 of 22 ordinary edits, and was taken out |
 | [The app](browser-app.md) | 6 | A slow write of an alert restarted the reader, which relays could see |
 
 ## The check `collusion`
