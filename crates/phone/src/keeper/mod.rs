@@ -9,6 +9,7 @@ mod erasure;
 mod event;
 mod inbox;
 mod member;
+mod order;
 mod people;
 mod preferences;
 mod rank;

@@ -388,13 +388,4 @@ impl State {
             }
         }
     }
-
-    /// Newest first.
-    pub fn entries(&self, now: Moment) -> Vec<InboxEntry> {
-        let alerts = self.inbox.iter().map(|(alert, _)| alert);
-        let mut entries: Vec<_> = alerts.map(|alert| self.entry(alert, now)).collect();
-        entries.sort_by_key(|entry| (entry.alert.sent_ms, entry.alert.page));
-        entries.reverse();
-        entries
-    }
 }

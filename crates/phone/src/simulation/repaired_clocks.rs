@@ -334,3 +334,34 @@ fn a_dozing_phone_drops_the_time_that_void_pages_told_it() {
         );
     }
 }
+
+#[test]
+fn an_alert_that_false_clocks_dated_ahead_is_listed_below_those_sent_after_the_repair() {
+    for was_away in [true, false] {
+        let (mut void, mut repaired, events) = (world(), world(), &mut Vec::new());
+        let mut state = Trial::new(&void, 0).state;
+        let alert = |id, sent_ms| Content::new(AlertId(id), Kind::Safety, sent_ms, "Leave now");
+        (state.apply(pages(&void, 0..5), at(void.now_ms()), events)).unwrap();
+        void.round.0 += 3 * DAY;
+        let during = alert(1, void.now_ms());
+        void.send_content(during.clone());
+        void.publish(2);
+        if !was_away {
+            (state.apply(pages(&void, 5..7), at(void.now_ms()), events)).unwrap();
+        }
+
+        repair(&mut repaired, 20);
+        repaired.publish(1);
+        repaired.send_content(alert(2, repaired.now_ms()));
+        repaired.publish(2);
+        repaired.send_content(during);
+        repaired.publish(2);
+        let directory = Report::Directory(repaired.directories.latest().clone());
+        for report in [directory, pages(&repaired, 5..10)] {
+            state.apply(report, at(repaired.now_ms()), events).unwrap();
+        }
+        let entries = restarted(state).entries(at(repaired.now_ms()));
+        let listed = Vec::from_iter(entries.iter().map(|it| it.alert.id.0));
+        assert_eq!(listed, [2, 1], "was away: {was_away}");
+    }
+}
