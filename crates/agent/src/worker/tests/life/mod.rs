@@ -247,7 +247,9 @@ impl Life {
         let (text, found) = (&content.text, self.breaches.len());
         self.judge_text(phone, content, permits);
         if self.breaches.len() > found {
-            self.tell(format!("that was {text:.5} on {phone}"));
+            let inbox = self.bench.phones[phone].inbox.iter();
+            let count = inbox.filter(|it| it.id == content.id).count();
+            self.tell(format!("that was {text:.5} on {phone}, copy {count}"));
         }
     }
 
@@ -422,4 +424,13 @@ fn so_it_does_where_a_leader_has_kept_a_column_of_a_cancelled_alert() {
 #[test]
 fn so_it_does_where_a_cancelled_alert_has_a_column_left_in_a_bucket_that_is_saved() {
     assert_sound(43);
+}
+
+/// In both, the phone has the alert already and is sent it again.
+#[test]
+#[should_panic(expected = "open bug: repeat-after-cut-off")]
+fn so_it_does_where_a_phone_is_cut_off_while_its_alert_goes_to_others() {
+    let is_sound = |seed| Life::play(seed).breaches.is_empty();
+    let are_sound = [256, 292].into_iter().all(is_sound);
+    assert!(are_sound, "open bug: repeat-after-cut-off");
 }
