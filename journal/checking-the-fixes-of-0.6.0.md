@@ -28,6 +28,7 @@ These are all the runs since [its cause](bug-counters-read-late.md) was removed,
 ## Promise 5 at a budget's floor
 
 Three short scripts that turn a budget on under a backlog passed with both the old checker and the new, so they did not reproduce [the failure](bug-check-stops-waiting.md).
+`lantern check faults --lossy --seed 429138993`, on which it had failed, held every promise on commit 6b66eff9, with all 105,831 notifications saved or refused.
 
 ## What the fixes cost
 
