@@ -17,18 +17,22 @@ Each change was tried once on real processes by a model that had not written it,
 
 ## The check `collusion`
 
-These are all the runs since [its cause](bug-counters-read-late.md) was removed, on commit ddac0445 with that change. They had four cores of their own on a busy machine.
+These are all the runs since [its cause](bug-counters-read-late.md) was removed. The first three were on commit ddac0445 with that change, on four cores of a busy machine.
 
 | Run | Seed | All relays and an organizer guessed | Verdict |
 | --- | --- | --- | --- |
 | Five minutes | 20270108, on which it had failed | 74 of 149 | Held |
 | Twenty minutes | 3850523712, fresh | 309 of 599 | Held |
 | Its control, a committee | 20270108 | 36 of 39 | Caught, as were the other five controls |
+| Five minutes on commit 6b66eff9 | 3023491895, fresh | 83 of 149 | Held |
+
+That last run also had `overload`, `forgery`, `backlog`, `impostors`, `skipped-receipts` and the three `privacy` scenarios. All six promises held.
 
 ## Promise 5 at a budget's floor
 
 Three short scripts that turn a budget on under a backlog passed with both the old checker and the new, so they did not reproduce [the failure](bug-check-stops-waiting.md).
 `lantern check faults --lossy --seed 429138993`, on which it had failed, held every promise on commit 6b66eff9, with all 105,831 notifications saved or refused.
+So did 0.5.0's checker beside it, so that is no proof of the change either. It rests on the first failure's records and on its unit test.
 
 ## What the fixes cost
 
@@ -42,3 +46,12 @@ Three short scripts that turn a budget on under a backlog passed with both the o
 | The process that holds the agents, MiB | 818, 869, 877 | 955, 926, 958 |
 
 The wait is the rota's, and has not moved. We did not find out how the 8% of processor time divides among the store's sums, the links' cipher and the rest.
+
+After the second readers' fixes, which added 7 bytes to every alert, we ran the whole city in the same way. All 600,100 notifications were right in every run.
+
+| | 0.5.0 (6cc86eb4) | 1b92c79d |
+| --- | --- | --- |
+| p99, s | 100.5, 100.3, 100.7 | 100.9, 101.6, 101.3 |
+| A lone alert's p99, s | 51.0, 51.7, 50.5 | 51.2, 50.6, 50.5 |
+| Processor time, s | 2,842, 2,763, 2,644 | 2,850, 2,790, 2,804 |
+| The process that holds the agents, MiB | 3,307, 3,318, 3,326 | 3,521, 3,550, 3,609 |
