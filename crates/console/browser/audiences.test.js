@@ -114,6 +114,7 @@ step("a correction asks about a text that she has not changed", async () => {
   await reaches("dee", "It is off at two.");
   assert.equal(count("eli", "at two"), 0);
   await go("Send");
+  await page.getByLabel("Message").waitFor();
   assert.equal(await translation().count(), 0);
 });
 

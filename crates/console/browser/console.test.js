@@ -18,6 +18,7 @@ import {
   paste,
   printSlips,
   reaches,
+  reloadedBy,
   scan,
   see,
   step,
@@ -246,7 +247,7 @@ step("a backup downloads, and logging out leaves nothing on the page", async () 
   assert.ok(statSync(await download.path()).size > 4096);
   await button("The file is saved: count it as a backup").click();
   await button("The file is saved: count it as a backup").waitFor({ state: "hidden" });
-  await button("Log out").click();
+  await reloadedBy(() => button("Log out").click());
   await see("Your passphrase");
   assert.doesNotMatch(await page.content(), /Okafor/);
   assert.deepEqual(faults, []);

@@ -13,6 +13,7 @@ import {
   logIn,
   org,
   page,
+  reloadedBy,
   see,
   step,
   write,
@@ -62,6 +63,7 @@ step("so does a correction, and an urgent alert's stays urgent", async () => {
   const alert = send("--to", "ada", "--urgent", "Leave by the north stairs.");
   await card("north stairs").getByText("Saved for 1 of 1").waitFor();
   await press("north stairs", "Correct");
+  await message().waitFor();
   assert.ok(
     (await page.getByLabel("Urgent:").isChecked()) && (await page.getByLabel("Urgent:").isDisabled()),
   );
@@ -109,7 +111,7 @@ step("a draft waits for its own login, and Log out asks about it", async () => {
   await answer("Go back");
   await button("Log out").click();
   await inspect("logging-out");
-  await answer("Keep");
+  await reloadedBy(() => answer("Keep"));
   await takeOver("Maria", HERS);
   await write("Everyone", "Her own words");
   assert.equal(await holds("complaint"), false);
@@ -119,7 +121,7 @@ step("a draft waits for its own login, and Log out asks about it", async () => {
   await see("About the complaint");
   assert.equal(await holds("Her own words"), false);
   await button("Log out").click();
-  await answer("Discard");
+  await reloadedBy(() => answer("Discard"));
   await takeOver("", PASSPHRASE);
   assert.equal(await holds("complaint"), false);
 });

@@ -91,6 +91,7 @@ step("a phone is cut off, and someone opts out, and both stay on the list", asyn
   await doTo("chen", "Mark as opted out");
   await answer("Opt out");
   await see("7 people: 3 enrolled, 3 not yet, 1 opted out");
+  await row("chen").getByRole("button").nth(1).waitFor({ state: "detached" });
   assert.equal(await row("chen").getByRole("button").count(), 1);
   await inspect("opted-out");
 });

@@ -64,6 +64,7 @@ step("a reload before the answer comes sends once, and clears the draft", async 
   await reaches("ada", "The boiler is off.");
   assert.equal(copies("The boiler"), 1);
   await go("Send");
+  await message().waitFor();
   assert.equal(await message().inputValue(), "");
 });
 
@@ -78,12 +79,14 @@ step("a correction names its original, and neither draft is lost to the other", 
   await page.reload();
   await go("Sent");
   await press("The boiler", "Correct");
+  await message().waitFor();
   assert.equal(await message().inputValue(), "The heating is back.");
   await button("Send").click();
   await card("The heating")
     .getByText(/Corrects the alert .*The boiler is off/)
     .waitFor();
   await go("Send");
+  await message().waitFor();
   assert.equal(await message().inputValue(), "Half written");
 });
 

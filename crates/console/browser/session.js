@@ -22,6 +22,27 @@ page.on("pageerror", (error) => faults.push(error.message));
 page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
 page.on("request", (request) => request.url().startsWith("http://127.0.0.1:") || faults.push(request.url()));
 
+/** Requests that a preview is made from, and that have no answer yet. */
+const foreseeing = new Set();
+page.on("request", (it) => /\/previews|\/alerts\/[0-9a-f]/.test(it.url()) && foreseeing.add(it));
+page.on("requestfinished", (it) => foreseeing.delete(it));
+page.on("requestfailed", (it) => foreseeing.delete(it));
+
+/** Waits until no later preview is on its way, which would take in what the test changes next. */
+export async function lastPreview() {
+  for (let quiet = 0; quiet < 10; quiet = foreseeing.size === 0 ? quiet + 1 : 0) {
+    await page.evaluate("new Promise((resolve) => setTimeout(resolve, 30))");
+  }
+}
+
+/** Waits for the page that a click loads, which clears what is typed before then.
+ * @param {() => Promise<void>} click */
+export async function reloadedBy(click) {
+  const loaded = page.waitForEvent("load");
+  await click();
+  await loaded;
+}
+
 let failed = false;
 /** A test that is not tried once an earlier one has failed. @param {string} name @param {() => Promise<void>} work */
 export function step(name, work) {

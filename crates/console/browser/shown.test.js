@@ -12,6 +12,7 @@ import {
   go,
   inbox,
   inspect,
+  lastPreview,
   org,
   page,
   paste,
@@ -212,6 +213,7 @@ scene("a change to a scheduled correction that was cancelled still corrects its 
   const alert = await schedule({ recipients_of: corrects }, "Van at two.", { corrects });
   await press("Van at two", "Edit");
   await see("Goes to 2 people");
+  await lastPreview();
   org("cancel", alert);
   await message().fill("Van at three.");
   await see("Your draft is now a correction");
@@ -271,6 +273,7 @@ scene(
     await write("A group", "Cellar arrears.");
     await page.locator("#send-group").selectOption("cellar");
     await see("Goes to 1 person");
+    await lastPreview();
     org("add", "chen", "--group", "cellar");
     await button("Send").click();
     await question().getByRole("group", { name: "Now also" }).getByText("chen").waitFor();

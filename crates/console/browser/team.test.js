@@ -13,6 +13,7 @@ import {
   org,
   page,
   reaches,
+  reloadedBy,
   see,
   step,
   write,
@@ -21,7 +22,7 @@ import {
 const HERS = "a passphrase of her own";
 
 async function logOut() {
-  await button("Log out").click();
+  await reloadedBy(() => button("Log out").click());
   await see("Your passphrase");
 }
 
