@@ -257,6 +257,7 @@ scene("a correction that a colleague's cancel has shrunk says so", async () => {
   await message().fill("Door two.");
   await page.locator("#sample").getByText("Door two").waitFor();
   await see("Goes to 2 people");
+  await lastPreview();
   org("cancel", alert);
   await button("Send").click();
   await question()
@@ -385,6 +386,7 @@ scene("long lists are whole wherever a decision hangs on them", async () => {
   await write("A group", "Soup at noon.");
   await page.locator("#send-group").selectOption("shelter");
   await see("Goes to 52 people");
+  await lastPreview();
   await page.locator("#send-whom summary").click();
   await button("Show more of the other 32").click();
   await page.locator("#send-names").getByText("shelter-51").waitFor();
