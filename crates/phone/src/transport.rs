@@ -40,7 +40,7 @@ pub trait Network {
     fn dial(&mut self, relay: Option<&RelayEntry>) -> Box<dyn Connection>;
 }
 
-/// Carries one request and its answer at a time. Dropping it hangs up.
+/// Carries one request and its answer at a time, or subscriptions. Dropping it hangs up.
 pub trait Connection {
     /// It may come before the connection is made.
     fn send(&mut self, request: Request<'_>);
@@ -72,6 +72,11 @@ pub enum Request<'a> {
     Light(Bucket, &'a Ask),
     /// Sends nothing. The answer is the digests that an [`Ask::FetchAndFollow`] asked for.
     Pushed,
+    /// Turns the connection into a stream of bytes each way, for the bucket's subscriptions. The answer
+    /// is all that the relay sends from then on.
+    Subscription(Bucket),
+    /// Bytes for such a stream. They may come at any time, even before it is open.
+    Frames(&'a [u8]),
 }
 
 /// An answer is perhaps a refusal, then any bytes, and then its end.

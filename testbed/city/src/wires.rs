@@ -145,6 +145,9 @@ impl Connection for Wire {
             Request::Light(bucket, ask) => ToRelay::Light(connection, bucket, ask.clone().into()),
             Request::Pushed => return,
             Request::Post(..) => panic!("phones post nothing"),
+            Request::Subscription(_) | Request::Frames(_) => {
+                panic!("this city is paced for whole reads")
+            }
         };
         match wires.end(connection).is_secured {
             true => wires.send(connection, request),

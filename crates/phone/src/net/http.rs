@@ -25,8 +25,9 @@ pub(super) struct Http {
     pub date_ms: Option<u64>,
     expects: Expects,
     interim_responses: usize,
-    /// A light reader's first frame, which waits for the upgrade.
+    /// The first frames, which wait for the upgrade.
     frame: Option<Vec<u8>>,
+    is_subscription: bool,
     is_upgraded: bool,
     is_closing: bool,
     is_closed: bool,
@@ -50,7 +51,9 @@ enum Expects {
 impl Http {
     /// What to send.
     pub fn request(&mut self, request: Request<'_>, host: &str, prefix: &str) -> Vec<u8> {
-        (self.expects, self.interim_responses, self.date_ms) = (Expects::Headers, 0, None);
+        if !matches!(request, Request::Frames(_)) {
+            (self.expects, self.interim_responses, self.date_ms) = (Expects::Headers, 0, None);
+        }
         let target = |path: &str| format!("{prefix}{path} HTTP/1.1\r\nHost: {host}\r\n");
         match request {
             Request::Get(path) => format!("GET {}\r\n", target(path)).into(),
@@ -59,6 +62,19 @@ impl Http {
                 let headers = format!("POST {target}Content-Length: {length}\r\n\r\n");
                 [headers.as_bytes(), body].concat()
             }
+            Request::Subscription(bucket) => {
+                (self.frame, self.is_subscription) = (Some(Vec::new()), true);
+                let target = target(&format!("/v1/buckets/{bucket}/subscription"));
+                let upgrade = "lantern-subscription";
+                format!("GET {target}Connection: upgrade\r\nUpgrade: {upgrade}\r\n\r\n").into()
+            }
+            Request::Frames(bytes) => match &mut self.frame {
+                Some(waiting) => {
+                    waiting.extend_from_slice(bytes);
+                    Vec::new()
+                }
+                None => bytes.into(),
+            },
             Request::Light(_, ask) if self.is_upgraded => {
                 self.expects = Expects::FrameLength;
                 ask.frame()
@@ -189,6 +205,7 @@ impl Http {
         });
         let status = response.code.ok_or_else(malformed)?;
         let (expects, refusal) = match (status, number("retry-after"), self.frame.is_some()) {
+            (101, _, true) if self.is_subscription => (Expects::Close, None),
             (101, _, true) => (Expects::FrameLength, None),
             (100 | 102..200, ..) if self.interim_responses < MAX_INTERIM_RESPONSES => {
                 self.interim_responses += 1;

@@ -155,6 +155,9 @@ impl Connection for Wire {
             transport::Request::Get(path) => (path.to_owned(), None),
             transport::Request::Light(_, ask) => (String::new(), Some(ask.clone())),
             transport::Request::Post(..) => panic!("a phone posts nothing"),
+            transport::Request::Subscription(_) | transport::Request::Frames(_) => {
+                panic!("these relays are paced for whole reads")
+            }
             transport::Request::Pushed => panic!("no digests were asked for"),
         };
         if let Some(Ask::FetchAndFollow(fetch, after_ms)) = &ask {
