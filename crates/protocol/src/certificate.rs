@@ -27,6 +27,8 @@ pub enum CertificateError {
     BadSignature(RelayId),
     #[error("its aggregated signature is wrong")]
     BadAggregate,
+    #[error("it does not cover this organizer's offer")]
+    OtherOffer,
 }
 
 impl Certificate {

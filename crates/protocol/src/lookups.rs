@@ -17,7 +17,12 @@ impl SignedDirectory {
     }
 
     pub fn organizer_with_key(&self, key: &PublicKey) -> Option<&OrganizerEntry> {
-        Some(&self.organizers[*self.index.organizers.get(key)?])
+        Some(&self.organizers[self.place_in_list(key)?])
+    }
+
+    /// Where the organizer with this key stands among the organizers.
+    pub fn place_in_list(&self, key: &PublicKey) -> Option<usize> {
+        self.index.organizers.get(key).copied()
     }
 
     pub fn turns(&self) -> &[usize] {

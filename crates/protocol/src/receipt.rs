@@ -1,12 +1,13 @@
-//! What every agent is told about a round: the hashes of all the columns that it published.
+//! What an agent is told about a round: the hash of [her own offer](crate::Offers) in placed pages, and
+//! otherwise the hashes of all their columns.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::committee::{Absent, Attestation, Seats};
 use crate::{
-    Certificate, CertificateError, Directory, Hash, OrganizerId, Page, PageNumber, Round,
-    Selection, Settings, Shard, merkle,
+    Certificate, CertificateError, Directory, Hash, Offers, OrganizerId, Page, PageNumber,
+    PublicKey, Round, Selection, Settings, Shard, SignedDirectory, merkle,
 };
 
 /// A rota's leader knows an agent's column and may publish what it likes, so passing off another
@@ -37,7 +38,7 @@ pub struct Receipt {
     pub previous_round: Round,
     /// The version of the directory under which the round ran.
     pub directory: u32,
-    /// The columns of each of the shard's buckets, in order.
+    /// The columns of each of the shard's buckets, in order. Empty for placed pages.
     pub buckets: Vec<PageHashes>,
     /// `None` on a rota, among six replicas, and in rounds of releases up to 0.3.0, whose hashes are plain.
     pub key: Option<ReceiptKey>,
@@ -52,6 +53,8 @@ pub struct CertifiedReceipt {
     pub receipt: Receipt,
     #[serde(serialize_with = "pack", deserialize_with = "unpack")]
     pub certificate: Certificate,
+    /// For placed pages, and no others.
+    pub offers: Option<Offers>,
 }
 
 impl ColumnHash {
@@ -131,6 +134,14 @@ impl Receipt {
     }
 
     /// The hash that replicas sign.
+    pub fn hash_with(&self, directory: &Directory, offers: Option<&Offers>) -> Hash {
+        let hash = self.hash(directory);
+        offers.map_or(hash, |it| {
+            Hash::of(&[b"lantern placed receipt\0", &hash.0, &it.root.0])
+        })
+    }
+
+    /// The same, for pages that are not placed.
     pub fn hash(&self, directory: &Directory) -> Hash {
         let mut columns = Vec::new();
         for bucket in &self.buckets {
@@ -164,9 +175,27 @@ impl Receipt {
 impl CertifiedReceipt {
     /// `directory` is the version that the receipt names.
     pub fn verify(&self, directory: &Directory) -> Result<(), CertificateError> {
-        let hash = self.receipt.hash(directory);
+        let hash = self.receipt.hash_with(directory, self.offers.as_ref());
         self.certificate
             .verify(directory, self.receipt.shard, &hash)
+    }
+
+    /// The same for the agent with this key, who may then believe [`Self::own_offer`].
+    pub fn verify_for(
+        &self,
+        directory: &SignedDirectory,
+        agent: &PublicKey,
+    ) -> Result<(), CertificateError> {
+        let is_hers = |it: &Offers| it.are_for(directory.place_in_list(agent), directory);
+        match self.offers.as_ref().is_none_or(is_hers) {
+            true => self.verify(directory),
+            false => Err(CertificateError::OtherOffer),
+        }
+    }
+
+    /// The [hash](crate::Columns::hash) of all that placed pages hold of hers.
+    pub fn own_offer(&self) -> Option<Hash> {
+        Some(self.offers.as_ref()?.own.as_ref()?.hash)
     }
 }
 

@@ -103,6 +103,7 @@ impl Waiting {
         let certified_receipt = CertifiedReceipt {
             receipt: receipt.clone(),
             certificate: certificate(pages.len()),
+            offers: None,
         };
         Certified {
             number: receipt.number,

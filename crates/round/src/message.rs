@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use lantern_protocol::committee::{Duty, Seats};
-use lantern_protocol::{CertifiedReceipt, Directory, PageNumber, Release, Round, Shard};
+use lantern_protocol::{CertifiedReceipt, Columns, Directory, PageNumber, Release, Round, Shard};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +85,10 @@ pub enum Task {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offer {
     Shares(Seats, lantern_committee::Offer),
-    /// For a rota: each bucket's columns, back to back. Cover is random bytes.
+    /// For a rota: [her first columns](Columns::first) of the page. Cover is random bytes.
     Columns(Bytes),
+    /// The same, for the channels that it names.
+    Channels(Columns),
 }
 
 /// Why a relay did not take something. The agent keeps the work in every case.
@@ -133,7 +135,7 @@ impl Offer {
     pub fn most_bytes(directory: &Directory, lanes: u16) -> usize {
         // No shard has more buckets than the first.
         let columns = directory.settings.buckets_of(Shard(0)).len() * usize::from(lanes);
-        columns * (usize::from(directory.settings.column_bytes) + 1) + 256
+        columns * (usize::from(directory.settings.column_bytes) + 2) + 256
     }
 }
 

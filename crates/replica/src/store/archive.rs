@@ -27,8 +27,9 @@ use crate::error::Error;
 use crate::message::{FETCH_PAGES, MAX_MESSAGE_BYTES};
 
 const HEADER: &[u8; 8] = &header(b"LNTPGS", 1);
-/// Records of release 0.3.0 end in 2 and earlier ones in nothing. One segment may hold all three kinds.
-const RECORD_FORMAT: u8 = 3;
+/// Records of releases 0.4.0 and 0.5.0 end in 3, those of 0.3.0 in 2 and earlier ones in nothing. One
+/// segment may hold all kinds.
+const RECORD_FORMAT: u8 = 4;
 pub(super) const SEGMENT_PAGES: u64 = 1024;
 /// The header takes the room of one pointer, so that no pointer straddles two sectors.
 const POINTER_BYTES: u64 = 16;

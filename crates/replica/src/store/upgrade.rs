@@ -4,7 +4,8 @@
 use bytes::Bytes;
 use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, Hash, PageNumber, Receipt, Round, Shard, Signature,
+    Certificate, CertifiedReceipt, ColumnHash, Hash, Offers, PageNumber, Receipt, Round, Shard,
+    Signature,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -172,12 +173,14 @@ pub(super) fn receipt(format: &[u8], old: &[u8]) -> Option<Bytes> {
         encode(&CertifiedReceipt {
             receipt,
             certificate,
+            offers: None,
         })
         .into()
     }
     match format {
         [] => read::<OldReceipt<Missing>>(old).map(upgrade),
         [2] => read::<OldReceipt<Option<Seats>>>(old).map(upgrade),
+        [3] => Some([old, &encode(&None::<Offers>)].concat().into()),
         _ => None,
     }
 }

@@ -30,5 +30,6 @@ pub fn receipt(keys: &Local, shard: Shard, number: u64, signers: usize) -> Certi
     CertifiedReceipt {
         receipt,
         certificate,
+        offers: None,
     }
 }

@@ -84,6 +84,7 @@ fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
         assert!(world.agents.iter().all(|it| it.real.is_empty() != is_surge));
         let bytes = Vec::from_iter(notes.0.take().into_iter().flat_map(|offer| match offer {
             Offer::Columns(columns) => columns,
+            Offer::Channels(columns) => columns.bytes,
             Offer::Shares(..) => panic!("two seats add up these shares to each lane's class"),
         }));
         let words = Vec::from_iter(bytes.windows(6));

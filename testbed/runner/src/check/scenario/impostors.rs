@@ -486,6 +486,7 @@ impl Impostors {
         let frame = ToAgent::Receipt(CertifiedReceipt {
             receipt,
             certificate,
+            offers: None,
         });
         (replicas.iter()).for_each(|&replica| self.interceptor.send(replica, 0, &frame));
         sleep_until_ms(now_ms() + ROUND_MS / 5);

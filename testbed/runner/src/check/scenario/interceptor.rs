@@ -202,6 +202,7 @@ impl Shared {
         let (share, columns) = match offer {
             Offer::Shares(seats, offer) => (Some((*seats, Share::of(offer))), None),
             Offer::Columns(columns) => (None, Some(columns.clone())),
+            Offer::Channels(columns) => (None, Some(columns.bytes.clone())),
         };
         let seat = (share.as_ref()).map_or(Some(0), |(seats, _)| seats.position(relay));
         let ignored =
