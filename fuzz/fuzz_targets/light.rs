@@ -28,6 +28,7 @@ static PAGES: LazyLock<Vec<Arc<Prepared>>> = LazyLock::new(|| {
                 header: header(number),
                 column_bytes,
                 body,
+                places: None,
             },
             certificate: Certificate::default(),
         };

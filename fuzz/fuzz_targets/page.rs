@@ -22,6 +22,7 @@ static GENUINE: LazyLock<CertifiedPage> = LazyLock::new(|| {
         },
         column_bytes,
         body: vec![7; column_bytes.into()].into(),
+        places: None,
     };
     let head = page.head(directory);
     let mut signers = directory.replicas(Shard(0)).to_vec();

@@ -83,7 +83,7 @@ macro_rules! redo {
 
 impl Redo for Directory {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: name, app_address);
+        redo!(self, before, after: name, app_address, layout);
         self.oldest_named = self.oldest_named.max(after.oldest_named);
         self.settings.redo(&before.settings, &after.settings);
         let relays = [&before.relays[..], &after.relays];
@@ -141,10 +141,12 @@ impl Redo for Settings {
             uplink_mbit: _,
             members: _,
             page_lag_ms: _,
+            pace_for: _,
+            page_rounds: _,
         } = after;
         redo!(self, before, after: replicas, column_bytes, digest_bytes, peak, pace, express_per_minute);
         redo!(self, before, after: retention_rounds, budget, record_format, selection);
-        redo!(self, before, after: uplink_mbit, members, page_lag_ms);
+        redo!(self, before, after: uplink_mbit, members, page_lag_ms, pace_for, page_rounds);
     }
 }
 
@@ -157,7 +159,7 @@ impl Redo for RelayEntry {
 
 impl Redo for OrganizerEntry {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: name, card, lanes);
+        redo!(self, before, after: name, card, lanes, roster);
     }
 }
 

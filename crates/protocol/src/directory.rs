@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
 use crate::{
-    Card, Hash, Identity, OrganizerId, PublicKey, RecordFormat, RelayId, Repair, Round, Selection,
-    Settings, Shard, Signature,
+    Card, Hash, Identity, Layout, OrganizerId, PublicKey, RecordFormat, RelayId, Repair, Round,
+    Selection, Settings, Shard, Signature,
 };
 
 /// A committee has four seats, and one more cooperative lets it carry on when one is down.
@@ -85,6 +85,9 @@ pub struct Directory {
     /// Where the federation serves the member's app. Invitations are links to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub app_address: Option<String>,
+    /// Present exactly at the light pace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layout: Option<Layout>,
 }
 
 /// Who signed a version, and who may sign the next. Keys pass on by version, whatever is in force.
@@ -131,6 +134,9 @@ pub struct OrganizerEntry {
     pub card: Card,
     /// Her columns for each bucket: in every cycle of a rota, or in every round of a committee.
     pub lanes: u16,
+    /// The members that she is sized for. Releases up to 0.5.0 listed only her lanes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub roster: Option<u32>,
     /// Unused: see [`Directory::drop_unused`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) sealed_key: Option<String>,
@@ -362,6 +368,7 @@ impl Directory {
 
     fn check(&self) -> Result<(), &'static str> {
         self.settings.check()?;
+        self.check_layout()?;
         if self.version == 0 {
             return Err("versions start at 1");
         }

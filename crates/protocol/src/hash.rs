@@ -15,4 +15,9 @@ impl Hash {
         let hasher = parts.iter().fold(Sha256::new(), Sha256::chain_update);
         Self(hasher.finalize().into())
     }
+
+    /// Its first `N` bytes.
+    pub fn start<const N: usize>(&self) -> [u8; N] {
+        *self.0.first_chunk().expect("a hash has 32 bytes")
+    }
 }

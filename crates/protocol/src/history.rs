@@ -121,7 +121,7 @@ impl Directories {
         let mut shards = replaced.shards.iter().zip(&next.shards);
         let broken = if next.activation <= self.0[0].activation {
             "a version must take effect after the first"
-        } else if next.settings.layout() != replaced.settings.layout() {
+        } else if next.settings.fixed() != replaced.settings.fixed() {
             "buckets, shards and the round cannot change"
         } else if next.relays.iter().any(rekeyed) {
             "a relay with new keys needs a new id"

@@ -7,7 +7,8 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::merkle::{Node, Tree};
 use crate::{
-    Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Round, Settings, Shard,
+    Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Places, Round, Settings,
+    Shard,
 };
 
 const FORMAT: u8 = 2;
@@ -17,6 +18,8 @@ pub const CONTEXT_BYTES: usize = 45;
 pub const HEADER_BYTES: usize = 61;
 /// Added to the count of signers if the certificate is aggregated.
 const AGGREGATED: u8 = 0x80;
+/// Added to it if the page's [`Places`] follow its columns.
+const PLACED: u8 = 0x40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -36,6 +39,8 @@ pub struct Page {
     pub column_bytes: u16,
     /// The columns, back to back.
     pub body: Bytes,
+    /// `None` if a committee chose the page, and before record format 4.
+    pub places: Option<Places>,
 }
 
 /// A page as it is served. Replicas may hold different majorities' signatures for one page.
@@ -64,6 +69,11 @@ impl Page {
 
     /// The hash that replicas sign and that the next page names.
     pub fn head(&self, directory: &Directory) -> Hash {
+        if let Some(body) = self.body_hash() {
+            return self
+                .header
+                .placed_head(directory, self.columns().len(), &body);
+        }
         let header = self.header.encode(self.column_bytes, self.columns().len());
         let root = Tree::new(&self.header.previous, self.columns()).root();
         head(directory, &header, &root, &self.starts(&directory.settings))
@@ -149,7 +159,8 @@ impl CertifiedPage {
         }
         let mut sizes = &header[HEADER_BYTES - 3..];
         let column_bytes = usize::from((&header[11..]).get_u16());
-        let body_bytes = column_bytes * usize::from(sizes.get_u16());
+        let columns = usize::from(sizes.get_u16());
+        let body_bytes = column_bytes * columns;
         let marked = header[CONTEXT_BYTES] == WITHOUT_CONTEXT;
         if !marked || column_bytes == 0 || body_bytes > Settings::MAX_PAGE_COLUMN_BYTES {
             return Err(PageError::Malformed);
@@ -157,16 +168,22 @@ impl CertifiedPage {
         let signers = sizes.get_u8();
         Ok(HEADER_BYTES
             + body_bytes
-            + Certificate::bytes((signers & !AGGREGATED).into(), signers >= AGGREGATED))
+            + usize::from(signers & PLACED != 0) * Places::wire_bytes(columns)
+            + Certificate::bytes((signers % PLACED).into(), signers >= AGGREGATED))
     }
 
     pub fn encode(&self) -> Bytes {
         let Self { page, certificate } = self;
         let mut out = page.header.encode(page.column_bytes, page.columns().len());
         let (signers, is_aggregated) = (certificate.0.len(), certificate.is_aggregated());
-        out.reserve_exact(1 + page.body.len() + Certificate::bytes(signers, is_aggregated));
-        out.put_u8(signers as u8 | if is_aggregated { AGGREGATED } else { 0 });
+        let places_bytes = Places::wire_bytes(page.columns().len());
+        out.reserve_exact(
+            1 + page.body.len() + places_bytes + Certificate::bytes(signers, is_aggregated),
+        );
+        let flags = u8::from(is_aggregated) * AGGREGATED + u8::from(page.places.is_some()) * PLACED;
+        out.put_u8(signers as u8 | flags);
         out.put_slice(&page.body);
+        page.places.iter().for_each(|it| it.encode(&mut out));
         put_signatures(&mut out, certificate);
         out.into()
     }
@@ -191,6 +208,8 @@ impl CertifiedPage {
             previous,
         };
         let body = bytes.split_to(usize::from(column_bytes) * usize::from(columns));
+        let places = (signers & PLACED != 0)
+            .then(|| Places::decode(bytes.split_to(Places::wire_bytes(columns.into()))));
         let certificate = signatures(&bytes)?;
         if certificate.is_aggregated() != (signers >= AGGREGATED) {
             return Err(PageError::Malformed);
@@ -200,6 +219,7 @@ impl CertifiedPage {
                 header,
                 column_bytes,
                 body,
+                places,
             },
             certificate,
         })

@@ -249,6 +249,7 @@ mod tests {
             header,
             column_bytes: 4,
             body: (0..80).collect(),
+            places: None,
         };
         let attestation = Attestation {
             seats: Seats([0, 1, 2, 3].map(RelayId)),

@@ -9,7 +9,7 @@ use crate::{Bucket, Budget, Round, Shard};
 /// Room for a page's header and a certificate of seven replicas.
 const PAGE_OVERHEAD_BYTES: usize = 384;
 
-/// Settings of a federation. Some never change: see [`Settings::layout`].
+/// Settings of a federation. Some never change: see [`Settings::fixed`].
 ///
 /// Phones rebuild a directory's JSON to check its signature, so a field that an earlier release did
 /// not write must be left out when it has that release's value.
@@ -53,6 +53,28 @@ pub struct Settings {
     /// Read it through [`Settings::page_lag_ms`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub page_lag_ms: Option<u32>,
+    #[serde(default, skip_serializing_if = "PaceFor::is_whole")]
+    pub pace_for: PaceFor,
+    /// Only at the light pace. Read it through [`Settings::page_rounds`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page_rounds: Option<u16>,
+}
+
+/// The way of reading that pages are sized for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaceFor {
+    /// Organizers take turns in small pages, which phones read whole. It trusts nobody.
+    #[default]
+    Whole,
+    /// Every page has a column for every channel, and a phone subscribes to its own.
+    Light,
+}
+
+impl PaceFor {
+    pub fn is_whole(&self) -> bool {
+        *self == Self::Whole
+    }
 }
 
 /// How a column's records are laid out. A page has the format of the version that it names.
@@ -151,9 +173,15 @@ impl Settings {
         round.0.saturating_mul(self.round_ms.into())
     }
 
+    /// The rounds from one page to the next.
+    pub fn page_rounds(&self) -> u64 {
+        self.page_rounds.unwrap_or(1).into()
+    }
+
     /// The longest time between two pages of a healthy shard.
     pub fn page_gap_ms(&self) -> u64 {
-        u64::from(self.round_ms) * self.budget.map_or(1, |budget| budget.floor_rounds.into())
+        let rounds = (self.budget).map_or(self.page_rounds(), |budget| budget.floor_rounds.into());
+        u64::from(self.round_ms) * rounds
     }
 
     /// How long after a round's offer time a phone should allow for its page.
@@ -162,7 +190,7 @@ impl Settings {
     }
 
     /// What no later version of the directory may change.
-    pub(crate) fn layout(&self) -> impl PartialEq + use<> {
+    pub(crate) fn fixed(&self) -> impl PartialEq + use<> {
         (self.buckets, self.shards, self.round_ms)
     }
 

@@ -81,6 +81,8 @@ impl Settings {
             uplink_mbit: None,
             members: None,
             page_lag_ms: None,
+            pace_for: crate::PaceFor::Whole,
+            page_rounds: None,
         };
         settings.pace = pace(&settings);
         settings

@@ -36,6 +36,7 @@ fn certified(local: &Local, directory: &Directory) -> CertifiedPage {
         header,
         column_bytes,
         body: vec![7; column_bytes.into()].into(),
+        places: None,
     };
     let head = page.head(directory);
     let mut signers = directory.replicas(Shard(0))[..directory.settings.majority()].to_vec();

@@ -53,6 +53,7 @@ impl Chain {
                 header,
                 column_bytes,
                 body: body.into(),
+                places: None,
             };
             previous = page.head(directory);
             let sign = |id: &RelayId| {

@@ -137,6 +137,7 @@ impl Chain {
                 },
                 column_bytes: settings.column_bytes,
                 body: body.clone(),
+                places: None,
             })
             .collect();
         let attestation = proposal.attestation.as_deref();

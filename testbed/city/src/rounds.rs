@@ -164,6 +164,7 @@ impl<'a> Rounds<'a> {
             },
             column_bytes,
             body: body.into(),
+            places: None,
         };
         *head = page.head(directory);
         let mut signers = directory.replicas(shard)[..directory.settings.majority()].to_vec();

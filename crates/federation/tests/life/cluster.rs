@@ -224,6 +224,7 @@ impl Cluster {
             },
             column_bytes: directory.settings.column_bytes,
             body: Default::default(),
+            places: None,
         };
         let head = page.head(directory);
         let signers = BTreeSet::from_iter(directory.replicas(shard)).into_iter();

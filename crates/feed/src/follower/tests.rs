@@ -83,6 +83,7 @@ impl World {
             },
             column_bytes,
             body: vec![self.rng.random(); 4 * usize::from(column_bytes)].into(),
+            places: None,
         };
         let head = page.head(directory);
         let sign = |id: &RelayId| {

@@ -236,6 +236,7 @@ impl World {
             },
             column_bytes: directory.settings.column_bytes,
             body: body.into(),
+            places: None,
         };
         let saved_ms = directory.offer_time_ms(SHARD, self.round) + COMMIT_MS;
         self.pages.push(self.certify(page, saved_ms));

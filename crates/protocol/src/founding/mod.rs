@@ -35,6 +35,7 @@ impl OrganizerEntry {
             name,
             card: card.signing.into(),
             lanes,
+            roster: None,
             sealed_key: None,
         }
     }
@@ -71,6 +72,7 @@ impl Directory {
             voids_pages: Vec::new(),
             keys: None,
             app_address: None,
+            layout: None,
         }
     }
 }

@@ -157,6 +157,7 @@ impl History {
                 header,
                 column_bytes: settings.column_bytes,
                 body: body.into(),
+                places: None,
             };
             previous = page.head(directory);
             history.pages.push(certify(local, page, &previous));

@@ -177,6 +177,7 @@ fn random_page(bucket: Bucket, number: u64, column_bytes: u16, pace: usize) -> C
             header,
             column_bytes,
             body: body.into(),
+            places: None,
         },
         certificate: Certificate(vec![(RelayId(0), Signature([0; 64])); 3]),
     }

@@ -93,6 +93,7 @@ impl FakeReplicas {
                 header,
                 column_bytes,
                 body: body.into(),
+                places: None,
             });
         }
     }
