@@ -1,0 +1,17 @@
+//! Light reads: a phone asks a majority of her bucket's replicas, once and privately, for two channels.
+//!
+//! She splits the question into a [`Sharing`], and seals one [`Share`] to each replica. For every page
+//! each of them makes a [`Table`] and works out a masked answer. The XOR of all the answers holds her
+//! columns. docs/subscriptions.md has the algebra, and docs/privacy.md the argument. Nothing here does I/O.
+
+mod field;
+mod sealing;
+mod share;
+mod sharing;
+mod sums;
+mod table;
+
+pub use sealing::{KEY_LIFE_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms};
+pub use share::{SLOTS, Share, answer_bytes};
+pub use sharing::{Columns, Sharing, shares};
+pub use table::Table;

@@ -1,0 +1,183 @@
+//! Sealing a share to a key that its replica signs and soon erases, with HPKE (RFC 9180).
+
+use bytes::Bytes;
+use hpke::aead::ChaCha20Poly1305 as Aead;
+use hpke::kdf::HkdfSha256 as Kdf;
+use hpke::kem::X25519HkdfSha256 as X25519;
+use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use lantern_protocol::{Bucket, Directory, Identity, LayoutId, PublicKey, RelayId, Signature};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::share::{Share, vector_bytes};
+
+const PURPOSE: &str = "lantern sealing key";
+/// A key is erased this long after it was made, with every share that it opened.
+pub const KEY_LIFE_MS: u64 = 4 * 60 * 60 * 1000;
+
+/// What a sharing is for. A share opens under no others.
+///
+/// They have no time, which would show the phone's clock. A share lasts as long as its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub bucket: Bucket,
+    pub layout: LayoutId,
+    /// `None` if she asks each replica herself.
+    pub front: Option<RelayId>,
+}
+
+/// A replica's secret. It is wiped on drop, and cannot be printed or stored.
+pub struct SealingKey {
+    secret: <X25519 as Kem>::PrivateKey,
+    signed: SignedKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedKey {
+    pub relay: RelayId,
+    pub key: [u8; 32],
+    pub expires_ms: u64,
+    pub signature: Signature,
+}
+
+/// The start of a key, by which its replica finds it.
+pub type KeyId = [u8; 4];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub key: KeyId,
+    pub encapsulated: [u8; 32],
+    /// Of the seed, and then of the vector if it is the long share.
+    pub ciphertext: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    #[error("the key was not signed by one of the bucket's replicas")]
+    NotAReplica,
+    #[error("the key has expired")]
+    Expired,
+    #[error("nothing can be sealed to the key")]
+    WeakKey,
+    #[error("the relay's cooperative has had another share")]
+    SecondShare,
+}
+
+impl SealingKey {
+    pub fn generate(
+        federation: &PublicKey,
+        (relay, identity): (RelayId, &Identity),
+        now_ms: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let (secret, public) = X25519::gen_keypair_with_rng(rng);
+        let mut signed = SignedKey {
+            relay,
+            key: public.to_bytes().into(),
+            expires_ms: now_ms + KEY_LIFE_MS,
+            signature: Signature([0; 64]),
+        };
+        signed.signature = identity.sign(PURPOSE, &signed.message(federation));
+        Self { secret, signed }
+    }
+
+    pub fn signed(&self) -> &SignedKey {
+        &self.signed
+    }
+
+    /// `directory` is any version with the terms' layout.
+    pub fn open(&self, directory: &Directory, terms: &Terms, sealed: &Sealed) -> Option<Share> {
+        let plain = hpke::single_shot_open::<Aead, Kdf, X25519>(
+            &OpModeR::Base,
+            &self.secret,
+            &Deserializable::from_bytes(&sealed.encapsulated).ok()?,
+            &self.signed.message(&directory.federation),
+            &sealed.ciphertext,
+            &terms.encode(),
+        );
+        let plain = Zeroizing::new(plain.ok()?);
+        let (seed, vector) = plain.split_first_chunk()?;
+        let long_bytes = vector_bytes(directory.settings.pace.into());
+        let fits = vector.is_empty()
+            || vector.len() == long_bytes && directory.layout_id() == Some(terms.layout);
+        fits.then(|| Share {
+            bucket: terms.bucket,
+            layout: terms.layout,
+            seed: Zeroizing::new(*seed),
+            vector: (!vector.is_empty()).then(|| vector.to_vec().into()),
+        })
+    }
+}
+
+impl SignedKey {
+    pub fn id(&self) -> KeyId {
+        *self.key.first_chunk().expect("a key has 32 bytes")
+    }
+
+    /// Checks that one of the bucket's replicas in `directory` signed it, and has not erased it yet.
+    pub fn verify(
+        &self,
+        directory: &Directory,
+        bucket: Bucket,
+        now_ms: u64,
+    ) -> Result<(), SealError> {
+        let shard = directory.settings.shard_of(bucket);
+        let message = self.message(&directory.federation);
+        let is_signed = shard.is_some_and(|it| directory.replicas(it).contains(&self.relay))
+            && (directory.relay(self.relay))
+                .is_some_and(|it| it.card.signing.verifies(PURPOSE, &message, &self.signature));
+        match is_signed {
+            false => Err(SealError::NotAReplica),
+            true if self.expires_ms <= now_ms => Err(SealError::Expired),
+            true => Ok(()),
+        }
+    }
+
+    pub(crate) fn seal(
+        &self,
+        federation: &PublicKey,
+        terms: &Terms,
+        share: &Share,
+        rng: &mut impl CryptoRng,
+    ) -> Option<Sealed> {
+        let vector = share.vector.as_ref().map_or(&[][..], |it| it);
+        let (encapsulated, ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, X25519>(
+            &OpModeS::Base,
+            &Deserializable::from_bytes(&self.key).ok()?,
+            &self.message(federation),
+            &Zeroizing::new([&share.seed[..], vector].concat()),
+            &terms.encode(),
+            rng,
+        )
+        .ok()?;
+        Some(Sealed {
+            key: self.id(),
+            encapsulated: encapsulated.to_bytes().into(),
+            ciphertext: ciphertext.into(),
+        })
+    }
+
+    fn message(&self, federation: &PublicKey) -> Vec<u8> {
+        let (relay, expires) = (self.relay.0.to_be_bytes(), self.expires_ms.to_be_bytes());
+        [&federation.0[..], &relay, &expires, &self.key].concat()
+    }
+}
+
+impl Sealed {
+    /// The length of a seed's ciphertext.
+    pub const SEED_BYTES: usize = 32 + 16;
+
+    /// The length of the long share's, for so many channels.
+    pub fn long_bytes(channels: u16) -> usize {
+        Self::SEED_BYTES + vector_bytes(channels.into())
+    }
+}
+
+impl Terms {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = [&self.bucket.0.to_be_bytes()[..], &self.layout.0].concat();
+        bytes.extend(self.front.iter().flat_map(|it| it.0.to_be_bytes()));
+        bytes
+    }
+}

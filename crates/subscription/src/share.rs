@@ -1,0 +1,90 @@
+//! One replica's part of a question, and the hashes and masks on which she and the phone must agree.
+
+use ctr::cipher::{KeyIvInit, StreamCipher};
+use lantern_protocol::{Bucket, Hash, LayoutId, PageNumber, Settings};
+use zeroize::Zeroizing;
+
+/// The channels that one subscription reads.
+pub const SLOTS: usize = 2;
+/// The two sums of products that end an answer.
+pub(crate) const CHECK_BYTES: usize = 16;
+
+pub(crate) type Seed = Zeroizing<[u8; 32]>;
+
+/// It stands for a *vector*: a weight of 8 bytes for each channel, and then for each slot a bit for
+/// each channel. It is wiped on drop, and cannot be printed or stored.
+#[derive(Clone)]
+pub struct Share {
+    pub(crate) bucket: Bucket,
+    pub(crate) layout: LayoutId,
+    pub(crate) seed: Seed,
+    /// The long share's vector. Any other's comes from its seed.
+    pub(crate) vector: Option<Zeroizing<Vec<u8>>>,
+}
+
+/// What an answer is bound to. The head fixes the whole table, so no mask ever covers two.
+#[derive(Clone, Copy)]
+pub(crate) struct Binding {
+    pub head: Hash,
+    pub layout: LayoutId,
+    pub number: PageNumber,
+}
+
+/// For each slot a *row*, which is a column and then 1 if it is absent or else 0; and then the check.
+pub fn answer_bytes(settings: &Settings) -> usize {
+    SLOTS * row_bytes(settings) + CHECK_BYTES
+}
+
+pub(crate) fn row_bytes(settings: &Settings) -> usize {
+    usize::from(settings.column_bytes) + 1
+}
+
+pub(crate) fn vector_bytes(channels: usize) -> usize {
+    8 * channels + SLOTS * channels.div_ceil(8)
+}
+
+pub(crate) fn xor(sum: &mut [u8], bytes: &[u8]) {
+    sum.iter_mut().zip(bytes).for_each(|(sum, it)| *sum ^= it);
+}
+
+impl Share {
+    pub fn bucket(&self) -> Bucket {
+        self.bucket
+    }
+
+    pub fn layout(&self) -> LayoutId {
+        self.layout
+    }
+
+    /// Whether it holds a whole vector, and not just a seed.
+    pub fn is_long(&self) -> bool {
+        self.vector.is_some()
+    }
+
+    pub(crate) fn write_vector(&self, out: &mut [u8]) {
+        match &self.vector {
+            Some(vector) => out.copy_from_slice(vector),
+            None => stream(&[b"lantern share\0", &*self.seed]).write_keystream(out),
+        }
+    }
+
+    pub(crate) fn add_mask(&self, page: &Binding, answer: &mut [u8]) {
+        let (label, number) = (b"lantern answer\0", page.number.0.to_be_bytes());
+        stream(&[label, &*self.seed, &page.head.0, &page.layout.0, &number])
+            .apply_keystream(answer);
+    }
+}
+
+impl Binding {
+    /// The hash of a channel's row, as two elements of the field.
+    pub fn row_hash(&self, channel: u16, row: &[u8]) -> [u64; 2] {
+        let (label, channel) = (b"lantern checked\0", channel.to_be_bytes());
+        let hash = Hash::of(&[label, &self.layout.0, &self.head.0, &channel, row]);
+        let halves = hash.0.as_chunks().0;
+        [halves[0], halves[1]].map(u64::from_le_bytes)
+    }
+}
+
+fn stream(parts: &[&[u8]]) -> ctr::Ctr32LE<aes::Aes128Enc> {
+    KeyIvInit::new(&Hash::of(parts).start::<16>().into(), &Default::default())
+}
