@@ -173,7 +173,7 @@ impl Contact {
         member: &MemberKey,
         device: &VerifyingKey,
         page: &Columns,
-        earlier: &[Columns],
+        earlier: &(impl AsRef<[Columns]> + ?Sized),
     ) -> Vec<Verified> {
         let window = window(page, earlier);
         let Some(keys) = Self::keys(
@@ -230,7 +230,7 @@ impl Contact {
         &mut self,
         device: &VerifyingKey,
         page: &Columns,
-        earlier: &[Columns],
+        earlier: &(impl AsRef<[Columns]> + ?Sized),
     ) -> Vec<Verified> {
         let window = window(page, earlier);
         if !page.is_short() {
@@ -413,11 +413,11 @@ impl Contact {
 /// `page`, and then those of `earlier` in which a segment may lie whose link it gives.
 fn window<'a>(
     page: &'a Columns,
-    earlier: &'a [Columns],
+    earlier: &'a (impl AsRef<[Columns]> + ?Sized),
 ) -> impl Iterator<Item = &'a Columns> + Clone {
     let reach = page.number().saturating_sub(LOOKBACK_PAGES);
-    let earlier = earlier.iter().rev().filter(move |it| it.number() >= reach);
-    std::iter::once(page).chain(earlier)
+    let earlier = std::iter::once(earlier).flat_map(|it| it.as_ref().iter().rev());
+    std::iter::once(page).chain(earlier.filter(move |it| it.number() >= reach))
 }
 
 impl fmt::Debug for Contact {

@@ -1,36 +1,23 @@
 //! Certificate and chain checks. A cursor moves only across a verified page that extends it.
 
-use std::ops::RangeInclusive;
-use std::sync::{Arc, OnceLock, Weak};
+mod channels;
+mod page;
 
-use bytes::Bytes;
-use lantern_notification::{Columns, Era, LOOKBACK_PAGES, Layout};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use lantern_notification::{Era, LOOKBACK_PAGES};
 use lantern_protocol::light::{BareRun, Digest, Run};
-use lantern_protocol::page::HEADER_BYTES;
-use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Hash, Header, Page, PageNumber, Round, SignedDirectory,
-};
+use lantern_protocol::{Bucket, Directories, Hash, Header, PageNumber, Round, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Trouble;
+pub use page::VerifiedPage;
+pub(crate) use page::{Followed, WeakPage};
 
 const REREAD_STEP_PAGES: u64 = 2048;
 
-/// A page of the expected bucket that a majority of its replicas signed. Cheap to clone.
-#[derive(Clone, Debug)]
-pub struct VerifiedPage(Arc<Checked<Whole>>);
-
-pub(crate) struct WeakPage(Weak<Checked<Whole>>);
-
-struct Whole {
-    certified: CertifiedPage,
-    /// The body lies within it.
-    encoded: Bytes,
-    /// Indexed by the first keeper that scans it.
-    columns: OnceLock<Columns>,
-}
-
-/// The digest of such a page, or of one that a replica says follows it.
+/// The digest of a certified page, or of one that a replica says follows it.
 #[derive(Clone, Debug)]
 pub(crate) struct ChainedDigest {
     checked: Arc<Checked<Digest>>,
@@ -67,99 +54,6 @@ pub(crate) struct Cursor {
     /// The page at `next` is from this round or a later one. Without this, relays that have been
     /// retired could go on under a round in which they still served.
     pub round: Round,
-}
-
-impl VerifiedPage {
-    /// Checks the bucket, and the certificate against the directory that the page names.
-    pub fn new(
-        directories: &Directories,
-        bucket: Bucket,
-        mut page: CertifiedPage,
-    ) -> Result<Self, Trouble> {
-        let header = page.page.header;
-        if header.bucket != bucket {
-            return Err(Trouble::WrongPage);
-        }
-        let (directory, era) = named_by(directories, &header)?;
-        let head = page.verify(&directory)?;
-        let encoded = page.encode();
-        page.page.body = encoded.slice(HEADER_BYTES..HEADER_BYTES + page.page.body.len());
-        Ok(Self(Arc::new(Checked {
-            page: Whole {
-                certified: page,
-                encoded,
-                columns: OnceLock::new(),
-            },
-            link: Link { header, head },
-            directory,
-            era,
-        })))
-    }
-
-    pub fn certified(&self) -> &CertifiedPage {
-        &self.0.page.certified
-    }
-
-    pub fn header(&self) -> &Header {
-        &self.0.link.header
-    }
-
-    /// The hash that the replicas signed.
-    pub fn head(&self) -> Hash {
-        self.0.link.head
-    }
-
-    /// The start of the page's round.
-    pub fn time_ms(&self) -> u64 {
-        self.0.time_ms()
-    }
-
-    /// The version that the page names.
-    pub(crate) fn directory(&self) -> &SignedDirectory {
-        &self.0.directory
-    }
-
-    pub(crate) fn era(&self) -> Era {
-        self.0.era
-    }
-
-    pub(crate) fn link(&self) -> &Link {
-        &self.0.link
-    }
-
-    pub(crate) fn encoded(&self) -> Bytes {
-        self.0.page.encoded.clone()
-    }
-
-    pub(crate) fn columns(&self) -> &Columns {
-        self.0.page.columns.get_or_init(|| {
-            let layout = Layout::of(&self.directory().settings);
-            let body = self.certified().page.body.clone();
-            Columns::new(self.header().number.0, self.time_ms(), layout, body).in_era(self.era())
-        })
-    }
-
-    /// Whether `page` is this one, to a phone with these directories.
-    pub(crate) fn stands_for(&self, directories: &Directories, page: &Page) -> bool {
-        let is_same = |(named, _): (SignedDirectory, Era)| named.id() == self.directory().id();
-        self.certified().page == *page && named_by(directories, &page.header).is_ok_and(is_same)
-    }
-
-    pub(crate) fn downgrade(&self) -> WeakPage {
-        WeakPage(Arc::downgrade(&self.0))
-    }
-}
-
-impl WeakPage {
-    pub fn upgrade(&self) -> Option<VerifiedPage> {
-        self.0.upgrade().map(VerifiedPage)
-    }
-}
-
-impl std::fmt::Debug for Whole {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.certified.fmt(f)
-    }
 }
 
 impl ChainedDigest {

@@ -47,6 +47,8 @@ pub enum Error {
     NotJoined(OrganizerId),
     #[error("organizer {0} has no enrolment {1} on this phone")]
     NoSuchEnrolment(OrganizerId, u32),
+    #[error("the federation has never had that pace, and has not announced it")]
+    NoSuchPace,
     #[error("there is no alert {0} in the inbox")]
     NoSuchAlert(AlertId),
     #[error("a cache is given as http://HOST[:PORT][/PATH], or the same with https")]

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
-use crate::chain::ChainedDigest;
+use crate::chain::{ChainedDigest, VerifiedPage};
 use crate::clock::Moment;
 use crate::report::Report;
 
@@ -91,9 +91,9 @@ fn bytes_of(report: &Report) -> usize {
     let digest_bytes = |it: &ChainedDigest| it.digest().starts().len() + OVERHEAD_BYTES;
     let contents = match report {
         Report::Pages(pages) | Report::Preview(pages) => {
-            pages.iter().map(|page| page.encoded().len()).sum()
+            pages.iter().map(VerifiedPage::bytes).sum()
         }
-        Report::Contradiction(page) | Report::Searched(page) => page.encoded().len(),
+        Report::Contradiction(page) | Report::Searched(page) => page.bytes(),
         Report::Digests { digests, .. } => digests.iter().map(digest_bytes).sum(),
         Report::Columns { columns, .. } => columns.iter().map(|(_, it)| it.len()).sum(),
         _ => 0,

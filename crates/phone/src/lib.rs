@@ -16,6 +16,7 @@
 mod buffered;
 mod chain;
 mod clock;
+mod consent;
 mod error;
 mod halves;
 #[cfg(unix)]
@@ -44,6 +45,7 @@ mod transport;
 mod verdict;
 
 pub use chain::VerifiedPage;
+pub use consent::Choice;
 pub use error::{Error, Trouble};
 pub use halves::{Clocks, KeeperHalf, ReaderHalf, RowChanges};
 pub use keeper::{

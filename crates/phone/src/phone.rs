@@ -13,6 +13,7 @@ use lantern_protocol::{Directories, OrganizerId, PageNumber};
 
 use crate::chain::Cursor;
 use crate::clock::{Moment, Zone};
+use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
@@ -62,13 +63,12 @@ impl Phone {
         Ok(phone)
     }
 
-    /// A simulated phone, whose storage lasts as long as the value.
+    /// A simulated phone, whose storage lasts as long as the value. It agrees to every pace.
     pub fn in_memory(directories: Directories, member: Member, first: PageNumber) -> Self {
         let record = Record::new(Some(Cursor::starting_at(first)), Moment::now());
-        Self {
-            state: State::new(directories, member, record),
-            store: None,
-        }
+        let mut state = State::new(directories, member, record);
+        state.consent = Consent::ALWAYS;
+        Self { state, store: None }
     }
 
     pub fn directories(&self) -> &Directories {
@@ -133,6 +133,12 @@ impl Phone {
     /// Alerts from a blocked organizer are skipped for good. She cannot tell.
     pub fn set_blocked(&mut self, organizer: OrganizerId, blocked: bool) -> Result<(), Error> {
         self.change(|state| state.set_blocked(organizer, blocked, Moment::now()))
+    }
+
+    /// Gives the member's word for a way of reading, at a pace that is in force or announced. A run
+    /// follows it within a few seconds.
+    pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
+        self.change(|state| state.agree(choice))
     }
 
     /// Erases these alerts and those that they correct, or none if one is not in the inbox. Returns
@@ -276,6 +282,7 @@ impl Phone {
             control.set_proxy(proxy(&state.preferences)?);
             control.offer_directories(&state.directories);
             let mut events = Vec::new();
+            state.heed_choices();
             state.announce(Moment::now(), &mut events);
             for (report, at) in batch {
                 state.apply(report, at, &mut events)?;

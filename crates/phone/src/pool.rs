@@ -59,8 +59,8 @@ impl Pool {
         if let Some((held, true)) = held {
             return Ok(held);
         }
-        let verified = VerifiedPage::new(directories, bucket, page)?;
-        let certificate = verified.certified().certificate.clone();
+        let verified = VerifiedPage::new(directories, bucket, page.clone())?;
+        let CertifiedPage { page, certificate } = page;
         let mut known = known.lock();
         if known.pages.len() > 2 * known.swept_pages {
             known.pages.retain(|_, (page, _)| page.upgrade().is_some());
@@ -68,7 +68,7 @@ impl Pool {
         }
         if let Some((held, passed)) = known.pages.get_mut(&key)
             && let Some(held) = held.upgrade()
-            && held.stands_for(directories, &verified.certified().page)
+            && held.stands_for(directories, &page)
         {
             passed.extend((passed.len() < MAX_CERTIFICATES).then_some(certificate));
             return Ok(held);

@@ -4,11 +4,12 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Bucket, Directories, PageNumber, SignedDirectory};
+use lantern_protocol::{Bucket, Directories, Directory, PageNumber, SignedDirectory};
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::chain::{ChainedDigest, ColumnId, Cursor, VerifiedPage};
+use crate::chain::{ChainedDigest, ColumnId, Cursor, Followed, VerifiedPage};
+use crate::consent::{Consent, Way};
 use crate::error::Trouble;
 use crate::transport::Source;
 
@@ -18,12 +19,15 @@ pub(crate) struct Start {
     #[serde(serialize_with = "write_files", deserialize_with = "read_files")]
     pub directories: Directories,
     pub bucket: Bucket,
+    pub choices: Choices,
     pub cursor: Option<Cursor>,
     /// The pages that whole reads fetch again after an upgrade, as far as the cursor has passed them.
     pub unsearched: Option<Range<u64>>,
     /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
     pub has_lookback: bool,
-    /// Whether it takes over from a reader whose reports were dropped.
+    /// Whether it takes over from another reader of the same run.
+    pub takes_over: bool,
+    /// Whether it must start well before the cursor, which would show how far the keeper had got.
     pub goes_back: bool,
     /// The earliest that the federation's time can be, if pages have shown it since the phone was last restarted, and else 0.
     pub known_ms: u64,
@@ -37,6 +41,21 @@ pub(crate) struct Start {
     pub first_day_ms: Option<u64>,
     #[serde(skip)]
     pub wanted: Wanted,
+}
+
+/// Only the member's own acts change these, and a new reader then takes over.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Choices {
+    /// One slot each, whether she is listed, blocked or neither.
+    pub followed: Vec<Followed>,
+    pub consent: Consent,
+}
+
+impl Choices {
+    /// How to read the pages that name `version`. `None` until the member has said.
+    pub fn way(&self, directories: &Directories, version: &Directory) -> Option<Way> {
+        self.consent.way(directories, version)
+    }
 }
 
 /// The columns that the keeper would like next, in order, for each [`Track`].

@@ -32,6 +32,8 @@ const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
 pub(crate) const ERASURE: Key = (11, 2);
 const NEEDED_FORMAT: Key = (11, 1);
+/// Without it, she has agreed to the whole pace alone.
+const CONSENT: Key = (12, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -44,7 +46,7 @@ pub(crate) struct Manifest {
     sum: u64,
 }
 
-/// The parts of a [`State`] that are stored.
+/// The parts of a [`State`] that the first release stored.
 pub(crate) struct Parts<'a> {
     pub member: &'a Member,
     pub preferences: &'a Preferences,
@@ -66,10 +68,14 @@ impl Rows {
             forks: &state.forks,
             directories: state.directories.iter().map(|it| &it.bytes()[..]).collect(),
         };
-        Self::of_parts(&parts, generation)
+        let mut rows = Self::of_parts(&parts);
+        rows.0.insert(CONSENT, encode(&state.consent));
+        rows.seal(generation);
+        rows
     }
 
-    pub fn of_parts(parts: &Parts<'_>, generation: u64) -> Self {
+    /// They have yet to be sealed.
+    pub fn of_parts(parts: &Parts<'_>) -> Self {
         let enrolments = parts.member.enrolments.iter();
         let opened = BTreeMap::from_iter(enrolments.map(|it| (it.number, it.contact.opened())));
         let mut rows = BTreeMap::from([
@@ -96,9 +102,7 @@ impl Rows {
                 .zip(parts.forks)
                 .map(|(number, fork)| ((FORK, number), encode(fork))),
         );
-        let mut rows = Self(rows);
-        rows.seal(generation);
-        rows
+        Self(rows)
     }
 
     /// Writes the manifest that makes these rows whole.
@@ -115,6 +119,7 @@ impl Rows {
         let (member, preferences) = self.get(MEMBER).ok_or(Error::Damaged)?;
         let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
         state.preferences = preferences;
+        state.consent = self.get(CONSENT).unwrap_or_default();
         state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.record.unsearched = self.get(UNSEARCHED).flatten();
         state.record.erasure = self.get(ERASURE).unwrap_or_default();

@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 
 use crate::chain::Cursor;
 use crate::clock::Moment;
+use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::keeper::{Event, Member, Record, State};
 use crate::options::Reads;
@@ -27,7 +28,7 @@ pub struct SimulatedPhone {
 
 impl SimulatedPhone {
     /// It will read from page `first`, or else all that is saved from `now_ms` on. It is offline,
-    /// and has just been restarted, so its first run asks a majority for the time.
+    /// and has just been restarted, so its first run asks a majority for the time. It agrees to every pace.
     pub fn new(
         directories: Directories,
         member: Member,
@@ -36,8 +37,10 @@ impl SimulatedPhone {
         now_ms: u64,
     ) -> Self {
         let record = Record::new(first.map(Cursor::starting_at), moment(now_ms));
+        let mut state = State::new(directories, member, record);
+        state.consent = Consent::ALWAYS;
         Self {
-            state: State::new(directories, member, record),
+            state,
             pool,
             run: None,
         }
@@ -46,6 +49,11 @@ impl SimulatedPhone {
     /// As a phone that has run since it was last restarted.
     pub fn trust_clock(&mut self, now_ms: u64) {
         self.state.record.time = Some((now_ms, moment(now_ms)));
+    }
+
+    /// For its next run.
+    pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
+        self.state.agree(choice)
     }
 
     pub fn directories(&self) -> &Directories {

@@ -9,6 +9,7 @@ use rand::CryptoRng;
 use super::clocks::{Clocks, Timekeeper};
 use super::wire::{self, Sent};
 use crate::clock::Moment;
+use crate::consent::Choice;
 use crate::error::Error;
 use crate::keeper::{
     EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Left, Member, Preferences, Record,
@@ -128,6 +129,7 @@ impl KeeperHalf {
     /// Try to store the changes, announce the events, and then call [`KeeperHalf::announced`].
     pub fn step(&mut self) -> Result<Vec<Event>, Error> {
         let (state, mut events, now) = (&mut self.state, Vec::new(), self.time.now());
+        state.heed_choices();
         state.announce(now, &mut events);
         for (sent, at) in self.queue.drain(..self.queue.len().min(STEP_REPORTS)) {
             let before = state.next_page();
@@ -151,8 +153,8 @@ impl KeeperHalf {
         self.state.unsaved = true;
     }
 
-    /// The start of a reader that must replace the present one, because reports were dropped. It must do
-    /// so at a time of its own, or relays could see how long the keeper took.
+    /// The start of a reader that must replace the present one, because reports were dropped or her
+    /// choices have changed. It must do so at a time of its own, or relays could see how long the keeper took.
     pub fn go_back(&mut self) -> Option<Vec<u8>> {
         self.state
             .go_back(self.time.now())
@@ -226,6 +228,11 @@ impl KeeperHalf {
     pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {
         let now = self.time.now();
         self.change(|state| state.set_blocked(id, blocked, now))
+    }
+
+    /// As [`crate::Phone::agree`].
+    pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
+        self.change(|state| state.agree(choice))
     }
 
     pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {

@@ -1,7 +1,7 @@
 //! The two halves of a phone, for a shell whose threads share no memory, such as a browser's workers.
 //!
 //! The shell carries bytes between them, stores the keeper's rows, and brings the clocks and the
-//! network. It must never make the reader wait for the keeper. Only whole reads are made.
+//! network. It must never make the reader wait for the keeper.
 
 mod clocks;
 mod keeper;

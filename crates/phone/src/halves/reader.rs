@@ -27,7 +27,7 @@ impl ReaderHalf {
             pool: Pool::NONE,
         };
         Self {
-            owes_going_back: start.goes_back,
+            owes_going_back: start.takes_over,
             reader: Reader::new(start, resources, now_ms),
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::{CertifiedPage, PageNumber, SignedDirectory};
+use lantern_protocol::{PageNumber, SignedDirectory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use crate::error::Trouble;
 use crate::keeper::State;
 use crate::report::Report;
 
-/// A [`Report`] of whole reads, with one page at most.
+/// A [`Report`] with one page at most.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Sent {
     Placed(PageNumber),
@@ -58,14 +58,9 @@ impl Sent {
         }]
     }
 
-    /// Each page is verified again, so that no [`VerifiedPage`] rests on the shell's word.
     pub fn into_report(self, state: &State) -> Result<Report, Trouble> {
-        let page = |bytes| {
-            VerifiedPage::new(
-                &state.directories,
-                state.bucket(),
-                CertifiedPage::decode(bytes)?,
-            )
+        let page = |bytes: Bytes| {
+            VerifiedPage::decode_own(&state.directories, state.bucket(), &mut &bytes[..])
         };
         Ok(match self {
             Self::Placed(first) => Report::Placed(first),

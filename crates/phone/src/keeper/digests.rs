@@ -106,7 +106,12 @@ impl Digests {
                 let layout = Layout::of(&page.directory().settings);
                 let column = Columns::new(id.page.0, page.time_ms(), layout, column.into())
                     .in_era(page.era());
-                let found = member.scan_columns(&self.devices, &column, &self.fetched, pass);
+                let found = member.scan_columns(
+                    &self.devices,
+                    |_| column.clone(),
+                    |_| self.fetched.clone(),
+                    pass,
+                );
                 if let Some(rank) = rank.filter(|_| found.is_empty()) {
                     self.wasted.note(id.page, rank);
                 }

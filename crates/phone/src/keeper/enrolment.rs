@@ -1,7 +1,9 @@
 //! One person's enrolment with one organizer. Several people may share a phone.
 
+use std::sync::OnceLock;
+
 use lantern_notification::{Contact, Pair, Reply};
-use lantern_protocol::{Hash, OrganizerId};
+use lantern_protocol::{ChannelKey, Hash, OrganizerId};
 use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
@@ -16,6 +18,8 @@ pub(crate) struct Enrolment {
     /// The invitation's hash and the reply to it, so that joining twice enrols once.
     pub answer: Option<Box<(Hash, Reply)>>,
     pub contact: Contact,
+    #[serde(skip)]
+    pub channel_key: OnceLock<ChannelKey>,
 }
 
 /// What the organizer last said of an enrolment.
@@ -55,6 +59,7 @@ impl Enrolment {
             blocks: Blocks::default(),
             answer: None,
             contact: Contact::new(pair),
+            channel_key: OnceLock::new(),
         }
     }
 

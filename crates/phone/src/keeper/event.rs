@@ -81,7 +81,8 @@ pub enum Event {
 }
 
 /// Proof for anyone that two histories were certified, so a replica lied: `offered` is the page after
-/// `held`, but names another head as its predecessor. Both are in their wire format.
+/// `held`, but names another head as its predecessor. Both are in their wire format. One that came by
+/// subscription is empty: it convinces this phone, and proves nothing to others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fork {
     pub page: PageNumber,

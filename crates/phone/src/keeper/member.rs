@@ -1,5 +1,6 @@
 //! A member's key and enrolments, and the search of verified pages for her alerts.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
@@ -7,7 +8,7 @@ use lantern_notification::{
     AlertId, Columns, Contact, Content, Era, Invitation, Layout, Leave, MemberKey, Notice, Pair,
     RATCHET_MS, Reply, Starts, Want,
 };
-use lantern_protocol::{Bucket, Directory, Hash, OrganizerId, PageNumber};
+use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +17,7 @@ use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
 use super::people::{People, Who};
 use super::window::{Devices, Window};
-use crate::chain::{ChainedDigest, ColumnId};
+use crate::chain::{ChainedDigest, ColumnId, Followed, VerifiedPage};
 use crate::error::Error;
 
 /// One key, and so one bucket, for any number of organizers and of people who share the phone.
@@ -73,6 +74,15 @@ pub(super) enum Pass {
     Back,
 }
 
+/// A look-back that is gathered only if a record needs it.
+struct Earlier<F>(LazyCell<Vec<Columns>, F>);
+
+impl<F: FnOnce() -> Vec<Columns>> AsRef<[Columns]> for Earlier<F> {
+    fn as_ref(&self) -> &[Columns] {
+        &self.0
+    }
+}
+
 impl Member {
     pub fn new(key: MemberKey) -> Self {
         Self {
@@ -87,6 +97,19 @@ impl Member {
 
     pub fn bucket(&self, directory: &Directory) -> Bucket {
         directory.settings.bucket_of(&self.key.public())
+    }
+
+    /// Once for each enrolment.
+    pub(crate) fn followed(&self, directory: &Directory) -> impl Iterator<Item = Followed> {
+        self.enrolments
+            .iter()
+            .map(|it| self.followed_by(it, directory))
+    }
+
+    fn followed_by(&self, enrolment: &Enrolment, directory: &Directory) -> Followed {
+        let id = enrolment.organizer;
+        let key = || ChannelKey::of(&directory.federation, &self.key.public(), id);
+        (id, *enrolment.channel_key.get_or_init(key))
     }
 
     /// Adds an enrolment whose pair the organizer already holds.
@@ -283,27 +306,46 @@ impl Member {
     }
 
     pub(super) fn search(&mut self, window: &Window, pass: Pass) -> Vec<Found> {
-        match window.columns.split_last() {
-            Some((page, earlier)) => self.scan_columns(&window.devices, page, earlier, pass),
+        match window.pages.split_last() {
+            Some((page, earlier)) => self.scan_page(&window.devices, page, earlier.iter(), pass),
             None => Vec::new(),
         }
     }
 
+    pub(super) fn scan_page<'a>(
+        &mut self,
+        devices: &Devices,
+        page: &VerifiedPage,
+        others: impl Iterator<Item = &'a VerifiedPage> + Clone,
+        pass: Pass,
+    ) -> Vec<Found> {
+        let earlier = |followed| others.clone().map(|it| it.columns(followed)).collect();
+        self.scan_columns(devices, |followed| page.columns(followed), earlier, pass)
+    }
+
+    /// `page` and `earlier` give one organizer's part of the page in hand, and of those around it.
     pub(super) fn scan_columns(
         &mut self,
         devices: &Devices,
-        page: &Columns,
-        earlier: &[Columns],
+        page: impl Fn(Followed) -> Columns,
+        earlier: impl Fn(Followed) -> Vec<Columns>,
         pass: Pass,
     ) -> Vec<Found> {
-        let (mut found, number) = (Vec::new(), PageNumber(page.number()));
+        let mut found = Vec::new();
         for index in 0..self.enrolments.len() {
-            let enrolment = &mut self.enrolments[index];
-            let organizer = enrolment.organizer;
-            let Some((name, device)) = devices.get(organizer) else {
+            let organizer = self.enrolments[index].organizer;
+            let Some(((name, device), directory)) = devices.get(organizer).zip(devices.directory())
+            else {
                 continue;
             };
-            let earlier = &devices.before_revocation(organizer, earlier);
+            let followed = self.followed_by(&self.enrolments[index], directory);
+            let (page, enrolment) = (&page(followed), &mut self.enrolments[index]);
+            let number = PageNumber(page.number());
+            let earlier = &Earlier(LazyCell::new(|| {
+                let (mut earlier, revoked_ms) = (earlier(followed), devices.revoked_ms(organizer));
+                earlier.retain(|it| revoked_ms.is_none_or(|ms| it.time_ms() < ms));
+                earlier
+            }));
             let scan = |contact: &mut Contact| contact.scan(&self.key, device, page, earlier);
             let completed = match pass {
                 Pass::InOrder => scan(&mut enrolment.contact),

@@ -40,6 +40,7 @@ impl State {
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.member.forget_ahead();
+        self.run.choices = self.choices();
         self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
         self.run.told_revoked = false;
@@ -62,12 +63,13 @@ impl State {
         self.start(now)
     }
 
-    /// What a new reader must start from, if reports of whole pages have just been found missing.
+    /// What a new reader must start from, if reports have just been found missing, or her choices have changed.
     pub fn go_back(&mut self, now: Moment) -> Option<Start> {
         self.run.gap.take_if(|gap| *gap == Gap::Found)?;
         (self.run.gap, self.run.level, self.run.heard) = (Some(Gap::Asked), false, now);
         self.run.preview = Preview::default();
         self.member.forget_ahead();
+        self.run.choices = self.choices();
         Some(self.start(now))
     }
 
@@ -81,7 +83,9 @@ impl State {
             cursor: self.progress.cursor,
             unsearched: self.pages_to_search(),
             has_lookback: self.run.is_whole && self.has_lookback(),
-            goes_back: self.run.gap.is_some(),
+            choices: self.run.choices.clone(),
+            takes_over: self.run.gap.is_some(),
+            goes_back: self.run.hides_place,
             known_ms: self.earliest_time_ms(now).unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.trusts_clock(now),
@@ -127,8 +131,11 @@ impl State {
         );
         self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
         match report {
-            Report::WentBack => self.run.gap = Some(Gap::Closing),
-            _ if matches!(self.run.gap, Some(Gap::Found | Gap::Asked)) => {}
+            Report::WentBack => {
+                self.run.gap = Some(Gap::Closing);
+                self.heed_choices();
+            }
+            _ if self.is_between_readers() => {}
             Report::Placed(first) => {
                 self.progress.cursor = Some(Cursor::starting_at(first));
                 (self.progress.as_of_ms, self.progress.last_page) = (None, None);
@@ -149,11 +156,10 @@ impl State {
                     if is_first || newest > Some(page.header().number.0) {
                         self.run.heard = now;
                     }
-                    let near = self.run.preview.add(&page, &self.window);
-                    let devices = &self.run.preview.devices;
-                    let found =
-                        self.member
-                            .scan_columns(devices, page.columns(), &near, Pass::Ahead);
+                    self.run.preview.add(&page);
+                    let (preview, passed) = (&self.run.preview, &self.window);
+                    let near = preview.near(page.header().number, passed);
+                    let found = (self.member).scan_page(&preview.devices, &page, near, Pass::Ahead);
                     self.keep(found, now, events);
                 }
             }
@@ -187,7 +193,7 @@ impl State {
                 }
             }
             Report::Dropped if self.run.is_whole => {
-                self.run.gap = Some(Gap::Found);
+                (self.run.gap, self.run.hides_place) = (Some(Gap::Found), true);
                 self.set_search_back();
                 // In case the run ends first.
                 self.read_again_from(self.next_page().unwrap_or_default(), &mut Vec::new());
@@ -203,6 +209,7 @@ impl State {
                 let is_new = self.directories.add(directory.clone())?;
                 self.record.needed_format = 0;
                 self.follow_repairs(directory.version, now);
+                self.heed_choices();
                 self.unsaved = true;
                 events.extend(is_new.then_some(Event::Directory(directory)));
             }
@@ -268,6 +275,12 @@ impl State {
     }
 
     fn advance(&mut self, page: VerifiedPage, now: Moment, events: &mut Vec<Event>) {
+        if (self.member.followed(page.directory())).any(|it| page.lacks(it)) {
+            self.run.gap = Some(Gap::Found);
+        }
+        if self.is_between_readers() {
+            return;
+        }
         self.window.push(page.clone());
         self.run.heard = now;
         let number = page.header().number;
@@ -275,8 +288,8 @@ impl State {
             let found = self.member.search(&self.window, Pass::Back);
             return self.keep(found, now, events);
         }
-        if self.run.gap.take().is_some() {
-            self.record.overflow = None;
+        if self.run.gap.take().is_some() && std::mem::take(&mut self.run.hides_place) {
+            self.record.overflow.take_if(|_| self.run.is_whole);
             self.checkpoint();
         }
         let found = self.member.search(&self.window, Pass::InOrder);
@@ -284,7 +297,7 @@ impl State {
         self.undo_drift(page.time_ms(), now);
         self.forget_before(page.era(), number, page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
-        self.progress.last_page = Some(page.encoded());
+        self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();
@@ -387,16 +400,18 @@ impl State {
             CertifiedPage::decode(Bytes::clone(held))
                 .is_ok_and(|it| it.page.header.number.next() == page)
         };
-        if let Some(held) = self
-            .progress
-            .last_page
-            .clone()
-            .filter(|it| is_new && comes_before(it))
-        {
+        let held = self.progress.last_page.clone().filter(comes_before);
+        let is_at_cursor =
+            (self.progress.cursor).is_some_and(|it| it.next == page && it.previous.is_some());
+        if is_new && (held.is_some() || (is_at_cursor && offered.whole().is_none())) {
             let fork = Fork {
                 page,
-                held: held.into(),
-                offered: offered.certified().encode().into(),
+                held: held.unwrap_or_default().into(),
+                offered: offered
+                    .whole()
+                    .map(CertifiedPage::encode)
+                    .unwrap_or_default()
+                    .into(),
             };
             self.forks.push(fork.clone());
             self.checkpoint();

@@ -22,13 +22,15 @@ use super::unsearched::Unsearched;
 use super::window::{Preview, Window};
 use crate::chain::Cursor;
 use crate::clock::{Moment, Zone};
+use crate::consent::Consent;
 use crate::error::Error;
-use crate::report::Wanted;
+use crate::report::{Choices, Wanted};
 
 pub(crate) struct State {
     pub directories: Directories,
     pub member: Member,
     pub preferences: Preferences,
+    pub consent: Consent,
     pub record: Record,
     pub inbox: Inbox,
     pub announcements: Announcements,
@@ -63,6 +65,10 @@ pub(super) struct Run {
     pub level: bool,
     pub is_whole: bool,
     pub gap: Option<Gap>,
+    /// Whether the next reader must not show where the keeper stood.
+    pub hides_place: bool,
+    /// What the reader began with.
+    pub choices: Choices,
     pub heard: Moment,
     /// Whether the reader has told it the time.
     pub has_time: bool,
@@ -85,7 +91,7 @@ pub(super) struct Run {
     pub told_unstored: bool,
 }
 
-/// How far a run with whole reads has got in making up for reports that were dropped.
+/// How far a run has got in replacing a reader whose reports were dropped, or that lacks a choice of hers.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Gap {
     Found,
@@ -172,6 +178,7 @@ impl Record {
 impl State {
     pub fn new(directories: Directories, member: Member, record: Record) -> Self {
         Self {
+            consent: Consent::on_joining(&directories),
             directories,
             member,
             preferences: Preferences::default(),

@@ -1,12 +1,11 @@
 //! Pages and organizers' keys, prepared once for any number of members to scan.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use ed25519_dalek::VerifyingKey;
-use lantern_notification::{Columns, LOOKBACK_PAGES};
-use lantern_protocol::{OrganizerId, SignedDirectory};
+use lantern_notification::LOOKBACK_PAGES;
+use lantern_protocol::{OrganizerId, PageNumber, SignedDirectory};
 
 use crate::chain::VerifiedPage;
 
@@ -15,14 +14,13 @@ use crate::chain::VerifiedPage;
 pub struct Window {
     /// Consecutive.
     pub(crate) pages: Vec<VerifiedPage>,
-    pub(super) columns: Vec<Columns>,
     pub(super) devices: Devices,
 }
 
 /// Pages that came out of order, as far as new ones may need them.
 #[derive(Default)]
 pub(super) struct Preview {
-    columns: BTreeMap<u64, Columns>,
+    pages: BTreeMap<u64, VerifiedPage>,
     pub devices: Devices,
 }
 
@@ -44,15 +42,9 @@ impl Window {
             .is_none_or(|newest| newest.header().number.next() != number)
         {
             self.pages.clear();
-            self.columns.clear();
         } else if self.pages.len() as u64 > LOOKBACK_PAGES {
             self.pages.remove(0);
-            self.columns.remove(0);
         }
-        if self.columns.len() as u64 == LOOKBACK_PAGES {
-            self.columns.reserve_exact(1);
-        }
-        self.columns.push(page.columns().clone());
         self.devices.set(page.directory());
         self.pages.push(page);
     }
@@ -63,21 +55,29 @@ impl Window {
 }
 
 impl Preview {
-    /// Returns the pages at hand in which the rest of an alert in this one may lie.
-    pub fn add(&mut self, page: &VerifiedPage, passed: &Window) -> Vec<Columns> {
+    pub fn add(&mut self, page: &VerifiedPage) {
         let number = page.header().number.0;
         let newest = self.newest().unwrap_or(0).max(number);
-        let is_near = |other: u64| other.abs_diff(number) <= LOOKBACK_PAGES;
-        (self.columns).retain(|other, _| is_near(*other) || *other + LOOKBACK_PAGES >= newest);
-        let others = passed.columns.iter().chain(self.columns.values());
-        let near = others.filter(|it| is_near(it.number())).cloned().collect();
-        self.columns.insert(number, page.columns().clone());
+        (self.pages).retain(|other, _| {
+            other.abs_diff(number) <= LOOKBACK_PAGES || *other + LOOKBACK_PAGES >= newest
+        });
+        self.pages.insert(number, page.clone());
         self.devices.set(page.directory());
-        near
+    }
+
+    /// The other pages at hand in which the rest of an alert in this one may lie.
+    pub fn near<'a>(
+        &'a self,
+        page: PageNumber,
+        passed: &'a Window,
+    ) -> impl Iterator<Item = &'a VerifiedPage> + Clone {
+        let others = passed.pages.iter().chain(self.pages.values());
+        others
+            .filter(move |it| (1..=LOOKBACK_PAGES).contains(&it.header().number.0.abs_diff(page.0)))
     }
 
     pub fn newest(&self) -> Option<u64> {
-        self.columns.keys().next_back().copied()
+        self.pages.keys().next_back().copied()
     }
 }
 
@@ -96,26 +96,18 @@ impl Devices {
         }
     }
 
-    /// Those of `others` in which the organizer's present key had not yet been revoked. Out of order
-    /// they may be later than the page in hand, and must then have been set before.
-    pub fn before_revocation<'a>(
-        &self,
-        id: OrganizerId,
-        others: &'a [Columns],
-    ) -> Cow<'a, [Columns]> {
+    /// When the organizer's present key was revoked, if a later version has been set before.
+    pub fn revoked_ms(&self, id: OrganizerId) -> Option<u64> {
         let key = |it: &SignedDirectory| it.organizer(id).map(|entry| entry.card.signing);
         let revokes = |it: &&SignedDirectory| {
             (self.directory.iter()).any(|own| own.version < it.version && key(own) != key(it))
         };
         let start_ms = |it: &SignedDirectory| it.settings.round_start_ms(it.activation);
-        match self.seen.iter().filter(revokes).map(start_ms).min() {
-            Some(ms) => others
-                .iter()
-                .filter(|it| it.time_ms() < ms)
-                .cloned()
-                .collect(),
-            None => Cow::Borrowed(others),
-        }
+        self.seen.iter().filter(revokes).map(start_ms).min()
+    }
+
+    pub fn directory(&self) -> Option<&SignedDirectory> {
+        self.directory.as_ref()
     }
 
     /// An organizer's name and key, unless she has been removed.

@@ -18,7 +18,7 @@ fn a_shared_pool_gives_the_same_verdict_on_any_page_as_none() {
     };
     let held = verdict(&pool, &world.directories, BUCKET, &good).unwrap();
     let again = verdict(&pool, &world.directories, BUCKET, &good).unwrap();
-    assert!(std::ptr::eq(held.certified(), again.certified()));
+    assert!(std::ptr::eq(held.header(), again.header()));
     assert!(verdict(&pool, &world.first_directory, BUCKET, &good).is_none());
     assert!(verdict(&pool, &world.directories, Bucket(1), &good).is_none());
     for at in 0..good.len() {

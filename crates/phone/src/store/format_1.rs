@@ -73,7 +73,9 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
             forks: &decode(&values("forks")?)?,
             directories: directories.iter().map(|file| &file[..]).collect(),
         };
-        table::write(transaction, &Rows::default(), &Rows::of_parts(&parts, 0))?;
+        let mut rows = Rows::of_parts(&parts);
+        rows.seal(0);
+        table::write(transaction, &Rows::default(), &rows)?;
     }
     Ok(transaction.execute_batch(DROP)?)
 }

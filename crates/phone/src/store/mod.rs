@@ -29,13 +29,12 @@ use crate::chain::VerifiedPage;
 use crate::error::Error;
 use crate::keeper::{State, Window};
 use crate::rows::{MEMBER, Rows};
-use crate::transport::read_page;
 pub(crate) use bookmark::Bookmark;
 use database::{Contents, Database, is_full};
 pub(crate) use run_lock::RunLock;
 
 const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
-/// The pages before the cursor at which a run ended. They are public and verify themselves.
+/// The pages before the cursor at which a run ended. Damage to them is noticed.
 const LOOKBACK_FILE: &str = "lookback.pages";
 const SEARCHED_FILE: &str = "searched.pages";
 
@@ -273,11 +272,7 @@ impl Store {
 
     /// It only saves data, so a full disk is no failure.
     fn save_pages(&self, name: &str, window: &Window) {
-        let pages: Vec<_> = window
-            .pages
-            .iter()
-            .map(|it| it.certified().encode())
-            .collect();
+        let pages: Vec<_> = window.pages.iter().map(VerifiedPage::encoded).collect();
         _ = files::replace(&self.folder.join(name), &pages.concat());
     }
 
@@ -285,8 +280,10 @@ impl Store {
     fn pages(&self, name: &str, state: &State) -> Option<Window> {
         let file = fs::read(self.folder.join(name)).ok()?;
         let (mut rest, mut window) = (&file[..], Window::default());
-        while let Some(page) = read_page(&mut rest, None).ok()? {
-            window.push(VerifiedPage::new(&state.directories, state.bucket(), page).ok()?);
+        while !rest.is_empty() {
+            window.push(
+                VerifiedPage::decode_own(&state.directories, state.bucket(), &mut rest).ok()?,
+            );
         }
         Some(window)
     }

@@ -185,7 +185,7 @@ impl Feed {
             None => self.asked.from.is_none_or(|from| from <= number.0),
         };
         if is_new {
-            let column_bytes = page.certified().page.column_bytes;
+            let column_bytes = page.directory().settings.column_bytes;
             self.highest = Some((Cursor::after(page.link()), column_bytes));
             self.highest_ms = now_ms;
         } else if number.0 >= self.lowest {
