@@ -131,7 +131,12 @@ impl Backfill {
     }
 
     /// The next request, if one is due. `peers` are those in touch.
-    pub fn request(&mut self, peers: &[RelayId], now_ms: u64) -> Option<(RelayId, Vec<u64>)> {
+    pub fn request(
+        &mut self,
+        peers: &[RelayId],
+        now_ms: u64,
+        transfer_ms: u64,
+    ) -> Option<(RelayId, Vec<u64>)> {
         let is_resting = now_ms < self.rest_until_us / 1_000;
         if is_resting || peers.is_empty() || self.reply_due_ms.is_some_and(|due_ms| now_ms < due_ms)
         {
@@ -155,7 +160,7 @@ impl Backfill {
             (self.unhelpful, self.retry_at_ms) = (0, now_ms + RETRY_MS);
             return None;
         }
-        self.reply_due_ms = Some(now_ms + REPLY_WAIT_MS);
+        self.reply_due_ms = Some(now_ms + REPLY_WAIT_MS + transfer_ms);
         Some((peers[self.asked % peers.len()], numbers))
     }
 

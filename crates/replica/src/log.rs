@@ -57,6 +57,12 @@ impl Entry {
     }
 }
 
+impl Proposal {
+    pub(crate) fn bytes(&self) -> usize {
+        self.columns.iter().map(|page| page.len()).sum()
+    }
+}
+
 impl Chain {
     pub fn to_raft(&self, membership: &Membership) -> Snapshot {
         let mut snapshot = Snapshot {

@@ -6,6 +6,8 @@ use std::ops::Range;
 const FIRST_PAGES_PER_TICK: u64 = 8;
 /// Later ones take 36 minutes for a day's.
 const PAGES_PER_TICK: u64 = 1;
+/// A round counts as one page for every so many bytes, so the light pace's take longer and cost the same.
+const PAGE_BYTES: usize = 32 << 10;
 /// Keeps a short archive from being read without a pause.
 const PASS_EVERY_MS: u64 = 30_000;
 
@@ -14,6 +16,8 @@ pub(crate) struct Scrub {
     /// This pass has yet to read the pages below this one.
     cursor: u64,
     passes: u64,
+    /// Pages that have been read and that later ticks must pay for.
+    owed: u64,
     next_pass_ms: u64,
     /// The version of the group for which the first pass was made.
     audited: u32,
@@ -36,8 +40,8 @@ impl Scrub {
         self.audited == version && self.has_made_a_pass
     }
 
-    /// The pages to read at this tick. Each pass goes from the newest of `kept` to the oldest.
-    pub fn due(&mut self, kept: Range<u64>, now_ms: u64) -> Range<u64> {
+    /// Each pass goes from the newest of `kept` to the oldest. `read` checks a round, and gives its bytes.
+    pub fn tick(&mut self, kept: Range<u64>, now_ms: u64, mut read: impl FnMut(u64) -> usize) {
         if self.cursor <= kept.start && now_ms >= self.next_pass_ms {
             (self.cursor, self.next_pass_ms) = (kept.end, now_ms + PASS_EVERY_MS);
             self.passes += 1;
@@ -47,9 +51,30 @@ impl Scrub {
         } else {
             PAGES_PER_TICK
         };
-        let end = self.cursor;
-        self.cursor = end.saturating_sub(step).max(kept.start);
+        self.owed = self.owed.saturating_sub(step);
+        while self.owed < step && self.cursor > kept.start {
+            self.cursor -= 1;
+            self.owed += (read(self.cursor) / PAGE_BYTES).max(1) as u64;
+        }
         self.has_made_a_pass |= self.cursor <= kept.start;
-        self.cursor..end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_rounds_are_read_at_the_same_bytes_a_second() {
+        for (round_bytes, rounds) in [(200, 8000), (27_000, 8000), (660_000, 400)] {
+            let (mut scrub, mut read) = (Scrub::default(), Vec::new());
+            for tick in 0..1000 {
+                scrub.tick(0..10_000, tick * 50, |number| {
+                    read.push(number);
+                    round_bytes
+                });
+            }
+            assert!(read.into_iter().eq((10_000 - rounds..10_000).rev()));
+        }
     }
 }

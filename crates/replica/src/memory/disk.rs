@@ -118,12 +118,14 @@ impl Store for SharedDisk {
         self.0.borrow().contents.pages.get(&number).cloned()
     }
 
-    fn is_intact(&self, number: u64) -> bool {
-        self.0.borrow().contents.pages.contains_key(&number)
+    fn check(&self, number: u64) -> Option<usize> {
+        Some(self.0.borrow().contents.pages.get(&number)?.bytes())
     }
 
     fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
-        numbers.filter(|&number| !self.is_intact(number)).collect()
+        numbers
+            .filter(|&number| self.check(number).is_none())
+            .collect()
     }
 
     fn pages(&self) -> Range<u64> {

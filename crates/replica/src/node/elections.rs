@@ -3,6 +3,7 @@
 use lantern_protocol::{RelayId, Round};
 use rand::RngExt;
 
+use super::compaction::weight;
 use super::state::Node;
 use super::timing::{ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS};
 use crate::chain::{Chain, Command, Proposal};
@@ -173,13 +174,13 @@ impl<S: Store> Node<S> {
         commit: u64,
     ) -> usize {
         let base = self.log().base.applied.index;
-        let mut held = self.log().proposals_after(base).count() as u64;
+        let mut held: u64 = self.log().proposals_after(base).map(weight).sum();
         let held_until = self.log().last().index;
         // No peer's word counts here, so one right clock in a quorum is enough.
         let now_ms = self.now.wall_ms.max(self.log_time_ms());
         let acceptable = |(entry, index): &(&Entry, u64)| {
             let timely = entry.proposal().is_none_or(|proposal| {
-                held += u64::from(*index > held_until);
+                held += u64::from(*index > held_until) * weight(proposal);
                 let releases = *index <= held_until + 1 && self.would_release(proposal);
                 // Twice the leader's own limit, so that small clock errors do not matter.
                 (held <= self.max_logged_rounds() || releases)

@@ -160,23 +160,6 @@ impl<S: Store> Node<S> {
         Ok(())
     }
 
-    /// Drops old entries whose pages are all in the archive.
-    fn compact(&mut self) {
-        let archived = self.certifier.oldest().unwrap_or(u64::MAX);
-        let newest = self
-            .chain
-            .applied
-            .index
-            .saturating_sub(self.setup.compact_every);
-        let passed = |checkpoint: &mut Chain| {
-            checkpoint.applied.index <= newest && checkpoint.next_page <= archived
-        };
-        while let Some(checkpoint) = self.checkpoints.pop_front_if(passed) {
-            self.raft.mut_store().compact(checkpoint);
-            self.writes.must_rewrite = true;
-        }
-    }
-
     fn send_raft(&mut self, messages: Vec<Message>, emit: &mut impl FnMut(Event)) {
         for raw in messages {
             if let (Some(to), Some(message)) = (relay_id(raw.to), RaftMessage::from_raft(&raw)) {

@@ -4,6 +4,7 @@
 //! [`Node::tick`] every [`TICK_MS`]) and then calls [`Node::flush`], which writes what they changed
 //! and only then lets out what depends on it.
 
+mod compaction;
 mod elections;
 mod flush;
 mod inputs;

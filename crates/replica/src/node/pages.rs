@@ -13,6 +13,9 @@ use crate::position::Position;
 use crate::status::Event;
 use crate::store::{Store, StoreError};
 
+/// What a lossy link between two relays still carries: 8 Mbit/s.
+const SLOW_BYTES_PER_MS: u64 = 1_000;
+
 impl<S: Store> Node<S> {
     /// Notes a page that a reader found damaged.
     pub fn repair(&mut self, number: u64) {
@@ -53,10 +56,7 @@ impl<S: Store> Node<S> {
                 term: entry.term,
                 index,
             };
-            // Shards take turns, so that a relay's compactions do not all sync at once.
-            if (index + u64::from(self.setup.shard.0)).is_multiple_of(self.setup.compact_every) {
-                self.checkpoints.push_back(self.chain.clone());
-            }
+            self.note_checkpoint(&entry);
         }
         self.senders
             .retain(|&index, _| index > self.chain.applied.index);
@@ -212,6 +212,13 @@ impl<S: Store> Node<S> {
         }
     }
 
+    /// How much longer an answer may take for having a round in it. Asking again sooner would bring copies.
+    pub(super) fn transfer_ms(&self) -> u64 {
+        let settings = &self.setup.directories.at_time(self.now.wall_ms).settings;
+        let page_bytes = u64::from(settings.pace) * u64::from(settings.column_bytes);
+        settings.buckets_of(self.setup.shard).len() as u64 * page_bytes / SLOW_BYTES_PER_MS
+    }
+
     pub(super) fn tick_pages(&mut self) {
         let now_ms = self.now.steady_ms;
         let (first, absent) = (self.store.pages().start, |numbers| {
@@ -221,17 +228,20 @@ impl<S: Store> Node<S> {
         if self.chain.membership.voters == [self.setup.me] {
             self.scrub.audit(self.chain.membership.version);
         }
-        (self.backfill).recheck(now_ms, |number| self.store.is_intact(number));
-        for number in self.scrub.due(self.settled_pages(), now_ms) {
-            if !self.backfill.wants(number) && !self.store.is_intact(number) {
-                self.repair(number);
-            }
-        }
+        (self.backfill).recheck(now_ms, |number| self.store.check(number).is_some());
+        let mut damaged = Vec::new();
+        self.scrub.tick(self.settled_pages(), now_ms, |number| {
+            let bytes =
+                (self.backfill.wants(number).then_some(0)).or_else(|| self.store.check(number));
+            damaged.extend(bytes.is_none().then_some(number));
+            bytes.unwrap_or(0)
+        });
+        damaged.into_iter().for_each(|number| self.repair(number));
         // The leader's uplink carries every live round, so it is asked last.
         let mut peers: Vec<RelayId> = self.gate.reports().map(|(peer, _)| peer).collect();
         peers.sort_by_key(|&peer| Some(peer) == self.leader());
         peers.extend(self.former.keys());
-        if let Some((peer, numbers)) = self.backfill.request(&peers, now_ms) {
+        if let Some((peer, numbers)) = self.backfill.request(&peers, now_ms, self.transfer_ms()) {
             self.outgoing.push((peer, Body::Fetch(numbers)));
         }
     }

@@ -168,7 +168,7 @@ impl<S: Store> Node<S> {
 
     pub(super) fn ask_for_proof(&mut self, leader: RelayId, number: u64) {
         if self.now.steady_ms >= self.proof.ask_again_ms {
-            self.proof.ask_again_ms = self.now.steady_ms + PROOF_WAIT_MS;
+            self.proof.ask_again_ms = self.now.steady_ms + PROOF_WAIT_MS + self.transfer_ms();
             let asked_before = self.proof.wanted.replace(PageNumber(number)).is_some();
             let in_touch = self.gate.reports().map(|(peer, _)| peer);
             let other = in_touch.choose(&mut self.rng).filter(|_| asked_before);

@@ -82,7 +82,7 @@ impl<S: Store> Node<S> {
             .overdue(now_ms.saturating_sub(ANSWER_WAIT_MS));
         let overdue: Vec<u64> = overdue.take(FETCH_PAGES).collect();
         if !overdue.is_empty() && now_ms >= self.signatures_due_ms {
-            self.signatures_due_ms = now_ms + ANSWER_WAIT_MS;
+            self.signatures_due_ms = now_ms + ANSWER_WAIT_MS + self.transfer_ms();
             overdue
                 .iter()
                 .for_each(|&number| self.ask_witnesses(number));

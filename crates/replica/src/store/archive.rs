@@ -1,9 +1,9 @@
 //! Certified pages on disk, found by number with no index in memory.
 //!
 //! Segment `N.pages` holds pages `N * 1024` onwards. It starts with [`HEADER`] and a table of
-//! pointers, `offset: u64, length: u32, crc32: u32` little-endian, which point at postcard
-//! [`Certified`] records appended in any order, each followed by [`RECORD_FORMAT`]. A record is never
-//! changed; a damaged one is appended again and its pointer repointed.
+//! pointers, `offset: u64, length: u32, crc32: u32` little-endian, which point at
+//! [records](record) appended in any order. A record is never changed; a damaged one is appended again
+//! and its pointer repointed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -20,16 +20,12 @@ use rustix::fs::{Advice, fadvise};
 
 use super::file::{check_version, header, sync};
 use super::interface::StoreError;
-use super::upgrade;
+use super::record;
 use crate::certified::Certified;
-use crate::encoding::encode;
 use crate::error::Error;
 use crate::message::{FETCH_PAGES, MAX_MESSAGE_BYTES};
 
 const HEADER: &[u8; 8] = &header(b"LNTPGS", 1);
-/// Records of releases 0.4.0 and 0.5.0 end in 3, those of 0.3.0 in 2 and earlier ones in nothing. One
-/// segment may hold all kinds.
-const RECORD_FORMAT: u8 = 4;
 pub(super) const SEGMENT_PAGES: u64 = 1024;
 /// The header takes the room of one pointer, so that no pointer straddles two sectors.
 const POINTER_BYTES: u64 = 16;
@@ -60,6 +56,23 @@ struct Shared {
     damaged: Mutex<BTreeSet<u64>>,
 }
 
+/// Where a record is.
+struct Pointer {
+    file: File,
+    offset: u64,
+    length: usize,
+    crc32: u32,
+}
+
+impl Pointer {
+    fn read(&self, offset: usize, length: usize) -> Option<Vec<u8>> {
+        let mut bytes = (offset.checked_add(length)? <= self.length).then(|| vec![0; length])?;
+        let start = self.offset.checked_add(offset as u64)?;
+        self.file.read_exact_at(&mut bytes, start).ok()?;
+        Some(bytes)
+    }
+}
+
 impl Archive {
     /// The numbers of the pages that can be asked for, the same for all of the shard's buckets.
     pub fn pages(&self) -> Range<u64> {
@@ -68,6 +81,9 @@ impl Archive {
 
     /// An encoded [`lantern_protocol::CertifiedPage`].
     pub fn page(&self, bucket: Bucket, number: PageNumber) -> Result<Bytes, ReadError> {
+        if let Some(page) = self.read_alone(bucket, number) {
+            return Ok(page);
+        }
         let mut pages = self.certified(number)?.pages.into_iter();
         let found = pages.find_map(|(of, page)| (of == bucket).then_some(page));
         found.ok_or(ReadError::NoSuchBucket)
@@ -108,8 +124,8 @@ impl Archive {
         self.read_record(number, false)
     }
 
-    pub(super) fn is_intact(&self, number: u64) -> bool {
-        self.read_record(number, true).is_some()
+    pub(super) fn check(&self, number: u64) -> Option<usize> {
+        Some(self.read_record(number, true)?.bytes())
     }
 
     pub(super) fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
@@ -133,30 +149,38 @@ impl Archive {
     /// `forget` drops the record from the kernel's cache afterwards, so that the next check reads
     /// the disk, and checking crowds out nothing.
     fn read_record(&self, number: u64, forget: bool) -> Option<Certified> {
-        let file = File::open(self.segment_path(number / SEGMENT_PAGES)).ok()?;
-        let mut pointer = [0; POINTER_BYTES as usize];
-        file.read_exact_at(&mut pointer, pointer_offset(number))
-            .ok()?;
-        let mut pointer = &pointer[..];
-        let (offset, length) = (pointer.get_u64_le(), pointer.get_u32_le() as usize);
-        let mut record = (length <= MAX_MESSAGE_BYTES).then(|| vec![0; length])?;
-        file.read_exact_at(&mut record, offset).ok()?;
-        let intact = crc32fast::hash(&record) == pointer.get_u32_le();
+        let pointer = self.pointer(number)?;
+        let bytes = pointer.read(0, pointer.length)?;
         if forget {
+            let length = (pointer.length as u64).try_into().ok();
             // It is only advice.
-            _ = fadvise(
-                &file,
-                offset,
-                (length as u64).try_into().ok(),
-                Advice::DontNeed,
-            );
+            _ = fadvise(&pointer.file, pointer.offset, length, Advice::DontNeed);
         }
-        let (mut certified, format): (Certified, _) =
-            intact.then(|| postcard::take_from_bytes(&record).ok())??;
-        if format != [RECORD_FORMAT] {
-            certified.receipt = upgrade::receipt(format, &certified.receipt)?;
-        }
-        (certified.number.0 == number).then_some(certified)
+        (crc32fast::hash(&bytes) == pointer.crc32).then_some(())?;
+        record::decode(&bytes).filter(|it| it.number.0 == number)
+    }
+
+    fn read_alone(&self, bucket: Bucket, number: PageNumber) -> Option<Bytes> {
+        self.pages().contains(&number.0).then_some(())?;
+        let pointer = self.pointer(number.0)?;
+        let read = |offset, length| pointer.read(offset, length);
+        record::page((bucket, number), pointer.length, read)
+    }
+
+    fn pointer(&self, number: u64) -> Option<Pointer> {
+        let file = File::open(self.segment_path(number / SEGMENT_PAGES)).ok()?;
+        let mut bytes = [0; POINTER_BYTES as usize];
+        file.read_exact_at(&mut bytes, pointer_offset(number))
+            .ok()?;
+        let mut bytes = &bytes[..];
+        let (offset, length) = (bytes.get_u64_le(), bytes.get_u32_le() as usize);
+        let crc32 = bytes.get_u32_le();
+        (length <= MAX_MESSAGE_BYTES).then_some(Pointer {
+            file,
+            offset,
+            length,
+            crc32,
+        })
     }
 
     fn segment_path(&self, segment: u64) -> PathBuf {
@@ -238,7 +262,7 @@ impl ArchiveWriter {
         if length < TABLE_END {
             file.write_all_at(HEADER, 0)?;
         }
-        let (offset, record) = (length.max(TABLE_END), encode(&(certified, RECORD_FORMAT)));
+        let (offset, record) = (length.max(TABLE_END), record::encode(certified));
         let mut pointer = Vec::new();
         pointer.put_u64_le(offset);
         pointer.put_u32_le(record.len() as u32);

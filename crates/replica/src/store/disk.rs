@@ -75,8 +75,8 @@ impl Store for DiskStore {
         self.archive().read(number)
     }
 
-    fn is_intact(&self, number: u64) -> bool {
-        self.archive().is_intact(number)
+    fn check(&self, number: u64) -> Option<usize> {
+        self.archive().check(number)
     }
 
     fn absent(&self, numbers: Range<u64>) -> Vec<u64> {

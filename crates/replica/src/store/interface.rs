@@ -35,7 +35,8 @@ pub(crate) trait Store {
     fn get(&self, number: u64) -> Option<Certified>;
 
     /// Whether the medium itself, and not a cache of it, gives the page back whole.
-    fn is_intact(&self, number: u64) -> bool;
+    /// It gives the bytes that an intact round has.
+    fn check(&self, number: u64) -> Option<usize>;
 
     /// Those of `numbers` that were never stored. It reads no page, and so is quick.
     fn absent(&self, numbers: Range<u64>) -> Vec<u64>;

@@ -6,6 +6,7 @@ mod disk;
 mod file;
 mod image;
 mod interface;
+mod record;
 #[cfg(test)]
 mod tests;
 mod upgrade;
