@@ -5,11 +5,14 @@
 //! columns. docs/subscriptions.md has the algebra, and docs/privacy.md the argument. Nothing here does I/O.
 
 mod field;
+pub mod frames;
+pub mod partner_frames;
 mod sealing;
 mod share;
 mod sharing;
 mod sums;
 mod table;
+pub mod wire;
 
 pub use sealing::{KEY_LIFE_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms};
 pub use share::{SLOTS, Share, answer_bytes};

@@ -1,0 +1,156 @@
+//! What a front and one of its partners say on their link, for all of the front's phones.
+//!
+//! Nothing here names a phone or its address. A partner forgets a front's shares when the link ends.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_protocol::{BodyHash, Header, Shard};
+
+use crate::frames::Trouble;
+use crate::wire::{self, Field, Frame, Malformed};
+use crate::{Sealed, SignedKey, Terms};
+
+/// Answers in one [`Batch`]. A page for more phones takes several.
+pub const MAX_BATCH: usize = 255;
+/// No frame on a link is longer.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+/// The end of the pages of a reading that follows new ones.
+pub const NO_END: u64 = u64::MAX;
+
+/// The front's name for a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ShareId(pub u32);
+
+/// The front's name for one reading of pages with one share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u32);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ToPartner {
+    /// Answers [`ToFront::Here`], so that the partner notices a dead link.
+    Heard,
+    Open {
+        share: ShareId,
+        terms: Terms,
+        sealed: Sealed,
+    },
+    /// Erases the share, and ends its readings.
+    Close {
+        share: ShareId,
+    },
+    /// Gets one answer for each page, in order. It may come straight after `Open`.
+    Read {
+        ticket: Ticket,
+        share: ShareId,
+        pages: Range<u64>,
+    },
+    Cancel {
+        ticket: Ticket,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ToFront {
+    /// Comes first, and then twice a second. It has the next page of each shard that both hold.
+    Here {
+        key: SignedKey,
+        shards: Vec<(Shard, u64)>,
+    },
+    Batch(Batch),
+    /// The reading has ended early.
+    Stopped {
+        ticket: Ticket,
+        trouble: Trouble,
+    },
+    /// The partner does not hold that share, and its readings have ended.
+    Dropped {
+        share: ShareId,
+        trouble: Trouble,
+    },
+}
+
+/// One page's answers.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Batch {
+    pub page: u64,
+    /// Only from the front's own share. It believes no partner about the page.
+    pub facts: Option<(Header, BodyHash)>,
+    pub tickets: Vec<Ticket>,
+    /// One for each ticket, back to back.
+    pub answers: Bytes,
+}
+
+wire::wrappers!(ShareId, Ticket, Shard);
+wire::fields!(Batch {
+    page,
+    facts,
+    tickets,
+    answers
+});
+
+impl Frame for ToPartner {
+    fn put(&self, out: &mut Vec<u8>) -> u8 {
+        match self {
+            Self::Heard => 1,
+            Self::Open {
+                share,
+                terms,
+                sealed,
+            } => wire::put!(out, 2, share, terms, sealed),
+            Self::Close { share } => wire::put!(out, 3, share),
+            Self::Read {
+                ticket,
+                share,
+                pages,
+            } => wire::put!(out, 4, ticket, share, pages),
+            Self::Cancel { ticket } => wire::put!(out, 5, ticket),
+        }
+    }
+
+    fn take(kind: u8, body: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(match kind {
+            1 => Self::Heard,
+            2 => wire::take!(
+                body,
+                Self::Open {
+                    share,
+                    terms,
+                    sealed
+                }
+            ),
+            3 => wire::take!(body, Self::Close { share }),
+            4 => wire::take!(
+                body,
+                Self::Read {
+                    ticket,
+                    share,
+                    pages
+                }
+            ),
+            5 => wire::take!(body, Self::Cancel { ticket }),
+            _ => return Err(Malformed),
+        })
+    }
+}
+
+impl Frame for ToFront {
+    fn put(&self, out: &mut Vec<u8>) -> u8 {
+        match self {
+            Self::Here { key, shards } => wire::put!(out, 1, key, shards),
+            Self::Batch(batch) => wire::put!(out, 2, batch),
+            Self::Stopped { ticket, trouble } => wire::put!(out, 3, ticket, trouble),
+            Self::Dropped { share, trouble } => wire::put!(out, 4, share, trouble),
+        }
+    }
+
+    fn take(kind: u8, body: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(match kind {
+            1 => wire::take!(body, Self::Here { key, shards }),
+            2 => Self::Batch(Field::take(body)?),
+            3 => wire::take!(body, Self::Stopped { ticket, trouble }),
+            4 => wire::take!(body, Self::Dropped { share, trouble }),
+            _ => return Err(Malformed),
+        })
+    }
+}
