@@ -10,16 +10,18 @@ from pathlib import Path
 
 from . import Invalid, member
 from .directory import Directory
-from .enrolment import accept
+from .enrolment import Pair, accept
 from .pages import Page
 from .pull import pull
 
 
-def readable(page: Page, organizer: int) -> member.Readable:
-    settings, device = page.directory.settings, page.directory.devices.get(organizer)
+def readable(page: Page, pair: Pair) -> member.Readable:
+    settings, device = page.directory.settings, page.directory.devices.get(pair.organizer)
     time_ms = page.round * settings["round_ms"]
     record_format = settings.get("record_format", 1)
-    return member.Readable(page.columns, time_ms, record_format, device, page.era)
+    channel = page.directory.channel(pair.organizer, pair.member)
+    columns = page.columns if channel is None else page.columns[channel : channel + 1]
+    return member.Readable(columns, time_ms, record_format, device, page.era)
 
 
 def join(state: Path, invitation: str) -> None:
@@ -42,7 +44,7 @@ def read(state: Path, directory_file: Path) -> None:
         except (Invalid, OSError, HTTPException, ValueError, KeyError, TypeError) as error:
             print(f"{relay.address!r}: {error}", file=sys.stderr)
             continue
-        for alert in member.alerts(pair, [readable(page, pair.organizer) for page in log]):
+        for alert in member.alerts(pair, [readable(page, pair) for page in log]):
             print(json.dumps(asdict(alert)))
         return
     raise Invalid("no replica served a valid log")

@@ -56,6 +56,7 @@ class Directory:
         self.activation: int = signed["activation"]
         self.settings: dict[str, int] = signed["settings"]
         self.shards: list[list[int]] = signed["shards"]
+        self.layout: dict[int, int] | None = dict(signed["layout"]) if "layout" in signed else None
         self.relays: dict[int, Relay] = {
             relay["id"]: Relay(bytes.fromhex(relay["card"]["signing"]), relay["public_address"])
             for relay in signed["relays"]
@@ -67,6 +68,17 @@ class Directory:
     def bucket(self, member: bytes) -> int:
         digest = hashlib.sha256(b"lantern bucket\0" + member).digest()
         return int.from_bytes(digest[:8]) % self.settings["buckets"]
+
+    def channel(self, organizer: int, member: bytes) -> int | None:
+        """The column in which the organizer writes to the member, if a layout gives her any."""
+        if not self.layout or organizer not in self.layout:
+            return None
+        named = b"lantern channel\0" + self.federation + organizer.to_bytes(4) + member
+        state, place, jump = int.from_bytes(hashlib.sha256(named).digest()[:8]), 0, 0
+        while jump < self.layout[organizer]:
+            state = (state * 2862933555777941757 + 1) % 2**64
+            place, jump = jump, (jump + 1 << 31) // ((state >> 33) + 1)
+        return place + sum(count for other, count in self.layout.items() if other < organizer)
 
     def shard(self, bucket: int) -> int:
         return bucket * self.settings["shards"] // self.settings["buckets"]

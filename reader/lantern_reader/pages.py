@@ -8,6 +8,8 @@ from .directory import Directory, era
 from .enrolment import Era
 from .primitives import Fields
 
+PLACED = 64
+
 
 @dataclass(frozen=True)
 class Page:
@@ -54,11 +56,16 @@ def take(body: Fields, versions: list[Directory], bucket: int, before: Page | No
         raise Invalid("a repair has made the page void")
     signers = body.number(1)
     columns = [body.take(width) for _ in range(count)]
-    starts = b"".join(column[: directory.settings["digest_bytes"]] for column in columns)
-    head = sha256(
-        b"lantern page\0" + directory.federation + signed + root(columns, previous) + starts
-    )
-    certificate.take(body, signers, directory.replicas(bucket), head)
+    if signers & PLACED:
+        places = body.take(4 + (count + 7) // 8)
+        body_hash = sha256(b"lantern body\0" + previous + places + b"".join(columns))[:20]
+        head = sha256(b"lantern placed page\0" + directory.federation + signed + body_hash)
+    else:
+        starts = b"".join(column[: directory.settings["digest_bytes"]] for column in columns)
+        head = sha256(
+            b"lantern page\0" + directory.federation + signed + root(columns, previous) + starts
+        )
+    certificate.take(body, signers & ~PLACED, directory.replicas(bucket), head)
     if previous != (before.head if before else bytes(32)):
         raise Invalid("the page forks the log")
     return Page(

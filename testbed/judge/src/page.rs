@@ -30,6 +30,8 @@ pub struct Page<'a> {
     pub directory: u32,
     pub previous: Sha256,
     pub columns: Vec<&'a [u8]>,
+    /// A placed page's turn and absent marks. Empty for any other.
+    pub places: &'a [u8],
     is_aggregated: bool,
     certificate: &'a [u8],
 }
@@ -49,9 +51,12 @@ impl<'a> Page<'a> {
             "a page has an unknown format"
         );
         let body_end = 61 + column_bytes * number(58, 2) as usize;
-        let (is_aggregated, signers) = (header[60] >= 128, usize::from(header[60] % 128));
+        let (is_aggregated, signers) = (header[60] >= 128, usize::from(header[60] % 64));
+        let is_placed = header[60] & 64 != 0;
+        let places_end =
+            body_end + usize::from(is_placed) * (4 + number(58, 2).div_ceil(8) as usize);
         let certificate_bytes = 34 * signers + 32 * if is_aggregated { 1 } else { signers };
-        let wire = bytes.split_off(..body_end + certificate_bytes);
+        let wire = bytes.split_off(..places_end + certificate_bytes);
         let wire = wire.context("a page is cut short")?;
         Ok(Self {
             wire,
@@ -62,11 +67,19 @@ impl<'a> Page<'a> {
             previous: header[13..45].try_into()?,
             columns: wire[61..body_end].chunks(column_bytes).collect(),
             is_aggregated,
-            certificate: &wire[body_end..],
+            places: &wire[body_end..places_end],
+            certificate: &wire[places_end..],
         })
     }
 
     pub fn head(&self, published: &Published) -> Sha256 {
+        if !self.places.is_empty() {
+            let columns = self.columns.concat();
+            let body =
+                sha256(&[b"lantern body\0", &self.previous[..], self.places, &columns].concat());
+            let label = &b"lantern placed page\0"[..];
+            return sha256(&[label, &published.federation, &self.wire[..60], &body[..20]].concat());
+        }
         let root = self.subtree(0, self.columns.len().next_power_of_two());
         let mut parts = vec![
             &b"lantern page\0"[..],
