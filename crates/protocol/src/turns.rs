@@ -84,6 +84,15 @@ impl Share {
         }
     }
 
+    /// So many turns in so many pages, evenly spread.
+    pub fn part(turns: u64, pages: u64) -> Self {
+        Self {
+            lanes: turns,
+            cycle: pages,
+            ..Self::whole(1)
+        }
+    }
+
     /// The most rounds in which she has turns for so many columns in one bucket. Under a budget her
     /// alert pays for its own columns, and the lanes between them go at the resting pace.
     pub fn rounds(&self, columns: u64) -> u64 {
