@@ -32,11 +32,11 @@ const SPARE_WORKER_THREADS: usize = 16;
 pub struct SigningPermit(SemaphorePermit<'static>);
 
 impl SigningPermit {
-    /// An agent's work grows with its lanes, so it gets a thread for each, as far as they go.
-    pub async fn wait(lanes: usize) -> Self {
+    /// An agent's work grows with its columns in a page, so it gets a thread for each, as far as they go.
+    pub async fn wait(columns: usize) -> Self {
         static FREE: LazyLock<Semaphore> =
             LazyLock::new(|| Semaphore::new(QUEUED_PIECES * *SIGNERS));
-        let threads = FREE.acquire_many(lanes.clamp(1, *SIGNERS) as u32);
+        let threads = FREE.acquire_many(columns.clamp(1, *SIGNERS) as u32);
         Self(threads.await.expect("the semaphore is never closed"))
     }
 

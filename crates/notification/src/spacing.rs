@@ -1,4 +1,4 @@
-//! How far apart an organizer's columns land in a bucket.
+//! How far apart an organizer's columns land in a channel.
 
 use lantern_protocol::Share;
 use lantern_protocol::feed::SPAN_PAGES;
@@ -19,6 +19,8 @@ pub struct Spacing {
     pub(crate) reach: usize,
     /// And so many within [`SPAN_PAGES`].
     pub(crate) near: usize,
+    /// Whether anything goes again for the sake of that span.
+    pub(crate) keeps_near: bool,
 }
 
 impl Spacing {
@@ -26,6 +28,7 @@ impl Spacing {
     pub const NONE: Self = Self {
         reach: MOST_COLUMNS,
         near: MOST_COLUMNS,
+        keeps_near: true,
     };
 
     pub fn of(share: Share) -> Self {
@@ -36,6 +39,16 @@ impl Spacing {
         Self {
             reach: within(LOOKBACK_PAGES - SLACK_PAGES),
             near: within(SPAN_PAGES),
+            keeps_near: true,
+        }
+    }
+
+    /// A light reader's pages are so short that all which she looks back to are as good as near.
+    pub fn for_light_reads(share: Share) -> Self {
+        Self {
+            near: MOST_COLUMNS,
+            keeps_near: false,
+            ..Self::of(share)
         }
     }
 

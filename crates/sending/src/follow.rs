@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use lantern_protocol::{
-    CertifiedReceipt, Directories, PageNumber, RelayId, Round, Settings, Shard,
+    CertifiedReceipt, Directories, PageNumber, PublicKey, RelayId, Round, Settings, Shard,
 };
 use lantern_round::ToRelay;
 use rand::Rng;
@@ -30,12 +30,14 @@ const KEPT_RECEIPTS: usize = 8;
 /// An agent that is further behind starts again from the newest receipt. She has offered in few of
 /// the rounds that she skips, if any, and their columns are made again.
 const MOST_BACKLOG: u64 = 8;
-/// The next two offers can go before a round's receipt comes.
-const MOST_LAG_ROUNDS: u64 = 2;
+/// The next two offers can go before a page's receipt comes.
+const MOST_LAG_PAGES: u64 = 2;
 
 /// Times are on a clock that never jumps.
 pub struct Follower {
     shard: Shard,
+    /// The device's, whose offer each receipt must account for.
+    key: PublicKey,
     sources: [Source; SOURCES],
     /// Replicas that have been asked since the last receipt.
     tried: Vec<RelayId>,
@@ -65,9 +67,10 @@ struct Source {
 }
 
 impl Follower {
-    pub fn new(shard: Shard) -> Self {
+    pub fn new(shard: Shard, key: PublicKey) -> Self {
         Self {
             shard,
+            key,
             sources: Default::default(),
             tried: Vec::new(),
             next: None,
@@ -100,13 +103,14 @@ impl Follower {
         let is_next = self.next.is_none_or(follows)
             && !directories.is_void(self.shard, receipt.number, receipt.directory)
             && (directories.named(receipt.directory, receipt.round))
-                .is_ok_and(|directory| certified.verify(directory).is_ok());
+                .is_ok_and(|directory| certified.verify_for(directory, &self.key).is_ok());
         // A second copy is not checked, so a liar can keep its place. It has only one of the three.
         let is_copy = self.next == Some(receipt.number.next());
         // A replica that drips out old receipts is as good as silent.
-        let reach = receipt.round.0.saturating_add(MOST_LAG_ROUNDS);
+        let settings = &directories.at(receipt.round).settings;
+        let reach = (receipt.round.0).saturating_add(MOST_LAG_PAGES * settings.page_rounds());
         if (is_next || is_copy) && self.offered.is_none_or(|(_, last)| reach >= last.0) {
-            source.expires_ms = now_ms + silence_ms(&directories.at(receipt.round).settings);
+            source.expires_ms = now_ms + silence_ms(settings);
         }
         self.reached.insert(from, receipt.number);
         if is_next {

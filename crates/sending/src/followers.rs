@@ -1,6 +1,6 @@
 //! The followers of all shards, which take their turns on one [`Downlink`].
 
-use lantern_protocol::{Directory, RelayId, Settings, Shard};
+use lantern_protocol::{Directory, PublicKey, RelayId, Settings, Shard};
 use lantern_round::ToRelay;
 use rand::Rng;
 
@@ -14,9 +14,12 @@ pub struct Followers {
 }
 
 impl Followers {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, key: PublicKey) -> Self {
         Self {
-            shards: settings.all_shards().map(Follower::new).collect(),
+            shards: settings
+                .all_shards()
+                .map(|it| Follower::new(it, key))
+                .collect(),
             downlink: Downlink::default(),
         }
     }

@@ -1,8 +1,8 @@
 //! Where the columns for each shard's next offer wait: the only way that anything real reaches a link.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use lantern_protocol::committee::Seats;
 use lantern_protocol::{Round, Settings, Shard};
 use parking_lot::Mutex;
 
-use crate::CLOCK_TOLERANCE_MS;
+use crate::{Arrangement, CLOCK_TOLERANCE_MS, Portion};
 
 /// The sender holds a shard's lock only to swap a pointer, but it can lose its core while it does.
 pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
@@ -30,18 +30,19 @@ pub struct Plan {
     /// Which [`Sender`](crate::Sender) made it. Its packed columns mean nothing to any other.
     pub(crate) generation: u64,
     pub(crate) column_bytes: u16,
+    pub(crate) arrangement: Arrangement,
     /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.
     pub(crate) round: Option<Round>,
-    /// For each bucket, best first.
-    pub buckets: Vec<Vec<RealColumn>>,
+    /// For each channel of each bucket, best first.
+    pub channels: Vec<Vec<RealColumn>>,
 }
 
-/// The first `lanes` of each bucket in a plan have been offered.
+/// A portion of a plan has been offered.
 pub(crate) struct Taken {
     pub plan: Arc<Plan>,
     pub round: Round,
     pub seats: Option<Seats>,
-    pub lanes: usize,
+    portion: Portion,
     /// Freeing them is real work, so it is left to the sender.
     _others: Vec<Arc<Plan>>,
 }
@@ -58,6 +59,16 @@ pub struct Handoff {
     /// The links' last reading of the wall clock, and the first since it last jumped.
     read_ms: AtomicU64,
     steady_since_ms: AtomicU64,
+    /// The most [parts](crate::portion) that the links now offer in a page at the light pace.
+    ration: AtomicU16,
+}
+
+impl Taken {
+    /// For each channel, the real columns that went.
+    pub fn offered(&self) -> impl Iterator<Item = &[RealColumn]> {
+        let channels = self.plan.channels.iter().enumerate();
+        channels.map(|(nth, all)| &all[..all.len().min(self.portion.lanes_of(nth))])
+    }
 }
 
 impl Handoff {
@@ -67,7 +78,17 @@ impl Handoff {
             places: places.collect(),
             read_ms: 0.into(),
             steady_since_ms: 0.into(),
+            ration: u16::MAX.into(),
         }
+    }
+
+    /// `None` if her link carries them all.
+    pub fn set_ration(&self, parts: Option<u16>) {
+        self.ration.store(parts.unwrap_or(u16::MAX), SeqCst);
+    }
+
+    pub(crate) fn ration(&self) -> u16 {
+        self.ration.load(SeqCst)
     }
 
     /// The links read the clock many times a round, even while the sender gets no processor.
@@ -89,12 +110,13 @@ impl Handoff {
     pub fn take(
         &self,
         (shard, round, seats): (Shard, Round, Option<Seats>),
-        lanes: usize,
+        portion: Portion,
         column_bytes: u16,
     ) -> Option<Arc<Plan>> {
         let mut place = self.places[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
         let fits = |it: &&Arc<Plan>| {
-            it.column_bytes == column_bytes && it.round.map_or(seats.is_none(), |it| it == round)
+            (it.column_bytes, it.arrangement) == (column_bytes, portion.arrangement)
+                && it.round.map_or(seats.is_none(), |it| it == round)
         };
         let plan = match &*place {
             Place::Ready(plans) => plans.iter().find(fits)?.clone(),
@@ -104,7 +126,7 @@ impl Handoff {
             plan: plan.clone(),
             round,
             seats,
-            lanes,
+            portion,
             _others: match std::mem::replace(&mut *place, Place::Empty) {
                 Place::Ready(plans) => plans,
                 Place::Empty | Place::Taken(_) => Vec::new(),
@@ -128,13 +150,12 @@ impl Handoff {
     }
 
     /// For tests of what is offered: until the sender learns that a plan was taken, its round, and how
-    /// many real columns it gave each bucket.
+    /// many real columns it gave each channel.
     pub fn taken(&self, shard: Shard) -> Option<(Round, Vec<usize>)> {
         let Place::Taken(it) = &*self.places[usize::from(shard.0)].lock() else {
             return None;
         };
-        let counts = it.plan.buckets.iter().map(|all| all.len().min(it.lanes));
-        Some((it.round, counts.collect()))
+        Some((it.round, it.offered().map(<[_]>::len).collect()))
     }
 
     pub(crate) fn is_taken(&self, shard: Shard) -> bool {

@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_protocol::committee::DutyError;
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    Directories, Directory, PublicKey, Receipt, RelayId, Round, Selection, Shard, SignedDirectory,
+    CertifiedReceipt, Directories, Directory, PublicKey, RelayId, Round, Selection, Shard,
+    SignedDirectory,
 };
 use lantern_round::{Invite, Schedule, Task};
 
-use crate::Assignment;
 use crate::credit::Credit;
+#[allow(unused_imports)]
+use crate::interim::*;
 use crate::traffic::outage_ms;
-use crate::turns::{Turn, Turns};
+use crate::turns::{Fate, Turn, Turns};
+use crate::{Arrangement, Assignment};
 
 /// How far the agent's clock may be from the relays' before it stops offering.
 pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
@@ -21,6 +24,8 @@ pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
 const HELPERS_NEEDED: usize = 2;
 /// No lease reaches this far past a round that is running, whatever errors of the clock are tolerated.
 const FALSE_ROUND_MS: u64 = 60_000;
+/// A lost page is made up in a later round. Without a bound, a replica could have her upload in every one.
+const MOST_OFFERS_A_PAGE: u8 = 3;
 /// How often the invites that no second helper has confirmed are looked through.
 const SWEEP_MS: u64 = 250;
 
@@ -38,6 +43,10 @@ pub enum Rejection {
     Misdated,
     #[error("the directory does not list this device")]
     NotListed,
+    #[error("the layout has no channel of this organizer's")]
+    NoChannel,
+    #[error("the agent has made enough offers for this page")]
+    TooOften,
     #[error("the relay has published none of the agent's last offers, and another invites her")]
     PassedOver,
 }
@@ -45,6 +54,8 @@ pub enum Rejection {
 pub struct Invites {
     key: PublicKey,
     shards: Vec<ShardState>,
+    /// She may have answered up to this round before she started.
+    lease: Round,
     pending: BTreeMap<(Shard, Round), Vec<Pending>>,
     /// When each of those is due, if it has been confirmed.
     due: BTreeSet<(u64, Shard, Round)>,
@@ -55,8 +66,10 @@ pub struct Invites {
 
 #[derive(Clone)]
 struct ShardState {
-    /// The last round that has been answered, or may have been before a restart.
+    /// The last round that has been answered since the start.
     answered: Round,
+    /// The round in which that one's page was due, and how many offers she has made for it.
+    page: (Round, u8),
     /// Those of the newest receipt.
     leader: Option<RelayId>,
     newest: Option<Round>,
@@ -91,9 +104,10 @@ impl Pending {
 }
 
 impl Invites {
-    pub fn new(key: PublicKey, shards: u16, answered: Round) -> Self {
+    pub fn new(key: PublicKey, shards: u16, lease: Round) -> Self {
         let state = ShardState {
-            answered,
+            answered: Round::default(),
+            page: Default::default(),
             leader: None,
             newest: None,
             invited_under: 0,
@@ -103,6 +117,7 @@ impl Invites {
         Self {
             key,
             shards: vec![state; shards.into()],
+            lease,
             pending: BTreeMap::new(),
             due: BTreeSet::new(),
             swept_ms: 0,
@@ -112,7 +127,7 @@ impl Invites {
 
     pub fn last_answered(&self) -> Round {
         let answered = self.shards.iter().map(|shard| shard.answered);
-        answered.max().unwrap_or_default()
+        answered.fold(self.lease, Round::max)
     }
 
     /// `from` is who the link proved it to be, and `round_trip_ms` that link's.
@@ -158,9 +173,15 @@ impl Invites {
                 return Err(Rejection::PassedOver);
             }
         }
+        // Two offers for one round would show a committee what is real. A rota's leader gets only more
+        // random bytes, so there a restart costs no turn.
+        let is_leased = matches!(task, Task::Committee(_)) && covers(self.lease, round, directory);
         // The third helper's invite may well come after the offer.
-        if state.has_answered(round, directory) {
+        if is_leased || covers(state.answered, round, directory) {
             return Ok(());
+        }
+        if state.page == (directory.page_due(shard, round), MOST_OFFERS_A_PAGE) {
+            return Err(Rejection::TooOften);
         }
         let rivals = self
             .pending
@@ -211,19 +232,33 @@ impl Invites {
         Ok(())
     }
 
+    /// The link to `relay` has ended. If it led a rota, its successor may still ask for the round's offer.
+    pub fn handle_loss(&mut self, relay: RelayId) {
+        self.pending.retain(|&(shard, round), rivals| {
+            due_ms(rivals).map(|it| self.due.remove(&(it, shard, round)));
+            rivals.retain_mut(|it| {
+                let is_rota = it.leader().is_none();
+                it.inviters.retain(|inviter| !is_rota || *inviter != relay);
+                !it.inviters.is_empty()
+            });
+            self.due.extend(due_ms(rivals).map(|it| (it, shard, round)));
+            !rivals.is_empty()
+        });
+    }
+
     /// She has sent this offer on a rota.
     pub(crate) fn handle_turn(&mut self, (shard, round): (Shard, Round), turn: Turn) {
         (self.shards[usize::from(shard.0)].turns).handle_offer(round, turn);
     }
 
-    /// For a receipt that has been verified. If it settles an offer on a rota, returns whether columns
-    /// of that were dropped.
-    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Option<bool> {
+    /// For a receipt that has been verified. If it settles an offer on a rota, says how.
+    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt) -> Option<Fate> {
+        let receipt = &certified.receipt;
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.leader = receipt.seats.map(|seats| seats.leader());
         state.newest = Some(receipt.round);
         state.credit.handle_receipt(receipt);
-        state.turns.handle_receipt(receipt)
+        state.turns.handle_receipt(certified)
     }
 
     /// For a [`Follower::shared_round`](crate::Follower::shared_round).
@@ -253,6 +288,11 @@ impl Invites {
             if let Some(chosen) = state.choose(round, rivals, directory) {
                 self.untimely.clear();
                 let directory = directories.at(round);
+                let due = directory.page_due(shard, round);
+                state.page = (
+                    due,
+                    1 + state.page.1.min(MOST_OFFERS_A_PAGE - 1) * u8::from(state.page.0 == due),
+                );
                 let Some(entry) = directory.organizer_with_key(&self.key) else {
                     continue;
                 };
@@ -270,7 +310,7 @@ impl Invites {
                 return Some(Assignment {
                     task: chosen.task,
                     directory: directory.clone(),
-                    inviter: chosen.inviters[0],
+                    inviter: *chosen.inviters.last().expect("someone invited her"),
                     lanes,
                 });
             }
@@ -311,13 +351,6 @@ impl ShardState {
         .unwrap_or_default()
     }
 
-    /// A round that is far past this one was taken while her clock and a relay's were both ahead. To
-    /// wait for it would silence her for as long as they were wrong by.
-    fn has_answered(&self, round: Round, directory: &Directory) -> bool {
-        let reach = FALSE_ROUND_MS / u64::from(directory.settings.round_ms) + 2;
-        (self.answered.0.checked_sub(round.0)).is_some_and(|ahead| ahead <= reach)
-    }
-
     /// All agents that have heard the same choose the same.
     fn choose(
         &mut self,
@@ -325,7 +358,7 @@ impl ShardState {
         rivals: Vec<Pending>,
         directory: &Directory,
     ) -> Option<Pending> {
-        (!self.has_answered(round, directory)).then_some(())?;
+        (!covers(self.answered, round, directory)).then_some(())?;
         let has_credit = |leader| self.credit.allows(leader, round);
         let fit = |it: &Pending| it.due_ms().is_some() && it.leader().is_none_or(has_credit);
         let preference = |it: &Pending| (it.leader() != self.leader, it.task);
@@ -336,6 +369,13 @@ impl ShardState {
         }
         Some(chosen)
     }
+}
+
+/// Whether she is done with `round`, having answered up to `last`. If that is far past it, it was taken
+/// while her clock and a relay's were both ahead, and would silence her for as long as they were wrong by.
+fn covers(last: Round, round: Round, directory: &Directory) -> bool {
+    let reach = FALSE_ROUND_MS / u64::from(directory.settings.round_ms) + 2;
+    (last.0.checked_sub(round.0)).is_some_and(|ahead| ahead <= reach)
 }
 
 fn due_ms(rivals: &[Pending]) -> Option<u64> {
@@ -377,6 +417,9 @@ fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Resu
             directory: version, ..
         } if *version == directory.version => {}
         Task::Rota { .. } => return Err(DutyError::WrongDirectory.into()),
+    }
+    if Arrangement::of(directory, key).awaits_layout() {
+        return Err(Rejection::NoChannel);
     }
     directory
         .organizer_with_key(key)

@@ -1,4 +1,4 @@
-//! Using fewer lanes on a link that is too thin for them all.
+//! Using fewer lanes on a link that is too thin for them all. At the light pace, [parts](crate::portion) stand for lanes.
 //!
 //! The rule sees only which offers and receipts came late, and how much the links hold. Offers have one size, real or not, so it never follows
 //! the alerts.
@@ -20,9 +20,11 @@ const KEPT_WINDOWS: u64 = 4;
 /// A try ends once the links hold this fraction of a round's offers more than before it. Relays complain
 /// only seconds later, and the queue then takes as long again to drain.
 const QUEUED_DIVISOR: usize = 8;
-/// Windows without trouble before one more lane is tried. Each failed try doubles it, up to the most.
+/// Windows without trouble before more lanes are tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
+/// A try adds one lane for every so many, and at least one.
+const TRY_DIVISOR: u16 = 4;
 /// After so many windows without trouble, a link that was once too thin is like any other.
 const FORGETTING_WINDOWS: u32 = 32;
 /// After an outage, her links make their handshakes for about this long, and TCP carries her offers.
@@ -60,6 +62,8 @@ pub struct LaneLimit {
     calm_windows: u32,
     failed_tries: u32,
     is_trying: bool,
+    /// The lanes before the last try.
+    untried: u16,
     /// The offers of a try that failed are still queued, and make later ones late.
     is_draining: bool,
     /// The last window halved the lanes, so what is overdue from it has been answered.
@@ -96,7 +100,7 @@ impl LaneLimit {
                 (self.limit, self.calm_windows, self.is_trying) = (self.fallback, 0, false);
             }
         } else if self.is_trying && (self.is_troubled() || self.queued > self.queue_bound) {
-            self.end_try(listed);
+            self.end_try();
         }
         let most = match self.returning.contains(&round.0) {
             true => listed.div_ceil(2),
@@ -172,8 +176,8 @@ impl LaneLimit {
     }
 
     /// At the first signs, before a queue has built up.
-    fn end_try(&mut self, listed: u16) {
-        self.fall_to(self.limit.unwrap_or(listed).saturating_sub(1));
+    fn end_try(&mut self) {
+        self.fall_to(self.untried);
         self.failed_tries += 1;
         (self.is_trying, self.is_draining) = (false, true);
     }
@@ -200,7 +204,7 @@ impl LaneLimit {
             return;
         }
         if !is_calm && self.is_trying {
-            return self.end_try(listed);
+            return self.end_try();
         }
         if is_thin {
             return self.fall_to(lanes / 2);
@@ -219,8 +223,9 @@ impl LaneLimit {
         }
         let wait = FIRST_WAIT_WINDOWS.saturating_mul(2u32.saturating_pow(self.failed_tries));
         if self.limit.is_some() && self.calm_windows >= wait.min(MOST_WAIT_WINDOWS) {
-            self.is_trying = true;
-            self.limit = Some(lanes + 1).filter(|more| *more < listed);
+            (self.is_trying, self.untried) = (true, lanes);
+            let more = lanes.saturating_add((lanes / TRY_DIVISOR).max(1));
+            self.limit = Some(more).filter(|more| *more < listed);
         }
     }
 }

@@ -9,7 +9,7 @@ use lantern_protocol::{Round, Settings};
 use crate::CLOCK_TOLERANCE_MS;
 use crate::links::Now;
 
-/// How far ahead a lease reaches, and so the longest that a crashed agent waits to offer again.
+/// How far ahead a lease reaches, and so the longest that a crashed agent waits to offer to a committee.
 const LEASE_MS: u64 = 10_000;
 /// Renewal starts when this much is left, so a disk may stall this long before the lease falls behind.
 const RENEW_WITHIN_MS: u64 = 6_000;

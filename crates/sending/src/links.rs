@@ -14,19 +14,21 @@ use bytes::Bytes;
 use lantern_budget::Claimant;
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    CertifiedReceipt, Directories, PublicKey, Receipt, RelayId, Release, Round, Settings, Shard,
+    CertifiedReceipt, Directories, PublicKey, RelayId, Release, Round, Settings, Shard,
     SignedDirectory,
 };
-use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
+use lantern_round::{Invite, Refusal, Task, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
 use crate::lease::Lease;
+use crate::portion::Ration;
 use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
-use crate::turns::Turn;
+use crate::turns::{Fate, Turn};
 use crate::{
-    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, LaneLimit, Rejection,
+    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Outcome, Published,
+    Rejection,
 };
 
 /// An offer is dropped if its link has yet to send this many like it.
@@ -62,7 +64,7 @@ pub enum Output {
     Offer(RelayId, ToRelay),
     Notice(Notice),
     /// Write to the disk that she may have offered up to this round, and then call
-    /// [`Links::handle_lease`]. No offer waits for it. After a restart she offers in no round within the
+    /// [`Links::handle_lease`]. No offer waits for it. After a restart she offers to no committee within the
     /// lease that she is given, which must cover any that the disk has missed.
     Lease(Round),
     /// The time for whatever else goes by the clock, such as dialling.
@@ -74,7 +76,7 @@ pub enum Output {
 pub enum Notice {
     Offered(Task),
     /// Certified by a majority.
-    Receipt(Receipt),
+    Receipt(Outcome),
     /// The next version.
     Directory(SignedDirectory),
     Outage(Outage),
@@ -95,7 +97,7 @@ pub struct Links {
     directories: Directories,
     shared: Arc<Shared>,
     invites: Invites,
-    lanes: LaneLimit,
+    ration: Ration,
     followers: Followers,
     claimant: Claimant,
     /// The round that the lease ran through at the start.
@@ -113,6 +115,7 @@ pub struct Links {
 
 struct Made {
     task: Task,
+    directory: SignedDirectory,
     frames: Vec<(RelayId, ToRelay)>,
     due_ms: u64,
 }
@@ -139,8 +142,8 @@ impl Links {
                 may_dial: false.into(),
             }),
             invites: Invites::new(key, settings.shards, lease),
-            lanes: LaneLimit::default(),
-            followers: Followers::new(settings),
+            ration: Ration::new(settings),
+            followers: Followers::new(settings, key),
             claimant: Claimant::new(key),
             first_lease: lease,
             lease: Lease::new(lease),
@@ -179,6 +182,7 @@ impl Links {
     }
 
     pub fn handle_unlinked(&mut self, relay: RelayId) {
+        self.invites.handle_loss(relay);
         (self.followers).handle_loss(relay, &self.directories.latest().settings);
     }
 
@@ -280,7 +284,7 @@ impl Links {
 
     fn handle_refusal(&mut self, from: RelayId, (shard, round): (Shard, Round), refusal: Refusal) {
         if refusal == Refusal::Late {
-            self.lanes.handle_late(from, shard, round);
+            self.ration.limit.handle_late(from, shard, round);
         }
         if Flaw::BelievesAborts.is_planted() && refusal.ends_round() {
             self.believe_abort(shard, round);
@@ -301,13 +305,28 @@ impl Links {
         });
         if is_next {
             let receipt = &certified.receipt;
-            let was_dropped = self.invites.handle_receipt(receipt);
+            let fate = self.invites.handle_receipt(&certified);
             self.lease.handle_receipt(receipt.round, now);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
-            let is_left_out = receipt.seats.map_or(was_dropped, |_| {
-                let is_absent = leaves_out(receipt, &self.directories, &self.key);
-                Some(receipt.round > self.first_lease && is_absent)
-            });
+            let (published, is_left_out) = match (receipt.seats, fate) {
+                (Some(seats), _) => {
+                    let has_left_her_out = leaves_out(receipt, &self.directories, &self.key);
+                    let chosen = Published::Chosen {
+                        seats,
+                        buckets: receipt.buckets.clone(),
+                        key: receipt.key,
+                        has_left_her_out,
+                    };
+                    (
+                        chosen,
+                        Some(receipt.round > self.first_lease && has_left_her_out),
+                    )
+                }
+                (None, Some(Fate::Published(columns))) => {
+                    (Published::Columns(columns), Some(false))
+                }
+                (None, fate) => (Published::NOTHING, fate.map(|_| true)),
+            };
             let mut traffic = self.shared.traffic.lock();
             count(&mut traffic.receipt_sizes, bytes);
             let start_ms = self.settings().round_start_ms(receipt.round);
@@ -317,7 +336,14 @@ impl Links {
             if let Some(is_left_out) = is_left_out {
                 traffic.note_turn(shard, is_left_out.then_some(start_ms));
             }
-            (self.outputs).push_back(Output::Notice(Notice::Receipt(certified.receipt)));
+            let outcome = Outcome {
+                shard,
+                number: receipt.number,
+                round: receipt.round,
+                directory: receipt.directory,
+                published,
+            };
+            (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
         }
         self.restore_credit(shard);
     }
@@ -335,55 +361,55 @@ impl Links {
 
     /// An offer is made a little early, and released by the clock.
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
-        let task = *assignment.task();
+        let (task, directory) = (assignment.task, assignment.directory.clone());
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        let directory = self.directories.at(task.round());
-        let listed = directory.organizer_with_key(&self.key);
-        let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
-        let round_ms = u64::from(directory.settings.round_ms);
-        (self.lanes).expect_gaps_of(outage_ms(directory) / round_ms);
-        let lanes = self.lanes.lanes(task.round(), listed);
-        let frames = assignment.offers(lanes, &self.shared.handoff, rng);
+        let portion = self.ration.portion(&assignment, &self.key);
+        self.shared.handoff.set_ration(self.ration.parts());
+        let frames = assignment.offers(portion, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
         self.made.push_back(Made {
             task,
+            directory,
             frames,
             due_ms,
         });
     }
 
-    fn release(&mut self, Made { task, frames, .. }: Made, transport: &impl Transport, now: Now) {
+    fn release(
+        &mut self,
+        Made {
+            task,
+            directory,
+            frames,
+            ..
+        }: Made,
+        transport: &impl Transport,
+        now: Now,
+    ) {
         let (shard, round, relays) = (task.shard(), task.round(), frames.len());
         self.first_lease = self.first_lease.min(round);
-        (self.lanes).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
+        (self.ration.limit).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
         let size = |(_, it): &(RelayId, ToRelay)| serialized_size(it).expect("sized parts");
         let (bytes, largest) = (frames.iter().map(size))
             .fold((0, 0), |(sum, largest), it| (sum + it, it.max(largest)));
         for (relay, frame) in frames {
-            if let ToRelay::Offer {
-                offer: Offer::Columns(columns),
-                ..
-            } = &frame
+            if let ToRelay::Offer { offer, .. } = &frame
+                && let Some(turn) = Turn::of((relay, offer), (&directory, shard), &self.key)
             {
-                let turn = Turn {
-                    to: relay,
-                    columns: columns.clone(),
-                    column_bytes: self.directories.at(round).settings.column_bytes.into(),
-                };
                 self.invites.handle_turn((shard, round), turn);
             }
             match transport.state(relay).queued_bytes {
                 queued if queued > QUEUED_OFFERS * largest => {
-                    self.lanes.handle_late(relay, shard, round);
+                    self.ration.limit.handle_late(relay, shard, round);
                 }
                 _ => self.outputs.push_back(Output::Offer(relay, frame)),
             }
         }
-        if self.lanes.wants_queues() {
+        if self.ration.limit.wants_queues() {
             let all = self.directories.at(round).relays.iter();
             let queues = all.map(|relay| transport.state(relay.id).queued_bytes);
-            self.lanes.handle_queues(queues, bytes);
+            self.ration.limit.handle_queues(queues, bytes);
         }
         if let Some(follower) = self.followers.of(shard) {
             follower.handle_offer(round);
@@ -391,7 +417,7 @@ impl Links {
         (self.answered).extend(Flaw::BelievesAborts.is_planted().then_some(task));
         (self.outputs).push_back(Output::Notice(Notice::Offered(task)));
         let mut traffic = self.shared.traffic.lock();
-        traffic.lanes_in_use = self.lanes.limit();
+        traffic.lanes_in_use = self.ration.columns();
         count(&mut traffic.offer_sizes, bytes);
         traffic.note_shard_offer((shard, round), relays, now.unix_ms);
         let outage = traffic.note_offer(now.unix_ms);
@@ -405,10 +431,10 @@ impl Links {
         let is_linked = |relay| transport.is_linked(relay);
         let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
         if self.followers.is_crowded() {
-            self.lanes.handle_crowded();
+            self.ration.limit.handle_crowded();
         }
         if transport.counts().0 == 0 {
-            self.lanes.handle_cut_off();
+            self.ration.limit.handle_cut_off();
         }
         (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
         let shares = (self.claimant).poll_shares(&self.directories, now.unix_ms, rng);
@@ -435,20 +461,17 @@ impl Links {
         if let Some(Task::Committee(duty)) =
             answered.rfind(|it| (it.shard(), it.round()) == (shard, round))
         {
-            let receipt = Receipt {
+            let receipt = Outcome {
                 shard,
                 number: Default::default(),
                 round,
-                previous_round: round,
                 directory: duty.directory,
-                buckets: self
-                    .settings()
-                    .buckets_of(shard)
-                    .map(|_| Default::default())
-                    .collect(),
-                key: None,
-                seats: Some(duty.seats),
-                absent: None,
+                published: Published::Chosen {
+                    seats: duty.seats,
+                    buckets: Vec::new(),
+                    key: None,
+                    has_left_her_out: false,
+                },
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(receipt)));
         }

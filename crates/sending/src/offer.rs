@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use lantern_committee::split;
-use lantern_protocol::{RelayId, SignedDirectory};
+use lantern_protocol::{Columns, RelayId, SignedDirectory};
 use lantern_round::{Offer, Task, ToRelay};
 use rand::CryptoRng;
 
 use crate::handoff::{Handoff, LOCK_WAIT};
+use crate::{Arrangement, Portion};
 
 /// A round that the agent answers. Only [`Invites`](crate::Invites) makes one, and only one for a
 /// shard and round.
@@ -15,7 +16,7 @@ use crate::handoff::{Handoff, LOCK_WAIT};
 pub struct Assignment {
     pub(crate) task: Task,
     pub(crate) directory: SignedDirectory,
-    /// The first to invite her. On a rota, that is the leader.
+    /// The last to invite her. On a rota, that is the leader, even if it has only just taken over.
     pub(crate) inviter: RelayId,
     pub(crate) lanes: u16,
 }
@@ -29,10 +30,10 @@ impl Assignment {
         &self.task
     }
 
-    /// The frame for each relay, with at most `most_lanes` lanes.
-    pub fn offers(
+    /// The frame for each relay.
+    pub(crate) fn offers(
         self,
-        most_lanes: u16,
+        portion: Portion,
         handoff: &Handoff,
         rng: &mut impl CryptoRng,
     ) -> Vec<(RelayId, ToRelay)> {
@@ -41,14 +42,15 @@ impl Assignment {
             self.task.round(),
             &self.directory.settings,
         );
-        let lanes = self.lanes.min(most_lanes);
         let seats = match self.task {
             Task::Committee(duty) => Some(duty.seats),
             Task::Rota { .. } => None,
         };
-        let plan = handoff.take((shard, round, seats), lanes.into(), settings.column_bytes);
-        let real = |bucket: usize, lane: usize| {
-            let lane = plan.as_ref()?.buckets[bucket].get(lane)?;
+        let plan = handoff.take((shard, round, seats), portion, settings.column_bytes);
+        let channels = usize::from(portion.arrangement.channels());
+        let real = |bucket: usize, column: usize| {
+            let (channel, lane) = portion.place(column);
+            let lane = plan.as_ref()?.channels[bucket * channels + channel].get(lane)?;
             Some((lane.class, &lane.bytes[..]))
         };
         let frame = |offer| ToRelay::Offer {
@@ -57,18 +59,25 @@ impl Assignment {
             offer,
         };
         if let Task::Committee(duty) = self.task {
-            let shares = split(&self.directory, &duty, lanes, real, rng);
+            let shares = split(&self.directory, &duty, portion.lanes, real, rng);
             let frames = shares.map(|share| frame(Offer::Shares(duty.seats, share)));
             return duty.seats.0.into_iter().zip(frames).collect();
         }
-        let (lanes, column_bytes) = (usize::from(lanes), usize::from(settings.column_bytes));
-        let mut columns = vec![0; settings.buckets_of(shard).len() * lanes * column_bytes];
+        let (each, column_bytes) = (portion.columns(), usize::from(settings.column_bytes));
+        let mut columns = vec![0; settings.buckets_of(shard).len() * each * column_bytes];
         rng.fill_bytes(&mut columns);
         for (nth, column) in columns.chunks_mut(column_bytes).enumerate() {
-            if let Some((_, bytes)) = real(nth / lanes, nth % lanes) {
+            if let Some((_, bytes)) = real(nth / each, nth % each) {
                 column.copy_from_slice(bytes);
             }
         }
-        vec![(self.inviter, frame(Offer::Columns(columns.into())))]
+        let offer = match portion.arrangement {
+            Arrangement::Whole => Offer::Columns(columns.into()),
+            Arrangement::Light { .. } => Offer::Channels(Columns {
+                places: portion.places().collect(),
+                bytes: columns.into(),
+            }),
+        };
+        vec![(self.inviter, frame(offer))]
     }
 }

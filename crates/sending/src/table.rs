@@ -1,4 +1,4 @@
-//! One bucket's signed columns: which to sign, and which to offer.
+//! One channel's signed columns: which to sign, and which to offer.
 //!
 //! A ready column goes only on a try of one of its alerts. While a receipt is missing, nobody knows
 //! whether its round was lost. A column that is needless in one of the two cases is a *spare*, and
@@ -6,9 +6,10 @@
 
 use lantern_notification::{AlertId, PackedId, Priority};
 use lantern_protocol::committee::Seats;
-use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round};
+use lantern_protocol::{PageNumber, Round};
 use rand::CryptoRng;
 
+use crate::Published;
 use crate::column::{Column, Offer, Salted, State};
 use crate::handoff::RealColumn;
 use crate::queue::{Coming, Notification, Outlook, Place, Queue, Source, Spent};
@@ -31,14 +32,13 @@ pub(crate) struct Table {
 }
 
 /// What a receipt says of one bucket.
-pub(crate) struct Published<'a> {
+pub(crate) struct Page<'a> {
     pub number: PageNumber,
     pub round: Round,
     pub start_ms: u64,
-    pub seats: Option<Seats>,
-    pub hashes: &'a PageHashes,
-    pub key: Option<ReceiptKey>,
-    pub has_left_her_out: bool,
+    pub published: &'a Published,
+    /// The bucket's place in its shard.
+    pub bucket: usize,
 }
 
 impl Table {
@@ -52,7 +52,9 @@ impl Table {
 
     /// What to offer in the coming round, or so many rounds after it, best first.
     pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<RealColumn> {
-        let waiting = self.waiting(coming).map(|it| (it, self.is_spare(it)));
+        let waiting = self
+            .waiting(coming)
+            .map(|it| (it, self.is_spare(it, coming)));
         let (mut waiting, spent) = (Vec::from_iter(waiting), &mut Spent::in_round(ahead));
         waiting.sort_by_key(|(it, is_spare)| (it.rank, *is_spare));
         waiting.retain(|it| spent.lanes() < coming.lanes && self.queue.spend(&it.0.alerts, spent));
@@ -97,7 +99,7 @@ impl Table {
     }
 
     /// Adds to `saved` the notifications that a phone can now show.
-    pub fn handle_receipt(&mut self, page: &Published, saved: &mut Vec<Notification>) {
+    pub fn handle_receipt(&mut self, page: &Page, saved: &mut Vec<Notification>) {
         let (packer, mut published, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
         packer.handle_page(page.number.0);
         // From the back, so that what returns to the packer keeps its order.
@@ -107,13 +109,13 @@ impl Table {
                 let Some(offer) = copy.offer().filter(|it| it.round <= page.round) else {
                     return true;
                 };
-                if page.hashes.includes(page.key, &copy.bytes) {
+                if page.published.includes(page.bucket, &copy.bytes) {
                     found = Some(copy.id);
-                } else if (offer.round, offer.seats) == (page.round, page.seats)
-                    && page.seats.is_some()
+                } else if offer.round == page.round
+                    && let Some(has_competed) = page.published.competed_before(offer.seats)
                 {
                     copy.state = State::Ready;
-                    passed.extend(column.alerts.iter().filter(|_| !page.has_left_her_out));
+                    passed.extend(column.alerts.iter().filter(|_| has_competed));
                 } else {
                     packer.missed(copy.id);
                     column.losses = column.losses.saturating_add(1);
@@ -289,13 +291,14 @@ impl Table {
         (self.columns.iter()).filter(move |it| it.ready().is_some() && self.is_current(it, coming))
     }
 
-    /// Whether its first copy is unanswered, or a head or a bundle that it is no use without.
-    fn is_spare(&self, column: &Column) -> bool {
+    /// Whether its first copy is unanswered, or a head or a bundle that it is no use without. Before a
+    /// committee that would put an express column behind other organizers', so there it is never one.
+    fn is_spare(&self, column: &Column, coming: Coming) -> bool {
         let is_unanswered = |id: PackedId| {
             (self.columns.iter()).any(|it| it.id() == id && it.copies[0].offer().is_some())
         };
         let is_copy = column.copies[0].offer().is_some() && column.losses < MOST_SPARED_LOSSES;
-        column.rank != Rank::Express
+        (column.rank != Rank::Express || coming.round.is_none())
             && (is_copy || self.queue.packer.awaited(column.id()).any(is_unanswered))
     }
 
@@ -304,15 +307,27 @@ impl Table {
     /// Otherwise a leader that lost every other round would never publish it. At worst a phone drops a
     /// repeat. A relay's word that a round failed counts for nothing, or it could steer one chosen agent.
     ///
+    /// While receipts come later than the next offer anyway, a missing one is no sign of a loss, and no
+    /// copy stands by. On a rota, what waits for an overdue column does not hold up its copy.
+    ///
     /// A column that refers to an unsaved one has no copy: if it was lost, so most likely was the other.
     fn wants_copy(&self, column: &Column, coming: Coming) -> bool {
+        let awaits_it = |it: &Column| {
+            self.queue
+                .packer
+                .awaited(it.id())
+                .any(|id| id == column.id())
+        };
+        let is_pressing = || {
+            column.rank == Rank::Express
+                || self.queue.next(column.rank, &Spent::default()).is_none()
+                || (coming.round.is_none() && self.waiting(coming).any(awaits_it))
+        };
         let is_overdue = || {
-            column.rank != Rank::Key
-                && column.overdue_ms() <= Some(coming.now_ms)
-                && self.queue.next(column.rank, &Spent::default()).is_none()
+            column.rank != Rank::Key && column.overdue_ms() <= Some(coming.now_ms) && is_pressing()
         };
         column.copies.iter().all(|it| it.offer().is_some())
-            && (column.rank == Rank::Express || is_overdue())
+            && ((column.rank == Rank::Express && !coming.receipts_lag) || is_overdue())
             && self.is_current(column, coming)
             && self.queue.packer.awaited(column.id()).next().is_none()
             && self.may_sign(column.rank, coming)
@@ -332,7 +347,7 @@ impl Table {
         let mut spent = Spent::default();
         for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {
             let waiting = self.waiting(coming).filter(|it| it.rank == rank);
-            let (spares, others) = waiting.partition::<Vec<_>, _>(|it| self.is_spare(it));
+            let (spares, others) = waiting.partition::<Vec<_>, _>(|it| self.is_spare(it, coming));
             (others.iter()).for_each(|it| _ = self.queue.spend(&it.alerts, &mut spent));
             (spent.lanes() < coming.lanes).then_some(())?;
             if let Some(ids) = self.queue.next(rank, &spent) {

@@ -6,9 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use lantern_protocol::{Receipt, RelayId, Round};
+use lantern_protocol::{
+    CertifiedReceipt, Columns, Hash, PublicKey, RelayId, Round, Shard, SignedDirectory,
+};
+use lantern_round::Offer;
 
-/// The earliest so many offers that have no receipt are kept.
+/// So many offers that have no receipt are kept: the earliest, which a stalled shard may have in its log,
+/// and the latest.
 const KEPT_OFFERS: usize = 16;
 /// A crash or a lost packet costs one turn, and not so many running.
 const TOLERATED_DROPS: u64 = 2;
@@ -22,10 +26,18 @@ pub(crate) struct Turns {
 /// One offer.
 #[derive(Clone)]
 pub(crate) struct Turn {
-    pub to: RelayId,
-    /// Each bucket's lanes, one bucket after another.
-    pub columns: Bytes,
-    pub column_bytes: usize,
+    to: RelayId,
+    /// Each bucket's columns.
+    buckets: Vec<Bytes>,
+    column_bytes: usize,
+    hash: Hash,
+}
+
+/// What a receipt settles.
+pub enum Fate {
+    /// With the offer's columns for each bucket.
+    Published(Vec<Bytes>),
+    Dropped,
 }
 
 #[derive(Clone, Default)]
@@ -43,34 +55,35 @@ impl Turns {
     pub fn handle_offer(&mut self, round: Round, turn: Turn) {
         self.unanswered.insert(round, turn);
         if self.unanswered.len() > KEPT_OFFERS {
-            self.unanswered.pop_last();
+            let middle = self.unanswered.keys().nth(KEPT_OFFERS / 2).copied();
+            middle.map(|it| self.unanswered.remove(&it));
         }
     }
 
-    /// Whether columns of hers were dropped, if the receipt settles any offer. All that a stall cost
-    /// counts once.
-    pub fn handle_receipt(&mut self, receipt: &Receipt) -> Option<bool> {
+    /// `None` if the receipt settles no offer. All that a stall cost counts once.
+    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt) -> Option<Fate> {
+        let receipt = &certified.receipt;
         let (mut dropped, mut published) = (BTreeSet::new(), None);
         let settled = (self.unanswered).extract_if(..=receipt.round, |_, _| true);
         // She has skipped the receipts of any earlier ones.
         for (round, turn) in settled.filter(|(round, _)| *round > receipt.previous_round) {
-            match round == receipt.round && turn.is_in(receipt) {
-                true => published = Some(turn.to),
+            match round == receipt.round && turn.is_in(certified) {
+                true => published = Some(turn),
                 false => _ = dropped.insert(turn.to),
             }
         }
         for relay in &dropped {
             self.inviters.entry(*relay).or_default().drops += 1;
         }
-        if let Some(relay) = published {
-            self.inviters.entry(relay).or_default().drops = 0;
-            return Some(false);
+        if let Some(turn) = published {
+            self.inviters.entry(turn.to).or_default().drops = 0;
+            return Some(Fate::Published(turn.buckets));
         }
-        (!dropped.is_empty()).then_some(true)
+        (!dropped.is_empty()).then_some(Fate::Dropped)
     }
 
     /// She cannot tell which replica leads, and answers each round once. So one that does not lead could
-    /// take all her turns by inviting her first. It gives way to any that has dropped fewer of her
+    /// take all her turns by inviting her last. It gives way to any that has dropped fewer of her
     /// offers, and has invited her in the last `lately` rounds.
     pub fn passes_over(&self, relay: RelayId, round: Round, lately: u64) -> bool {
         let drops = self.inviters.get(&relay).map_or(0, |it| it.drops);
@@ -80,11 +93,39 @@ impl Turns {
 }
 
 impl Turn {
-    fn is_in(&self, receipt: &Receipt) -> bool {
-        let bucket_bytes = self.columns.len() / receipt.buckets.len().max(1);
-        let mut buckets = (self.columns.chunks(bucket_bytes.max(1))).zip(&receipt.buckets);
-        buckets.all(|(lanes, hashes)| {
-            (lanes.chunks(self.column_bytes)).all(|it| hashes.includes(receipt.key, it))
+    /// For the device with this key. `None` for an offer to a committee.
+    pub fn of(
+        (to, offer): (RelayId, &Offer),
+        (directory, shard): (&SignedDirectory, Shard),
+        key: &PublicKey,
+    ) -> Option<Self> {
+        let settings = &directory.settings;
+        let columns = match offer {
+            Offer::Columns(bytes) => Columns::first(bytes.clone(), settings, shard),
+            Offer::Channels(columns) => columns.clone(),
+            Offer::Shares(..) => return None,
+        };
+        let count = settings.buckets_of(shard).len();
+        let (mut rest, each) = (columns.bytes.clone(), columns.bytes.len() / count);
+        Some(Self {
+            to,
+            buckets: (0..count).map(|_| rest.split_to(each)).collect(),
+            column_bytes: settings.column_bytes.into(),
+            hash: columns.hash(directory, shard, directory.organizer_with_key(key)?.id),
+        })
+    }
+
+    /// Whether the pages have all of it, with each column in its place.
+    fn is_in(&self, certified: &CertifiedReceipt) -> bool {
+        if certified.offers.is_some() {
+            return certified.own_offer() == Some(self.hash);
+        }
+        // Until a federation is upgraded, its pages have no places.
+        let receipt = &certified.receipt;
+        self.buckets.iter().enumerate().all(|(nth, columns)| {
+            let has =
+                |it| (receipt.buckets.get(nth)).is_some_and(|all| all.includes(receipt.key, it));
+            columns.chunks(self.column_bytes).all(has)
         })
     }
 }

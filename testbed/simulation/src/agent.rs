@@ -11,8 +11,8 @@ use lantern_notification::{Alert, AlertId, Content, Kind, Layout, Pair, Priority
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
-    Batch, Bookings, Handoff, LinkState, Links, Notice, Notification, Now, Opening, Output,
-    Recipients, Sender, Source, TimetableKey, Timetables, Transport, Trouble,
+    Batch, Bookings, Channel, Handoff, LinkState, Links, Notice, Notification, Now, Opening,
+    Output, Recipients, Sender, Source, TimetableKey, Timetables, Transport, Trouble,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -324,7 +324,7 @@ impl Agent {
         while self.sender.has_work(Priority::Bulk) {
             let Ok(()) = self.sender.refill(16, now.unix_ms, |refills, _| {
                 for refill in refills {
-                    let rng = &mut self.secret_rngs[usize::from(refill.bucket().0)];
+                    let rng = &mut self.secret_rngs[usize::from(refill.channel().bucket.0)];
                     let Ok(packed) = refill.run(&Outbox(&self.disk, &self.members), rng);
                     (self.disk.written_ahead).extend(packed.into_iter().map(|it| it.1));
                 }
@@ -422,7 +422,12 @@ impl Agent {
         }
         let (alert, priority, timetables) = &self.disk.alerts[number as usize];
         for (bucket, recipients) in self.unsaved(number) {
-            (self.sender).enqueue((alert.id(), *priority), bucket, [recipients], timetables);
+            (self.sender).enqueue(
+                (alert.id(), *priority),
+                Channel::first(bucket),
+                [recipients],
+                timetables,
+            );
         }
     }
 

@@ -10,11 +10,10 @@ use lantern_notification::{Columns, Layout};
 use lantern_protocol::committee::{Duty, Seats};
 use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{
-    Directories, PageHashes, PageNumber, Receipt, RelayId, Round, Selection, Settings, Shard,
-    SignedDirectory,
+    Directories, PageHashes, PageNumber, RelayId, Selection, Settings, Shard, SignedDirectory,
 };
 use lantern_round::Task;
-use lantern_sending::{Handoff, Notice};
+use lantern_sending::{Arrangement, Handoff, Notice, Outcome, Portion, Published};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -54,10 +53,9 @@ pub struct Contest {
     cycle: Option<u64>,
     directory: SignedDirectory,
     pages: Vec<Columns>,
-    last_round: Round,
     strays: Vec<Bytes>,
     /// For each agent, the receipts that are on their way, and when they arrive.
-    receipts: Vec<VecDeque<(u64, Receipt)>>,
+    receipts: Vec<VecDeque<(u64, Outcome)>>,
     starved: Vec<bool>,
     rng: StdRng,
     /// It is apart, so that a seed loses the same rounds whatever the agents do.
@@ -106,7 +104,6 @@ impl Contest {
             cycle,
             directory: keys.directory,
             pages: Vec::new(),
-            last_round: Round(0),
             strays: Vec::new(),
             receipts: vec![VecDeque::new(); organizers.len()],
             starved: vec![false; organizers.len()],
@@ -172,7 +169,11 @@ impl Contest {
         });
         let take = |handoff: &Handoff| {
             let place = (Shard(0), round, self.cycle.is_none().then_some(duty.seats));
-            handoff.take(place, usize::MAX, settings.column_bytes)
+            handoff.take(
+                place,
+                Portion::all(Arrangement::Whole, u16::MAX),
+                settings.column_bytes,
+            )
         };
         let mut offered = Vec::new();
         for (nth, agent) in self.agents.iter_mut().enumerate() {
@@ -193,7 +194,7 @@ impl Contest {
             if is_offer {
                 let plan = plan.or_else(|| self.starved[nth].then(|| take(agent.handoff()))?);
                 agent.hear(Notice::Offered(task), now_ms);
-                let lanes = plan.iter().flat_map(|it| &it.buckets[0]);
+                let lanes = plan.iter().flat_map(|it| &it.channels[0]);
                 let counts = !self.rng.random_bool(self.mishaps.late_offer);
                 offered.extend(
                     lanes
@@ -231,16 +232,20 @@ impl Contest {
         }
         self.pages.push(page);
         self.rounds.push(Some(columns.len()));
-        let receipt = Receipt {
+        let receipt = Outcome {
             shard: duty.shard,
             number: PageNumber(number),
             round: duty.round,
-            previous_round: std::mem::replace(&mut self.last_round, duty.round),
             directory: duty.directory,
-            buckets: vec![PageHashes::of(None, columns.iter().map(|it| &it[..]))],
-            key: None,
-            seats: self.cycle.is_none().then_some(duty.seats),
-            absent: None,
+            published: match self.cycle {
+                Some(_) => Published::Columns(vec![columns.concat().into()]),
+                None => Published::Chosen {
+                    seats: duty.seats,
+                    buckets: vec![PageHashes::of(None, columns.iter().map(|it| &it[..]))],
+                    key: None,
+                    has_left_her_out: false,
+                },
+            },
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

@@ -3,7 +3,7 @@
 //! A cohort is used only if all of it gets the text, since each member can open its record. Cohorts of
 //! different groups may overlap: a phone shows an alert once, however many records bring it.
 
-use lantern_protocol::Bucket;
+use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
 use super::{Cohort, Cohorts, LIFETIME_MS, Label};
@@ -12,15 +12,15 @@ use super::{Cohort, Cohorts, LIFETIME_MS, Label};
 const LEAST_GAIN: usize = 2;
 
 impl Cohorts {
-    /// Few cohorts of `bucket` that lie wholly within `people` and reach most of them, each with
+    /// Few cohorts of `channel` that lie wholly within `people` and reach most of them, each with
     /// the members whom no earlier one reaches. Those are taken out of `people`.
     pub fn cover(
         &self,
-        bucket: Bucket,
+        channel: Channel,
         people: &mut RoaringBitmap,
         now_ms: u64,
     ) -> Vec<(&Cohort, Vec<u32>)> {
-        let all = (bucket, 0, 0)..=(bucket, Label::MAX, u32::MAX);
+        let all = (channel, 0, 0)..=(channel, Label::MAX, u32::MAX);
         let all = self.index.range(all).map(|(.., it)| &self.cohorts[it]);
         let mut usable = Vec::from_iter(all.filter(|it| {
             it.is_delivered()

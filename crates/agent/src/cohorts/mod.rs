@@ -1,7 +1,8 @@
 //! Who shares an audience key with whom, and which keys are still to be delivered. No I/O.
 //!
 //! - A cohort's members are fixed when its key is made, and it is used only once all have the key.
-//! - Cohorts follow the roster and the clock alone, never an alert.
+//! - They are all in one channel.
+//! - Cohorts follow the roster, the layout and the clock alone, never an alert.
 //! - Each column of a key waits a secret time of its own, so that a member cannot tell that one was
 //!   late because her organizer was busy.
 //!
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use lantern_notification::{CohortKey, KEY_DAYS, RATCHET_MS};
 use lantern_protocol::Bucket;
+use lantern_sending::Channel;
 use rand::{CryptoRng, RngExt};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,9 @@ pub type Label = u16;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cohort {
     pub bucket: Bucket,
+    /// Which of her channels there. It follows from the members.
+    #[serde(skip)]
+    nth: u16,
     label: Label,
     pub key: CohortKey,
     /// By position.
@@ -52,7 +57,7 @@ pub struct Cohort {
 /// The members at some positions of a cohort, who get its key in one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyColumn {
-    pub bucket: Bucket,
+    pub channel: Channel,
     pub cohort: u32,
     pub position: u8,
     pub members: u8,
@@ -63,7 +68,7 @@ pub struct Cohorts {
     /// A number is never used again while the agent runs.
     cohorts: BTreeMap<u32, Cohort>,
     next_number: u32,
-    index: BTreeSet<(Bucket, Label, u32)>,
+    index: BTreeSet<(Channel, Label, u32)>,
     /// Cohorts whose columns have no times yet, and the columns that wait for theirs.
     unscheduled: BTreeSet<u32>,
     scheduled: BTreeSet<(u64, KeyColumn)>,
@@ -74,18 +79,38 @@ pub struct Cohorts {
 }
 
 impl Cohort {
+    fn channel(&self) -> Channel {
+        let (bucket, nth) = (self.bucket, self.nth);
+        Channel { bucket, nth }
+    }
+
     fn is_delivered(&self) -> bool {
         self.undelivered == 0
     }
 }
 
 impl Cohorts {
-    /// Takes a cohort from the store.
+    /// Takes a cohort from the store. Call [`Self::arrange`] after the last.
     pub fn restore(&mut self, number: u32, cohort: Cohort) {
         self.next_number = self.next_number.max(number + 1);
         self.undelivered += usize::from(!cohort.is_delivered());
-        self.index.insert((cohort.bucket, cohort.label, number));
+        self.index.insert((cohort.channel(), cohort.label, number));
         self.cohorts.insert(number, cohort);
+    }
+
+    /// Files each cohort under its members' channel, and retires those whose members are not all in one.
+    pub fn arrange(&mut self, channel_of: impl Fn(u32) -> Option<Channel>) {
+        let shared = |cohort: &Cohort| {
+            let mut channels = cohort.members.iter().map(|it| channel_of(*it));
+            let first = channels.next()?.filter(|it| it.bucket == cohort.bucket)?;
+            channels.all(|it| it == Some(first)).then_some(first)
+        };
+        self.retire_if(|it| shared(it).is_none());
+        let filed = self.cohorts.iter_mut().filter_map(|(number, cohort)| {
+            cohort.nth = channel_of(cohort.members[0])?.nth;
+            Some((cohort.channel(), cohort.label, *number))
+        });
+        self.index = filed.collect();
     }
 
     pub fn get(&self, number: u32) -> Option<&Cohort> {
@@ -113,7 +138,7 @@ impl Cohorts {
 
     fn retire(&mut self, number: u32) {
         if let Some(cohort) = self.cohorts.remove(&number) {
-            self.index.remove(&(cohort.bucket, cohort.label, number));
+            self.index.remove(&(cohort.channel(), cohort.label, number));
             self.unscheduled.remove(&number);
             match cohort.is_delivered() {
                 true => _ = self.changed.insert(number),
@@ -148,11 +173,8 @@ impl Cohorts {
         rng: &mut impl CryptoRng,
     ) -> Vec<KeyColumn> {
         for number in std::mem::take(&mut self.unscheduled) {
-            let Cohort {
-                bucket,
-                mut undelivered,
-                ..
-            } = self.cohorts[&number];
+            let cohort = &self.cohorts[&number];
+            let (channel, mut undelivered) = (cohort.channel(), cohort.undelivered);
             while undelivered != 0 {
                 let position = undelivered.trailing_zeros();
                 let members = (undelivered >> position)
@@ -160,7 +182,7 @@ impl Cohorts {
                     .min(column_members as u32);
                 undelivered &= !(bits(members as usize) << position);
                 let column = KeyColumn {
-                    bucket,
+                    channel,
                     cohort: number,
                     position: position as u8,
                     members: members as u8,

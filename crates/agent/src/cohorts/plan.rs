@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_notification::{COHORT_MEMBERS, CohortKey};
-use lantern_protocol::Bucket;
+use lantern_sending::Channel;
 use rand::CryptoRng;
 use rand::seq::SliceRandom;
 
@@ -18,16 +18,16 @@ impl Cohorts {
         self.retire_if(|cohort| !labels.contains(&cohort.label));
     }
 
-    /// Brings the cohorts of one audience in one bucket into line with `people`, who are in rising order.
+    /// Brings the cohorts of one audience in one channel into line with `people`, who are in rising order.
     pub fn plan(
         &mut self,
-        bucket: Bucket,
+        channel: Channel,
         label: Label,
         people: &[u32],
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) {
-        let (mut pool, mut delivered) = self.sort_out(bucket, label, people);
+        let (mut pool, mut delivered) = self.sort_out(channel, label, people);
         // Those due for renewal, and then the smallest while they fit in what is left of a cohort.
         delivered.sort_by_key(|it| {
             (
@@ -61,7 +61,8 @@ impl Cohorts {
             .filter(|it| it.len() >= LEAST_MEMBERS)
         {
             let cohort = Cohort {
-                bucket,
+                bucket: channel.bucket,
+                nth: channel.nth,
                 label,
                 key: CohortKey::generate(label, now_ms, rng),
                 members: members.to_vec(),
@@ -77,7 +78,7 @@ impl Cohorts {
 
     /// Retires each cohort that has a stranger or has been replaced. Returns the people who are in
     /// no lasting one, and the lasting ones that are delivered.
-    fn sort_out(&mut self, bucket: Bucket, label: Label, people: &[u32]) -> (Vec<u32>, Vec<u32>) {
+    fn sort_out(&mut self, channel: Channel, label: Label, people: &[u32]) -> (Vec<u32>, Vec<u32>) {
         #[derive(Clone, Copy, PartialEq)]
         enum Has {
             Nothing,
@@ -87,7 +88,7 @@ impl Cohorts {
         let (mut has, mut delivered) = (vec![Has::Nothing; people.len()], Vec::new());
         let numbers = self
             .index
-            .range((bucket, label, 0)..=(bucket, label, u32::MAX));
+            .range((channel, label, 0)..=(channel, label, u32::MAX));
         // The newest first, since they replace the older.
         for number in Vec::from_iter(numbers.rev().map(|(.., number)| *number)) {
             let cohort = &self.cohorts[&number];

@@ -3,7 +3,7 @@ use rand::rngs::StdRng;
 
 use super::*;
 
-const BUCKET: Bucket = Bucket(3);
+const CHANNEL: Channel = Channel::first(Bucket(3));
 const NOW_MS: u64 = 20_000 * RATCHET_MS;
 const DELAY: Duration = Duration::from_secs(180);
 
@@ -24,7 +24,7 @@ impl Book {
 
     fn plan(&mut self, label: Label, people: impl IntoIterator<Item = u32>) {
         self.cohorts.plan(
-            BUCKET,
+            CHANNEL,
             label,
             &Vec::from_iter(people),
             self.now_ms,
@@ -59,7 +59,7 @@ impl Book {
     fn records(&self, people: impl IntoIterator<Item = u32>) -> (usize, u64) {
         let mut people = RoaringBitmap::from_iter(people);
         (
-            self.cohorts.cover(BUCKET, &mut people, self.now_ms).len(),
+            self.cohorts.cover(CHANNEL, &mut people, self.now_ms).len(),
             people.len(),
         )
     }
@@ -131,7 +131,7 @@ fn churn_leaves_no_more_cohorts_than_an_audience_needs_and_never_covers_a_strang
         book.deliver(&due);
         book.now_ms += 60_000;
         let mut left = RoaringBitmap::from_iter(people.iter().copied());
-        let cohorts = book.cohorts.cover(BUCKET, &mut left, book.now_ms);
+        let cohorts = book.cohorts.cover(CHANNEL, &mut left, book.now_ms);
         let covered = Vec::from_iter(cohorts.iter().flat_map(|it| &it.0.members));
         assert!(covered.iter().all(|it| people.contains(it)));
         let gained: usize = cohorts.iter().map(|it| it.1.len()).sum();

@@ -81,7 +81,7 @@ impl Agent {
     ) -> Result<Restored, Error> {
         Store::restore(backup, dir, lock, new_device.is_some(), |store, made_ms| {
             let (old_key, directories) = (identity(store)?.public_key(), directories(store)?);
-            let roster = Roster::load(store, &directories.latest().settings)?;
+            let roster = Roster::load(store, &directories.latest().settings, Default::default())?;
             let mut profile = profile(store, &directories, &old_key)?;
             let backup_ms = hold_for_review(store, &mut profile, made_ms)?;
             profile.change(store, |profile| {

@@ -1,9 +1,9 @@
-//! Offering at most once for a shard and round, across restarts, with no disk write on the path.
+//! Offering to a committee at most once for a shard and round, across restarts, with no disk write on the path.
 //!
 //! The file names a round some seconds ahead, and a restarted agent offers only in later rounds, whatever
 //! its clock now says. No offer waits for a renewal, since real work uses the same disk. So after a crash
 //! the lease may be behind, and the agent also sits out every round that its clock would have let it answer.
-//! That is only for committees: a second offer tells a rota's leader nothing.
+//! On a rota she sits out nothing: a second offer tells its leader nothing.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -81,11 +81,7 @@ impl Lease {
 impl Leases {
     /// Also gives a lease that covers every round in which she may have offered. A file that is missing
     /// or torn, as after a restore, counts as a crash.
-    pub fn open(
-        dir: &Path,
-        (settings, has_committees): (&Settings, bool),
-        now_ms: u64,
-    ) -> Result<(Self, Lease), Error> {
+    pub fn open(dir: &Path, settings: &Settings, now_ms: u64) -> Result<(Self, Lease), Error> {
         let path = dir.join(FILE_NAME);
         let read = std::fs::read(&path).ok().and_then(|it| Lease::decode(&it));
         let stored = Lease {
@@ -99,7 +95,7 @@ impl Leases {
             None => _ = files::replace(&path, &stored.encode()),
         }
         let mut lease = stored;
-        if read.is_none_or(|it| it.is_open && has_committees) {
+        if read.is_none_or(|it| it.is_open) {
             let answerable = settings.round_at(now_ms + CLOCK_TOLERANCE_MS).next();
             lease.through = lease.through.max(answerable);
         }
@@ -151,11 +147,7 @@ mod tests {
     #[tokio::test]
     async fn a_lease_counts_once_it_is_written_and_a_lost_one_covers_the_next_rounds() {
         let (dir, settings) = (tempfile::tempdir().unwrap(), Settings::sized_for(1, 100));
-        let open = || {
-            Leases::open(dir.path(), (&settings, true), 200_000)
-                .unwrap()
-                .0
-        };
+        let open = || Leases::open(dir.path(), &settings, 200_000).unwrap().0;
         create(dir.path()).unwrap();
         for (file, expected) in [("gone", 0), (FILE_NAME, 77)] {
             let mut leases = open();
@@ -166,7 +158,7 @@ mod tests {
         }
         std::fs::write(dir.path().join(FILE_NAME), b"torn").unwrap();
         assert_eq!(
-            Leases::open(dir.path(), (&settings, true), 200_000)
+            Leases::open(dir.path(), &settings, 200_000)
                 .unwrap()
                 .1
                 .through,
@@ -177,11 +169,9 @@ mod tests {
     #[tokio::test]
     async fn a_crash_rules_out_what_a_stalled_disk_may_have_missed_and_a_clean_stop_does_not() {
         let (dir, settings) = (tempfile::tempdir().unwrap(), Settings::sized_for(1, 100));
-        let open = |now_ms| Leases::open(dir.path(), (&settings, true), now_ms).unwrap();
+        let open = |now_ms| Leases::open(dir.path(), &settings, now_ms).unwrap();
         create(dir.path()).unwrap();
         assert_eq!(open(100_000).1.through, Round(0));
-        let on_a_rota = Leases::open(dir.path(), (&settings, false), 200_000).unwrap();
-        assert_eq!(on_a_rota.1.through, Round(0));
         let (mut leases, lease) = open(200_000);
         assert_eq!(lease.through, Round(106));
         leases.renew(Round(120), 0);
@@ -196,7 +186,7 @@ mod tests {
     #[should_panic(expected = "open bug: wait-after-crash")]
     fn with_a_committee_an_agent_that_crashed_long_ago_offers_at_once() {
         let (dir, settings) = (tempfile::tempdir().unwrap(), Settings::sized_for(1, 100));
-        let open = |now_ms| Leases::open(dir.path(), (&settings, true), now_ms).unwrap();
+        let open = |now_ms| Leases::open(dir.path(), &settings, now_ms).unwrap();
         create(dir.path()).unwrap();
         drop(open(100_000));
         let is_free = open(3_700_000).1.through <= settings.round_at(3_700_000);

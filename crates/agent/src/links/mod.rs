@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use lantern_link::dial::Proxy;
-use lantern_protocol::{Directories, Identity, RelayId, Selection, fresh};
+use lantern_protocol::{Directories, Identity, RelayId, fresh};
 use lantern_round::ToAgent;
 pub use lantern_sending::{Notice, Shared};
 use lantern_sending::{Now, Output};
@@ -35,8 +35,6 @@ const QUEUED_NOTICES: usize = 2048;
 /// Making an offer takes some microseconds longer if it is real, and holds up the links' answers. So
 /// they wait for this long from its start.
 const MAKING_PAUSE: Duration = Duration::from_millis(2);
-/// No round from longer ago is still open.
-const LATELY_MS: u64 = 60_000;
 
 pub struct Links {
     core: lantern_sending::Links,
@@ -60,13 +58,7 @@ impl Links {
     ) -> Result<(Self, mpsc::Receiver<Notice>), Error> {
         let started = Instant::now();
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
-        let has_committees = (directories.current_and_coming(now_ms().saturating_sub(LATELY_MS)))
-            .any(|it| it.selection() == Selection::Committee);
-        let (leases, lease) = Leases::open(
-            dir,
-            (&directories.latest().settings, has_committees),
-            now_ms(),
-        )?;
+        let (leases, lease) = Leases::open(dir, &directories.latest().settings, now_ms())?;
         let lease = (lease.through, Some(lease.offered_ms).filter(|ms| *ms > 0));
         let links = Self {
             core: lantern_sending::Links::new(

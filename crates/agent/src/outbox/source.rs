@@ -17,7 +17,7 @@ use crate::store::{Store, unless_damaged};
 
 /// The most recipients that go to a packer at once. Each costs ten times the memory there.
 const BATCH_RECIPIENTS: usize = 64;
-/// For fewer in a bucket, a template and fields take no fewer columns than whole texts.
+/// For fewer in a channel, a template and fields take no fewer columns than whole texts.
 pub const LEAST_MERGED: usize = 3;
 /// How many recipients' values decide the length of a merged alert's fields.
 const SAMPLED: u64 = 128;

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use lantern_protocol::Bucket;
-use lantern_sending::Exposure;
+use lantern_sending::{Channel, Exposure};
 use roaring::RoaringBitmap;
 
 use super::table::Outbox;
@@ -12,12 +11,12 @@ use crate::error::Error;
 use crate::roster::Roster;
 use crate::store::Store;
 
-/// The fewest of each bucket who are written ahead at a time. A roster of 2,000 then takes one sync.
+/// The fewest of each channel who are written ahead at a time. A roster of 2,000 then takes one sync.
 const LEAST_AHEAD: usize = 20;
 
 impl Outbox {
-    /// Puts on disk that these may have their alerts. Buckets move at about one pace, so as many of
-    /// every other bucket go with them, and a round costs about one sync.
+    /// Puts on disk that these may have their alerts. Channels move at about one pace, so as many of
+    /// every other channel go with them, and a round costs about one sync.
     pub fn write_ahead(
         &mut self,
         store: &Store,
@@ -40,11 +39,11 @@ impl Outbox {
                 continue;
             }
             if cohorts.is_empty() {
-                let depths = roster.by_bucket(&people).map(|it| it.1.len());
+                let depths = roster.channels_of(&people).into_iter().map(|it| it.1.len());
                 let depth = depths.fold(LEAST_AHEAD, usize::max);
-                let buckets = roster.by_bucket(alert.unsaved());
+                let channels = roster.channels_of(alert.unsaved()).into_iter();
                 people |=
-                    RoaringBitmap::from_iter(buckets.flat_map(|it| it.1.into_iter().take(depth)));
+                    RoaringBitmap::from_iter(channels.flat_map(|it| it.1.into_iter().take(depth)));
             } else {
                 // Cohorts show it to nearly everyone in one round.
                 people = alert.unsaved().clone();
@@ -131,7 +130,7 @@ impl Outbox {
         Ok(!is_final)
     }
 
-    /// By alert, those for whom it is unsaved. A cohort stands for all the cohorts of its bucket and
+    /// By alert, those for whom it is unsaved. A cohort stands for all the cohorts of its channel and
     /// its text, since one column has room for them.
     fn people(
         &mut self,
@@ -153,9 +152,9 @@ impl Outbox {
             let alert = self.get(store, number)?;
             let places = cohorts.iter().map(|it| (it.0, alert.part_of(it.1)));
             let (places, unsaved) = (BTreeSet::from_iter(places), alert.unsaved());
-            // The bucket of a phone that has just been cut off is no longer known.
+            // The channel of a phone that has just been cut off is no longer known.
             let is_there = |it: &u32| {
-                (roster.bucket(*it)).is_none_or(|at| places.contains(&(at, alert.part_of(*it))))
+                (roster.channel(*it)).is_none_or(|at| places.contains(&(at, alert.part_of(*it))))
             };
             let keyed = keyed.map(|it| it & unsaved);
             let all = keyed
@@ -172,13 +171,13 @@ impl Outbox {
     }
 }
 
-/// For each alert, the people, and for each cohort someone with its bucket and its text.
-fn by_alert(exposures: Vec<Exposure>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Bucket, u32)>)> {
+/// For each alert, the people, and for each cohort someone with its channel and its text.
+fn by_alert(exposures: Vec<Exposure>) -> BTreeMap<u32, (RoaringBitmap, BTreeSet<(Channel, u32)>)> {
     let mut named = BTreeMap::<u32, (RoaringBitmap, BTreeSet<_>)>::new();
-    for (bucket, it) in exposures {
+    for (channel, it) in exposures {
         let (people, cohorts) = named.entry(it.alert).or_default();
         match it.cohort_of() {
-            Some(person) => cohorts.insert((bucket, person)),
+            Some(person) => cohorts.insert((channel, person)),
             None => people.insert(it.person),
         };
     }

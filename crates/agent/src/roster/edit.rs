@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use lantern_notification::Notice;
-use lantern_protocol::Bucket;
+use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
 use super::cut_offs::{CutOffs, LeaveCheck};
@@ -46,7 +46,7 @@ pub struct Changes {
     /// Their phone gets nothing more: they were removed, cut off or opted out, or have a new one.
     pub lost_phone: RoaringBitmap,
     /// Where those phones were.
-    pub former_buckets: BTreeMap<u32, Bucket>,
+    pub former_channels: BTreeMap<u32, Channel>,
     pub gained_phone: RoaringBitmap,
     /// Their name, fields or groups changed.
     pub details: RoaringBitmap,
@@ -412,8 +412,8 @@ impl<'a> Edit<'a> {
             self.roster.renamings = renamings;
         }
         let lost = self.changes.lost_phone.iter();
-        self.changes.former_buckets = lost
-            .filter_map(|it| Some((it, self.roster.bucket(it)?)))
+        self.changes.former_channels = lost
+            .filter_map(|it| Some((it, self.roster.channel(it)?)))
             .collect();
         if let Some(roles) = self.roles {
             self.changes.has_new_roles = roles != self.roster.roles;

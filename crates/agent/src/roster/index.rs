@@ -1,10 +1,11 @@
-//! What stays in memory: ids, buckets and groups. Names, fields and pairs stay in the store.
+//! What stays in memory: ids, channels and groups. Names, fields and pairs stay in the store.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use indexmap::IndexMap;
 use lantern_protocol::{Bucket, Settings};
+use lantern_sending::{Arrangement, Channel};
 use roaring::RoaringBitmap;
 
 use super::field_index::Values;
@@ -26,9 +27,10 @@ const GONE: &str = "someone who has left";
 pub struct Roster {
     /// Of any version of the directory, since all give a member the same bucket.
     settings: Settings,
-    /// Each id, indexed by number, with a bucket once enrolled. A removed person leaves a key that
+    arrangement: Arrangement,
+    /// Each id, indexed by number, with a channel once enrolled. A removed person leaves a key that
     /// no id can equal.
-    people: IndexMap<Box<str>, Option<Bucket>>,
+    people: IndexMap<Box<str>, Option<Channel>>,
     /// Of each uid, by number.
     salts: Vec<u32>,
     present: RoaringBitmap,
@@ -45,16 +47,21 @@ pub struct Roster {
     invitations: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
-    former_phones: BTreeMap<u32, Bucket>,
+    former_phones: BTreeMap<u32, Channel>,
     pub summary: Summary,
 }
 
 impl Roster {
     /// An entry that is missing or does not open is noted in the store, and left out.
-    pub fn load(store: &Store, settings: &Settings) -> Result<Self, Error> {
+    pub fn load(
+        store: &Store,
+        settings: &Settings,
+        arrangement: Arrangement,
+    ) -> Result<Self, Error> {
         let count = store.next_number::<Entry>()? as usize;
         let mut roster = Self {
             settings: settings.clone(),
+            arrangement,
             people: IndexMap::with_capacity(count.min(MAX_PEOPLE)),
             salts: Vec::with_capacity(count.min(MAX_PEOPLE)),
             present: RoaringBitmap::new(),
@@ -170,26 +177,48 @@ impl Roster {
         self.present.contains(number).then_some(id)
     }
 
-    /// The bucket of someone who is enrolled, or of a former phone.
+    pub fn arrangement(&self) -> Arrangement {
+        self.arrangement
+    }
+
     pub fn bucket(&self, number: u32) -> Option<Bucket> {
+        self.channel(number).map(|it| it.bucket)
+    }
+
+    /// That of someone who is enrolled, or of a former phone.
+    pub fn channel(&self, number: u32) -> Option<Channel> {
         match number {
             ..FIRST_FORMER => *self.people.get_index(number as usize)?.1,
             _ => self.former_phones.get(&number).copied(),
         }
     }
 
-    /// Every bucket, with those of `people` who are in it, in rising order.
-    pub fn by_bucket(
+    /// Every channel, with those of `people` who are in it, in rising order.
+    pub fn by_channel(
         &self,
         people: &RoaringBitmap,
-    ) -> impl Iterator<Item = (Bucket, Vec<u32>)> + use<> {
-        let mut buckets = vec![Vec::new(); self.settings.buckets.into()];
+    ) -> impl Iterator<Item = (Channel, Vec<u32>)> + use<> {
+        let all = (self.arrangement).in_buckets((0..self.settings.buckets).map(Bucket));
+        let mut channels = Vec::from_iter(all.map(|it| (it, Vec::new())));
         for person in people {
-            if let Some(bucket) = self.bucket(person) {
-                buckets[usize::from(bucket.0)].push(person);
+            if let Some(channel) = self.channel(person) {
+                channels[self.arrangement.index(channel)].1.push(person);
             }
         }
-        (0..).map(Bucket).zip(buckets)
+        channels.into_iter()
+    }
+
+    /// The same for the channels that have any of them, at a cost that does not grow with the rest.
+    pub fn channels_of(&self, people: &RoaringBitmap) -> Vec<(Channel, Vec<u32>)> {
+        let all = u64::from(self.settings.buckets) * u64::from(self.arrangement.channels());
+        if people.len() >= all {
+            return Vec::from_iter(self.by_channel(people).filter(|it| !it.1.is_empty()));
+        }
+        let mut channels = BTreeMap::<_, Vec<_>>::new();
+        for (channel, person) in people.iter().filter_map(|it| Some((self.channel(it)?, it))) {
+            channels.entry(channel).or_default().push(person);
+        }
+        channels.into_iter().collect()
     }
 
     pub fn present(&self) -> &RoaringBitmap {
@@ -252,7 +281,11 @@ impl Roster {
 
     pub(super) fn add_former_phone(&mut self, number: u32, phone: &FormerPhone) {
         self.former_phones
-            .insert(number, self.bucket_of(&phone.pair));
+            .insert(number, self.channel_of(&phone.pair));
+    }
+
+    fn channel_of(&self, pair: &lantern_notification::Pair) -> Channel {
+        self.arrangement.channel(&self.settings, pair.member())
     }
 
     pub(super) fn bucket_of(&self, pair: &lantern_notification::Pair) -> Bucket {
@@ -291,20 +324,19 @@ impl Roster {
     pub(super) fn index(&mut self, number: u32, entry: &Entry) {
         self.salts
             .resize(self.salts.len().max(number as usize + 1), 0);
-        let (id, bucket) = match entry {
+        let (id, channel) = match entry {
             Entry::Present(record) if self.number(&record.person.id).is_err() => {
                 self.index_record(number, record);
-                let member = record.pair.as_ref().map(|pair| pair.member());
-                let bucket = member.map(|member| self.settings.bucket_of(member));
-                (record.person.id.clone(), bucket)
+                let channel = record.pair.as_ref().map(|it| self.channel_of(it));
+                (record.person.id.clone(), channel)
             }
             _ => (format!("\0{number}"), None),
         };
         self.opt_outs.index(number, entry);
         if number == self.end() {
-            self.people.insert(id.into(), bucket);
+            self.people.insert(id.into(), channel);
         } else if (self.people.replace_index(number as usize, id.into())).is_ok() {
-            self.people[number as usize] = bucket;
+            self.people[number as usize] = channel;
         }
     }
 

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Era, Pair, RATCHET_MS};
-use lantern_protocol::{Bucket, Directories, Receipt, Shard};
+use lantern_protocol::{Bucket, Directories, Shard};
+use lantern_sending::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
@@ -97,7 +98,7 @@ impl Ratchet {
     /// machine's clock too.
     pub fn handle_receipt(
         &mut self,
-        receipt: &Receipt,
+        receipt: &Outcome,
         directories: &Directories,
         now_ms: u64,
     ) -> Vec<Bucket> {

@@ -6,9 +6,10 @@ mod filled;
 use std::collections::BTreeMap;
 
 use lantern_notification::{Alert, Layout, Priority, Spacing};
-use lantern_protocol::{Bucket, fresh};
-use lantern_sending::{Need, Notification, Recipients, Sender};
+use lantern_protocol::fresh;
+use lantern_sending::{Channel, Need, Notification, Recipients, Sender};
 use rayon::prelude::*;
+use roaring::RoaringBitmap;
 
 use crate::cohorts::Cohorts;
 use crate::outbox::source::Source;
@@ -23,7 +24,7 @@ const NOTICES_EACH_COLUMN: usize = 3;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
 const PIECE_COLUMNS: usize = 8;
 
-/// About how many columns an alert takes in a bucket.
+/// About how many columns an alert takes in a channel.
 struct Columns {
     encoded: Alert,
     is_notice: bool,
@@ -51,8 +52,8 @@ impl Columns {
     }
 }
 
-/// In each bucket, by the number of their part, those whom an alert is unsaved for.
-pub type Buckets = BTreeMap<Bucket, BTreeMap<usize, Recipients>>;
+/// In each channel, by the number of their part, those whom an alert is unsaved for.
+pub type Channels = BTreeMap<Channel, BTreeMap<usize, Recipients>>;
 
 /// Those who make up whole cohorts see it by their cohort's record, unless it is merged.
 pub fn recipients(
@@ -61,45 +62,46 @@ pub fn recipients(
     roster: &Roster,
     cohorts: &Cohorts,
     now_ms: u64,
-) -> Buckets {
+) -> Channels {
     let to = |person| Notification {
         alert: number,
         person,
     };
-    let mut buckets = Buckets::new();
-    for (text, mut rest) in alert.parts(alert.unsaved()).into_iter().enumerate() {
-        if !(alert.merge || alert.is_notice || alert.is_express()) && rest.len() > 1 {
-            for (bucket, _) in (roster.by_bucket(&rest)).filter(|(_, people)| people.len() > 1) {
-                let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
-                for (cohort, members) in cohorts.cover(bucket, &mut rest, now_ms) {
+    let mut channels = Channels::new();
+    for (text, part) in alert.parts(alert.unsaved()).into_iter().enumerate() {
+        let has_cohorts = !(alert.merge || alert.is_notice || alert.is_express());
+        for (channel, people) in roster.channels_of(&part) {
+            let recipients = channels
+                .entry(channel)
+                .or_default()
+                .entry(text)
+                .or_default();
+            let mut rest = RoaringBitmap::from_iter(people);
+            if has_cohorts && rest.len() > 1 {
+                for (cohort, members) in cohorts.cover(channel, &mut rest, now_ms) {
                     recipients.cohorts.push((cohort.key.clone(), members.len()));
                     recipients.members.extend(members.into_iter().map(to));
                 }
             }
-        }
-        for person in rest {
-            if let Some(bucket) = roster.bucket(person) {
-                let recipients = buckets.entry(bucket).or_default().entry(text).or_default();
-                recipients.others.push_back(to(person));
-            }
+            recipients.others.extend(rest.into_iter().map(to));
         }
     }
-    buckets
+    channels
 }
 
-/// The columns that an alert's texts take together.
+/// The columns that an alert's texts take together in each channel: to show it, and to follow that.
 pub fn needs(
     alert: &Stored,
-    buckets: &Buckets,
+    channels: &Channels,
     roster: (&Roster, &Store),
     sender: &Sender,
-) -> Result<Vec<Need>, Error> {
+) -> Result<Vec<(Channel, [Need; 2])>, Error> {
     let settings = &sender.directory().settings;
     let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), sender));
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
     let filled = alert.merge.then(|| Filled::sample(alert, roster, settings));
     let filled = filled.transpose()?;
-    let in_bucket = |(bucket, texts): (&Bucket, &BTreeMap<usize, Recipients>)| {
+    let in_channel = |(channel, texts): (&Channel, &BTreeMap<usize, Recipients>)| {
         let each = texts.iter().map(|(text, it)| {
             let text = text % columns.len();
             let columns = &columns[text];
@@ -109,26 +111,37 @@ pub fn needs(
             let columns = |showing, following| {
                 filled.unwrap_or_else(|| columns.of_records(showing, following))
             };
-            it.needs(*bucket, alert.priority(), columns)
+            it.needs(channel.bucket, alert.priority(), columns)
         });
-        each.reduce(|mut all, more| {
+        let all = each.reduce(|mut all, more| {
             (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);
             all
-        })
+        });
+        Some((*channel, all?))
     };
-    Ok(buckets.iter().filter_map(in_bucket).flatten().collect())
+    Ok(channels.iter().filter_map(in_channel).collect())
 }
 
-/// Signs for the few buckets that can least wait, on up to `threads` threads.
+/// A bucket's channels go side by side, so it is booked for the one that takes longest.
+pub fn needs_of_buckets(needs: &[(Channel, [Need; 2])]) -> Vec<Need> {
+    let longest = |channels: &[(Channel, [Need; 2])]| {
+        let each = channels.iter().map(|it| it.1);
+        each.max_by_key(|[showing, following]| showing.columns + following.columns)
+    };
+    let buckets = needs.chunk_by(|a, b| a.0.bucket == b.0.bucket);
+    buckets.filter_map(longest).flatten().collect()
+}
+
+/// Signs for the few channels that can least wait, on up to `threads` threads.
 pub fn refill(
     sender: &mut Sender,
     source: &Source,
     threads: usize,
     now_ms: u64,
 ) -> Result<(), Error> {
-    let buckets = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
+    let channels = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
     let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
-    sender.refill(buckets, now_ms, |refills, priority| {
+    sender.refill(channels, now_ms, |refills, priority| {
         let packed: Result<Vec<_>, Error> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lantern_notification::AlertId;
-use lantern_protocol::{Receipt, fresh};
-use lantern_sending::{Exposure, Handoff, Notification, Sender};
+use lantern_protocol::fresh;
+use lantern_sending::{Exposure, Handoff, Notification, Outcome, Sender};
 use roaring::RoaringBitmap;
 
 use super::clock::Certified;
@@ -61,7 +61,7 @@ impl Dispatch {
         (self.paused, self.stale_texts) = (paused, BTreeMap::new());
     }
 
-    pub fn handle_receipt(&mut self, receipt: &Receipt, listing: &Listing, now_ms: u64) {
+    pub fn handle_receipt(&mut self, receipt: &Outcome, listing: &Listing, now_ms: u64) {
         let saved = (self.sender).handle_receipt(receipt, &listing.directories, now_ms);
         self.saved.extend(saved);
         self.unsure.extend(self.sender.take_unsure());

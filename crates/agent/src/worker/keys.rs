@@ -46,7 +46,7 @@ pub(super) struct Keys {
 
 impl Keys {
     /// A cohort's row can outlive a member's phone, but only while the list of lost phones names her.
-    pub fn load(store: &Store, now: Instant) -> Result<Self, Error> {
+    pub fn load(store: &Store, roster: &Roster, now: Instant) -> Result<Self, Error> {
         let (mut cohorts, mut has_lost_phones) = (Cohorts::default(), false);
         store.scan(0, |number, cohort: Option<Cohort>| {
             cohort
@@ -62,6 +62,7 @@ impl Keys {
             }
             ControlFlow::Continue(())
         })?;
+        cohorts.arrange(|it| roster.channel(it));
         Ok(Self {
             cohorts,
             changed: Some((now, now)),
@@ -76,6 +77,12 @@ impl Keys {
     pub fn handle_roster_change(&mut self, lost_phones: &RoaringBitmap, now: Instant) {
         self.cohorts.handle_lost_phones(lost_phones);
         self.has_lost_phones |= !lost_phones.is_empty();
+        self.note_change(now);
+    }
+
+    /// The roster has been divided among other channels.
+    pub fn handle_arrangement(&mut self, roster: &Roster, now: Instant) {
+        self.cohorts.arrange(|it| roster.channel(it));
         self.note_change(now);
     }
 
@@ -150,8 +157,8 @@ impl Keys {
         while stopwatch.elapsed() < PLANNING_SLICE
             && let Some((label, audience)) = self.pass.pop()
         {
-            for (bucket, people) in roster.by_bucket(&audience.people(roster, store)?) {
-                (self.cohorts).plan(bucket, label, &people, clock.now_ms(), &mut fresh::rng());
+            for (channel, people) in roster.by_channel(&audience.people(roster, store)?) {
+                (self.cohorts).plan(channel, label, &people, clock.now_ms(), &mut fresh::rng());
             }
         }
         Ok(())
@@ -178,15 +185,18 @@ impl Keys {
                 position: column.position.into(),
                 members: members.iter().map(member).collect(),
             };
-            let (directory, lanes, bucket) =
-                (sender.directory(), sender.lanes() as u16, column.bucket);
+            let (directory, lanes, bucket) = (
+                sender.directory(),
+                sender.lanes() as u16,
+                column.channel.bucket,
+            );
             let need = Need {
                 bucket,
                 rank: Rank::Key,
                 columns: 1,
             };
             let booked = bookings.book(directory, lanes, (now_ms, Opening::Key(delay)), [need]);
-            sender.enqueue_key(bucket, delivery, booked.tries(directory, bucket));
+            sender.enqueue_key(column.channel, delivery, booked.tries(directory, bucket));
         }
     }
 

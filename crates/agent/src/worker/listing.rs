@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_protocol::{Directories, Identity, OrganizerEntry, PublicKey, SignedDirectory, sizing};
+use lantern_sending::Arrangement;
 
 use crate::store::Store;
 use crate::{Error, device};
@@ -94,6 +95,23 @@ impl Listing {
     pub fn joined_ms(&self, now_ms: u64) -> Option<u64> {
         let first = (self.not_void()).find(|it| it.organizer_with_key(&self.key).is_some())?;
         Some(first.settings.round_start_ms(first.activation)).filter(|ms| *ms <= now_ms)
+    }
+
+    pub fn arrangement(&self, now_ms: u64) -> Arrangement {
+        Arrangement::of(self.directories.at_time(now_ms), &self.key)
+    }
+
+    /// When her present arrangement took another's place.
+    pub fn rearranged_ms(&self, now_ms: u64) -> Option<u64> {
+        let (mut first, present) = (self.directories.at_time(now_ms), self.arrangement(now_ms));
+        while first.version > 1 {
+            let since_ms = first.settings.round_start_ms(first.activation);
+            first = self.directories.at_time(since_ms - 1);
+            if Arrangement::of(first, &self.key) != present {
+                return Some(since_ms);
+            }
+        }
+        None
     }
 
     /// For a receipt that names this version.

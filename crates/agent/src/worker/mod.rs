@@ -107,20 +107,22 @@ impl Worker {
         options: Options,
     ) -> Result<Self, Error> {
         let (listing, clock) = (Listing::new(identity, directories), Clock::new());
+        let arrangement = listing.arrangement(clock.wall_ms());
+        let roster = Roster::load(&store, &listing.directories.latest().settings, arrangement)?;
         Ok(Self {
             health: Health::new(clock.instant()),
             profile: device::profile(&store, &listing.directories, &listing.key)?,
             inherited: Inherited::default(),
-            roster: Roster::load(&store, &listing.directories.latest().settings)?,
             ratchet: Ratchet::load(&store)?,
             prints: Prints::default(),
             vetting: None,
             import_waiter: None,
             waiting: Vec::new(),
-            keys: Keys::load(&store, clock.instant())?,
+            keys: Keys::load(&store, &roster, clock.instant())?,
             outbox: Outbox::default(),
             dispatch: Dispatch::new(&listing, shared, clock.wall_ms()),
             upkeep: Default::default(),
+            roster,
             store,
             options,
             clock,

@@ -2,7 +2,7 @@
 
 use lantern_notification::AlertId;
 use lantern_protocol::Selection;
-use lantern_sending::Need;
+use lantern_sending::{Channel, Need};
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -142,18 +142,20 @@ impl Worker {
     /// From the send time. What is left of the alert that it `replaces` is not ahead of it.
     fn estimate_ms(&self, alert: &Stored, replaces: AlertId) -> Result<u64, Error> {
         let (settings, sender) = (self.settings(), &self.dispatch.sender);
-        let mut needs = self.needs(alert, &self.recipients(0, alert))?;
-        needs.retain(|it| it.columns > 0);
-        let share = sender.directory().share(&self.listing.key);
+        let needs = self.needs(alert, &self.recipients(0, alert))?;
         let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
         let until_sent = alert.send_ms.saturating_sub(self.clock.now_ms()) / round_ms;
-        let in_bucket = |needs: &[Need]| {
+        let in_channel = |(channel, needs): (Channel, [Need; 2])| {
             let own: u64 = needs.iter().map(|it| u64::from(it.columns)).sum();
-            let ahead = |it: &Need| sender.ahead(it.bucket, it.rank, replaces);
-            let behind = share.rounds(own + needs.last().map_or(0, ahead) as u64);
-            share.rounds(own).max(behind.saturating_sub(until_sent))
+            let last = needs.iter().rfind(|it| it.columns > 0)?;
+            let behind = sender.rounds_for(own + sender.ahead(channel, last.rank, replaces) as u64);
+            Some(
+                sender
+                    .rounds_for(own)
+                    .max(behind.saturating_sub(until_sent)),
+            )
         };
-        let turns = needs.chunk_by(|a, b| a.bucket == b.bucket).map(in_bucket);
+        let turns = needs.into_iter().filter_map(in_channel);
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
         let rounds = delay + turns.max().unwrap_or(0);

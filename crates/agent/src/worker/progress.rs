@@ -8,6 +8,7 @@ use super::Worker;
 use super::clock::Certified;
 use super::keys::KEY;
 use crate::outbox::Stored;
+use crate::roster::Roster;
 use crate::store::unless_damaged;
 use crate::{AlertStatus, AlertsPage, AlertsQuery, Error, Event, State};
 
@@ -120,7 +121,22 @@ impl Worker {
             (self.outbox.doubts).handle_lost_receipts(&self.outbox.open.numbers);
             return Ok(());
         }
-        (self.outbox).note_lasting(&self.store, &self.roster, self.dispatch.sender.unanswered())
+        let unsure = [
+            self.dispatch.sender.unanswered(),
+            self.dispatch.take_unsure(),
+        ]
+        .concat();
+        self.outbox.note_lasting(&self.store, &self.roster, unsure)
+    }
+
+    /// Divides the roster as the next sender will. No other may be left, with channels of its own.
+    fn follow_layout(&mut self) -> Result<(), Error> {
+        let arrangement = self.listing.arrangement(self.clock.wall_ms());
+        if arrangement != self.roster.arrangement() {
+            self.roster = Roster::load(&self.store, self.settings(), arrangement)?;
+            (self.keys).handle_arrangement(&self.roster, self.clock.instant());
+        }
+        Ok(())
     }
 
     /// Before the last flush, so that the next start doubts no more people than it must.
@@ -236,6 +252,7 @@ impl Worker {
     pub(super) fn requeue(&mut self) -> Result<(), Error> {
         self.close_sender()?;
         self.health.troubled = true;
+        self.follow_layout()?;
         let paused = self.must_pause();
         self.dispatch
             .reset(&self.listing, paused, self.clock.wall_ms());

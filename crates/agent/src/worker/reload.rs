@@ -70,8 +70,9 @@ impl Worker {
     pub(super) fn load_roster(&mut self) -> Result<(), Error> {
         let (store, listing) = (&self.store, &self.listing);
         self.profile = device::profile(store, &listing.directories, &listing.key)?;
-        self.roster = Roster::load(store, &listing.directories.latest().settings)?;
-        self.keys = Keys::load(store, self.clock.instant())?;
+        let arrangement = self.dispatch.sender.arrangement();
+        self.roster = Roster::load(store, self.settings(), arrangement)?;
+        self.keys = Keys::load(store, &self.roster, self.clock.instant())?;
         self.ratchet = Ratchet::load(store)?;
         (self.health.after_reload.iter()).for_each(|hook| hook(self));
         Ok(())

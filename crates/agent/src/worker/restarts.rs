@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::Bucket;
+use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -30,13 +30,13 @@ impl Worker {
             {
                 let places = |it| {
                     [
-                        self.roster.bucket(it),
-                        changes.former_buckets.get(&it).copied(),
+                        self.roster.channel(it),
+                        changes.former_channels.get(&it).copied(),
                     ]
                 };
-                let buckets =
+                let channels =
                     BTreeSet::from_iter(alert.unsaved().iter().flat_map(places).flatten());
-                (self.dispatch.sender).abandon(alert.id, &buckets, self.clock.wall_ms());
+                (self.dispatch.sender).abandon(alert.id, &channels, self.clock.wall_ms());
                 self.outbox.held.remove(&number);
                 outdated.insert(number);
             }
@@ -74,7 +74,7 @@ impl Worker {
         !self.dispatch.stale_texts.is_empty() && !self.is_applying()
     }
 
-    /// Starts an alert again in each bucket for which a text has been made that is now wrong.
+    /// Starts an alert again in each channel for which a text has been made that is now wrong.
     pub(super) fn remake_stale_texts(&mut self) -> Result<(), Error> {
         if !self.has_stale_texts() {
             return Ok(());
@@ -86,25 +86,29 @@ impl Worker {
                 continue;
             };
             let (people, sender) = (people & alert.unsaved(), &mut self.dispatch.sender);
-            let was_read = |(bucket, people): &(Bucket, Vec<u32>)| {
-                let unread = sender.unread(alert.id, *bucket).map(|it| it.person);
+            let was_read = |(channel, people): &(Channel, Vec<u32>)| {
+                let unread = sender.unread(alert.id, *channel).map(|it| it.person);
                 !RoaringBitmap::from_iter(people).is_subset(&unread.collect())
             };
-            let buckets = self.roster.by_bucket(&people).filter(was_read);
-            let buckets = BTreeSet::from_iter(buckets.map(|it| it.0));
-            if buckets.is_empty() {
+            let channels = self
+                .roster
+                .channels_of(&people)
+                .into_iter()
+                .filter(was_read);
+            let channels = BTreeSet::from_iter(channels.map(|it| it.0));
+            if channels.is_empty() {
                 continue;
             }
-            sender.abandon(alert.id, &buckets, self.clock.wall_ms());
+            sender.abandon(alert.id, &channels, self.clock.wall_ms());
             let stays = |it: &u32| {
                 self.roster
-                    .bucket(*it)
-                    .is_some_and(|it| !buckets.contains(&it))
+                    .channel(*it)
+                    .is_some_and(|it| !channels.contains(&it))
             };
             let held = self.outbox.held.remove(&number).unwrap_or_default();
             let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
             (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
-            self.enqueue_in(number, &alert, |it| buckets.contains(it))?;
+            self.enqueue_in(number, &alert, |it| channels.contains(it))?;
             outdated.insert(number);
         }
         self.doubt_offers_of(&outdated)

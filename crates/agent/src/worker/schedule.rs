@@ -62,7 +62,7 @@ impl Worker {
         let mut ticks = interval(self.round() / 10);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // It outlives a pass, to keep its place in the queue.
-        let mut next_permit = pin!(SigningPermit::wait(self.dispatch.sender.lanes()));
+        let mut next_permit = pin!(SigningPermit::wait(self.dispatch.sender.columns()));
         let mut running = true;
         while running {
             let (mut prompt, mut long, mut permit) = (Vec::new(), None, None);
@@ -96,7 +96,7 @@ impl Worker {
                 self = pass.await.expect("the worker does not panic");
             }
             if has_permit || !self.wants_signers() {
-                next_permit.set(SigningPermit::wait(self.dispatch.sender.lanes()));
+                next_permit.set(SigningPermit::wait(self.dispatch.sender.columns()));
             }
         }
     }

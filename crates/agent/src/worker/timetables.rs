@@ -1,12 +1,11 @@
 //! Giving an alert its timetables, and with them to the sender.
 //!
 //! An alert is booked once, from its send time. Restarts, resends and repairs find what it was given.
-//! Only the organizer can start it afresh, or the administrator by listing her new device. A repair also
-//! moves up one that has yet to begin.
+//! Only the organizer can start it afresh, or the administrator by listing her new device or changing her
+//! channels. A repair also moves up one that has yet to begin.
 
 use lantern_notification::AlertId;
-use lantern_protocol::Bucket;
-use lantern_sending::{Bookings, Need, Opening, Timetables};
+use lantern_sending::{Bookings, Channel, Need, Opening, Timetables};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -18,36 +17,42 @@ impl Worker {
         self.enqueue_in(number, alert, |_| true)
     }
 
-    /// In those of its buckets that the sender `lacks`.
+    /// In those of its channels that the sender `lacks`.
     pub(super) fn enqueue_in(
         &mut self,
         number: u32,
         alert: &Stored,
-        lacks: impl Fn(&Bucket) -> bool,
+        lacks: impl Fn(&Channel) -> bool,
     ) -> Result<(), Error> {
-        let buckets = self.recipients(number, alert);
-        // Time before the directory listed this device is no stall of any relay's.
-        let joined_ms = self.listing.joined_ms(self.clock.wall_ms()).unwrap_or(0);
-        self.outbox.booked.start_no_earlier(joined_ms);
+        let channels = self.recipients(number, alert);
+        // Time before the directory listed this device is no stall of any relay's, and what was booked
+        // for other channels has the wrong length.
+        let now_ms = self.clock.wall_ms();
+        let since_ms = (self
+            .listing
+            .joined_ms(now_ms)
+            .max(self.listing.rearranged_ms(now_ms)))
+        .unwrap_or(0);
+        self.outbox.booked.start_no_earlier(since_ms);
         let found = self.resume_timetables(number, alert)?;
-        let timetables = match found.filter(|it| it.send_ms >= joined_ms) {
+        let timetables = match found.filter(|it| it.send_ms >= since_ms) {
             Some(timetables) => timetables,
-            None => self.book(number, alert, &buckets, alert.send_ms)?,
+            None => self.book(number, alert, &channels, alert.send_ms)?,
         };
         if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms)
             || self.dispatch.held_back.get(&number) == Some(&alert.id)
         {
             return Ok(());
         }
-        let members = buckets
+        let members = channels
             .values()
             .flat_map(|it| it.values())
             .flat_map(|it| &it.members);
         (self.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
-        for (bucket, texts) in buckets.into_iter().filter(|it| lacks(&it.0)) {
+        for (channel, texts) in channels.into_iter().filter(|it| lacks(&it.0)) {
             (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),
-                bucket,
+                channel,
                 texts.into_values(),
                 &timetables,
             );
@@ -180,8 +185,8 @@ impl Worker {
 
     fn rebook(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         self.release(number)?;
-        let buckets = self.recipients(number, alert);
-        let timetables = self.book(number, alert, &buckets, self.clock.now_ms())?;
+        let channels = self.recipients(number, alert);
+        let timetables = self.book(number, alert, &channels, self.clock.now_ms())?;
         self.dispatch
             .sender
             .renew(alert.id, &timetables, self.clock.wall_ms());
@@ -191,17 +196,17 @@ impl Worker {
     pub(super) fn needs(
         &self,
         alert: &Stored,
-        buckets: &sending::Buckets,
-    ) -> Result<Vec<Need>, Error> {
+        channels: &sending::Channels,
+    ) -> Result<Vec<(Channel, [Need; 2])>, Error> {
         sending::needs(
             alert,
-            buckets,
+            channels,
             (&self.roster, &self.store),
             &self.dispatch.sender,
         )
     }
 
-    pub(super) fn recipients(&self, number: u32, alert: &Stored) -> sending::Buckets {
+    pub(super) fn recipients(&self, number: u32, alert: &Stored) -> sending::Channels {
         sending::recipients(
             number,
             alert,
@@ -215,11 +220,11 @@ impl Worker {
         &mut self,
         number: u32,
         alert: &Stored,
-        buckets: &sending::Buckets,
+        channels: &sending::Channels,
         send_ms: u64,
     ) -> Result<Timetables, Error> {
         let (directory, now_ms) = (self.dispatch.sender.directory(), self.clock.wall_ms());
-        let needs = self.needs(alert, buckets)?;
+        let needs = sending::needs_of_buckets(&self.needs(alert, channels)?);
         // Nothing is offered meanwhile, and it is booked for good once a directory gives her lanes.
         let Some(lanes) = self.listing.entry(now_ms).map(|entry| entry.lanes) else {
             return Ok(Bookings::default().book(directory, 1, (now_ms, Opening::Prompt), needs));

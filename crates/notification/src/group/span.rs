@@ -3,7 +3,7 @@
 //! A phone that has just come back gets only that much of its backlog quickly. Two rules send something
 //! again for its sake. Both are rationed, so that an alert whose tries are far apart, or whose columns keep
 //! losing, still ends after a bounded number of columns. journal/returning-phones.md has their price.
-//! Neither applies where her turns are too far apart for it to help.
+//! Neither applies where her turns are too far apart for it to help, nor at the light pace.
 //!
 //! A head that no reader could look back to is replaced in any case, since records that linked to it would be lost.
 
@@ -48,6 +48,7 @@ impl Group {
         let is_retired = self.head.as_ref().is_none_or(|it| it.name != head.name);
         let has_paid = self.span.loads > LOADS_PER_REPEAT * (1 + self.tails.count());
         head.saved_at.is_some_and(|at| at.page + SPAN_PAGES < page)
+            && self.packing.spacing.keeps_near
             && !self.is_wide()
             && (is_retired || (has_paid && self.has_room_for_text()))
     }
@@ -75,6 +76,7 @@ impl Group {
             && whole.records.iter().any(|it| it.shows() > 0)
             && (self.alert.field_bytes, self.tails.count()) == (0, 0)
             && self.has_room_for_text()
+            && self.packing.spacing.keeps_near
             && self.packing.spacing.near > 0
             && !(self.span.has_repeated_records || self.has_strays);
         if repeats {

@@ -105,7 +105,11 @@ impl Run {
 
     fn feed(&mut self) {
         if let Some(&reach) = [0, 2, 5, 20].get(self.seed as usize % 7) {
-            (self.world.packer).set_spacing(Spacing { reach, near: 0 });
+            (self.world.packer).set_spacing(Spacing {
+                reach,
+                near: 0,
+                ..Spacing::NONE
+            });
         }
         let World {
             packer,

@@ -12,6 +12,7 @@ fn spacing(gap: u64) -> Spacing {
     Spacing {
         reach: ((LOOKBACK_PAGES - SLACK_PAGES) / gap) as usize,
         near: (lantern_protocol::feed::SPAN_PAGES / gap) as usize,
+        ..Spacing::NONE
     }
 }
 

@@ -1,4 +1,4 @@
-//! One bucket's way from backlog to packer.
+//! One channel's way from backlog to packer.
 //!
 //! A notification waits in the backlog as two numbers. Its text and pair are looked up only when its
 //! alert has a try and the packer runs low, so memory follows the lanes, and not the roster.
@@ -38,7 +38,7 @@ pub struct Batch {
     pub fields: Vec<Fields>,
 }
 
-/// Those in one bucket who get one text of an alert.
+/// Those in one channel who get one text of an alert.
 #[derive(Default)]
 pub struct Recipients {
     /// The keys of the cohorts that lie wholly among them, and how many members each adds to those
@@ -79,7 +79,7 @@ pub(crate) enum Backlog {
     Key(Option<Box<KeyDelivery>>),
 }
 
-/// An alert or a key that is unsaved in this bucket.
+/// An alert or a key that is unsaved in this channel.
 struct Job {
     serial: u64,
     backlog: Backlog,
@@ -104,10 +104,13 @@ pub(crate) struct Coming {
     pub round: Option<Round>,
     /// By this machine's clock alone.
     pub next: Round,
-    /// The start of that round, which decides the day's keys.
+    pub page_rounds: u64,
+    /// The start of the next page's round, which decides the day's keys.
     pub start_ms: u64,
     pub offer_ms: u64,
     pub now_ms: u64,
+    /// The last receipt came only after a later offer.
+    pub receipts_lag: bool,
 }
 
 /// The tries of one round that columns have taken, by alert.

@@ -1,4 +1,4 @@
-//! How many columns are to go before what is left of an alert in one bucket has been offered.
+//! How many columns are to go before what is left of an alert in one channel has been offered.
 
 use lantern_notification::{AlertId, Role};
 use lantern_protocol::Round;
@@ -9,7 +9,7 @@ use crate::timetable::Rank;
 /// Columns go by their rank, and then by their job's serial number.
 pub(crate) type Place = (Rank, u64);
 
-/// When what is left of an alert in one bucket can have been offered.
+/// When what is left of an alert in one channel can have been offered.
 pub(crate) struct Outlook {
     pub by_tries: Round,
     /// If its timetables were new.
@@ -68,7 +68,9 @@ impl Queue {
     /// For an alert with `own` columns left, which go by the time that `all` have. `None` if it is not here.
     pub fn outlook(&self, id: AlertId, own: usize, all: usize, coming: Coming) -> Option<Outlook> {
         let (tries, next) = (&self.jobs.get(&id)?.tries, coming.next);
-        let by_lanes = |columns: usize| Round(next.0 + coming.share.rounds(columns as u64) - 1);
+        let by_lanes = |columns: usize| {
+            Round(next.0 + (coming.share.rounds(columns as u64) - 1) * coming.page_rounds)
+        };
         // Timetables already put an alert behind her earlier ones.
         let (at_best, reach) = match coming.round {
             Some(_) => (

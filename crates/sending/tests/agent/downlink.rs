@@ -58,7 +58,10 @@ fn play(conditions: Conditions) -> Outcome {
     let addresses = Vec::from_iter((0..RELAYS).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
     let keys = founding::local(settings.clone(), &addresses, &[2], rng).unwrap();
     let directories = Directories::new(keys.directory.clone()).unwrap();
-    let (mut followers, mut outcome) = (Followers::new(&settings), Outcome::default());
+    let (mut followers, mut outcome) = (
+        Followers::new(&settings, keys.organizers[0].public_key()),
+        Outcome::default(),
+    );
     // Whether each feed is of receipts, and its next number.
     let mut feeds = BTreeMap::<(RelayId, Shard), (bool, u64)>::new();
     let (mut queue, mut free_ms) = (VecDeque::new(), 0);

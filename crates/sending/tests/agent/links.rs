@@ -64,6 +64,10 @@ impl Relays {
         self.keys.directory.offer_time_ms(SHARD, ROUND)
     }
 
+    fn follower(&self) -> Follower {
+        Follower::new(SHARD, self.keys.organizers[0].public_key())
+    }
+
     fn agent(&self) -> Invites {
         Invites::new(
             self.keys.organizers[0].public_key(),
@@ -184,7 +188,8 @@ fn a_round_is_answered_once_and_one_helper_cannot_move_the_time() {
 
 #[test]
 fn receipts_count_only_in_order_and_from_a_majority_and_silence_moves_on() {
-    let (mut relays, follower) = (Relays::new(), &mut Follower::new(SHARD));
+    let mut relays = Relays::new();
+    let follower = &mut relays.follower();
     let [(first, None), (second, None), (third, None)] = relays.asked(follower, 0)[..] else {
         panic!("three replicas are asked for the newest");
     };
@@ -217,7 +222,8 @@ fn receipts_count_only_in_order_and_from_a_majority_and_silence_moves_on() {
 
 #[test]
 fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
-    let (mut relays, follower) = (Relays::new(), &mut Follower::new(SHARD));
+    let mut relays = Relays::new();
+    let follower = &mut relays.follower();
     let [(first, _), (second, _), _] = relays.asked(follower, 0)[..] else {
         panic!("three replicas are asked");
     };
@@ -248,7 +254,7 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
 fn a_replica_that_drips_out_old_receipts_is_left() {
     let mut relays = Relays::new();
     let mut asked = |lag: u64| {
-        let (follower, mut asked) = (&mut Follower::new(SHARD), Vec::new());
+        let (follower, mut asked) = (&mut relays.follower(), Vec::new());
         for (number, now_ms) in (0..10).zip((0..).step_by(2000)) {
             asked.extend(relays.asked(follower, now_ms));
             follower.handle_offer(Round(number + 1 + lag));
@@ -283,7 +289,7 @@ fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
         (ROUND.0 - 2, Rejection::Misdated),
         (ROUND.0 + 28, Rejection::Untimely),
     ] {
-        agent.handle_receipt(&relays.receipt(page, 4).receipt);
+        agent.handle_receipt(&relays.receipt(page, 4));
         assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
     }
 }

@@ -101,8 +101,13 @@ fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
         worker.dispatch.sender.handle_time(now);
         now.unix_ms += paused_ms;
         worker.dispatch.sender.handle_time(now);
-        let take =
-            |shard| (worker.dispatch.handoff).take((shard, round, None), 3, settings.column_bytes);
+        let take = |shard| {
+            (worker.dispatch.handoff).take(
+                (shard, round, None),
+                whole_turn(),
+                settings.column_bytes,
+            )
+        };
         assert_eq!(settings.all_shards().find_map(take).is_some(), is_kept);
         bench.drain();
         assert_eq!(bench.texts("0"), ["lone"]);

@@ -308,7 +308,14 @@ fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format(
         bench.send(to_all("held")).unwrap();
         bench.work();
         let (worker, turn) = (bench.worker(), (lantern_protocol::Shard(0), Round(1), None));
-        assert!(!worker.wants_signers() && worker.dispatch.handoff.take(turn, 3, width).is_none());
+        assert!(
+            !worker.wants_signers()
+                && worker
+                    .dispatch
+                    .handoff
+                    .take(turn, whole_turn(), width)
+                    .is_none()
+        );
         let problem = &bench.status().problems[0];
         assert_eq!(problem.kind, Concern::OldFormat);
         assert!(problem.text.contains("lantern fed upgrade"));

@@ -34,8 +34,8 @@ use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     Columns, Contact, Content, Invitation, LOOKBACK_PAGES, Layout, MemberKey, Pair, find_codes,
 };
-use lantern_protocol::{ColumnHash, PageNumber, Receipt, Round};
-use lantern_sending::RealColumn;
+use lantern_protocol::{Bucket, ChannelKey, PageNumber, Round, Shard, SignedDirectory};
+use lantern_sending::{Arrangement, Outcome, Portion, Published, RealColumn};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
@@ -50,11 +50,14 @@ use crate::{
 };
 
 const LANES: u16 = 3;
+const BUCKETS: usize = 4;
 const LOCK: [u8; 32] = [9; 32];
 
 struct Phone {
     key: MemberKey,
     contact: Contact,
+    /// Her channel of each page.
+    read: Vec<Columns>,
     /// Repeats included.
     inbox: Vec<Content>,
     notices: Vec<Content>,
@@ -70,11 +73,18 @@ struct Bench {
     /// Whether the worker is ever let do bulk signing.
     gets_signers: bool,
     enrolled_ms: u64,
-    /// For each bucket.
-    pages: Vec<Vec<Columns>>,
+    /// How many each bucket has.
+    pages: usize,
+    /// The version that the last shard still runs under, if that is not the local federation's.
+    lagging: Option<SignedDirectory>,
     phones: BTreeMap<String, Phone>,
-    offered: HashSet<ColumnHash>,
+    offered: HashSet<bytes::Bytes>,
     rng: StdRng,
+}
+
+/// A turn for all her lanes at the whole pace.
+fn whole_turn() -> Portion {
+    Portion::all(Arrangement::Whole, LANES)
 }
 
 fn to(id: &str, text: &str) -> Draft {
@@ -135,7 +145,8 @@ impl Bench {
             worker: None,
             gets_signers: true,
             enrolled_ms: now_ms(),
-            pages: vec![Vec::new(); 4],
+            pages: 0,
+            lagging: None,
             phones: BTreeMap::new(),
             offered: HashSet::new(),
             dir,
@@ -188,6 +199,7 @@ impl Bench {
             Phone {
                 key,
                 contact,
+                read: Vec::new(),
                 inbox: Vec::new(),
                 notices: Vec::new(),
             },
@@ -209,6 +221,7 @@ impl Bench {
             Phone {
                 key,
                 contact,
+                read: Vec::new(),
                 inbox: Vec::new(),
                 notices: Vec::new(),
             },
@@ -252,7 +265,8 @@ impl Bench {
         }
     }
 
-    /// Makes the next round's offers, and returns the real columns in them by bucket.
+    /// Makes the next round's offers, and returns the real columns in them by channel: each
+    /// bucket's first, then each one's second, and so on.
     fn offer(&mut self, publish: impl FnMut(&RealColumn) -> bool) -> Vec<Vec<u8>> {
         self.offer_in([LANES; 2], publish)
     }
@@ -266,17 +280,31 @@ impl Bench {
         self.work();
         self.round = self.round.next();
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
-        let (mut pages, directory) = (vec![Vec::new(); 4], self.local.directory.version);
+        let mut pages = vec![Vec::new(); BUCKETS];
         for (shard, turn) in settings.all_shards().zip(turns).filter(|it| it.1 > 0) {
             let (offer, handoff) = ((shard, round, None), self.worker().dispatch.handoff.clone());
-            let plan = handoff.take(offer, turn.into(), settings.column_bytes);
-            let buckets = plan.iter().flat_map(|plan| &plan.buckets);
-            for (bucket, lanes) in settings.buckets_of(shard).zip(buckets) {
-                for lane in lanes.iter().take(turn.into()) {
-                    let is_new = self.offered.insert(ColumnHash::of(&lane.bytes));
-                    assert!(is_new, "the same bytes twice");
+            let (key, directory) = (self.worker().listing.key, self.version(shard).version);
+            let portion = match Arrangement::of(self.version(shard), &key) {
+                Arrangement::Whole => Portion::all(Arrangement::Whole, turn),
+                light if light.awaits_layout() => continue,
+                light => Portion::all(light, 1),
+            };
+            let plan = handoff.take(offer, portion, settings.column_bytes);
+            let channels = portion.arrangement.in_buckets(settings.buckets_of(shard));
+            pages.resize(
+                pages.len().max(BUCKETS * usize::from(portion.channels)),
+                Vec::new(),
+            );
+            for (channel, lanes) in channels.zip(plan.iter().flat_map(|plan| &plan.channels)) {
+                let page =
+                    &mut pages[usize::from(channel.nth) * BUCKETS + usize::from(channel.bucket.0)];
+                for lane in lanes.iter().take(portion.lanes.into()) {
+                    assert!(
+                        self.offered.insert(lane.bytes.clone()),
+                        "the same bytes twice"
+                    );
                     if publish(lane) {
-                        pages[usize::from(bucket.0)].extend(&lane.bytes);
+                        page.extend(&lane.bytes);
                     }
                 }
             }
@@ -291,51 +319,70 @@ impl Bench {
         pages
     }
 
-    /// Publishes a page in every bucket, lets the phones read it, and returns the receipts.
-    /// That of the next page.
-    fn era(&mut self, bucket: lantern_protocol::Bucket) -> lantern_notification::Era {
-        let named = self.local.directory.clone();
-        let shard = named.settings.shard_of(bucket).unwrap();
-        lantern_notification::Era::of(&self.worker().listing.directories, named.version, shard)
+    /// The one that the shard's next page names.
+    fn version(&self, shard: Shard) -> &SignedDirectory {
+        let lagging = self.lagging.as_ref().filter(|_| shard == Shard(1));
+        lagging.unwrap_or(&self.local.directory)
     }
 
-    fn publish(&mut self, pages: Vec<Vec<u8>>) -> Vec<Receipt> {
-        let (settings, number) = (self.local.directory.settings.clone(), self.pages[0].len());
-        let (time_ms, width) = (
-            settings.round_start_ms(self.round),
-            settings.column_bytes.into(),
-        );
-        let hashes = |bucket: lantern_protocol::Bucket| {
-            pages[usize::from(bucket.0)]
-                .chunks(width)
-                .map(ColumnHash::of)
-                .collect()
+    /// That of the next page.
+    fn era(&mut self, bucket: Bucket) -> lantern_notification::Era {
+        let shard = self.local.directory.settings.shard_of(bucket).unwrap();
+        let named = self.version(shard).version;
+        lantern_notification::Era::of(&self.worker().listing.directories, named, shard)
+    }
+
+    /// Which of an offer's channels the phone reads in the next page. It works that out by itself.
+    fn channel_of(&self, phone: &Phone) -> usize {
+        let (settings, member) = (&self.local.directory.settings, phone.key.public());
+        let bucket = settings.bucket_of(&member);
+        let named = self.version(settings.shard_of(bucket).unwrap());
+        let nth = named.layout.as_ref().and_then(|layout| {
+            let organizer = named.organizers[0].id;
+            let key = ChannelKey::of(&named.federation, &member, organizer);
+            Some(layout.channel(organizer, key)? - layout.of(organizer).start)
+        });
+        usize::from(nth.unwrap_or(0)) * BUCKETS + usize::from(bucket.0)
+    }
+
+    /// The next page, as a phone has it who reads only this of an offer's channels.
+    fn page(&mut self, channel: usize, columns: Vec<u8>) -> Columns {
+        let era = self.era(Bucket((channel % BUCKETS) as u16));
+        let settings = &self.local.directory.settings;
+        let time_ms = settings.round_start_ms(self.round);
+        Columns::new(
+            self.pages as u64,
+            time_ms,
+            Layout::of(settings),
+            columns.into(),
+        )
+        .in_era(era)
+    }
+
+    /// Publishes a page in every bucket, lets the phones read it, and returns the receipts.
+    fn publish(&mut self, mut pages: Vec<Vec<u8>>) -> Vec<Outcome> {
+        let settings = self.local.directory.settings.clone();
+        let columns = |bucket: Bucket| {
+            let channels = pages.iter().skip(bucket.0.into()).step_by(BUCKETS);
+            channels.flatten().copied().collect()
         };
-        let directory = self.local.directory.version;
-        let receipt = |shard| Receipt {
-            seats: None,
-            absent: None,
-            key: None,
+        let receipt = |shard| Outcome {
             shard,
-            number: PageNumber(number as u64),
+            number: PageNumber(self.pages as u64),
             round: self.round,
-            previous_round: Round(0),
-            directory,
-            buckets: settings.buckets_of(shard).map(hashes).collect(),
+            directory: self.version(shard).version,
+            published: Published::Columns(settings.buckets_of(shard).map(columns).collect()),
         };
         let receipts = settings.all_shards().map(receipt).collect();
-        for (bucket, page) in (0..).map(lantern_protocol::Bucket).zip(pages) {
-            let page = Columns::new(number as u64, time_ms, Layout::of(&settings), page.into());
-            let page = page.in_era(self.era(bucket));
-            self.pages[usize::from(bucket.0)].push(page);
-        }
+        let channels = Vec::from_iter(self.phones.values().map(|it| self.channel_of(it)));
+        pages.resize(channels.iter().max().map_or(0, |it| it + 1), Vec::new());
+        let pages = Vec::from_iter((0..).zip(pages).map(|(nth, it)| self.page(nth, it)));
+        self.pages += 1;
         let device = self.worker().listing.device.verifying_key();
-        for phone in self.phones.values_mut() {
-            let log = &self.pages[usize::from(settings.bucket_of(&phone.key.public()).0)];
-            let earlier = &log[number.saturating_sub(LOOKBACK_PAGES as _)..number];
-            let verified = phone
-                .contact
-                .scan(&phone.key, &device, &log[number], earlier);
+        for (phone, channel) in self.phones.values_mut().zip(channels) {
+            let earlier = &phone.read[phone.read.len().saturating_sub(LOOKBACK_PAGES as _)..];
+            let verified = (phone.contact).scan(&phone.key, &device, &pages[channel], earlier);
+            phone.read.push(pages[channel].clone());
             for content in verified.into_iter().map(|it| it.into_content()) {
                 match content.notice {
                     Some(_) => phone.notices.push(content),
@@ -346,7 +393,7 @@ impl Bench {
         receipts
     }
 
-    fn receive(&mut self, receipts: Vec<Receipt>) {
+    fn receive(&mut self, receipts: Vec<Outcome>) {
         receipts
             .into_iter()
             .for_each(|receipt| self.worker().hear(Notice::Receipt(receipt)));

@@ -66,7 +66,7 @@ fn a_page_that_names_the_wrong_directory_saves_nothing() {
         let receipts = bench.publish(pages).into_iter();
         bench.receive(
             receipts
-                .map(|receipt| Receipt {
+                .map(|receipt| Outcome {
                     directory,
                     ..receipt
                 })
@@ -345,7 +345,7 @@ fn the_estimate_is_near_the_time_taken() {
     bench.send(to_all("hall")).unwrap();
     let settings = bench.local.directory.settings.clone();
     bench.drain();
-    let taken_ms = bench.pages[0].len() as f64 * f64::from(settings.round_ms);
+    let taken_ms = bench.pages as f64 * f64::from(settings.round_ms);
     assert!(
         (0.75..1.25).contains(&(preview.estimated_ms.unwrap() as f64 / taken_ms)),
         "{preview:?}"

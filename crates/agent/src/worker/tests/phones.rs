@@ -30,6 +30,7 @@ fn household() -> Bench {
     let phone = Phone {
         key,
         contact: Contact::new(pair),
+        read: Vec::new(),
         inbox: Vec::new(),
         notices: Vec::new(),
     };

@@ -377,9 +377,9 @@ fn offered_after_a_minute(links_ran: bool) -> usize {
         worker.clock.advance(1000);
     }
     worker.dispatch.sender.handle_time(worker.clock.now());
-    let take = |it| handoff.take((it, round, None), LANES.into(), settings.column_bytes);
+    let take = |it| handoff.take((it, round, None), whole_turn(), settings.column_bytes);
     let plans = settings.all_shards().filter_map(take);
-    plans.map(|it| it.buckets.iter().flatten().count()).sum()
+    plans.map(|it| it.channels.iter().flatten().count()).sum()
 }
 
 #[test]
@@ -395,7 +395,7 @@ fn is_offered_while_starved(selection: Selection) -> bool {
     let settings = bench.local.directory.settings.clone();
     let round = Round(settings.round_at(now_ms()).0 + 5);
     let handoff = bench.worker().dispatch.handoff.clone();
-    let take = |it| handoff.take((it, round, None), LANES.into(), settings.column_bytes);
+    let take = |it| handoff.take((it, round, None), whole_turn(), settings.column_bytes);
     settings.all_shards().filter_map(take).count() == 1
 }
 

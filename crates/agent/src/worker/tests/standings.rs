@@ -22,6 +22,7 @@ impl Bench {
         let phone = Phone {
             key,
             contact: Contact::new(pair),
+            read: Vec::new(),
             inbox: Vec::new(),
             notices: Vec::new(),
         };

@@ -29,7 +29,7 @@ impl Rota {
     }
 
     fn round(&mut self) -> u16 {
-        let turn = self.turns[self.bench.pages[0].len() % self.turns.len()];
+        let turn = self.turns[self.bench.pages % self.turns.len()];
         let pages = self.bench.offer_in([turn; 2], |_| true);
         let receipts = self.bench.publish(pages);
         self.bench.receive(receipts);

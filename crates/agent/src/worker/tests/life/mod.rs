@@ -13,7 +13,6 @@ mod series;
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::Bucket;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -32,8 +31,8 @@ struct Life {
     /// Numbers humans, phones and texts.
     serial: usize,
     under_way: Option<Offers>,
-    /// The buckets in which the leader has kept a column.
-    robbed: BTreeSet<Bucket>,
+    /// The channels in which the leader has kept a column.
+    robbed: BTreeSet<usize>,
     /// How much of each phone's inbox has been judged.
     judged: BTreeMap<String, usize>,
     open_person: Option<people::Form>,
@@ -152,14 +151,14 @@ impl Life {
         let mut coins = StdRng::seed_from_u64(rng.random());
         let mut pages = self.bench.offer(|_| true);
         let width = usize::from(self.bench.local.directory.settings.column_bytes);
-        for (bucket, page) in (0..).map(Bucket).zip(&mut pages) {
+        for (channel, page) in (0..).zip(&mut pages) {
             let chosen = page.chunks(width).filter(|_| coins.random_bool(odds));
             let chosen = Vec::from_iter(chosen.flatten().copied());
             let offered = std::mem::replace(page, chosen);
             self.robbed
-                .extend((offered.len() > page.len()).then_some(bucket));
-            if self.robbed.contains(&bucket) {
-                self.read_offer(bucket, offered, &permits);
+                .extend((offered.len() > page.len()).then_some(channel));
+            if self.robbed.contains(&channel) {
+                self.read_offer(channel, offered, &permits);
             }
         }
         self.under_way = Some(Offers { pages, permits });
@@ -170,33 +169,23 @@ impl Life {
     /// offer, and whoever that shows a text, or leaves with half of one, may have it.
     fn read_offer(
         &mut self,
-        bucket: Bucket,
+        channel: usize,
         offered: Vec<u8>,
         permits: &BTreeSet<(String, String)>,
     ) {
         let device = self.bench.worker().listing.device.verifying_key();
-        let (settings, log) = (
-            &self.bench.local.directory.settings,
-            &self.bench.pages[usize::from(bucket.0)],
-        );
-        let time_ms = settings.round_start_ms(self.bench.round);
-        let page = Columns::new(
-            log.len() as u64,
-            time_ms,
-            Layout::of(settings),
-            offered.into(),
-        );
-        let earlier = &log[log.len().saturating_sub(LOOKBACK_PAGES as _)..];
+        let page = self.bench.page(channel, offered);
         for (label, phone) in &self.bench.phones {
             let Some(&human) = self
                 .facts
                 .owners
                 .get(label)
-                .filter(|_| self.bucket(label) == bucket)
+                .filter(|_| self.channel(label) == channel)
             else {
                 continue;
             };
             let mut contact = phone.contact.clone();
+            let earlier = &phone.read[phone.read.len().saturating_sub(LOOKBACK_PAGES as _)..];
             let found = contact.scan(&phone.key, &device, &page, earlier);
             let mut texts = Vec::from_iter(
                 found
@@ -333,18 +322,17 @@ impl Life {
         );
     }
 
-    fn bucket(&self, phone: &str) -> Bucket {
-        let key = self.bench.phones[phone].key.public();
-        self.bench.local.directory.settings.bucket_of(&key)
+    fn channel(&self, phone: &str) -> usize {
+        self.bench.channel_of(&self.bench.phones[phone])
     }
 
-    /// Her alone, unless she has audience keys: a cohort's record speaks for all cohorts in its bucket.
+    /// Her alone, unless she has audience keys: a cohort's record speaks for all cohorts in its channel.
     fn spoken_for(&self, phone: &str) -> Humans {
         if self.bench.options.key_delay.is_none() {
             return [self.facts.owners[phone]].into();
         }
-        let (there, owners) = (self.bucket(phone), self.facts.owners.iter());
-        let owners = owners.filter(|it| self.bucket(it.0) == there);
+        let (there, owners) = (self.channel(phone), self.facts.owners.iter());
+        let owners = owners.filter(|it| self.channel(it.0) == there);
         owners.map(|it| *it.1).collect()
     }
 

@@ -1,0 +1,65 @@
+//! What the sender can say of when alerts will go.
+
+use std::collections::BTreeSet;
+
+use lantern_notification::AlertId;
+
+use super::Sender;
+use crate::Channel;
+use crate::timetable::Rank;
+use crate::traffic::outage_ms;
+
+/// An alert this long past its due time has its tries a quarter of a minute apart.
+const IDLE_MS: u64 = 120_000;
+
+/// When an alert will go, if rounds run and pages have room.
+#[derive(Clone, Copy, Debug)]
+pub struct Forecast {
+    /// About when the last of it will be offered.
+    pub offered_ms: u64,
+    /// Renewing it would make that much sooner.
+    pub is_slowed: bool,
+}
+
+impl Sender {
+    /// The most rounds in which one channel has turns for so many columns.
+    pub fn rounds_for(&self, columns: u64) -> u64 {
+        self.share.rounds(columns) * self.directory.settings.page_rounds()
+    }
+
+    /// About how many of her columns would go before a new one of this rank, if one alert were `gone`.
+    pub fn ahead(&self, channel: Channel, rank: Rank, gone: AlertId) -> usize {
+        self.table(channel).ahead(rank, gone)
+    }
+
+    /// `None` once nothing of the alert is left.
+    pub fn forecast(&self, alert: AlertId, now_ms: u64) -> Option<Forecast> {
+        let times_ms = self.homes.of(alert).filter_map(|channel| {
+            let shard = self.shard_of(channel);
+            let outlook = (self.table(channel)).outlook(alert, self.coming(shard, now_ms))?;
+            let rounds = [outlook.by_tries, outlook.at_best];
+            Some(rounds.map(|it| self.directory.offer_time_ms(shard, it)))
+        });
+        let [offered_ms, best_ms] = times_ms.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
+        Some(Forecast {
+            offered_ms,
+            is_slowed: offered_ms > best_ms + outage_ms(&self.directory),
+        })
+    }
+
+    /// The alerts that the relays are holding up, or that an outage has left with few tries.
+    ///
+    /// A leader can lose just the pages that hold its operator's alert, and so keep that as a probe of
+    /// the organizer's lanes. As its tries thin out, no stall would show.
+    pub fn overdue(&self, now_ms: u64) -> BTreeSet<AlertId> {
+        let before = |ms: u64| self.directory.settings.round_at(now_ms.saturating_sub(ms));
+        let (lost, due) = (before(outage_ms(&self.directory)), before(IDLE_MS));
+        let tables = self.tables.iter();
+        tables.flat_map(|it| it.queue.overdue(lost, due)).collect()
+    }
+
+    /// How many columns of keys the relays keep losing. One would do as a probe as well as an alert.
+    pub fn held_keys(&self) -> usize {
+        self.tables.iter().map(|it| it.queue.held_keys()).sum()
+    }
+}
