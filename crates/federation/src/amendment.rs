@@ -5,10 +5,9 @@ use lantern_protocol::{Directories, Directory, Identity, Keys, Selection};
 use crate::change::Change;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
-use crate::outline::Outline;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{harm, releases, request, uplinks};
+use crate::{harm, light_pace, notice, releases, request, uplinks};
 
 pub struct Amendment {
     /// The first makes the change. The others are the plans that still follow it.
@@ -29,10 +28,12 @@ pub(crate) struct Signers {
 }
 
 impl Amendment {
-    /// For `change` to take effect `delay_s` from now.
-    pub fn new(survey: &Survey, change: Change, delay_s: u32) -> Result<Self, Error> {
-        let mut outline = Outline::new(survey, delay_s);
-        let mut versions = change.versions(&mut outline)?;
+    /// For `change` to take effect `delay_s` from now, or after its usual delay.
+    pub fn new(survey: &Survey, change: Change, delay_s: Option<u32>) -> Result<Self, Error> {
+        let (mut versions, mut outline) = change.draft(survey, delay_s)?;
+        if let Change::Set(tuning) = &change {
+            tuning.check_retention(Some(survey.directories.at(outline.from)))?;
+        }
         let is_upgrade = matches!(change, Change::Upgrade(_));
         (outline.doubts).extend(releases::check(survey, &versions, is_upgrade)?);
         let mut closed = survey.in_force().oldest_named;
@@ -51,6 +52,8 @@ impl Amendment {
                 check_stayers(next)?;
             }
         }
+        (outline.doubts).extend(judge_light_pace(&change, &before, &versions)?);
+        (outline.doubts).extend(notice::too_short(survey, &before, &after, 100));
         // These two say for themselves which revocations they undo.
         if !matches!(change, Change::Withdraw(_) | Change::Recover(_)) {
             let from = versions[0].activation;
@@ -59,10 +62,17 @@ impl Amendment {
         let pairs = versions
             .iter()
             .map(|it| (Some(before.at(it.activation)), it));
+        // Relays may be gone whatever she signs, so only these can be refused.
+        if matches!(
+            change,
+            Change::Set(_) | Change::AddOrganizer(_) | Change::ResizeOrganizer(..)
+        ) {
+            uplinks::check(pairs.clone())?;
+        }
         (outline.doubts).extend(uplinks::overfull(pairs));
         let first = &versions[0];
         let selections = [before.at(first.activation), first].map(|it| it.selection());
-        if selections == [Selection::Committee, Selection::Rota] {
+        if selections == [Selection::Committee, Selection::Rota] && first.layout.is_none() {
             outline.remarks.push(Remark::FewLanes);
         }
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
@@ -89,6 +99,32 @@ impl Amendment {
         }
         Ok(directories)
     }
+}
+
+/// Refuses versions that break the light pace's rules, and asks about those that weaken it.
+fn judge_light_pace(
+    change: &Change,
+    before: &Timeline,
+    versions: &[Directory],
+) -> Result<Option<Doubt>, Error> {
+    let (mut doubt, mut last) = (None, None);
+    for next in versions {
+        let displaced = before.at(next.activation);
+        let promised = last
+            .filter(|_| displaced.layout.is_none())
+            .unwrap_or(displaced);
+        let checked = light_pace::check(next).and_then(|()| match change {
+            Change::Revoke(_) | Change::Repair(..) | Change::Recover(_) => Ok(()),
+            _ => light_pace::check_stayers(Some(promised), next),
+        });
+        checked.map_err(|error| match last {
+            Some(_) => Error::InPlan(displaced.version, error.into()),
+            None => error,
+        })?;
+        doubt = doubt.or(light_pace::fewer_colluders(promised, next));
+        last = Some(next);
+    }
+    Ok(doubt)
 }
 
 /// Refuses a version from which no rebalance could end.

@@ -56,7 +56,10 @@ pub fn organizers(
             name: entry.name.clone(),
             release: contact.and_then(|it| it.release).map(|it| it.to_string()),
             last_contact_ms: contact.map(|it| it.heard_ms),
-            problem: problem(survey, contact, are_rounds_held),
+            problem: match survey.in_force().channels(entry.id) {
+                Some(0) => Some("she has no channel until the next layout; see `lantern fed show`"),
+                _ => problem(survey, contact, are_rounds_held),
+            },
         }
     };
     Some(survey.in_force().organizers.iter().map(health).collect())

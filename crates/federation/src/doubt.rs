@@ -70,7 +70,7 @@ pub enum Doubt {
     NeedsBoth,
     #[error(
         "pages would fill {percent}% of the relays' uplinks, so alerts would be late{}; that needs a \
-         lower pace, faster links or more relays",
+         slower pace, faster links or more relays",
         if *.percent > 100 { "" } else { " once a relay fails" }
     )]
     Overfull { percent: u64 },
@@ -82,6 +82,21 @@ pub enum Doubt {
         shards: Vec<Shard>,
         silent: Vec<RelayId>,
     },
+    #[error(
+        "the relays that must act together to learn which organizers a phone follows would go from {was} \
+         to {is}, and members have agreed to {was}"
+    )]
+    FewerColluders { was: usize, is: usize },
+    #[error(
+        "the pace would change with less than a week's notice, and a phone gets no alert from then until \
+         its member has agreed"
+    )]
+    SuddenPace,
+    #[error(
+        "a new layout would start with less than an hour's notice, so many phones may subscribe again at \
+         once, and get their alerts late meanwhile"
+    )]
+    SuddenLayout,
     #[error("a key that has been shut out would be listed again, as {0}")]
     ListsAgain(String),
     #[error(
@@ -115,8 +130,12 @@ pub enum Remark {
     RepairWithout(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
-    /// A rota has lanes that do not follow rosters, whose sizes the directory does not hold.
+    /// A rota has lanes that do not follow rosters.
     FewLanes,
+    /// An earlier release listed them with no roster size, so their channels follow their lanes.
+    EstimatedRosters(Vec<OrganizerId>),
+    /// A recovery has left the pace or the layout as it is, though the version to go back to had another.
+    PaceKept,
     /// A recovery has made this version void.
     PlanDropped(u32),
     /// A recovery has kept her revocation. Version `back_to` lists her device.

@@ -69,7 +69,7 @@ pub enum Error {
     OldOrganizerKey(OrganizerId),
     #[error(
         "this request is from the device that organizer {0} has now; to change her name or her \
-         lanes, run `lantern fed resize-organizer {0}`"
+         roster size, run `lantern fed resize-organizer {0}`"
     )]
     SameDevice(OrganizerId),
     #[error(
@@ -94,6 +94,42 @@ pub enum Error {
     NoSetting,
     #[error("the pace is at least {MIN_COLUMNS} columns")]
     Pace,
+    #[error(
+        "at the light pace a page has one column for each channel, so give --page-seconds and not --pace"
+    )]
+    PaceAtLight,
+    #[error("--page-seconds goes with --pace-for light; at the whole pace every round has a page")]
+    PageSecondsAtWhole,
+    #[error("--page-seconds is a whole number of rounds of {0} s, up to {1} s")]
+    PageSeconds(f64, f64),
+    #[error(
+        "say how long relays keep pages at the light pace, with --retention-days; a phone that is away \
+         for longer misses alerts, and 0 is for ever"
+    )]
+    NoRetention,
+    #[error("the light pace needs the current records; first run `lantern fed upgrade`")]
+    UpgradeFirst,
+    #[error("the light pace cannot have a budget above zero; it needs --epsilon 0")]
+    BudgetAtLight,
+    #[error("the light pace cannot have a committee; it needs --selection rota")]
+    CommitteeAtLight,
+    #[error(
+        "the light pace needs two shares, and so two cooperatives that stay among each shard's replicas, \
+         or one alone would learn which organizers each phone follows; add another's relay, and rebalance"
+    )]
+    OneShare,
+    #[error(
+        "these rosters need more than the {0} channels that a page of this federation can hold; check \
+         their sizes, or found it with more buckets and relays"
+    )]
+    TooManyChannels(usize),
+    #[error(
+        "that would fill {percent}% of the relays' uplinks, which they cannot carry; it needs faster links, \
+         more relays, or the light pace with a longer --page-seconds"
+    )]
+    Uplinks { percent: u64 },
+    #[error("version {0} is planned, and changes the pace after this would; withdraw it first")]
+    PacePlanned(u32),
     #[error("--epsilon is 0, or from 0.001 to 100")]
     Epsilon,
     #[error("the federation is already upgraded")]

@@ -13,7 +13,7 @@ use crate::change::Tuning;
 use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::folder::{Folder, new_key};
-use crate::{request, uplinks};
+use crate::{light_pace, request, uplinks};
 
 /// The default peak reaches every member, up to what 256 buckets carry on gigabit relays.
 const MAX_DEFAULT_PEAK: u64 = 600_000;
@@ -59,8 +59,15 @@ pub fn found<E: From<Error>>(
 ) -> Result<SignedDirectory, E> {
     let (key, _lock) = (folder.key()?, folder.lock()?);
     let first = draw_up(folder, &key, args)?;
+    args.tuning.check_retention(None)?;
+    uplinks::check([(None, &first)])?;
     ask(uplinks::overfull([(None, &first)]).as_slice())?;
     Ok(store(folder, &key, first, args)?)
+}
+
+/// What [`found`] would sign, before its costs are judged.
+pub fn preview(folder: &Folder, args: &Founding) -> Result<Directory, Error> {
+    draw_up(folder, &folder.key()?, args)
 }
 
 /// A directory that is known to be sound. Nothing is written yet.
@@ -88,13 +95,20 @@ fn draw_up(folder: &Folder, key: &Identity, args: &Founding) -> Result<Directory
     }
     args.tuning.set_uplinks(&mut listed)?;
     let settings = args.settings(&listed, members)?;
-    let lanes = |roster| sizing::lanes_among(&settings, roster, members);
+    let size = |roster| {
+        (
+            sizing::lanes_among(&settings, roster, members),
+            settings.listed_roster(roster),
+        )
+    };
     let organizers = (0..).zip(&organizers);
     let organizers =
-        organizers.map(|(id, asking)| request::organizer(OrganizerId(id), asking, lanes));
+        organizers.map(|(id, asking)| request::organizer(OrganizerId(id), asking, size));
     let organizers = organizers.collect::<Result<_, _>>()?;
     let mut first = Directory::first(args.name.clone(), key, settings.clone(), listed, organizers);
     args.tuning.web.apply(&mut first)?;
+    args.tuning.pacing.apply(&mut first)?;
+    light_pace::check(&first)?;
     first.sign(key)?;
     request::check_addresses(&first, &[])?;
     first.check_lanes()?;

@@ -83,7 +83,7 @@ macro_rules! redo {
 
 impl Redo for Directory {
     fn redo(&mut self, before: &Self, after: &Self) {
-        redo!(self, before, after: name, app_address, layout);
+        redo!(self, before, after: name, app_address);
         self.oldest_named = self.oldest_named.max(after.oldest_named);
         self.settings.redo(&before.settings, &after.settings);
         let relays = [&before.relays[..], &after.relays];
@@ -96,8 +96,33 @@ impl Redo for Directory {
             now.redo(before, after);
         }
         self.settle_selection();
-        let most = sizing::most_listed_lanes(&self.settings).max(self.settings.pace);
-        (self.organizers.iter_mut()).for_each(|it| it.lanes = it.lanes.min(most));
+        redo_pace(self, before, after);
+        if self.layout.is_none() {
+            let most = sizing::most_listed_lanes(&self.settings).max(self.settings.pace);
+            (self.organizers.iter_mut()).for_each(|it| it.lanes = it.lanes.min(most));
+        }
+    }
+}
+
+/// The size of pages at one pace says nothing of those at the other.
+fn redo_pace(now: &mut Directory, before: &Directory, after: &Directory) {
+    let (was, is) = (&before.settings, &after.settings);
+    let is_alike = now.settings.pace_for == is.pace_for;
+    if was.pace_for != is.pace_for {
+        let settings = &mut now.settings;
+        (settings.pace_for, settings.page_rounds, settings.pace) =
+            (is.pace_for, is.page_rounds, is.pace);
+        now.layout.clone_from(&after.layout);
+    } else if is_alike {
+        let settings = &mut now.settings;
+        redo!(settings, was, is: pace, page_rounds);
+        if let Some(layout) = after
+            .layout
+            .clone()
+            .filter(|_| before.layout != after.layout)
+        {
+            now.set_layout(layout);
+        }
     }
 }
 
@@ -144,9 +169,9 @@ impl Redo for Settings {
             pace_for: _,
             page_rounds: _,
         } = after;
-        redo!(self, before, after: replicas, column_bytes, digest_bytes, peak, pace, express_per_minute);
+        redo!(self, before, after: replicas, column_bytes, digest_bytes, peak, express_per_minute);
         redo!(self, before, after: retention_rounds, budget, record_format, selection);
-        redo!(self, before, after: uplink_mbit, members, page_lag_ms, pace_for, page_rounds);
+        redo!(self, before, after: uplink_mbit, members, page_lag_ms);
     }
 }
 

@@ -88,7 +88,7 @@ mod tests {
         for (n, answer) in survey.answers.values_mut().flatten().enumerate() {
             answer.report.release = if n < old { "0.5.0" } else { "0.6.0" }.into();
         }
-        Amendment::new(&survey, Change::Step, 10)
+        Amendment::new(&survey, Change::Step, Some(10))
     }
 
     #[test]

@@ -71,15 +71,18 @@ pub(crate) fn relay(
     }
 }
 
-/// `lanes` gives the lanes for a roster of that size.
+/// `size` gives her lanes and her listed roster size, from the one that she states.
 pub(crate) fn organizer(
     id: OrganizerId,
     request: &Request,
-    lanes: impl Fn(u32) -> u16,
+    size: impl Fn(u32) -> (u16, Option<u32>),
 ) -> Result<OrganizerEntry, Error> {
     match request.role.clone() {
         Role::Organizer { name, roster } => {
-            Ok(OrganizerEntry::new(id, name, request.card, lanes(roster)))
+            let (lanes, roster) = size(roster);
+            let mut entry = OrganizerEntry::new(id, name, request.card, lanes);
+            entry.roster = roster;
+            Ok(entry)
         }
         Role::Relay { .. } => Err(Error::NotAnOrganizer),
     }

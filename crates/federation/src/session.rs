@@ -64,7 +64,7 @@ impl<'a> Session<'a> {
     pub fn agree<E: From<Error>>(
         &mut self,
         mut change: Change,
-        delay_s: u32,
+        delay_s: Option<u32>,
         mut ask: impl FnMut(&[Doubt]) -> Result<(), E>,
     ) -> Result<Amendment, E> {
         let mut consent = Consent::default();

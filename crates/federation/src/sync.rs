@@ -10,7 +10,10 @@ use crate::folder::Folder;
 use crate::network::{self, Network, Unheard};
 use crate::survey::{self, Survey};
 use crate::timeline::Timeline;
-use crate::{harm, repair};
+use crate::{harm, notice, repair};
+
+/// A notice starts only when phones can hear of it. Some of it may go on carrying the version here.
+const LEAST_NOTICE_PERCENT: u32 = 50;
 
 /// How the folder's versions stand to those that a survey ended with.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -85,7 +88,13 @@ fn doubts(survey: &Survey) -> Vec<Doubt> {
     Vec::from_iter(
         returning
             .into_iter()
-            .chain(harm::stopped_shards(survey, &before, &after)),
+            .chain(harm::stopped_shards(survey, &before, &after))
+            .chain(notice::too_short(
+                survey,
+                &before,
+                &after,
+                LEAST_NOTICE_PERCENT,
+            )),
     )
 }
 

@@ -4,19 +4,28 @@
 //! uplinks for many seconds. [`Changes`] are not trusted: what is rebuilt from them must have the
 //! signature of the abridged edition, which is the directory's JSON and nothing else.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::directory::Edition;
-use crate::{Directory, DirectoryError, OrganizerId, RelayId, Signature, SignedDirectory};
+use crate::{
+    CHANNEL_MEMBERS, Directory, DirectoryError, Layout, OrganizerId, RelayId, Signature,
+    SignedDirectory,
+};
 
 /// What turns one version into the abridged edition of the next.
 #[derive(Serialize, Deserialize)]
 pub struct Changes {
     signature: Signature,
     /// Its lists have only the entries that are new or differ, and its shards are empty if none does.
+    /// It has no layout.
     next: Directory,
     removed_relays: Vec<RelayId>,
     removed_organizers: Vec<OrganizerId>,
+    /// At the light pace, the organizers who have other than their [expected](expected_channels) channels.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    channels: Option<Vec<(OrganizerId, u16)>>,
 }
 
 impl Directory {
@@ -49,6 +58,16 @@ impl Changes {
         let removed_organizers = organizers
             .filter(|id| next.organizer(*id).is_none())
             .collect();
+        let channels = next.layout.take().map(|layout| {
+            let mut expected = expected_channels(&previous, &next);
+            let mut other = Vec::from_iter(
+                layout
+                    .counts()
+                    .filter(|(id, count)| expected.remove(id) != Some(*count)),
+            );
+            other.extend(expected.into_keys().map(|id| (id, 0)));
+            other
+        });
         (next.relays).retain(|relay| previous.relay(relay.id) != Some(relay));
         (next.organizers).retain(|entry| previous.organizer(entry.id) != Some(entry));
         if next.shards == previous.shards {
@@ -59,6 +78,7 @@ impl Changes {
             next,
             removed_relays,
             removed_organizers,
+            channels,
         })
     }
 
@@ -69,24 +89,39 @@ impl Changes {
     /// Rebuilds the version after `previous` from encoded changes, and checks its signature.
     pub fn apply(encoded: &[u8], previous: &Directory) -> Result<SignedDirectory, DirectoryError> {
         let changes: Self = serde_json::from_slice(encoded).map_err(DirectoryError::Malformed)?;
-        let (previous, mut next) = (previous.basis_of(&changes.next), changes.next);
+        let (mut previous, mut next) = (previous.basis_of(&changes.next), changes.next);
         merge(
             &mut next.relays,
-            previous.relays,
+            std::mem::take(&mut previous.relays),
             changes.removed_relays,
             |relay| relay.id,
         );
         merge(
             &mut next.organizers,
-            previous.organizers,
+            std::mem::take(&mut previous.organizers),
             changes.removed_organizers,
             |entry| entry.id,
         );
+        if let Some(other) = changes.channels {
+            let mut counts = expected_channels(&previous, &next);
+            counts.extend(other);
+            let layout = Layout::new(counts.into_iter().filter(|(_, count)| *count > 0));
+            next.layout = Some(layout.map_err(DirectoryError::Invalid)?);
+        }
         if next.shards.is_empty() {
             next.shards = previous.shards;
         }
         let json = serde_json::to_vec(&next).map_err(DirectoryError::Malformed)?;
         SignedDirectory::parse_for_phone(Edition::ABRIDGED.file(&changes.signature, &json))
+    }
+}
+
+/// The last layout, or else the one that the rosters give. During a notice, every change is followed by
+/// the plan again, so versions with no layout alternate with versions that have one.
+fn expected_channels(previous: &Directory, next: &Directory) -> BTreeMap<OrganizerId, u16> {
+    match &previous.layout {
+        Some(layout) => layout.counts().collect(),
+        None => next.wanted_channels(CHANNEL_MEMBERS).collect(),
     }
 }
 

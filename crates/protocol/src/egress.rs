@@ -1,7 +1,9 @@
 //! What the mesh costs on relays' uplinks, and on an organizer's link.
 
 use crate::lanes::most_lanes;
-use crate::{CertifiedPage, Directory, PageHashes, RelayEntry, Selection, Settings};
+use crate::{
+    CertifiedPage, Directory, OrganizerEntry, PageHashes, RelayEntry, Selection, Settings, costs,
+};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
 const RECORD_HEADER_BYTES: usize = 22;
@@ -25,11 +27,11 @@ pub fn with_packets(bytes: usize) -> usize {
 /// What one phone's stream takes of the link at the full pace.
 pub fn stream_bytes_per_s(settings: &Settings) -> f64 {
     let page = with_packets(CertifiedPage::wire_bytes(settings, settings.pace));
-    page as f64 * 1000.0 / f64::from(settings.round_ms)
+    page as f64 * costs::pages_per_s(settings)
 }
 
 /// About what each relay sends to relays and agents: its part of seven copies of every offered column,
-/// and one copy of every page for the followers.
+/// and one copy of every page for the followers. At the light pace it is only the replicas' copies.
 pub fn mesh_kbit(directory: &Directory) -> u64 {
     let (settings, lanes) = (
         &directory.settings,
@@ -39,9 +41,13 @@ pub fn mesh_kbit(directory: &Directory) -> u64 {
         Selection::Committee => lanes.map(u64::from).sum(),
         Selection::Rota => u64::from(settings.pace),
     };
-    let columns = 7 * offered / directory.relays.len().max(1) as u64 + u64::from(settings.pace);
+    let relays = directory.relays.len().max(1) as u64;
+    let columns = match directory.layout {
+        Some(_) => (u64::from(settings.replicas - 1) * offered).div_ceil(relays),
+        None => 7 * offered / relays + u64::from(settings.pace),
+    };
     let round_bytes = columns * u64::from(settings.column_bytes) * u64::from(settings.buckets);
-    8 * round_bytes / u64::from(settings.round_ms)
+    8 * round_bytes / costs::page_ms(settings)
 }
 
 /// What an agent's links carry, day and night, in IP bytes a second.
@@ -67,7 +73,7 @@ const STAMPS: AgentTraffic = AgentTraffic {
     down: 450.0,
 };
 /// Longer offers take more packets, each with its headers.
-const UP_PER_BYTE: f64 = 1.045;
+pub(crate) const UP_PER_BYTE: f64 = 1.045;
 const MONTH_S: f64 = 30.0 * 86_400.0;
 
 impl Directory {
@@ -81,7 +87,15 @@ impl Directory {
 }
 
 impl AgentTraffic {
-    /// For an organizer who is listed with these lanes, at the full pace.
+    /// For an organizer who is listed so, at the full pace.
+    pub fn of_listed(directory: &Directory, entry: &OrganizerEntry) -> Self {
+        match directory.channels(entry.id) {
+            Some(channels) => Self::offering(&directory.settings, Selection::Rota, channels.into()),
+            None => Self::of(directory, entry.lanes),
+        }
+    }
+
+    /// For one with these lanes, at the whole pace.
     pub fn of(directory: &Directory, lanes: u16) -> Self {
         let settings = &directory.settings;
         match directory.selection() {
@@ -110,11 +124,19 @@ impl AgentTraffic {
             Selection::Rota => ROTA_ROUND,
         };
         let offered = columns * buckets * f64::from(settings.column_bytes);
-        let hashes = buckets * PageHashes::wire_bytes(settings, selection, settings.pace) as f64;
-        let rounds_per_s = 1000.0 / f64::from(settings.round_ms);
+        let hashes = match settings.pace_for.is_whole() {
+            true => buckets * PageHashes::wire_bytes(settings, selection, settings.pace) as f64,
+            // The path from her own offer to the receipt's root.
+            false => shards * f64::from(settings.pace).log2() * size_of::<crate::Hash>() as f64,
+        };
+        let (pages_per_s, rounds_per_s) = (
+            costs::pages_per_s(settings),
+            1000.0 / f64::from(settings.round_ms),
+        );
         Self {
-            up: rounds_per_s * (shards * round.up + offered * UP_PER_BYTE + STAMPS.up),
-            down: rounds_per_s * (shards * round.down + hashes + STAMPS.down),
+            up: pages_per_s * (shards * round.up + offered * UP_PER_BYTE)
+                + rounds_per_s * STAMPS.up,
+            down: pages_per_s * (shards * round.down + hashes) + rounds_per_s * STAMPS.down,
         }
     }
 }

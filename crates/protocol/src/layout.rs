@@ -117,15 +117,8 @@ impl Directory {
 
     /// Turns to the light pace, with channels for the organizers' rosters as they are listed.
     pub fn lay_out(&mut self, page_rounds: u16, channel_members: u32) -> Result<(), &'static str> {
-        let members = channel_members.saturating_mul(self.settings.buckets.into());
-        let layout = Layout::new(self.organizers.iter().map(|it| {
-            let channels = it.roster.unwrap_or(0).div_ceil(members.max(1)).max(1);
-            (it.id, u16::try_from(channels).unwrap_or(u16::MAX))
-        }))?;
-        let settings = &mut self.settings;
-        (settings.pace_for, settings.selection) = (PaceFor::Light, Some(Selection::Rota));
-        (settings.page_rounds, settings.pace) = (Some(page_rounds), layout.channels().max(1));
-        self.layout = Some(layout);
+        self.set_layout(Layout::new(self.wanted_channels(channel_members))?);
+        self.settings.page_rounds = Some(page_rounds);
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod certificate;
 pub mod clock;
 pub mod committee;
 mod contact;
+pub mod costs;
 mod directory;
 #[cfg(unix)]
 mod directory_store;
@@ -37,6 +38,7 @@ pub mod light;
 mod lookups;
 pub mod merkle;
 mod offers;
+mod paces;
 pub mod page;
 mod places;
 pub mod planted;

@@ -189,6 +189,13 @@ impl Settings {
         self.page_lag_ms.unwrap_or(self.round_ms)
     }
 
+    /// The most columns that the bounds on a page and on a shard's round allow.
+    pub fn most_columns(&self) -> usize {
+        let in_a_round = Self::MAX_ROUND_BYTES / self.buckets_of(Shard(0)).len().max(1);
+        let bytes = in_a_round.saturating_sub(PAGE_OVERHEAD_BYTES);
+        bytes.min(Self::MAX_PAGE_COLUMN_BYTES) / usize::from(self.column_bytes)
+    }
+
     /// What no later version of the directory may change.
     pub(crate) fn fixed(&self) -> impl PartialEq + use<> {
         (self.buckets, self.shards, self.round_ms)

@@ -5,7 +5,7 @@
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
 use crate::lanes::{MIN_COLUMNS, most_lanes};
 pub use crate::settings::{digest_bytes, digest_bytes_of};
-use crate::{CertifiedPage, Directory, RecordFormat, Selection, Settings, egress};
+use crate::{CertifiedPage, Directory, RecordFormat, RelayEntry, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.
 pub const FORMAT: RecordFormat = RecordFormat::Revised;
@@ -175,6 +175,20 @@ pub fn pace(settings: &Settings) -> u16 {
     ((peak_columns(settings) / rounds).ceil() as u16).max(MIN_COLUMNS)
 }
 
+/// The settings of a federation whose relays all had the mean uplink of those that stay, and how many
+/// stay. Phones spread in proportion, so it carries the same pace.
+pub fn fitted(settings: &Settings, relays: &[RelayEntry]) -> (Settings, usize) {
+    let staying = Vec::from_iter(relays.iter().filter(|relay| !relay.retiring));
+    let mut settings = settings.clone();
+    settings.uplink_mbit = settings.uplink_mbit.map(|usual| {
+        let kbit = staying
+            .iter()
+            .map(|it| it.uplink_kbit.map_or(u64::from(usual) * 1000, u64::from));
+        (kbit.sum::<u64>() / staying.len().max(1) as u64 / 1000).max(1) as u32
+    });
+    (settings, staying.len())
+}
+
 /// The phones that each relay with a shard serves. `None` if the settings do not say.
 pub fn phones_per_relay(settings: &Settings, relays: usize) -> Option<f64> {
     let holders = relays.min(usize::from(settings.shards) * usize::from(settings.replicas));
@@ -238,6 +252,11 @@ pub fn lanes_beside(directory: &Directory, roster: u32) -> u16 {
         true => usable_lanes(settings, lanes_in_a_round(settings, roster, u64::MAX)),
         false => lanes(settings, roster),
     }
+}
+
+/// The largest roster that a rota lists with so many lanes.
+pub(crate) fn largest_roster(settings: &Settings, lanes: u16) -> u64 {
+    (f64::from(lanes) / list_columns(settings, 1)) as u64
 }
 
 fn list_columns(settings: &Settings, members: u64) -> f64 {

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use lantern_local_federation::founding::{self, Local};
 use lantern_phone::Client;
-use lantern_protocol::{Directory, DirectoryError, Settings, sizing};
+use lantern_protocol::{Directory, DirectoryError, PaceFor, Settings, sizing};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub use error::ClusterError;
@@ -38,7 +38,7 @@ const QUOTED_LOG_LINES: usize = 8;
 pub struct Plan {
     pub settings: Settings,
     pub relays: usize,
-    /// Each organizer's lanes.
+    /// Each organizer's lanes, and at the light pace her channels.
     pub lanes: Vec<u16>,
 }
 
@@ -70,6 +70,12 @@ impl Plan {
             settings,
             relays: 6,
         }
+    }
+
+    /// The same at the light pace, with a page in every round.
+    pub fn light(mut self) -> Self {
+        (self.settings.pace_for, self.settings.page_rounds) = (PaceFor::Light, Some(1));
+        self
     }
 
     /// Makes every key, and signs the first directory as `amend` leaves it.

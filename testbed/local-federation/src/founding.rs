@@ -1,8 +1,8 @@
 //! Making every party's key and the first directory in one step.
 
 use lantern_protocol::{
-    Directory, DirectoryError, Identity, OrganizerEntry, OrganizerId, RelayEntry, RelayId,
-    Settings, SignedDirectory,
+    CHANNEL_MEMBERS, Directory, DirectoryError, Identity, OrganizerEntry, OrganizerId, PaceFor,
+    RelayEntry, RelayId, Settings, SignedDirectory,
 };
 use rand::CryptoRng;
 
@@ -18,7 +18,7 @@ pub struct Local {
 }
 
 /// Founds a federation with a relay for each pair of mesh and public addresses, each in its own
-/// cooperative, and an organizer for each count of lanes.
+/// cooperative, and an organizer for each count of lanes. At the light pace she has as many channels.
 pub fn local(
     settings: Settings,
     addresses: &[(String, String)],
@@ -41,14 +41,21 @@ pub fn local(
             *lanes,
         )
     });
-    let directory = Directory::first(
+    let mut directory = Directory::first(
         "Local federation".into(),
         &federation,
         settings,
         relay_entries.collect(),
         organizer_entries.collect(),
-    )
-    .sign(&federation)?;
+    );
+    if directory.settings.pace_for == PaceFor::Light {
+        let members = CHANNEL_MEMBERS * u32::from(directory.settings.buckets);
+        (directory.organizers.iter_mut())
+            .for_each(|it| it.roster = Some(u32::from(it.lanes) * members));
+        let page_rounds = directory.settings.page_rounds.unwrap_or(1);
+        (directory.lay_out(page_rounds, CHANNEL_MEMBERS)).map_err(DirectoryError::Invalid)?;
+    }
+    let directory = directory.sign(&federation)?;
     Ok(Local {
         federation,
         relays,

@@ -18,6 +18,7 @@ use anyhow::{Result, ensure};
 use lantern_agent::http::Endpoint;
 use lantern_agent::{Agent, Lock};
 use lantern_cluster::{Cluster, Plan, catch_interrupts, folder};
+use lantern_federation::change::Reads;
 use lantern_phone::{Alert, Phone};
 use lantern_protocol::Directories;
 
@@ -34,6 +35,9 @@ pub struct Args {
     /// Stop after the alert, instead of staying up for your own.
     #[arg(long)]
     once: bool,
+    /// Whom the federation's pace is sized for.
+    #[arg(long, default_value = "whole")]
+    pace_for: Reads,
     /// The member's app, as `cargo run -p build-app` leaves it. It is served if it is there.
     #[arg(long, value_name = "FOLDER", default_value = "dist/app")]
     app: PathBuf,
@@ -52,7 +56,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let lantern = current_exe()?;
     let web = (args.app.join("index.html").exists().then(web::Web::new)).transpose()?;
     let (directories, mut served) = (folder::directories(root.path()), Ok(()));
-    let cluster = Cluster::found_with(&lantern, root.path(), Plan::small(1), |first| {
+    let plan = match args.pace_for {
+        Reads::Whole => Plan::small(1),
+        Reads::Light => Plan::small(1).light(),
+    };
+    let cluster = Cluster::found_with(&lantern, root.path(), plan, |first| {
         served = (web.iter()).try_for_each(|it| it.serve(&args.app, &directories, first));
     })?;
     served?;
@@ -119,6 +127,13 @@ impl Demo<'_> {
             view.relay, MEMBERS[0]
         );
         view.print(alert.page)?;
+        if directory.layout.is_some() {
+            println!(
+                "\n   At the light pace each column is a channel, and a phone gets two of each page. It asked for them\n   \
+                 in {0} shares, each to another relay, and only all {0} together could tell which they are.",
+                directory.fewest_colluders()
+            );
+        }
         if !once {
             self.invite_user()?;
             while !self.interrupted.load(Ordering::Relaxed) {

@@ -8,8 +8,8 @@ use lantern_federation::request::read;
 use lantern_federation::{Change, Folder};
 use lantern_protocol::{OrganizerId, RelayId};
 
-use super::describe;
 use super::signing::{self, How};
+use super::{describe, paces};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -67,7 +67,7 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
-    /// Change the pace, the selection, the budget, retention, a relay's uplink or the addresses for browsers.
+    /// Change the pace or whom it is for, the selection, the budget, retention, a relay's uplink or the addresses for browsers.
     Set {
         #[command(flatten)]
         tuning: Tuning,
@@ -157,8 +157,21 @@ impl Command {
 }
 
 pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
-    let (change, how) = command.read()?;
+    let (mut change, how) = command.read()?;
     let mut session = signing::begin(folder, offline)?;
+    if let Change::Set(tuning) = &mut change
+        && tuning.pacing.is_given()
+    {
+        let next = Change::Set(tuning.clone()).preview(&session.survey, how.delay_s)?;
+        paces::compare(&next);
+        let displaced = session.survey.directories.at(next.activation);
+        if let Err(unanswered) = tuning.check_retention(Some(displaced)) {
+            // She may think for long, and a revocation must not wait for the folder.
+            drop(session);
+            tuning.retention_days = Some(paces::ask_retention(&next)?.ok_or(unanswered)?);
+            session = signing::begin(folder, offline)?;
+        }
+    }
     signing::make(folder, &mut session, change.clone(), &how)?;
     match change {
         Change::AddRelays(..) => println!(

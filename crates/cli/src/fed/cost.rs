@@ -4,50 +4,56 @@ use std::time::Duration;
 
 use lantern_budget::Terms;
 use lantern_federation::TOO_FULL;
-use lantern_federation::change::fitted;
 use lantern_phone::Light;
 use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::costs::{self, DAY_S, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
-use lantern_protocol::page::CONTEXT_BYTES;
-use lantern_protocol::{
-    CertifiedPage, Directory, PageHashes, RelayEntry, RelayId, Selection, Settings, Signature,
-    egress, sizing,
-};
+use lantern_protocol::{Directory, OrganizerEntry, Selection, egress, sizing};
 
-/// What an archive keeps for each round of a shard, beside pages, hashes and signatures.
-const ROUND_RECORD_BYTES: usize = 64;
+use super::{describe, paces};
+
 const DOZE: Duration = Duration::from_secs(60);
-pub const DAY_S: f64 = 86_400.0;
 const COMMITTEE_NOTICE: &str = "With this committee alerts need not wait for a turn, but any organizer \
     can tell a citywide alert, and two relays together can name a round's senders. A rota shows \
     neither: `lantern fed set --selection rota` changes to one.";
 
 /// An old directory does not say how many members there are, so what depends on that may be left out.
 pub fn print(directory: &Directory, members: Option<u64>) {
-    let settings = &directory.settings;
-    let members = members.or(settings.members);
+    let mut directory = directory.clone();
+    let members = members.or(directory.settings.members);
+    directory.settings.members = members;
+    let (directory, settings) = (&directory, &directory.settings);
     let whose = members.map_or(String::new(), |count| format!(" for {count} members"));
     println!(
-        "\nCosts{whose}, at a pace of {} columns of {} bytes every {} ms:",
-        settings.pace, settings.column_bytes, settings.round_ms
+        "\nCosts{whose}, at a {} pace of {} columns of {} bytes every {} ms:",
+        describe::pace_name(directory),
+        settings.pace,
+        settings.column_bytes,
+        costs::page_ms(settings)
     );
-    print_reading(directory, members);
+    match directory.layout {
+        Some(_) => print_subscribing(directory),
+        None => print_reading(directory, members),
+    }
+    print_kept(directory);
     print_agents(directory);
-    let (fitted, relays) = fitted(settings, &directory.relays);
-    print_fit(&Settings { members, ..fitted }, relays);
+    print_fit(directory);
     print_hidden(directory, members);
 }
 
 /// Says so if the uplinks are too full, or the pace too slow for the peak.
-pub fn print_fit(settings: &Settings, relays: usize) {
-    let filled = sizing::uplink_filled(settings, relays).zip(settings.uplink_mbit);
-    if let Some((filled, mbit)) = filled {
+pub fn print_fit(directory: &Directory) {
+    let (settings, _) = &sizing::fitted(&directory.settings, &directory.relays);
+    let is_light = directory.layout.is_some();
+    if let Some((filled, mbit)) = costs::uplink_filled(directory).zip(settings.uplink_mbit) {
+        let what = if is_light { "Light reads" } else { "Pages" };
         println!(
-            "Pages fill {:.0}% of a relay's {mbit} Mbit/s.",
+            "{what} fill {:.0}% of a relay's {mbit} Mbit/s.",
             filled * 100.0
         );
         if filled > TOO_FULL {
             let remedy = match settings.pace > MIN_COLUMNS {
+                _ if is_light => "run `lantern fed set` with a longer --page-seconds".into(),
                 true => format!(
                     "run `lantern fed set --members {}` to fit the pace again",
                     settings.members.unwrap_or(0)
@@ -59,7 +65,7 @@ pub fn print_fit(settings: &Settings, relays: usize) {
             );
         }
     }
-    if settings.pace < sizing::pace(settings) {
+    if !is_light && settings.pace < sizing::pace(settings) {
         println!(
             "The peak would need {} columns. At {}, its {} notifications take about {:.0} s, and less to standing groups.",
             sizing::pace(settings),
@@ -88,10 +94,9 @@ fn print_reading(directory: &Directory, members: Option<u64>) {
         0 => 0.0,
         _ => bytes as f64 * 1000.0 / f64::from(settings.round_ms),
     };
-    let streamed = |pace| CertifiedPage::wire_bytes(settings, pace) - CONTEXT_BYTES;
+    let streamed = |pace| costs::streamed_bytes(settings, pace);
     let sent = |pace| per_s(pace, egress::with_packets(streamed(pace)));
-    let holders = |relay: &&RelayEntry| directory.shards_held_by(relay.id).next().is_some();
-    let relays = directory.relays.iter().filter(holders).count() as f64;
+    let relays = costs::holders(directory) as f64;
 
     row("A phone that reads its whole bucket", "MB a day", &|pace| {
         per_s(pace, egress::with_tls(streamed(pace))) * DAY_S / 1e6
@@ -124,9 +129,9 @@ fn print_reading(directory: &Directory, members: Option<u64>) {
             sent(pace) * phones * DAY_S / 1e9
         });
     }
-    row("A relay's disk", "GB a day", &|pace| {
-        let copies = f64::from(settings.replicas) / relays;
-        per_s(pace, stored_bytes(directory, pace)) * copies * DAY_S / 1e9
+    row("A relay's disk", "GB a day", &|pace| match pace {
+        0 => 0.0,
+        _ => costs::disk_bytes_a_day(directory, pace) / 1e9,
     });
 }
 
@@ -140,34 +145,82 @@ fn print_row(what: &str, unit: &str, quiet: Option<f64>, peak: f64) {
     }
 }
 
-/// One copy of all shards' pages and receipts of one round.
-fn stored_bytes(directory: &Directory, pace: u16) -> usize {
+/// The same at the light pace, which has no quiet days.
+fn print_subscribing(directory: &Directory) {
     let settings = &directory.settings;
-    let page = CertifiedPage::wire_bytes(settings, pace)
-        + PageHashes::wire_bytes(settings, directory.selection(), pace);
-    let receipt = ROUND_RECORD_BYTES + settings.majority() * size_of::<(RelayId, Signature)>();
-    usize::from(settings.buckets) * page + usize::from(settings.shards) * receipt
+    let row = |what, unit, value| print_row(what, unit, None, value);
+    row(
+        "A phone of one or two organizers",
+        "MB a day",
+        costs::phone_bytes_a_day(settings) / 1e6,
+    );
+    row(
+        "A computer that reads its whole bucket",
+        "MB a day",
+        costs::whole_bytes_a_day(settings) / 1e6,
+    );
+    if let Some(sent) = costs::relay_bytes_per_s(directory) {
+        row("A relay's uplink, with headers", "Mbit/s", sent * 8.0 / 1e6);
+        row(
+            "A relay's traffic, likewise",
+            "GB a day",
+            sent * DAY_S / 1e9,
+        );
+    }
+    row(
+        "A relay's disk",
+        "GB a day",
+        costs::disk_bytes_a_day(directory, settings.pace) / 1e9,
+    );
+}
+
+fn print_kept(directory: &Directory) {
+    let settings = &directory.settings;
+    let kept_days = |rounds| rounds as f64 * f64::from(settings.round_ms) / 1000.0 / DAY_S;
+    let (what, days) = match settings.retention_rounds.map(kept_days) {
+        Some(days) => (
+            format!("The same, with pages kept for {days:.0} days"),
+            days,
+        ),
+        None => ("The same in a year; pages are never dropped".into(), 365.0),
+    };
+    print_row(
+        &what,
+        "GB",
+        None,
+        days * costs::disk_bytes_a_day(directory, settings.pace) / 1e9,
+    );
 }
 
 fn print_agents(directory: &Directory) {
-    let settings = &directory.settings;
-    let lanes = directory.organizers.iter().map(|entry| entry.lanes);
-    for (what, lanes) in [
-        ("An agent's link, at the fewest lanes", lanes.clone().min()),
-        ("The same, at the most", lanes.max()),
+    let size = |it: &&OrganizerEntry| directory.channels(it.id).unwrap_or(it.lanes);
+    let all = directory.organizers.iter();
+    let unit = if directory.layout.is_some() {
+        "channels"
+    } else {
+        "lanes"
+    };
+    for (what, entry) in [
+        (
+            format!("An agent's link, at the fewest {unit}"),
+            all.clone().min_by_key(size),
+        ),
+        ("The same, at the most".into(), all.max_by_key(size)),
     ] {
-        if let Some(lanes) = lanes {
-            println!("  {what:<41} {}", AgentTraffic::of(directory, lanes));
+        if let Some(entry) = entry {
+            println!("  {what:<41} {}", AgentTraffic::of_listed(directory, entry));
         }
     }
-    if directory.selection() == Selection::Rota && directory.cycle_pages() > 1 {
-        let shares = directory.shares();
-        let [short_s, full_s] = [1, sizing::lone_alert_columns(settings)].map(|columns| {
-            let rounds = shares.iter().map(|it| it.rounds(columns.into())).max();
-            (rounds.unwrap_or(1) * u64::from(settings.round_ms)).div_ceil(1000)
-        });
+    let waits = Waits::of(directory);
+    let [short_s, long_s, roster_s] =
+        [waits.short_ms, waits.long_ms, waits.roster_ms].map(|it| it.div_ceil(1000));
+    if directory.layout.is_some() {
         println!(
-            "On this rota, an alert may wait {full_s} s for its organizer's lanes, and a short one {short_s} s."
+            "An alert may wait {long_s} s for its pages, a short one {short_s} s, and a list of a whole roster {roster_s} s."
+        );
+    } else if directory.selection() == Selection::Rota && directory.cycle_pages() > 1 {
+        println!(
+            "On this rota, an alert may wait {long_s} s for its organizer's lanes, and a short one {short_s} s."
         );
     }
 }
@@ -206,5 +259,8 @@ fn print_hidden(directory: &Directory, members: Option<u64>) {
             "At ε = {}, any 1,000 notifications are hidden by noise. A citywide alert shows.",
             f64::from(budget.epsilon_milli) / 1000.0
         ),
+    }
+    if directory.layout.is_some() {
+        paces::print_what_shows(directory);
     }
 }

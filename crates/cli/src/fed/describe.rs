@@ -1,7 +1,7 @@
 //! What a version of the directory changes, in words.
 
 use lantern_federation::Survey;
-use lantern_protocol::{Directories, Directory, OrganizerEntry, RelayEntry, Selection};
+use lantern_protocol::{Directories, Directory, OrganizerEntry, PaceFor, RelayEntry, Selection};
 use serde_json::Value;
 
 use crate::terminal::{plain, time};
@@ -10,6 +10,13 @@ use crate::terminal::{plain, time};
 pub fn when(version: &Directory, survey: &Survey) -> String {
     let start_ms = version.settings.round_start_ms(version.activation);
     match start_ms.checked_sub(survey.now_ms()) {
+        Some(wait_ms @ 172_800_000..) => {
+            format!(
+                "in {:.1} days, at {}",
+                wait_ms as f64 / 86_400_000.0,
+                time(start_ms)
+            )
+        }
         Some(wait_ms) => format!("in {} s, at {}", wait_ms / 1000, time(start_ms)),
         None => "as the relays get it".into(),
     }
@@ -56,7 +63,7 @@ fn changes(before: &Directory, after: &Directory) -> Vec<String> {
         directory
     });
     let mut lines =
-        ([organizers, relays, web, settings].map(|part| part(&before, &after))).concat();
+        ([organizers, relays, web, settings, layout].map(|part| part(&before, &after))).concat();
     if before.oldest_named < after.oldest_named {
         lines.push("relays that have left, or are too few now, can no longer certify pages".into());
     }
@@ -87,13 +94,48 @@ fn organizers(before: &Directory, after: &Directory) -> Vec<String> {
                 was.name
             ));
         }
+        if let Some(roster) = is.roster.filter(|_| was.roster != is.roster) {
+            lines.push(format!("organizer {id} has a roster of up to {roster}"));
+        }
         let lanes = [lanes(before, was), lanes(after, is)];
-        resized.extend((lanes[0] != lanes[1]).then_some((id, lanes)));
+        resized.extend((lanes[0] != lanes[1] && after.layout.is_none()).then_some((id, lanes)));
     }
     match resized[..] {
         [] => {}
         [(id, [was, is])] => lines.push(format!("organizer {id} goes from {was} lanes to {is}")),
         _ => lines.push(format!("{} organizers' lanes change", resized.len())),
+    }
+    lines
+}
+
+pub fn pace_name(directory: &Directory) -> &'static str {
+    match directory.settings.pace_for {
+        PaceFor::Whole => "whole",
+        PaceFor::Light => "light",
+    }
+}
+
+fn layout(before: &Directory, after: &Directory) -> Vec<String> {
+    let mut lines = Vec::new();
+    if before.settings.pace_for != after.settings.pace_for {
+        lines.push(format!(
+            "the {} pace gives way to the {} one; phones ask their members before, and each reads on once it has her word",
+            pace_name(before),
+            pace_name(after)
+        ));
+    } else if before.layout != after.layout {
+        lines.push("a new layout starts, for which phones subscribe again by themselves".into());
+    }
+    for id in after.organizers.iter().map(|it| it.id) {
+        let was = before.organizer(id).and(before.channels(id));
+        lines.extend(match after.channels(id).filter(|is| Some(*is) != was) {
+            Some(0) => Some(format!(
+                "organizer {id} has no channel yet, so her alerts wait"
+            )),
+            Some(is) => (before.channels(id).filter(|was| *was != is))
+                .map(|was| format!("organizer {id} goes from {was} channels to {is}")),
+            None => None,
+        });
     }
     lines
 }
@@ -214,6 +256,8 @@ fn settings(before: &Directory, after: &Directory) -> Vec<String> {
     let [was, is] = [before, after].map(|directory| {
         let mut settings = directory.settings.clone();
         settings.selection = Some(directory.selection());
+        // It has a line of its own.
+        settings.pace_for = PaceFor::Whole;
         serde_json::to_value(settings).expect("settings are plain data")
     });
     let names = [&was, &is].into_iter().filter_map(Value::as_object);

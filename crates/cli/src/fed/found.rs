@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use lantern_federation::Folder;
-use lantern_federation::found::{Founding, found};
+use lantern_federation::found::{Founding, found, preview};
 
 use super::confirm::Confirm;
-use super::{cost, show};
+use super::{cost, paces, show};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,8 +25,19 @@ pub fn init(folder: &Folder) -> Result<()> {
     Ok(())
 }
 
-pub fn run(folder: &Folder, Args { founding, confirm }: &Args) -> Result<()> {
-    let directory = found(folder, founding, |doubts| confirm.despite(doubts))?;
+pub fn run(
+    folder: &Folder,
+    Args {
+        mut founding,
+        confirm,
+    }: Args,
+) -> Result<()> {
+    let first = preview(folder, &founding)?;
+    paces::compare(&first);
+    if founding.tuning.check_retention(None).is_err() {
+        founding.tuning.retention_days = paces::ask_retention(&first)?;
+    }
+    let directory = found(folder, &founding, |doubts| confirm.despite(doubts))?;
     println!("Signed {}.", folder.path(1).display());
     show::list(&directory);
     cost::print(&directory, None);

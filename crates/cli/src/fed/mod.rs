@@ -9,6 +9,7 @@ mod cost;
 mod describe;
 mod found;
 mod http;
+mod paces;
 mod rebalance;
 mod repair;
 mod show;
@@ -77,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
     match args.command {
         Command::Init => found::init(&folder)?,
-        Command::Found(args) => found::run(&folder, &args)?,
+        Command::Found(args) => found::run(&folder, args)?,
         Command::Change(change) => change::run(&folder, args.offline, change)?,
         Command::Rebalance(how) => rebalance::run(&folder, args.offline, &how)?,
         Command::Repair(repair) => repair::run(&folder, args.offline, repair)?,

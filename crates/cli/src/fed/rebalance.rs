@@ -13,11 +13,11 @@ use super::{describe, sync};
 const POLL: Duration = Duration::from_secs(1);
 
 pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
-    let delay_s = how.delay_s.unwrap_or(Change::Step.usual_delay_s());
     let mut said = String::new();
     loop {
         let mut session = signing::begin(folder, offline)?;
         let survey = &session.survey;
+        let delay_s = how.delay_s.unwrap_or(Change::Step.usual_delay_s(survey));
         ensure!(
             offline || survey.answered().count() > 0 || !said.is_empty(),
             "no relay answered; without a network, pass --offline to sign one step"

@@ -84,8 +84,12 @@ pub fn list(directory: &Directory) {
 
 fn organizer(directory: &Directory, entry: &lantern_protocol::OrganizerEntry) -> String {
     let (id, key, name) = (entry.id, entry.card.signing, plain(&entry.name));
-    let lanes = describe::lanes(directory, entry);
-    format!("organizer {id:<4} {key}  lanes {lanes:<3} {name}")
+    let share = match directory.channels(id) {
+        Some(channels) => format!("channels {channels:<3}"),
+        None => format!("lanes {:<3}", describe::lanes(directory, entry)),
+    };
+    let roster = (entry.roster).map_or(String::new(), |it| format!(", with up to {it} members"));
+    format!("organizer {id:<4} {key}  {share} {name}{roster}")
 }
 
 pub fn print_waves(directory: &Directory) {

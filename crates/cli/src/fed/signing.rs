@@ -1,9 +1,8 @@
 //! The way of every change at the terminal: ask about its doubts, sign it, and say what it does.
 
 use anyhow::Result;
-use lantern_federation::change::fitted;
-use lantern_federation::{Change, Folder, Remark, Session, Survey};
-use lantern_protocol::Directories;
+use lantern_federation::{Change, Folder, Remark, Session, Survey, ids};
+use lantern_protocol::{Directories, sizing};
 
 use super::confirm::Confirm;
 use super::http::Http;
@@ -12,8 +11,9 @@ use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct How {
-    /// Seconds from now until the change takes effect. Leave time to publish it [default: 120, or 10
-    /// to revoke, withdraw, recover, rebalance or repair]. A change of device does not wait.
+    /// Seconds from now until the change takes effect. Leave time to publish it [default: 120; 10
+    /// to revoke, withdraw, recover, rebalance or repair; an hour for a new layout; a week to change
+    /// --pace-for]. A change of device does not wait.
     #[arg(long = "in", value_name = "SECONDS")]
     pub delay_s: Option<u32>,
     #[command(flatten)]
@@ -32,9 +32,8 @@ pub fn make(
     change: Change,
     how: &How,
 ) -> Result<Directories> {
-    let delay_s = how.delay_s.unwrap_or(change.usual_delay_s());
     let known = session.survey.directories.clone();
-    let amendment = session.agree(change, delay_s, |doubts| how.confirm.despite(doubts))?;
+    let amendment = session.agree(change, how.delay_s, |doubts| how.confirm.despite(doubts))?;
     sync::print_fetched(&known, &session.survey.directories);
     let directories = session.sign(&amendment)?;
     print_signed(folder, &session.survey, &directories);
@@ -55,9 +54,9 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
         }
         describe::print_version(directories, signed.version);
         let before = survey.directories.at(signed.activation);
-        let [was, is] = [before, signed].map(|it| fitted(&it.settings, &it.relays));
+        let [was, is] = [before, signed].map(|it| sizing::fitted(&it.settings, &it.relays));
         if was != is {
-            cost::print_fit(&is.0, is.1);
+            cost::print_fit(signed);
         }
     }
     describe::print_clock(survey);
@@ -91,6 +90,15 @@ fn print_remark(remark: &Remark, survey: &Survey) {
             "Large rosters may have too few lanes for a rota. Resize them all together, or the first will slow the others: \
              each one's organizer stops her agent, runs `lantern org request --name NAME --roster N` and starts it again, \
              and you pass that file to `lantern fed resize-organizer ID`."
+        ),
+        Remark::EstimatedRosters(organizers) => println!(
+            "Organizers {} were listed with no roster size, so their channels were estimated from their lanes. \
+             To give one hers exactly, pass a new request of hers to `lantern fed resize-organizer ID`.",
+            ids(organizers)
+        ),
+        Remark::PaceKept => println!(
+            "The pace and the layout stay as they are now, since phones need notice of either. \
+             `lantern fed set --pace-for` changes the pace, or draws a new layout."
         ),
         Remark::AssumedMembers(count) => println!(
             "The uplink is taken to carry {count} phones, as many as the peak. If there are more, pass --members."

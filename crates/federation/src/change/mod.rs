@@ -1,6 +1,7 @@
 //! Every change to a running federation, and what it does to the directory.
 
 mod organizers;
+mod pacing;
 mod recovery;
 mod relays;
 mod tuning;
@@ -10,17 +11,18 @@ use std::path::PathBuf;
 
 use lantern_protocol::founding::Request;
 use lantern_protocol::{Directories, Directory, OrganizerId, RelayId};
+pub use pacing::{Pacing, Reads, both_paces};
 pub use recovery::Recovery;
-pub use tuning::{Chosen, Fit, Kbit, Tuning, fitted};
+pub use tuning::{Chosen, Fit, Kbit, Tuning};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::network::Network;
 use crate::outline::Outline;
-use crate::plan;
 use crate::repair::{self, Mending, Scope};
 use crate::survey::Survey;
 use crate::timeline::Timeline;
+use crate::{notice, plan};
 
 /// Time to carry a version to a machine that is online, and publish it.
 const ORDINARY_DELAY_S: u32 = 120;
@@ -57,8 +59,13 @@ pub enum Change {
 
 impl Change {
     /// Seconds until it takes effect, unless the administrator says otherwise.
-    pub fn usual_delay_s(&self) -> u32 {
+    pub fn usual_delay_s(&self, survey: &Survey) -> u32 {
+        let soon = survey.directories.at(survey.round_in(ORDINARY_DELAY_S));
+        let (settings, is_light) = (&soon.settings, soon.layout.is_some());
         match self {
+            Self::Set(it) if it.pacing.wanted(settings) != settings.pace_for => notice::PACE_S,
+            Self::Set(it) if is_light && it.pacing.is_given() => notice::LAYOUT_S,
+            Self::AddOrganizer(_) | Self::ResizeOrganizer(..) if is_light => notice::LAYOUT_S,
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,
             Self::Step | Self::Repair(..) => SHORT_DELAY_S,
             Self::ReplaceOrganizer(..) => 0,
@@ -77,8 +84,49 @@ impl Change {
         }
     }
 
+    /// The version that would make the change, before anyone has judged it.
+    pub fn preview(&self, survey: &Survey, delay_s: Option<u32>) -> Result<Directory, Error> {
+        Ok(self.draft(survey, delay_s)?.0.swap_remove(0))
+    }
+
     /// What the next versions are to say, in order.
-    pub(crate) fn versions(&self, outline: &mut Outline) -> Result<Vec<Directory>, Error> {
+    pub(crate) fn draft<'a>(
+        &self,
+        survey: &'a Survey,
+        delay_s: Option<u32>,
+    ) -> Result<(Vec<Directory>, Outline<'a>), Error> {
+        let mut outline = Outline::new(survey, delay_s.unwrap_or(self.usual_delay_s(survey)));
+        let mut versions = self.versions(&mut outline)?;
+        let noticed = survey
+            .round_in(notice::LAYOUT_S)
+            .max(versions[0].activation);
+        let lasting = versions.partition_point(|it| it.activation <= noticed) - 1;
+        let lacks_one = |it: &Directory| {
+            it.organizers
+                .iter()
+                .any(|her| it.channels(her.id) == Some(0))
+        };
+        let from = match self {
+            Self::AddOrganizer(_) | Self::ResizeOrganizer(..) => {
+                Some(delay_s.map_or(noticed, |_| outline.from))
+            }
+            Self::Set(tuning) => tuning.pacing.pace_for.map(|_| outline.from),
+            Self::Withdraw(_) => Some(noticed),
+            // These may list someone again whom a layout has left out since her revocation.
+            Self::ReplaceOrganizer(..) | Self::Recover(_) => {
+                versions[lasting..].iter().any(lacks_one).then_some(noticed)
+            }
+            _ => None,
+        };
+        if let Some(from) = from {
+            let previous = survey.directories.at(versions[0].activation);
+            notice::lay_out_from(from, previous, &mut versions)?;
+        }
+        Ok((versions, outline))
+    }
+
+    /// The change and the plans after it, with the layouts that those had.
+    fn versions(&self, outline: &mut Outline) -> Result<Vec<Directory>, Error> {
         let directories = outline.directories();
         if let Self::Repair(_, mendings) = self {
             if outline.from > outline.survey.round_in(SHORT_DELAY_S) {

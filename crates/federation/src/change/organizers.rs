@@ -1,7 +1,9 @@
 //! Listing, revoking, replacing and resizing organizers.
 
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{Directories, Directory, OrganizerEntry, OrganizerId, Round, sizing};
+use lantern_protocol::{
+    Directories, Directory, OrganizerEntry, OrganizerId, Round, Settings, sizing,
+};
 
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
@@ -12,9 +14,9 @@ use crate::request::{self, is_same_name};
 pub fn add(next: &mut Directory, request: &Request, outline: &mut Outline) -> Result<(), Error> {
     let used = outline.directories().iter().flat_map(|it| &it.organizers);
     let id = OrganizerId(used.map(|entry| entry.id.0 + 1).max().unwrap_or(0));
-    (outline.remarks).extend(sizing::has_few_lanes(next).then_some(Remark::FewLanes));
-    // The other rosters' sizes are no longer known.
-    let entry = request::organizer(id, request, |roster| sizing::lanes_beside(next, roster))?;
+    let has_few = next.layout.is_none() && sizing::has_few_lanes(next);
+    (outline.remarks).extend(has_few.then_some(Remark::FewLanes));
+    let entry = sized(next, id, request, sizing::lanes_beside)?;
     if let Some(was) = newest(outline, |was| was.card.signing == entry.card.signing) {
         return Err(Error::OldOrganizerKey(was.id));
     }
@@ -22,11 +24,7 @@ pub fn add(next: &mut Directory, request: &Request, outline: &mut Outline) -> Re
         let (id, name) = (was.id, was.name.clone());
         outline.doubts.push(Doubt::Namesake { id, name });
     }
-    if let (Role::Organizer { roster, .. }, Some(members)) =
-        (&request.role, &mut next.settings.members)
-    {
-        *members = members.saturating_add(u64::from(*roster));
-    }
+    count_in(&mut next.settings, request, 0);
     next.organizers.push(entry);
     Ok(())
 }
@@ -56,8 +54,7 @@ pub fn replace(
 ) -> Result<Vec<Directory>, Error> {
     let current = next.organizer(id);
     let was = (current.or(newest(outline, |was| was.id == id))).ok_or(Error::NoSuchId)?;
-    let lanes = sizing::usable_lanes(&next.settings, was.lanes);
-    let entry = request::organizer(id, request, |_| lanes)?;
+    let entry = succeeding(&next, was, request)?;
     let key = entry.card.signing;
     if current.is_some_and(|it| it.card.signing == key) {
         return Err(Error::SameDevice(id));
@@ -84,21 +81,63 @@ pub fn replace(
     let mut versions = plan::followed_by_plans(outline.directories(), next);
     for plan in &mut versions[1..] {
         let planned = plan.organizer(id).unwrap_or(&entry);
-        let lanes = sizing::usable_lanes(&plan.settings, planned.lanes);
-        list(plan, request::organizer(id, request, |_| lanes)?);
+        let successor = succeeding(plan, planned, request)?;
+        list(plan, successor);
     }
     versions.dedup_by(|plan, before| *plan == before.taking_effect(plan.activation));
     Ok(versions)
 }
 
-/// Her name and her lanes, from a request by the device that she has.
+/// Her name and her size, from a request by the device that she has.
 pub fn resize(next: &mut Directory, id: OrganizerId, request: &Request) -> Result<(), Error> {
-    let entry = request::organizer(id, request, |roster| sizing::lanes(&next.settings, roster))?;
-    if next.organizer(id).ok_or(Error::NoSuchId)?.card != entry.card {
+    let entry = sized(next, id, request, |whole, roster| {
+        sizing::lanes(&whole.settings, roster)
+    })?;
+    let was = next.organizer(id).ok_or(Error::NoSuchId)?;
+    if was.card != entry.card {
         return Err(Error::OtherDevice(id));
+    }
+    if let Some(counted) = was.roster {
+        count_in(&mut next.settings, request, counted);
     }
     list(next, entry);
     Ok(())
+}
+
+/// Her entry for the roster that she states. Lanes are always her share at the whole pace.
+fn sized(
+    next: &Directory,
+    id: OrganizerId,
+    request: &Request,
+    lanes: impl Fn(&Directory, u32) -> u16,
+) -> Result<OrganizerEntry, Error> {
+    let mut whole = next.clone();
+    whole.pace_for_whole();
+    request::organizer(id, request, |roster| {
+        (lanes(&whole, roster), next.settings.listed_roster(roster))
+    })
+}
+
+/// A new device's entry, of the size that `was` has.
+fn succeeding(
+    next: &Directory,
+    was: &OrganizerEntry,
+    request: &Request,
+) -> Result<OrganizerEntry, Error> {
+    let lanes = match next.layout {
+        Some(_) => was.lanes,
+        None => sizing::usable_lanes(&next.settings, was.lanes),
+    };
+    request::organizer(was.id, request, |_| (lanes, was.roster))
+}
+
+/// Adds her members beyond those `counted` to the phones that the uplinks must carry. It adds them as
+/// listed, or two versions would give her exact number away.
+fn count_in(settings: &mut Settings, request: &Request, counted: u32) {
+    if let Role::Organizer { roster, .. } = request.role {
+        let more = (settings.listed_roster(roster).unwrap_or(roster)).saturating_sub(counted);
+        settings.members = settings.members.map(|it| it.saturating_add(more.into()));
+    }
 }
 
 /// The organizer who gets another device in this round, if any does.

@@ -50,6 +50,7 @@ impl Recovery {
         }
         let mut first = restored.taking_effect(from);
         self.keep_what_cannot_go_back(&mut first, current, outline)?;
+        keep_pace(&mut first, current, outline);
 
         let mut revocations = Vec::new();
         for entry in (restored.organizers.iter()).filter(|it| !self.list_again.contains(&it.id)) {
@@ -119,6 +120,23 @@ impl Recovery {
             true => Fit::default().move_to_current_format(next),
             false => Ok(()),
         }
+    }
+}
+
+/// Phones have agreed to the pace in force and subscribed to its layout, whoever signed for them. Only
+/// relays that could not keep the light pace private take a federation back to the whole one at once.
+fn keep_pace(next: &mut Directory, current: &Directory, outline: &mut Outline) {
+    let pages = |it: &Directory| (it.layout.clone(), it.settings.page_rounds);
+    if pages(next) != pages(current) && next.fewest_colluders() > 1 {
+        match current.layout.clone() {
+            Some(layout) => {
+                next.set_layout(layout);
+                (next.settings.page_rounds, next.settings.budget) =
+                    (current.settings.page_rounds, None);
+            }
+            None => next.pace_for_whole(),
+        }
+        outline.remarks.push(Remark::PaceKept);
     }
 }
 

@@ -4,10 +4,11 @@ use std::str::FromStr;
 
 use lantern_protocol::committee::MIN_COLUMNS;
 use lantern_protocol::{
-    Budget, Directory, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
+    Budget, Directory, PaceFor, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
 };
 
 use super::organizers::replaced_in;
+use super::pacing::{Pacing, Reads};
 use super::web::Web;
 use crate::doubt::Remark;
 use crate::error::Error;
@@ -17,6 +18,8 @@ const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, clap::Args, Default, PartialEq)]
 pub struct Tuning {
+    #[command(flatten)]
+    pub pacing: Pacing,
     /// Notifications in two minutes to size the pace for [at founding: the members, up to 600000].
     #[arg(long)]
     pub peak: Option<u32>,
@@ -26,7 +29,7 @@ pub struct Tuning {
     /// proportion. It may be given many times.
     #[arg(long, value_name = "ID=MBIT_PER_S")]
     pub uplink: Vec<Uplink>,
-    /// Columns in a page, in place of what the peak and the uplink give.
+    /// At the whole pace, the columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
     pub pace: Option<u16>,
     /// How a page's columns are chosen [at founding: rota].
@@ -35,7 +38,7 @@ pub struct Tuning {
     /// The privacy budget. Above 0, quiet days are cheaper and surges show [at founding: 0].
     #[arg(long)]
     pub epsilon: Option<f64>,
-    /// Days for which relays keep pages; 0 is for ever [at founding: 0].
+    /// Days for which relays keep pages; 0 is for ever. The light pace needs an answer [at founding: 0].
     #[arg(long)]
     pub retention_days: Option<u16>,
     #[command(flatten)]
@@ -93,27 +96,8 @@ impl FromStr for Uplink {
     }
 }
 
-/// The settings of a federation whose relays all had the mean uplink of those that stay, and how many
-/// stay. Phones spread in proportion, so it carries the same pace.
-pub fn fitted(settings: &Settings, relays: &[RelayEntry]) -> (Settings, usize) {
-    let staying = Vec::from_iter(relays.iter().filter(|relay| !relay.retiring));
-    let uplink_mbit = settings.uplink_mbit.map(|usual| {
-        let kbit = staying
-            .iter()
-            .map(|it| it.uplink_kbit.map_or(u64::from(usual) * 1000, u64::from));
-        (kbit.sum::<u64>() / staying.len().max(1) as u64 / 1000).max(1) as u32
-    });
-    (
-        Settings {
-            uplink_mbit,
-            ..settings.clone()
-        },
-        staying.len(),
-    )
-}
-
 fn fitting_pace(settings: &Settings, relays: &[RelayEntry], wanted: u16) -> u16 {
-    let (settings, relays) = fitted(settings, relays);
+    let (settings, relays) = sizing::fitted(settings, relays);
     sizing::fitting_pace(&settings, relays, wanted)
 }
 
@@ -182,13 +166,17 @@ pub fn refit(directory: &mut Directory) -> Result<(), Error> {
     })
 }
 
-/// Each organizer keeps her part of the pace, since the directory does not hold roster sizes.
+/// Each organizer keeps her part of the pace. At the light pace only a layout sets either.
 fn keeping_proportions(
     directory: &mut Directory,
     edit: impl FnOnce(&mut Settings, &[RelayEntry]) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let was = u32::from(directory.settings.pace);
     edit(&mut directory.settings, &directory.relays)?;
+    if let Some(layout) = &directory.layout {
+        directory.settings.pace = layout.channels();
+        return Ok(());
+    }
     let pace = directory.settings.pace;
     // Lanes that take turns are parts of the pace already, and must match those of later organizers.
     let take_turns =
@@ -213,6 +201,17 @@ impl Tuning {
         if *self == Self::default() {
             return Err(Error::NoSetting);
         }
+        let mut plans = outline
+            .effective()
+            .filter(|it| it.activation > outline.from);
+        if self.pacing.is_given()
+            && let Some(plan) = plans.find(|it| it.settings.pace_for != directory.settings.pace_for)
+        {
+            return Err(Error::PacePlanned(plan.version));
+        }
+        if self.pacing.pace_for == Some(Reads::Whole) {
+            directory.pace_for_whole();
+        }
         self.web.apply(directory)?;
         self.set_uplinks(&mut directory.relays)?;
         if !self.uplink.is_empty() {
@@ -224,7 +223,23 @@ impl Tuning {
                 outline.remarks.extend(assumed_members(settings));
             }
             self.apply(settings)
-        })
+        })?;
+        if self.pacing.pace_for == Some(Reads::Light) {
+            let unstated = directory.organizers.iter().filter(|it| it.roster.is_none());
+            let ids = Vec::from_iter(unstated.map(|it| it.id));
+            (outline.remarks).extend((!ids.is_empty()).then_some(Remark::EstimatedRosters(ids)));
+        }
+        self.pacing.apply(directory)
+    }
+
+    /// The light pace takes many times the disk, so whoever turns to it must say how long pages are kept.
+    pub fn check_retention(&self, displaced: Option<&Directory>) -> Result<(), Error> {
+        let turns_light = self.pacing.pace_for == Some(Reads::Light)
+            && displaced.is_none_or(|it| it.layout.is_none());
+        match turns_light && self.retention_days.is_none() {
+            true => Err(Error::NoRetention),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn set_uplinks(&self, relays: &mut [RelayEntry]) -> Result<(), Error> {
@@ -243,7 +258,9 @@ impl Tuning {
 
     pub(crate) fn apply(&self, settings: &mut Settings) -> Result<(), Error> {
         if let Some(pace) = self.pace {
-            if pace < MIN_COLUMNS {
+            if self.pacing.wanted(settings) == PaceFor::Light {
+                return Err(Error::PaceAtLight);
+            } else if pace < MIN_COLUMNS {
                 return Err(Error::Pace);
             }
             settings.pace = pace;

@@ -16,6 +16,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, Wires};
+use crate::paces;
 use crate::rules::{self, Verdict, require};
 
 pub struct Administrator {
@@ -27,6 +28,10 @@ pub struct Administrator {
     pub copy: usize,
     /// How long she takes over a question. The relays find each other again meanwhile.
     pub thinks_s: u64,
+    /// The founding organizers' keys.
+    pub devices: Vec<Identity>,
+    /// Whether she agrees to cut a notice short.
+    is_hasty: bool,
     wires: Arc<Wires>,
     root: tempfile::TempDir,
 }
@@ -41,7 +46,7 @@ enum Stop {
 }
 
 impl Administrator {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, has_paces: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let relays = [2, 3, 4, 5, 5, 5, 6, 8][rng.random_range(0..8)];
         let is_old = rng.random_ratio(1, 8);
@@ -65,7 +70,7 @@ impl Administrator {
             federation,
             directory,
             relays: mut keys,
-            ..
+            organizers: devices,
         } = founding::local(settings, &addresses, &lanes, &mut rng).unwrap();
         let (root, recovery) = (tempfile::tempdir().unwrap(), Identity::generate(&mut rng));
         recovery.save(&root.path().join("recovery.key")).unwrap();
@@ -74,6 +79,9 @@ impl Administrator {
             recovery: Some(recovery.public_key()),
             ..first.keys()
         });
+        if has_paces && !is_old && first.settings.replicas > 1 && rng.random_bool(0.5) {
+            first.lay_out(2, lantern_protocol::CHANNEL_MEMBERS).unwrap();
+        }
         let first = first.sign(&federation).unwrap();
         for copy in ["0", "1"].map(|copy| root.path().join(copy)) {
             federation.save(&copy.join("federation.key")).unwrap();
@@ -83,6 +91,8 @@ impl Administrator {
         Self {
             mishaps: StdRng::seed_from_u64(!seed),
             thinks_s: 0,
+            is_hasty: seed.is_multiple_of(3),
+            devices,
             diary: vec![format!(
                 "{relays} relays hold {:?}; old: {is_old}",
                 first.shards
@@ -112,11 +122,14 @@ impl Administrator {
     }
 
     fn answer(&mut self, doubts: &[Doubt]) -> Result<(), Stop> {
-        let is_upgraded = !self.cluster().is_old;
+        let (is_upgraded, is_hasty) = (!self.cluster().is_old, self.is_hasty);
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
             Doubt::RepairIsFinal | Doubt::SilentReplicas(_) | Doubt::NewSize(_) => true,
             Doubt::FewerFailures { .. } | Doubt::NeedsBoth => true,
+            // The rules check that she was asked.
+            Doubt::FewerColluders { .. } => true,
+            Doubt::SuddenPace | Doubt::SuddenLayout => is_hasty,
             Doubt::LocksOut(_) => is_upgraded,
             _ => false,
         };
@@ -130,14 +143,19 @@ impl Administrator {
     }
 
     /// Whether it was signed.
-    pub fn sign(&mut self, change: Change, delay_s: u32, offline: bool) -> Result<bool, String> {
+    pub fn sign(
+        &mut self,
+        change: Change,
+        delay_s: Option<u32>,
+        offline: bool,
+    ) -> Result<bool, String> {
         let (folder, wires) = (self.folder(), self.wires.clone());
         let shown = format!("{change:?}").chars().take(170).collect::<String>();
-        (self.diary).push(format!("in {delay_s} s, offline {offline}: {shown}"));
+        (self.diary).push(format!("in {delay_s:?} s, offline {offline}: {shown}"));
         // What is signed offline can have no time but hers, and `publish` tells her of it.
         let error_ms = self.cluster().her_error_ms;
         let shuts_out = matches!(change, Change::Revoke(_) | Change::ReplaceOrganizer(..));
-        let is_urgent = shuts_out && delay_s <= 10;
+        let is_urgent = shuts_out && delay_s <= Some(10);
         let is_blind = offline && !(is_urgent && error_ms > 0);
         self.cluster().her_error_ms = if is_blind { 0 } else { error_ms };
         let agreed = Session::begin(&folder, &*wires, offline)
@@ -170,8 +188,10 @@ impl Administrator {
         )?;
         if session.survey.has_relays_time() || offline {
             let waits = !matches!(change, Change::ReplaceOrganizer(..));
+            let delay_s = delay_s.unwrap_or(change.usual_delay_s(&session.survey));
             let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000 * u64::from(waits);
             rules::timed(&change, asked_ms, offline, &before, &after)?;
+            paces::signed(&change, &amendment, now, &before, &after)?;
         }
         rules::signed(&change, now, &before, &after).map(|()| true)
     }
@@ -191,7 +211,12 @@ impl Administrator {
     pub fn publish(&mut self) -> Verdict {
         self.diary.push("publish".into());
         let (held, wires) = (self.folder().directories().unwrap(), self.wires.clone());
-        let survey = match sync::agree(&held, &*wires, |it| self.answer(it)) {
+        let mut asked = Vec::new();
+        let agreed = sync::agree(&held, &*wires, |it| {
+            asked.extend_from_slice(it);
+            self.answer(it)
+        });
+        let survey = match agreed {
             Ok(survey) => survey,
             Err(Stop::Declined | Stop::Refused(Error::StaleRepair(_))) => {
                 self.discard();
@@ -201,7 +226,15 @@ impl Administrator {
         };
         let before = self.cluster().clone();
         sync::publish(&survey, &*self.wires);
-        rules::published(&before, &self.cluster())
+        let after = self.cluster();
+        paces::noticed(
+            &asked,
+            2,
+            after.round(),
+            &before.published,
+            &after.published,
+        )?;
+        rules::published(&before, &after)
     }
 
     /// Deletes the versions that she will not publish.
@@ -266,7 +299,7 @@ impl Administrator {
             match next {
                 Next::Publish => self.publish()?,
                 Next::Wait(_) => self.cluster().wait(15),
-                Next::Step(_) if self.sign(Change::Step, 10, false)? => {}
+                Next::Step(_) if self.sign(Change::Step, Some(10), false)? => {}
                 Next::Step(_) => return Ok(false),
                 Next::Done => return Ok(true),
             }
@@ -301,7 +334,7 @@ impl Administrator {
         let had_liar =
             |cluster: &Cluster, it: &Shard| cluster.shards[usize::from(it.0)].liar.is_some();
         let before = self.cluster().clone();
-        if shards.is_empty() || !self.sign(Change::Repair(scope, mendings), 10, false)? {
+        if shards.is_empty() || !self.sign(Change::Repair(scope, mendings), Some(10), false)? {
             return Ok(());
         }
         if late_s > 0 {
@@ -353,8 +386,8 @@ impl Administrator {
         cluster.wait(1);
         *self.cluster() = cluster.clone();
         self.fetch()?;
-        self.sign(crate::whims::recover(self, None), 0, false)?;
-        self.sign(Change::Upgrade(Default::default()), 0, false)?;
+        self.sign(crate::whims::recover(self, None), Some(0), false)?;
+        self.sign(Change::Upgrade(Default::default()), Some(0), false)?;
         self.repair(None, 0)?;
         self.wait(15);
         // Plans that take effect while their newcomers are dead can leave a shard no voters. One that
@@ -371,7 +404,7 @@ impl Administrator {
             .iter()
             .filter(|it| !cluster.is_up(it.id));
         let dead = Vec::from_iter(dead.map(|it| it.id));
-        if !dead.is_empty() && !self.sign(Change::RetireRelays(dead), 0, false)? {
+        if !dead.is_empty() && !self.sign(Change::RetireRelays(dead), Some(0), false)? {
             // She was told why they cannot go, so they must be brought back.
             self.cluster().down.clear();
         }

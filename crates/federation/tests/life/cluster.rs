@@ -137,7 +137,9 @@ impl Cluster {
 
     /// Lets every plan take effect.
     pub fn wait_for_plans(&mut self) {
-        self.wait(100_000);
+        let last = self.published.latest();
+        let left_ms = (last.settings.round_start_ms(last.activation)).saturating_sub(self.now_ms);
+        self.wait(100_000.max(left_ms / 1000 + 1000));
     }
 
     fn hand_over(&mut self) {

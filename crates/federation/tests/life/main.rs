@@ -6,29 +6,48 @@
 
 mod administrator;
 mod cluster;
+mod paces;
 mod rules;
 mod whims;
 
 use std::collections::BTreeMap;
 
 use administrator::Administrator;
+use rand::RngExt;
 use rayon::prelude::*;
 
 const COMMANDS: usize = 40;
 
-fn live(seed: u64) -> Result<(), (String, Vec<String>)> {
-    let mut life = Administrator::new(seed);
-    let lived = (0..COMMANDS).try_for_each(|_| whims::act(&mut life));
+fn live(seed: u64, has_paces: bool) -> Result<(), (String, Vec<String>)> {
+    let mut life = Administrator::new(seed, has_paces);
+    let lived = (0..COMMANDS).try_for_each(|_| {
+        if has_paces && life.rng.random_bool(0.5) {
+            paces::act(&mut life)?;
+        }
+        whims::act(&mut life)
+    });
     (lived.and_then(|()| life.tidy_up())).map_err(|rule| (rule, life.diary))
 }
 
 #[test]
 fn no_order_of_commands_makes_things_worse_unasked() {
+    live_many(false);
+}
+
+#[test]
+fn nor_does_any_while_paces_and_layouts_change() {
+    live_many(true);
+}
+
+fn live_many(has_paces: bool) {
     let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..60".into());
     let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
     let mut broken: BTreeMap<String, Vec<(u64, Vec<String>)>> = BTreeMap::new();
     let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
-    for (seed, lived) in seeds.map(|seed| (seed, live(seed))).collect::<Vec<_>>() {
+    for (seed, lived) in seeds
+        .map(|seed| (seed, live(seed, has_paces)))
+        .collect::<Vec<_>>()
+    {
         if let Err((rule, diary)) = lived {
             broken.entry(rule).or_default().push((seed, diary));
         }
@@ -45,6 +64,6 @@ fn no_order_of_commands_makes_things_worse_unasked() {
 #[test]
 fn shards_shrink_to_the_living_and_keep_lanes_within_a_page() {
     for seed in [594, 1143] {
-        assert_eq!(live(seed).map_err(|it| it.0), Ok(()));
+        assert_eq!(live(seed, false).map_err(|it| it.0), Ok(()));
     }
 }

@@ -63,7 +63,8 @@ pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directo
             Selection::Rota => 16 * directory.settings.pace,
         };
         let mut lanes = directory.organizers.iter().map(|it| it.lanes);
-        let fit = lanes.all(|lanes| lanes <= most);
+        // At the light pace lanes only wait for a return to the whole one.
+        let fit = directory.layout.is_some() || lanes.all(|lanes| lanes <= most);
         require(
             fit,
             "an organizer has more lanes than her pages have columns",

@@ -22,14 +22,7 @@ pub fn act(life: &mut Administrator) -> Verdict {
     match life.rng.random_range(0..100) {
         0..45 => {
             let change = change(life, &held);
-            let delays = [
-                change.usual_delay_s(),
-                change.usual_delay_s(),
-                0,
-                10,
-                60,
-                86_400,
-            ];
+            let delays = [None, None, Some(0), Some(10), Some(60), Some(86_400)];
             let (delay_s, offline) = (pick(life, &delays), life.rng.random_ratio(1, 6));
             match life.sign(change, delay_s, offline)? && life.rng.random_ratio(4, 5) {
                 true => life.publish(),

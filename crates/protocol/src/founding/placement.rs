@@ -47,6 +47,11 @@ pub fn wanted_replicas(directory: &Directory) -> u8 {
     sizing::replicas(staying_cooperatives(directory))
 }
 
+/// What [`Directory::colluders`] is then.
+pub fn wanted_colluders(directory: &Directory) -> usize {
+    staying_cooperatives(directory).min(usize::from(wanted_replicas(directory)) / 2 + 1)
+}
+
 fn staying_cooperatives(directory: &Directory) -> usize {
     let staying = directory.relays.iter().filter(|relay| !relay.retiring);
     HashSet::<&String>::from_iter(staying.map(|relay| &relay.cooperative)).len()

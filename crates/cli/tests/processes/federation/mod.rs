@@ -6,6 +6,7 @@ mod growth;
 mod mistakes;
 mod organizers;
 mod overfull;
+mod paces;
 mod prices;
 mod relays;
 mod repair;

@@ -1,0 +1,131 @@
+//! Choosing whom the pace is for: what the administrator is told, asked and refused.
+
+use lantern_protocol::{OrganizerId, PaceFor};
+
+use super::world::World;
+
+const LIGHT: &str = "--pace-for light --retention-days 7";
+
+/// The requests, and the command that founds a federation of them.
+fn founders(cooperatives: &[&str]) -> (World, String) {
+    let mut world = World::new();
+    let mut found = "fed found --name Mutual ana/request.json".to_owned();
+    for (relay, cooperative) in cooperatives.iter().enumerate() {
+        world.init_relay_of(relay, cooperative);
+        found += &format!(" r{relay}/request.json");
+    }
+    world.ok("org --dir ana init --name Ana --roster 20011");
+    world.ok("fed init");
+    (world, found)
+}
+
+#[test]
+fn founding_shows_both_paces_and_refuses_what_the_light_one_cannot_have() {
+    let (world, found) = founders(&["a", "b", "c", "d", "e", "f"]);
+    for (options, cause) in [
+        ("--epsilon 1", "budget above zero"),
+        ("--selection committee", "cannot have a committee"),
+        ("--page-seconds 3", "whole number of rounds of 2 s"),
+        ("--page-seconds 0", "whole number of rounds"),
+        ("--page-seconds NaN", "whole number of rounds"),
+        ("--pace 30", "not --pace"),
+        ("--fit-mbit 10 --yes", "cannot carry"),
+    ] {
+        world.refused(&format!("{found} {LIGHT} {options}"), cause);
+    }
+    world.refused(
+        &format!("{found} --page-seconds 4"),
+        "goes with --pace-for light",
+    );
+
+    let unanswered = world.run(&format!("{found} --pace-for light --yes"));
+    let said = String::from_utf8(unanswered.stdout.clone()).unwrap();
+    crate::support::assert_fails(unanswered, "--retention-days");
+    for words in [
+        "--pace-for whole",
+        "may wait",
+        "MB a day",
+        "Mbit/s",
+        "GB a day",
+        "4 of this federation's 6 relays",
+    ] {
+        assert!(said.contains(words), "{words}: {said}");
+    }
+    assert!(world.store().load().is_err());
+
+    world.ok(&format!("{found} {LIGHT} --fit-mbit 10 --page-seconds 12"));
+    let first = world.newest();
+    assert_eq!(
+        (first.settings.pace_for, first.settings.page_gap_ms()),
+        (PaceFor::Light, 12_000)
+    );
+    assert_eq!(
+        (first.organizers[0].roster, first.settings.pace),
+        (Some(20_160), 32)
+    );
+    let shown = world.ok("fed show --offline");
+    assert!(
+        shown.contains("channels 32") && shown.contains("collude"),
+        "{shown}"
+    );
+}
+
+#[test]
+fn one_cooperative_cannot_have_the_light_pace() {
+    let (world, found) = founders(&["a", "a"]);
+    world.refused(&format!("{found} {LIGHT} --yes"), "two shares");
+    assert!(world.ok(&found).contains("cannot be had"));
+    world.refused(&format!("fed --offline set {LIGHT} --yes"), "two shares");
+}
+
+#[test]
+fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force() {
+    for is_planned in [false, true] {
+        let (world, found) = founders(&["a", "a", "b", "c", "d", "e"]);
+        let fed = |line: &str| format!("fed --offline {line}");
+        if is_planned {
+            world.ok(&found);
+            world.refused(&fed("set --pace-for light"), "--retention-days");
+            world.refused(&fed(&format!("set {LIGHT} --in 86400")), "a week's notice");
+            assert!(
+                world
+                    .ok(&fed(&format!("set {LIGHT}")))
+                    .contains("in 7.0 days")
+            );
+            world.refused(&fed("set --pace-for whole"), "withdraw it first");
+        } else {
+            world.ok(&format!("{found} {LIGHT}"));
+        }
+        world.ok("org --dir bo init --name Bo --roster 100");
+        world.ok("org --dir vast init --name Vast --roster 4000000000");
+        let version = world.newest().version;
+        for (line, cause) in [
+            ("set --epsilon 1 --yes", "budget above zero"),
+            ("set --selection committee --yes", "cannot have a committee"),
+            ("set --fit-mbit 5 --yes", "cannot carry"),
+            ("set --members 9000000 --yes", "cannot carry"),
+            // Two fast relays cannot make up for these, since a subscription takes three.
+            (
+                "set --uplink 0=1 --uplink 1=1 --uplink 2=1 --uplink 3=1 --yes",
+                "cannot carry",
+            ),
+            (
+                "add-organizer vast/request.json --yes",
+                "channels that a page",
+            ),
+            ("retire-relay 2 3 4 5 --yes", "two shares"),
+            ("retire-relay 4 5", "would go from 3 to 2"),
+        ] {
+            world.refused(&fed(line), cause);
+        }
+        if !is_planned {
+            world.refused(
+                &fed("add-organizer bo/request.json --in 120"),
+                "an hour's notice",
+            );
+        }
+        assert_eq!(world.newest().version, version);
+        world.ok(&fed("add-organizer bo/request.json"));
+        assert_eq!(world.newest().channels(OrganizerId(1)), Some(1));
+    }
+}

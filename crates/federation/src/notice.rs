@@ -1,0 +1,73 @@
+//! Announcing a change of pace, or a new layout, before it takes effect.
+
+use lantern_protocol::{Directory, PaceFor, Round};
+
+use crate::doubt::Doubt;
+use crate::error::Error;
+use crate::light_pace;
+use crate::survey::Survey;
+use crate::timeline::Timeline;
+
+/// Most members look at the app within a week, and a phone reads nothing until its member has decided.
+pub const PACE_S: u32 = 7 * 86_400;
+/// Phones need no answer for a layout, only time to subscribe again without all doing so at once.
+pub const LAYOUT_S: u32 = 3600;
+
+/// Gives each of `versions` from round `from` on a layout that fits its organizers. They follow
+/// `previous`, in order. Those before `from` keep theirs, which phones may have subscribed to.
+pub fn lay_out_from(
+    from: Round,
+    previous: &Directory,
+    versions: &mut Vec<Directory>,
+) -> Result<(), Error> {
+    let first = versions.partition_point(|it| it.activation < from);
+    if let Some(last) = versions[..first].last()
+        && versions.get(first).is_none_or(|it| it.activation > from)
+    {
+        versions.insert(first, last.taking_effect(from));
+    }
+    let (kept, later) = versions.split_at_mut(first);
+    let mut before = kept.last().unwrap_or(previous);
+    let mut planned = before.layout.clone();
+    for next in later {
+        let is_new = next.layout != planned;
+        planned.clone_from(&next.layout);
+        if let Some(layout) = before.layout.clone().filter(|_| !is_new) {
+            next.set_layout(layout);
+        }
+        if let Some(rounds) = next.settings.page_rounds
+            && (is_new || !next.layout_fits())
+        {
+            light_pace::lay_out(next, rounds)?;
+        }
+        before = next;
+    }
+    versions.dedup_by(|plan, before| *plan == before.taking_effect(plan.activation));
+    Ok(())
+}
+
+/// The paces and layouts that `after` brings, and `before` has not announced, with under `percent` of
+/// their notice left.
+pub fn too_short(survey: &Survey, before: &Timeline, after: &Timeline, percent: u32) -> Vec<Doubt> {
+    let mut last = before.at(survey.round());
+    let mut doubts = Vec::new();
+    for round in after.moments(survey.round()) {
+        let (announced, next) = (before.at(round), after.at(round));
+        let is_within = |notice_s: u32| round < survey.round_in(notice_s / 100 * percent);
+        let known = [last, announced];
+        let pace_for = next.settings.pace_for;
+        let doubt = if known.iter().all(|it| it.settings.pace_for != pace_for) {
+            is_within(PACE_S).then_some(Doubt::SuddenPace)
+        } else {
+            let is_new =
+                pace_for == PaceFor::Light && known.iter().all(|it| it.layout != next.layout);
+            (is_new && is_within(LAYOUT_S)).then_some(Doubt::SuddenLayout)
+        };
+        doubts.extend(doubt.filter(|it| !doubts.contains(it)));
+        last = next;
+    }
+    doubts
+}
+
+#[cfg(test)]
+mod tests;

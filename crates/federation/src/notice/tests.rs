@@ -1,0 +1,138 @@
+use lantern_local_federation::founding;
+use lantern_protocol::founding::{Request, Role};
+use lantern_protocol::{Changes, Directories, Identity, OrganizerId, RelayId, Settings};
+
+use super::*;
+use crate::amendment::{Amendment, Signers};
+use crate::change::{Change, Reads, Tuning};
+
+/// A city's administrator, who signs offline and is never to be asked anything.
+struct City {
+    key: Identity,
+    directories: Directories,
+    now_s: u32,
+}
+
+impl City {
+    fn new() -> Self {
+        let addresses = Vec::from_iter((0..48).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
+        let settings = Settings::sized_for(48, 600_000);
+        let lanes = Vec::from_iter((0..300).map(|n| 2 + n % 7));
+        let local = founding::local(settings, &addresses, &lanes, &mut rand::rng()).unwrap();
+        Self {
+            key: local.federation,
+            directories: Directories::new(local.directory).unwrap(),
+            now_s: 1000,
+        }
+    }
+
+    /// Returns the most that a phone downloads for one of the new versions.
+    fn sign(&mut self, change: Change) -> usize {
+        let survey = Survey::offline(self.directories.clone(), u64::from(self.now_s) * 1000);
+        let amendment = Amendment::new(&survey, change, None).unwrap();
+        assert_eq!(amendment.doubts, []);
+        let signers = Signers {
+            first: self.key.clone(),
+            signing: self.key.clone(),
+            keys: None,
+        };
+        self.directories = amendment.sign(&self.directories, &signers).unwrap();
+        self.now_s += 200;
+        let versions = Vec::from_iter(
+            self.directories
+                .iter()
+                .rev()
+                .take(amendment.versions.len() + 1),
+        );
+        let downloads = versions.array_windows().map(|[next, last]| {
+            let changes = Changes::between(last, next).unwrap().encode();
+            assert_eq!(Changes::apply(&changes, last).unwrap().id(), next.id());
+            changes.len()
+        });
+        downloads.max().unwrap()
+    }
+
+    fn pace_for(&mut self, reads: Reads) -> usize {
+        let mut tuning = Tuning::default();
+        (tuning.pacing.pace_for, tuning.retention_days) = (Some(reads), Some(7));
+        self.sign(Change::Set(tuning))
+    }
+
+    fn after(&self, seconds: u32) -> &Directory {
+        self.directories
+            .at_time(u64::from(self.now_s + seconds) * 1000)
+    }
+}
+
+fn request(name: &str, roster: u32) -> Request {
+    let name = name.into();
+    Request::new(
+        Role::Organizer { name, roster },
+        &Identity::generate(&mut rand::rng()),
+    )
+}
+
+#[test]
+fn administration_goes_on_during_a_notice_and_phones_download_little() {
+    let mut city = City::new();
+    let (whole, newcomer) = (city.after(0).clone(), OrganizerId(300));
+    let mut downloads = vec![city.pace_for(Reads::Light)];
+    let planned = city.after(PACE_S).clone();
+    for change in [
+        Change::Revoke(OrganizerId(7)),
+        Change::RetireRelays(vec![RelayId(3)]),
+    ] {
+        downloads.push(city.sign(change));
+        assert_eq!(city.after(PACE_S).layout, planned.layout);
+    }
+    downloads.push(city.sign(Change::AddOrganizer(request("Bo", 20_000))));
+    assert!(city.after(0).organizer(newcomer).is_some() && city.after(86_400).layout.is_none());
+    assert_eq!(city.after(PACE_S).activation, planned.activation);
+    assert_eq!(city.after(PACE_S).channels(newcomer), Some(3));
+
+    city.now_s += PACE_S;
+    downloads.push(city.sign(Change::Revoke(OrganizerId(8))));
+    downloads.push(city.pace_for(Reads::Whole));
+    downloads.push(city.sign(Change::Revoke(OrganizerId(9))));
+    assert_eq!(
+        city.after(0).channels(OrganizerId(9)),
+        planned.channels(OrganizerId(9))
+    );
+    assert_eq!(city.after(PACE_S).settings.pace, whole.settings.pace);
+    assert_eq!(city.after(PACE_S).organizers[..7], whole.organizers[..7]);
+    assert!(downloads.iter().all(|bytes| *bytes < 1300), "{downloads:?}");
+}
+
+#[test]
+fn a_layout_that_is_near_stays_as_announced_and_a_newcomer_gets_the_next() {
+    let mut city = City::new();
+    city.pace_for(Reads::Light);
+    let planned = city.after(PACE_S).layout.clone();
+    city.now_s += PACE_S - 1000;
+    city.sign(Change::AddOrganizer(request("Bo", 500)));
+    assert_eq!(city.after(1000).layout, planned);
+    assert_eq!(city.after(LAYOUT_S).channels(OrganizerId(300)), Some(1));
+}
+
+#[test]
+fn a_revoked_organizer_keeps_her_channels_until_a_new_layout_and_then_waits_for_one() {
+    let (mut city, her) = (City::new(), OrganizerId(0));
+    city.pace_for(Reads::Light);
+    city.now_s += PACE_S;
+    let first = city.after(0).layout.clone();
+    city.sign(Change::Revoke(her));
+    city.sign(Change::ReplaceOrganizer(
+        her,
+        request("Organizer 0", 90_000),
+    ));
+    assert_eq!(city.after(PACE_S).layout, first);
+
+    city.sign(Change::Revoke(her));
+    city.pace_for(Reads::Light);
+    city.now_s += LAYOUT_S;
+    city.sign(Change::ReplaceOrganizer(her, request("Organizer 0", 500)));
+    assert_eq!(
+        [0, LAYOUT_S].map(|it| city.after(it).channels(her)),
+        [Some(0), Some(1)]
+    );
+}
