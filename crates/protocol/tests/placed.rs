@@ -10,9 +10,9 @@ use rand::rngs::StdRng;
 
 #[test]
 fn its_head_covers_every_bit_of_it() {
-    let addresses = [("r:1".into(), "r:2".into())];
+    let addresses = [0, 1].map(|n| (format!("r{n}:1"), format!("r{n}:2")));
     let rng = &mut StdRng::seed_from_u64(1);
-    let directory = local(Settings::sized_for(1, 1000), &addresses, &[2], rng)
+    let directory = local(Settings::sized_for(2, 1000), &addresses, &[2], rng)
         .unwrap()
         .directory;
     let page = Page {

@@ -1,8 +1,9 @@
 //! One replica's part of a question, and the hashes and masks on which she and the phone must agree.
 
-use ctr::cipher::{KeyIvInit, StreamCipher};
 use lantern_protocol::{Bucket, Hash, LayoutId, PageNumber, Settings};
 use zeroize::Zeroizing;
+
+use crate::sums::add_stream;
 
 /// The channels that one subscription reads.
 pub const SLOTS: usize = 2;
@@ -64,14 +65,17 @@ impl Share {
     pub(crate) fn write_vector(&self, out: &mut [u8]) {
         match &self.vector {
             Some(vector) => out.copy_from_slice(vector),
-            None => stream(&[b"lantern share\0", &*self.seed]).write_keystream(out),
+            None => {
+                out.fill(0);
+                add_stream(Hash::of(&[b"lantern share\0", &*self.seed]).start(), out);
+            }
         }
     }
 
     pub(crate) fn add_mask(&self, page: &Binding, answer: &mut [u8]) {
         let (label, number) = (b"lantern answer\0", page.number.0.to_be_bytes());
-        stream(&[label, &*self.seed, &page.head.0, &page.layout.0, &number])
-            .apply_keystream(answer);
+        let key = Hash::of(&[label, &*self.seed, &page.head.0, &page.layout.0, &number]);
+        add_stream(key.start(), answer);
     }
 }
 
@@ -83,8 +87,4 @@ impl Binding {
         let halves = hash.0.as_chunks().0;
         [halves[0], halves[1]].map(u64::from_le_bytes)
     }
-}
-
-fn stream(parts: &[&[u8]]) -> ctr::Ctr32LE<aes::Aes128Enc> {
-    KeyIvInit::new(&Hash::of(parts).start::<16>().into(), &Default::default())
 }

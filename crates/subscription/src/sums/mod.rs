@@ -1,10 +1,12 @@
-//! The two inner loops of a replica's answers, each in the fastest form that the processor has.
+//! The three inner loops of a replica's answers, each in the fastest form that the processor has.
 //!
 //! No form branches on a share, or finds an address by one. journal/sums.md has the roofline.
 
 mod masked;
 #[cfg(target_arch = "x86_64")]
 mod x86;
+
+use ctr::cipher::{KeyIvInit, StreamCipher};
 
 use crate::field;
 
@@ -68,6 +70,19 @@ fn plain_products(weights: &[Element], hashes: &[Vec<Element>; 2]) -> [u128; 2] 
     })
 }
 
+/// XORs in AES-128 of the blocks 0, 1, 2 and so on, little-endian.
+pub(crate) fn add_stream(key: [u8; 16], out: &mut [u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if x86::add_stream(key, out).is_some() {
+        return;
+    }
+    add_plain_stream(key, out);
+}
+
+fn add_plain_stream(key: [u8; 16], out: &mut [u8]) {
+    ctr::Ctr32LE::<aes::Aes128Enc>::new(&key.into(), &Default::default()).apply_keystream(out);
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
@@ -97,6 +112,17 @@ mod tests {
                     assert_eq!(sum[..width], slow);
                 }
             }
+        }
+    }
+
+    #[test]
+    fn every_form_gives_the_same_stream() {
+        let mut rng = StdRng::seed_from_u64(4);
+        for bytes in [1, 426, 512, 513, 4480] {
+            let (key, mut fast, mut plain) = (rng.random(), vec![9; bytes], vec![9; bytes]);
+            add_stream(key, &mut fast);
+            add_plain_stream(key, &mut plain);
+            assert_eq!(fast, plain);
         }
     }
 

@@ -36,6 +36,7 @@ fn has_wide() -> bool {
     is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("gfni")
         && is_x86_feature_detected!("vpclmulqdq")
+        && is_x86_feature_detected!("vaes")
 }
 
 impl Matrices {
@@ -128,4 +129,45 @@ fn products_by_eight(weights: &[Element], hashes: [&[Element]; 2]) -> [u128; 2] 
     }
     let rest = products_by_one(weights.1, [first.1, second.1]);
     from_fn(|half| (cast::<_, [u128; 4]>(sums[half]).iter()).fold(rest[half], |sum, it| sum ^ it))
+}
+
+/// The library's counter mode takes three times as long over streams this short.
+pub(super) fn add_stream(key: [u8; 16], out: &mut [u8]) -> Option<()> {
+    has_wide().then(|| unsafe { add_stream_by_32(key, out) })
+}
+
+#[target_feature(enable = "avx512f,vaes")]
+fn add_stream_by_32(key: [u8; 16], out: &mut [u8]) {
+    let mut key: __m128i = cast(key);
+    let mut keys = [_mm512_broadcast_i32x4(key); 11];
+    for (wide, constant) in keys[1..]
+        .iter_mut()
+        .zip([1, 2, 4, 8, 16, 32, 64, 128, 27, 54])
+    {
+        // With the rotated last word in every column, a last round only substitutes its bytes.
+        let rotated = _mm_shuffle_epi8(key, _mm_set1_epi32(0x0c0f_0e0d));
+        key = _mm_xor_si128(key, _mm_slli_si128::<4>(key));
+        key = _mm_xor_si128(key, _mm_slli_si128::<8>(key));
+        key = _mm_xor_si128(key, _mm_aesenclast_si128(rotated, _mm_set1_epi32(constant)));
+        *wide = _mm512_broadcast_i32x4(key);
+    }
+    let mut counters: __m512i = cast([0u128, 1, 2, 3]);
+    for out in out.chunks_mut(512) {
+        let mut blocks = [keys[0]; 8];
+        for block in &mut blocks {
+            *block = _mm512_xor_si512(*block, counters);
+            counters = _mm512_add_epi64(counters, cast([4u128; 4]));
+        }
+        for key in &keys[1..10] {
+            for block in &mut blocks {
+                *block = _mm512_aesenc_epi128(*block, *key);
+            }
+        }
+        for block in &mut blocks {
+            *block = _mm512_aesenclast_epi128(*block, keys[10]);
+        }
+        for (byte, stream) in out.iter_mut().zip(bytemuck::bytes_of(&blocks)) {
+            *byte ^= stream;
+        }
+    }
 }
