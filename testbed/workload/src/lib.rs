@@ -8,6 +8,7 @@ mod files;
 mod people;
 mod recipe;
 mod texts;
+mod translations;
 mod workload;
 mod writer;
 

@@ -14,6 +14,8 @@ const MAX_TEXT_BYTES_IN_ALL: u64 = 8 << 30;
 pub enum Shape {
     /// Each sender sends one text to many of its members.
     Citywide,
+    /// Each sender sends one text to her whole roster.
+    Everyone,
     /// Every notification has a text of its own.
     Personal,
     /// Many sends of 1 to 40 recipients, over two minutes.
@@ -45,6 +47,9 @@ pub struct Recipe {
     pub members: u32,
     #[arg(long, default_value_t = 300)]
     pub organizers: u16,
+    /// The rosters that a member is on, on average. All grow alike, except a lone sender's.
+    #[arg(long, default_value_t = 1.0, value_parser = overlap)]
+    pub overlap: f64,
     /// [default: 30% of the members, or 5% for a day]
     #[arg(long)]
     pub notifications: Option<u32>,
@@ -65,6 +70,9 @@ pub struct Recipe {
     /// This percentage of members read a second language, and get a text of their own.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub translated_percent: u8,
+    /// Each member reads one of this many languages, and gets every text but the probes' in hers.
+    #[arg(long, conflicts_with_all = ["translated_percent", "texts"], value_parser = clap::value_parser!(u8).range(1..=8))]
+    pub languages: Option<u8>,
     /// Merge a name, a flat and a random code into every text but the probes'.
     #[arg(long)]
     pub merge: bool,
@@ -98,6 +106,9 @@ pub struct Recipe {
     /// The size of their texts [default: --text-bytes]
     #[arg(long, value_parser = size_range)]
     pub probe_bytes: Option<RangeInclusive<u16>>,
+    /// The probes all come from the first organizer, who is the largest or the lone sender.
+    #[arg(long)]
+    pub probes_by_first: bool,
     /// Kill this many relays, drawn from --relays.
     #[arg(long, default_value_t = 0)]
     pub kill: u16,
@@ -126,6 +137,10 @@ pub enum RecipeError {
     TooFewMembers,
     #[error("a citywide alert reaches a member once: --notifications cannot exceed --members")]
     TooManyNotifications,
+    #[error("`everyone` sends to whole rosters, so it takes no --notifications")]
+    NotificationsAreFixed,
+    #[error("--overlap is too large: a roster would need more members than there are")]
+    TooMuchOverlap,
     #[error("--kill cannot exceed --relays")]
     TooManyKills,
     #[error("the workload would pass 100,000,000 roster rows or notifications, or 8 GiB of text")]
@@ -145,21 +160,31 @@ fn percent(text: &str) -> Result<f64, &'static str> {
     percent.ok_or("expected a number from 0 to 100")
 }
 
+fn overlap(text: &str) -> Result<f64, &'static str> {
+    let rosters = text.parse().ok().filter(|it| (1.0..=25.0).contains(it));
+    rosters.ok_or("expected a number from 1 to 25")
+}
+
 impl Recipe {
     pub(crate) fn check(&self) -> Result<(), RecipeError> {
         let busy_rows = u64::from(self.busy_members()) * u64::from(self.busy_rosters);
         let notifications = self.notifications() as u64;
         let texts = match self.shape {
-            Shape::Citywide => self.organizers.into(),
+            Shape::Citywide | Shape::Everyone => self.organizers.into(),
             _ => notifications,
         };
+        // On average a translation has under twice the bytes.
+        let texts = texts * self.languages.map_or(1, |count| 2 * u64::from(count));
+        let rows = (u64::from(self.members) + busy_rows).max(self.rows() as u64);
         if self.organizers == 0 || self.members < self.organizers.into() {
             Err(RecipeError::TooFewMembers)
         } else if self.shape == Shape::Citywide && notifications > self.members.into() {
             Err(RecipeError::TooManyNotifications)
+        } else if self.shape == Shape::Everyone && self.notifications.is_some() {
+            Err(RecipeError::NotificationsAreFixed)
         } else if self.kill > self.relays {
             Err(RecipeError::TooManyKills)
-        } else if (u64::from(self.members) + busy_rows).max(notifications) > MAX_ROSTER_ROWS
+        } else if rows.max(notifications) > MAX_ROSTER_ROWS
             || texts * u64::from(*self.text_bytes.end()) > MAX_TEXT_BYTES_IN_ALL
         {
             Err(RecipeError::TooLarge)
@@ -176,6 +201,11 @@ impl Recipe {
             (Shape::Day, None) => members / 20,
             (_, None) => members * 3 / 10,
         }
+    }
+
+    /// The enrolments that `--overlap` asks for.
+    pub(crate) fn rows(&self) -> usize {
+        (f64::from(self.members) * self.overlap).round() as usize
     }
 
     pub(crate) fn busy_members(&self) -> u32 {

@@ -24,17 +24,18 @@ const SENDS_BY_HOUR: [u32; 24] = [
 impl Recipe {
     pub fn generate(&self) -> Result<Workload, RecipeError> {
         self.check()?;
-        Ok(write(self))
+        write(self)
     }
 }
 
-fn write(recipe: &Recipe) -> Workload {
+fn write(recipe: &Recipe) -> Result<Workload, RecipeError> {
     let mut writer = Writer {
         recipe,
         rng: ChaCha8Rng::seed_from_u64(recipe.seed),
         workload: Workload::default(),
     };
     writer.enrol();
+    writer.overlap()?;
     writer.add_sends();
     let surge = writer.workload.sends.len();
     writer.add_probes();
@@ -47,7 +48,7 @@ fn write(recipe: &Recipe) -> Workload {
     for (line, send) in workload.sends.iter_mut().enumerate() {
         send.line = line;
     }
-    workload
+    Ok(workload)
 }
 
 struct Writer<'a> {
@@ -78,6 +79,26 @@ impl Writer<'_> {
         self.workload.rosters = (0..).zip(rosters).collect();
     }
 
+    /// Each roster grows in proportion to its size, by members drawn from the whole city.
+    fn overlap(&mut self) -> Result<(), RecipeError> {
+        let (members, rosters) = (self.recipe.members as usize, &mut self.workload.rosters);
+        let lacking = (self.recipe.rows()).saturating_sub(rosters.values().map(Vec::len).sum());
+        let fixed = usize::from(self.recipe.senders == Senders::One && rosters.len() > 1);
+        let sizes = Vec::from_iter(rosters.values().skip(fixed).map(|it| it.len() as f64));
+        let growing = (rosters.values_mut().skip(fixed)).zip(apportion(lacking, &sizes));
+        for (roster, more) in growing.filter(|(_, more)| *more > 0) {
+            if roster.len() + more > members {
+                return Err(RecipeError::TooMuchOverlap);
+            }
+            let drawn = index::sample(&mut self.rng, members, roster.len() + more);
+            let drawn = drawn.into_iter().map(|member| member as Id);
+            let new = drawn.filter(|member| roster.binary_search(member).is_err());
+            roster.extend(Vec::from_iter(new.take(more)));
+            sort_distinct(roster);
+        }
+        Ok(())
+    }
+
     fn add_sends(&mut self) {
         let senders = match self.recipe.senders {
             Senders::One => 1,
@@ -85,7 +106,11 @@ impl Writer<'_> {
         };
         let rosters = self.workload.rosters.values().take(senders);
         let sizes: Vec<f64> = rosters.map(|roster| roster.len() as f64).collect();
-        for (organizer, mut left) in (0..).zip(apportion(self.recipe.notifications(), &sizes)) {
+        let notifications = match self.recipe.shape {
+            Shape::Everyone => sizes.iter().sum::<f64>() as usize,
+            _ => self.recipe.notifications(),
+        };
+        for (organizer, mut left) in (0..).zip(apportion(notifications, &sizes)) {
             // Recipients are dealt from a shuffled roster, so that none repeats before all are used.
             let mut deck = Vec::new();
             while left > 0 {
@@ -105,7 +130,7 @@ impl Writer<'_> {
 
     fn recipient_count(&mut self) -> usize {
         match self.recipe.shape {
-            Shape::Citywide | Shape::Silence => usize::MAX,
+            Shape::Citywide | Shape::Everyone | Shape::Silence => usize::MAX,
             Shape::Personal => 1,
             Shape::Trickle => self.log_uniform(1, TRICKLE_RECIPIENTS),
             Shape::Day if self.rng.random_ratio(49, 50) => self.log_uniform(1, 8),
@@ -161,7 +186,10 @@ impl Writer<'_> {
 
     fn add_probes(&mut self) {
         for _ in 0..self.recipe.probes {
-            let organizer = self.rng.random_range(0..self.recipe.organizers).into();
+            let organizer = match self.recipe.probes_by_first {
+                true => 0,
+                false => self.rng.random_range(0..self.recipe.organizers).into(),
+            };
             let roster = self.workload.roster(organizer);
             let member = *roster.choose(&mut self.rng).expect("no roster is empty");
             let at_ms = (self.rng).random_range(0..=u64::from(self.recipe.probes_over) * 1000);
@@ -239,11 +267,16 @@ impl Writer<'_> {
             let text = recipe.texts.write(send.text.len(), &mut self.rng);
             send.translations.insert(LANGUAGES[1].into(), text);
         }
+        let waves = sends.len();
         sends.extend(probes);
         sends.iter_mut().for_each(|send| send.at_ms += after_ms);
         self.workload.add_fields(&mut self.rng);
         if recipe.translated_percent > 0 {
             (self.workload).add_languages(recipe.translated_percent, &mut self.rng);
+        }
+        if let Some(languages) = recipe.languages {
+            let counts = (recipe.members as usize, waves);
+            (self.workload).translate(counts, languages.into(), &mut self.rng);
         }
         let (fraction, unused) = (recipe.churn_percent / 100.0, recipe.members.into());
         self.workload.add_changes(fraction, unused, &mut self.rng);

@@ -1,9 +1,9 @@
 //! Seeded workloads have the shape that their options ask for.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use clap::Parser;
-use lantern_workload::{FaultKind, Recipe, RecipeError, Workload};
+use lantern_workload::{FaultKind, LANGUAGE, Recipe, RecipeError, Workload};
 
 fn try_generate(options: &str) -> Result<Workload, RecipeError> {
     let line = format!("workload --members 20000 --organizers 30 {options}");
@@ -69,6 +69,44 @@ fn busy_members_are_on_25_rosters() {
 }
 
 #[test]
+fn overlapping_rosters_stay_uneven_and_everyone_hears_from_each_organizer() {
+    let workload = generate("everyone --overlap 1.5");
+    let sizes = send_sizes(&workload);
+    assert_eq!(sizes.iter().sum::<usize>(), 30_000);
+    assert!(sizes[0] > 20 * sizes[29]);
+    let mut rosters = HashMap::new();
+    for member in workload.rosters.values().flatten() {
+        *rosters.entry(*member).or_insert(0) += 1;
+    }
+    let on_at_least = |least| rosters.values().filter(|&&count| count >= least).count();
+    assert_eq!([1, 25].map(on_at_least), [20_000, 10]);
+    assert!((7_000..9_000).contains(&on_at_least(2)));
+
+    let alone = generate("citywide --overlap 1.5 --senders one --busy-members 0");
+    assert_eq!(alone.rosters.values().flatten().count(), 30_000);
+    assert_eq!(send_sizes(&alone), [alone.roster(0).len()]);
+}
+
+#[test]
+fn each_member_gets_every_alert_in_her_own_of_eight_languages() {
+    let workload = generate("citywide --overlap 1.5 --languages 8 --probes 5 --probes-by-first");
+    let mut languages = HashMap::new();
+    for (&(_, member), fields) in &workload.fields {
+        let hers = &fields[LANGUAGE];
+        assert_eq!(*languages.entry(member).or_insert(hers), hers);
+    }
+    for send in &workload.sends {
+        let recipients = workload.recipients(send).iter();
+        let read: HashSet<_> = recipients.clone().map(|it| languages[it]).collect();
+        let texts: HashSet<_> = recipients.map(|it| workload.text_for(send, *it)).collect();
+        assert_eq!(texts.len(), read.len());
+        assert!(send.text.len().abs_diff(280) < 40);
+        assert!(!send.urgent || (send.organizer == 0 && send.translations.is_empty()));
+    }
+    assert_eq!(workload.sends[0].translations.len(), 7);
+}
+
+#[test]
 fn a_seed_gives_the_same_workload_and_it_survives_its_files() {
     let options = "trickle --text-bytes 60-3000 --probes 9 --kill 5 --restart-after 3 \
                    --reconnect-percent 33";
@@ -88,6 +126,8 @@ fn impossible_recipes_are_refused() {
     for options in [
         "citywide --notifications 20001",
         "citywide --kill 49",
+        "citywide --overlap 5",
+        "everyone --notifications 5",
         "personal --notifications 4000000000",
     ] {
         assert!(try_generate(options).is_err(), "{options}");
