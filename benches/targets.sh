@@ -4,6 +4,7 @@
 #     benches/targets.sh LANTERN ROW... [-- options of `replay`]
 #
 # With no row it lists them. `-- --selection committee` plays any other row with a committee.
+# The `city-` rows have rosters that overlap. `-- --pace-for light` plays them at the light pace.
 # SLICE=8 plays an eighth of the city, with the same load in each bucket.
 # Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
 # PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
@@ -17,8 +18,22 @@ one="citywide --senders one --busy-members 0 --probes 100"
 full="--lossy --full-uplinks --mesh-mbit ${MESH_MBIT:-30}"
 silent="--kill ${DEAD:-5} --silent --restart-after 35"
 returning="--after 40 --reconnect-percent 33 --offline-for 60 --faults-at 59 --kill 1 --silent --restart-after 35"
+# Lone alerts of one column and of two.
+city="--overlap 1.5 --probes 400 --probe-bytes 160-560"
+lone_sender="--senders one --busy-members 0 --probes-by-first"
+# The first two replicas of the first shard.
+two_silent="--kill-relays 0,$((relays / 6)) --silent --faults-at 5 --restart-after 35"
 # A name, the options of `workload`, and those of `replay`.
 rows=(
+    "city-groups     | citywide $city --probes-over 16 --groups |"
+    "city-lists      | citywide $city --probes-over 16 | --cold"
+    "city-one        | citywide $city --probes-over 20 $lone_sender | --cold"
+    "city-merged     | citywide $city --probes-over 24 --merge | --cold"
+    "city-languages  | citywide $city --probes-over 120 --over 120 --languages 8 | --cold"
+    "city-everyone   | everyone $city --probes-over 24 | --cold"
+    "city-quiet      | silence $city --probes-over 60 | --cold"
+    "city-silent     | citywide $city --probes-over 48 $two_silent | --cold"
+    "city-slow-pages | citywide $city --probes-over 48 | --cold --pace-for light --page-seconds 12"
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"
     "two-groups      | $groups --two-groups-less 3 |"
@@ -86,7 +101,7 @@ fi
 folder=${KEEP:-$(mktemp -d)}
 [[ -n ${KEEP:-} ]] || trap 'rm -rf "$folder"' EXIT
 
-status=0
+status=0 figures=()
 for name in "${names[@]}"; do
     row=$(printf '%s\n' "${rows[@]}" | awk -v name="$name" '$1 == name')
     IFS='|' read -r _ load options <<<"${row:?there is no row $name}"
@@ -94,9 +109,14 @@ for name in "${names[@]}"; do
     read -ra options <<<"$options"
     "$lantern" workload "${load[@]}" --members $((2000000 / slice)) --relays $relays \
         --out "$folder/$name" >/dev/null
+    # These keep enough live phones beside their lone alerts.
+    [[ $name == city-* ]] && phones=4000 || phones=$((2000 / slice))
     echo "== $name"
     "$lantern" replay "$folder/$name" --out "$folder/$name/result" "${options[@]}" "$@" \
         --relays $relays --buckets $((256 / slice)) --peak $((600000 / slice)) \
-        --phones "${PHONES:-$((2000 / slice))}" --bystanders $((50000 / slice)) || status=1
+        --phones "${PHONES:-$phones}" --bystanders $((50000 / slice)) |
+        tee "$folder/$name/printed" || status=1
+    figures+=("$name: $(tail -n 1 "$folder/$name/printed" | grep . || echo failed)")
 done
+printf '%s\n' "== figures" "${figures[@]}"
 exit $status

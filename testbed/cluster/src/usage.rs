@@ -8,6 +8,8 @@ pub struct Usage {
     pub cpu_ms: u64,
     /// Resident memory now.
     pub memory_bytes: u64,
+    /// To disks, since the process started.
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -15,7 +17,7 @@ impl Usage {
     pub fn of(pid: u32) -> Self {
         let pid = Pid::from_u32(pid);
         let wanted = ProcessRefreshKind::nothing().without_tasks();
-        let wanted = wanted.with_cpu().with_memory();
+        let wanted = wanted.with_cpu().with_memory().with_disk_usage();
         let Ok(mut system) = System::new() else {
             return Self::default();
         };
@@ -25,6 +27,7 @@ impl Usage {
             .map_or_else(Self::default, |process| Self {
                 cpu_ms: process.accumulated_cpu_time(),
                 memory_bytes: process.memory(),
+                written_bytes: process.disk_usage().total_written_bytes,
             })
     }
 }

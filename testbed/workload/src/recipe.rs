@@ -112,6 +112,9 @@ pub struct Recipe {
     /// Kill this many relays, drawn from --relays.
     #[arg(long, default_value_t = 0)]
     pub kill: u16,
+    /// Kill exactly these, counted from 0.
+    #[arg(long, conflicts_with = "kill", value_delimiter = ',')]
+    pub kill_relays: Vec<u16>,
     /// The killed relays answer nothing, where their hosts would send resets.
     #[arg(long)]
     pub silent: bool,
@@ -141,7 +144,7 @@ pub enum RecipeError {
     NotificationsAreFixed,
     #[error("--overlap is too large: a roster would need more members than there are")]
     TooMuchOverlap,
-    #[error("--kill cannot exceed --relays")]
+    #[error("the relays to kill must be among --relays")]
     TooManyKills,
     #[error("the workload would pass 100,000,000 roster rows or notifications, or 8 GiB of text")]
     TooLarge,
@@ -182,7 +185,7 @@ impl Recipe {
             Err(RecipeError::TooManyNotifications)
         } else if self.shape == Shape::Everyone && self.notifications.is_some() {
             Err(RecipeError::NotificationsAreFixed)
-        } else if self.kill > self.relays {
+        } else if self.kill > self.relays || self.kill_relays.iter().any(|it| *it >= self.relays) {
             Err(RecipeError::TooManyKills)
         } else if rows.max(notifications) > MAX_ROSTER_ROWS
             || texts * u64::from(*self.text_bytes.end()) > MAX_TEXT_BYTES_IN_ALL

@@ -207,10 +207,11 @@ impl Writer<'_> {
 
     fn add_kills(&mut self) {
         let (relays, kill) = (self.recipe.relays.into(), self.recipe.kill.into());
-        if kill == 0 {
-            return;
-        }
-        let relays = index::sample(&mut self.rng, relays, kill).into_vec();
+        let relays: Vec<usize> = match (kill, &self.recipe.kill_relays[..]) {
+            (0, []) => return,
+            (0, named) => named.iter().copied().map(usize::from).collect(),
+            _ => index::sample(&mut self.rng, relays, kill).into_vec(),
+        };
         let kill = match self.recipe.silent {
             true => Some((0, FaultKind::Silence)),
             false => Some((0, FaultKind::Kill)),

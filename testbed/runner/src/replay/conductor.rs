@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use lantern_protocol::{RelayEntry, Round};
 use rustix::process::{Resource, getrlimit};
 
-use super::cues::{Clock, Milestone, POLL, unix_ms};
-use super::meter::{Load, MeshCount, Meter};
+use super::cues::{Clock, Milestone, POLL, page_ms, unix_ms};
+use super::meter::{Load, Meter, SentCount};
 use super::partitions::Partitions;
 use super::{Ending, Part, Record, Setup, Stage, Summary, merge};
 use crate::network::{CONTROL, Host};
@@ -151,14 +151,19 @@ impl Conductor<'_> {
             .budget
             .map_or(2, |budget| 2 * u64::from(budget.sum_rounds));
         let round = Round(settings.round_at(unix_ms()).0 + lead_rounds);
-        let clock = Clock::new(settings.round_start_ms(round));
+        // Rates are counted from a page before the start, and so over whole pages.
+        let counting_ms = settings.round_start_ms(Round(round.0 - 1));
+        let gap_ms = page_ms(settings);
+        let clock = Clock::new(counting_ms.next_multiple_of(gap_ms) + gap_ms);
         self.cue(clock.start_unix_ms)?;
         Ok(clock)
     }
 
     /// Returns what each relay used.
     fn play(&mut self, stage: &Stage, clock: &Clock, ending: Ending) -> Result<Vec<Load>> {
-        let counts_before = self.mesh_counts();
+        let gap_ms = page_ms(&stage.directory().settings);
+        clock.sleep_until_before_start(gap_ms);
+        let counts_before = self.sent_counts();
         thread::sleep(clock.until(0));
         tracing::info!(
             pace = stage.directory().settings.pace,
@@ -194,19 +199,17 @@ impl Conductor<'_> {
             let stuck = now_ms > progress_ms + ending.stuck_after_ms(&stage.workload);
             let drained = self.all_reached(Some("organizers"), Milestone::Drained);
             if stop_ms.is_none() && now_ms >= at_least_ms && (drained || stuck) {
-                // A whole number of rounds, so that every phone has read equally many pages.
-                let round_ms = stage.directory().settings.round_ms.into();
-                let at_ms = (now_ms + 100).next_multiple_of(round_ms);
+                // A whole number of pages, so that every phone has read equally many.
+                let at_ms = (now_ms + 100).next_multiple_of(gap_ms);
                 self.cue(clock.start_unix_ms + at_ms)?;
                 stop_ms = Some(at_ms);
             }
         }
         for (meter, counts) in
-            (meters.iter_mut()).zip(counts_before.into_iter().zip(self.mesh_counts()))
+            (meters.iter_mut()).zip(counts_before.into_iter().zip(self.sent_counts()))
         {
             if let (Some((pid, before)), Some((last_pid, after))) = counts {
-                meter.load.mesh_mbit_per_s =
-                    (pid == last_pid).then(|| after.mbit_per_s_since(before));
+                meter.load.bytes_per_s = (pid == last_pid).then(|| after.per_s_since(before));
             }
         }
         Ok(meters.iter().map(|meter| meter.load).collect())
@@ -230,11 +233,11 @@ impl Conductor<'_> {
     }
 
     /// Each relay's count, with the process that it is from.
-    fn mesh_counts(&self) -> Vec<Option<(u32, MeshCount)>> {
+    fn sent_counts(&self) -> Vec<Option<(u32, SentCount)>> {
         let count = |relay| {
             self.cluster
                 .pid(relay)
-                .zip(MeshCount::read(self.admin(relay)))
+                .zip(SentCount::read(self.admin(relay)))
         };
         (0..self.admin_ports.len()).map(count).collect()
     }

@@ -11,6 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use lantern_protocol::Settings;
 // Here `now_ms` is a time of the workload.
 pub(super) use lantern_protocol::clock::now_ms as unix_ms;
 
@@ -80,7 +81,8 @@ impl Times {
         self.start.map(|start| u64::from(start) * 1000)
     }
 
-    pub(super) fn await_start(self) -> Result<Clock> {
+    /// Returns as soon as the start is known.
+    pub(super) fn await_clock(self) -> Result<Clock> {
         self.announce(Milestone::Ready);
         let clock = Clock::new(self.start_unix_ms().map_or_else(read_cue, Ok)?);
         if let Some(duration) = self.duration {
@@ -92,7 +94,6 @@ impl Times {
         if clock.now_ms() > 1000 {
             tracing::warn!(late_ms = clock.now_ms(), "set-up ran past the start");
         }
-        thread::sleep(clock.until(0));
         Ok(clock)
     }
 }
@@ -118,6 +119,10 @@ impl Clock {
         Duration::from_millis((self.start_unix_ms + at_ms).saturating_sub(unix_ms()))
     }
 
+    pub fn sleep_until_before_start(&self, lead_ms: u64) {
+        thread::sleep(self.until(0).saturating_sub(Duration::from_millis(lead_ms)));
+    }
+
     pub fn has_stopped(&self) -> bool {
         unix_ms() >= self.stop_unix_ms.load(Ordering::Relaxed)
     }
@@ -141,6 +146,11 @@ impl Clock {
         }
         meter.load
     }
+}
+
+/// The time between a bucket's pages, at the full pace.
+pub(super) fn page_ms(settings: &Settings) -> u64 {
+    u64::from(settings.round_ms) * u64::from(settings.page_rounds())
 }
 
 fn read_cue() -> Result<u64> {

@@ -13,21 +13,33 @@ pub struct Load {
     pub cpu_ms: u64,
     /// The largest sample.
     pub peak_memory_bytes: u64,
-    /// For a relay that ran throughout: what it sent to agents and other relays.
-    pub mesh_mbit_per_s: Option<f64>,
+    pub written_bytes: u64,
+    /// For a relay that ran throughout.
+    pub bytes_per_s: Option<Sending>,
+}
+
+/// What a relay sent. Each figure includes the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sending {
+    /// With packets' headers.
+    pub all: f64,
+    /// To agents and other relays.
+    pub mesh: f64,
+    /// As a partner in subscriptions.
+    pub to_fronts: f64,
 }
 
 pub struct Meter {
     started: Instant,
-    cpu_before_ms: u64,
+    before: Usage,
     pub load: Load,
 }
 
-/// A relay's count of the bytes that it sent on mesh links, at one moment.
+/// A relay's counts of the bytes that it has sent, at one moment.
 #[derive(Clone, Copy)]
-pub struct MeshCount(Instant, f64);
+pub struct SentCount(Instant, Sending);
 
-impl MeshCount {
+impl SentCount {
     /// `None` if the admin listener at this address does not answer at once.
     pub fn read(admin: SocketAddr) -> Option<Self> {
         let request = crate::http::plain_client().get(format!("http://{admin}/metrics"));
@@ -39,17 +51,35 @@ impl MeshCount {
             .into_body()
             .read_to_string()
             .ok()?;
-        let mut lines = metrics.lines();
-        let bytes = lines.find_map(|line| line.strip_prefix("lantern_mesh_sent_bytes_total "))?;
-        Some(Self(Instant::now(), bytes.parse().ok()?))
+        let total = |name: &str| {
+            let name = format!("lantern_{name}_sent_bytes_total ");
+            let bytes = metrics.lines().find_map(|line| line.strip_prefix(&name));
+            bytes?.parse().ok()
+        };
+        let sent = Sending {
+            all: total("uplink")?,
+            mesh: total("mesh")?,
+            to_fronts: total("partner").unwrap_or_default(),
+        };
+        Some(Self(Instant::now(), sent))
     }
 
-    pub fn mbit_per_s_since(self, earlier: Self) -> f64 {
-        (self.1 - earlier.1) * 8e-6 / (self.0 - earlier.0).as_secs_f64()
+    pub fn per_s_since(self, earlier: Self) -> Sending {
+        let (Self(now, sent), Self(then, before)) = (self, earlier);
+        let seconds = (now - then).as_secs_f64();
+        Sending {
+            all: (sent.all - before.all) / seconds,
+            mesh: (sent.mesh - before.mesh) / seconds,
+            to_fronts: (sent.to_fronts - before.to_fronts) / seconds,
+        }
     }
 }
 
 impl Load {
+    pub fn written_bytes_per_s(&self) -> f64 {
+        self.written_bytes as f64 * 1000.0 / self.wall_ms.max(1) as f64
+    }
+
     pub fn cores(&self) -> f64 {
         self.cpu_ms as f64 / self.wall_ms.max(1) as f64
     }
@@ -59,7 +89,7 @@ impl Meter {
     pub fn start(usage: Usage) -> Self {
         Self {
             started: Instant::now(),
-            cpu_before_ms: usage.cpu_ms,
+            before: usage,
             load: Load::default(),
         }
     }
@@ -67,7 +97,11 @@ impl Meter {
     pub fn sample(&mut self, usage: Usage) {
         let load = &mut self.load;
         load.wall_ms = self.started.elapsed().as_millis() as u64;
-        load.cpu_ms = (load.cpu_ms).max(usage.cpu_ms.saturating_sub(self.cpu_before_ms));
+        load.cpu_ms = (load.cpu_ms).max(usage.cpu_ms.saturating_sub(self.before.cpu_ms));
+        let written = usage
+            .written_bytes
+            .saturating_sub(self.before.written_bytes);
+        load.written_bytes = load.written_bytes.max(written);
         load.peak_memory_bytes = load.peak_memory_bytes.max(usage.memory_bytes);
     }
 }

@@ -11,7 +11,7 @@ use lantern_cluster::Plan;
 use lantern_workload::{Id, Workload};
 
 /// Lantern Mutual's. A slice of it then gets the same pace as the whole.
-const PHONES_PER_RELAY: u64 = 41_667;
+pub(super) const PHONES_PER_RELAY: u64 = 41_667;
 const DOZE: Duration = Duration::from_secs(60);
 const SMALL_UPLINK: f64 = 0.3;
 

@@ -1,6 +1,6 @@
 //! A part of the organizers: the product's agent for each, all in this process.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::cues::{Clock, Milestone};
+use super::cues::{Clock, Milestone, page_ms};
 use super::record::{Answer, Record, Saves, Seen, Sent, add_counts};
 use super::roster::{Roster, draft};
 use super::{Part, Stage, Times};
@@ -60,7 +60,14 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let queues = queues(&stage.workload, &agents);
     (ledger.unanswered_sends).store(queues.values().map(Vec::len).sum(), Relaxed);
 
-    let clock = times.await_start()?;
+    let clock = times.await_clock()?;
+    let traffic = || -> Result<Vec<_>> {
+        let of = |agent: &Agent| Ok((runtime.block_on(agent.status())?.traffic, Instant::now()));
+        agents.values().map(of).collect()
+    };
+    clock.sleep_until_before_start(page_ms(&stage.directory().settings));
+    let traffic_before = traffic()?;
+    clock.sleep_until_before_start(0);
     for ((organizer, _), queue) in queues {
         let (stage, agent, ledger) = (stage.clone(), agents[&organizer].clone(), ledger.clone());
         runtime.spawn(send_in_time(stage, queue, agent, clock.clone(), ledger));
@@ -73,8 +80,12 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         warm_up_ms,
         ..Sent::default()
     };
-    for agent in agents.values() {
-        let traffic = runtime.block_on(agent.status())?.traffic;
+    let counts = traffic_before.into_iter().zip(traffic()?);
+    for (id, ((before, then), (traffic, now))) in agents.keys().zip(counts) {
+        let rate = |before, after| (bytes(after) - bytes(before)) / (now - then).as_secs_f64();
+        let offers = rate(&before.offer_sizes, &traffic.offer_sizes);
+        let receipts = rate(&before.receipt_sizes, &traffic.receipt_sizes);
+        sent.bytes_per_s.push((*id, [offers, receipts]));
         add_counts(&mut sent.offer_bytes, &traffic.offer_sizes);
         add_counts(&mut sent.receipt_bytes, &traffic.receipt_sizes);
     }
@@ -89,6 +100,11 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         start_unix_ms: clock.start_unix_ms,
         seen: Seen::Organizers(sent),
     })
+}
+
+fn bytes(sizes: &BTreeMap<usize, u64>) -> f64 {
+    let each = sizes.iter().map(|(size, count)| *size as u64 * count);
+    each.sum::<u64>() as f64
 }
 
 /// Everything between enrolment and the start. Returns how long the audience keys took.

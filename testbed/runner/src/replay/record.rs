@@ -15,7 +15,7 @@ use super::Part;
 use super::meter::Load;
 use lantern_workload::Id;
 
-const FILE_PREFIX: &[u8] = b"lantern-replay-part-2\n";
+const FILE_PREFIX: &[u8] = b"lantern-replay-part-3\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -37,6 +37,8 @@ pub struct Sent {
     /// How many messages had each size in bytes.
     pub offer_bytes: BTreeMap<usize, u64>,
     pub receipt_bytes: BTreeMap<usize, u64>,
+    /// Each organizer's bytes a second of offers and of receipts.
+    pub bytes_per_s: Vec<(Id, [f64; 2])>,
     /// How long the audience keys took after the last enrolment. `None` if they were not all out.
     pub warm_up_ms: Option<u64>,
     pub load: Load,
@@ -66,6 +68,9 @@ pub struct Received {
     pub wire_bytes: Vec<u64>,
     /// The part of all those that relays sent.
     pub received_bytes: u64,
+    /// The live phones that have one or two organizers, and their wire bytes.
+    pub usual_phones: u64,
+    pub usual_wire_bytes: u64,
     pub radio_wake_ups: u64,
     /// The connections that all live phones tried to make in each second.
     pub dials: Vec<u64>,

@@ -194,7 +194,8 @@ impl<'a> Phones<'a> {
         for event in events.filter(|event| event.state == PhoneState::Away) {
             self.set_online(&event.members, false);
         }
-        let clock = times.await_start()?;
+        let clock = times.await_clock()?;
+        clock.sleep_until_before_start(0);
         if let (each @ 1.., true) = (self.stage.shared.greedy, part.has(0)) {
             scope.spawn(move || {
                 let bytes = greedy::run(self.stage.directory(), each, &self.orders.stop);
@@ -210,6 +211,9 @@ impl<'a> Phones<'a> {
         let total = |count: fn(&Control) -> u64| {
             (self.live.values().map(|phone| count(&phone.control))).sum::<u64>()
         };
+        let usual = (self.live.iter()).filter(|(id, _)| self.sample.organizers[*id].len() <= 2);
+        let usual_bytes = || -> u64 { usual.clone().map(|it| it.1.control.wire_bytes()).sum() };
+        let usual_before = usual_bytes();
         let received_before = total(Control::received_bytes);
         let wake_ups_before = total(Control::radio_wake_ups);
         let counts = || [Control::wire_bytes, Control::dials].map(total);
@@ -221,6 +225,8 @@ impl<'a> Phones<'a> {
             before = now;
         });
         received.received_bytes = total(Control::received_bytes) - received_before;
+        received.usual_wire_bytes = usual_bytes() - usual_before;
+        received.usual_phones = usual.count() as u64;
         received.radio_wake_ups = total(Control::radio_wake_ups) - wake_ups_before;
         events.join().expect("playing events does not panic");
         received.alarms.extend(self.settle()?);

@@ -1,13 +1,15 @@
 //! Joins the parts' records, writes the result, and has the judge read it back.
 
+mod costs;
 mod deliveries;
 mod files;
 mod logs;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod waits;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -18,11 +20,15 @@ use lantern_phone::Reads;
 use super::meter::Load;
 use super::record::{PageRow, Received, Record, Seen, Sent, add_counts};
 use super::{Part, Stage};
-use deliveries::{Deliveries, Outcome, Row};
-use lantern_workload::{Absences, Id, Workload};
+use costs::{AgentTraffic, Cost, Uplink};
+use deliveries::{Deliveries, Outcome};
+use lantern_workload::{Absences, Id};
 use logs::Logs;
+use summary::Counts;
 pub use summary::Summary;
-use summary::{Cost, Counts, Uplink, Waits};
+use waits::{
+    Waits, is_lone, lone_by_columns, saved_online_to_shown, saved_to_shown, small_organizers, waits,
+};
 
 /// Every part's record of one run.
 struct Evidence<'a> {
@@ -151,11 +157,27 @@ impl<'a> Evidence<'a> {
             Reads::Light(_) => "light",
         };
         let ways = BTreeSet::from_iter(members.clone().map(|it| way_of(it.id)));
+        let usual_phone_ms = (self.received.iter()).map(|it| it.usual_phones * it.load.wall_ms);
+        let usual_bytes: u64 = self.received.iter().map(|it| it.usual_wire_bytes).sum();
+        // Each bucket has one more phone, which times its pages.
+        let all_phones = live_phones + usize::from(settings.buckets);
+        let agent_traffic = |&(id, [offer_bytes_per_s, receipt_bytes_per_s]): &(Id, [f64; 2])| {
+            let traffic = AgentTraffic {
+                members: workload.roster(id).len(),
+                offer_bytes_per_s,
+                receipt_bytes_per_s,
+            };
+            (id.to_string(), traffic)
+        };
+        let rates = self.sent.iter().flat_map(|part| &part.bytes_per_s);
         Summary {
             live_phones,
             swept_members: members.count() - live_phones,
             phone_wire_bytes_per_s: per_phone_s(|part| part.wire_bytes.iter().sum()),
             phone_received_bytes_per_s: per_phone_s(|part| part.received_bytes),
+            usual_phone_wire_bytes_per_s: usual_bytes as f64 * 1000.0
+                / usual_phone_ms.sum::<u64>().max(1) as f64,
+            partner_bytes_per_s: costs::partner_bytes_per_s(self.relays, all_phones),
             phone_dials: self.received.iter().flat_map(|part| &part.dials).sum(),
             radio_wake_ups_per_day: 86_400.0 * per_phone_s(|part| part.radio_wake_ups),
             pace: settings.pace,
@@ -176,6 +198,10 @@ impl<'a> Evidence<'a> {
             alarms: facts.alarms,
             wait_all: waits((workload, absences), deliveries, |_| true),
             wait_live: waits((workload, absences), deliveries, |row| row.live),
+            wait_surge_live: waits((workload, absences), deliveries, |row| {
+                row.live && !is_lone(workload, row)
+            }),
+            wait_lone_live_by_columns: lone_by_columns((workload, absences), deliveries, settings),
             wait_lone_live: waits((workload, absences), deliveries, |row| {
                 row.live && is_lone(workload, row)
             }),
@@ -204,7 +230,12 @@ impl<'a> Evidence<'a> {
             relay: (!self.relays.is_empty()).then(|| Cost::new(self.relays, self.relays.len())),
             agent: Cost::new(&agent_loads, directory.organizers.len()),
             agent_cores: agent_loads.iter().map(Load::cores).sum(),
-            relay_mesh_mbit_per_s: Uplink::new(self.relays),
+            relay_mesh_mbit_per_s: Uplink::new(self.relays, |it| it.mesh),
+            relay_mbit_per_s: Uplink::new(self.relays, |it| it.all),
+            relay_full_share_mbit_per_s: costs::full_share_mbit_per_s(self.relays, all_phones),
+            relay_page_bytes_per_s: logs.held_bytes as f64 * 1000.0
+                / (duration_ms.max(1) * directory.relays.len() as u64) as f64,
+            agent_traffic: rates.map(agent_traffic).collect(),
             phone_memory_bytes: (phone_loads.clone().map(|load| load.peak_memory_bytes)).sum(),
             phone_cores: phone_loads.map(|load| load.cores()).sum(),
             page_bytes: logs.page_bytes,
@@ -243,62 +274,6 @@ fn broken(verdict: Run) -> Vec<String> {
     let failed = failed.map(|one| format!("{} ({} of {})", one.rule, one.violations, one.cases));
     let unseen = (verdict.unseen.iter()).map(|one| format!("{} (no cases)", one.rule));
     failed.chain(unseen).collect()
-}
-
-/// The half of the organizers with the shorter rosters.
-fn small_organizers(workload: &Workload) -> HashSet<Id> {
-    let mut organizers: Vec<Id> = workload.rosters.keys().copied().collect();
-    organizers.sort_by_key(|organizer| workload.roster(*organizer).len());
-    organizers[..organizers.len() / 2].iter().copied().collect()
-}
-
-/// From the send, or from the phone's return if that was later.
-fn waits(
-    (workload, absences): (&Workload, &Absences),
-    deliveries: &Deliveries,
-    wanted: impl Fn(&Row) -> bool,
-) -> Waits {
-    let wait = |row: &Row| {
-        let (shown_ms, sent_ms) = (row.shown?.0, workload.sends[row.send?].at_ms);
-        let online_ms = absences.online_since_ms(row.member, shown_ms);
-        Some(shown_ms.saturating_sub(sent_ms.max(online_ms)))
-    };
-    Waits::new(
-        deliveries
-            .offered
-            .iter()
-            .filter(|row| wanted(row))
-            .map(wait),
-    )
-}
-
-/// A lone alert is an urgent one for one member.
-fn is_lone(workload: &Workload, row: &Row) -> bool {
-    let send = row.send.map(|send| &workload.sends[send]);
-    send.is_some_and(|send| send.urgent && workload.recipients(send).len() == 1)
-}
-
-fn saved_to_shown(deliveries: &Deliveries, absences: &Absences) -> Waits {
-    let waits = deliveries
-        .offered
-        .iter()
-        .filter_map(|row| row.saved_to_shown_ms(absences));
-    Waits::new(waits.map(Some))
-}
-
-/// For live phones that were online from the save on.
-fn saved_online_to_shown(
-    deliveries: &Deliveries,
-    absences: &Absences,
-    counts: impl Fn(Id) -> bool,
-) -> Waits {
-    let wait = |row: &Row| {
-        let is_counted = row.live && counts(row.member);
-        let (saved_ms, (shown_ms, _)) = row.saved_ms.zip(row.shown).filter(|_| is_counted)?;
-        let was_online = absences.online_since_ms(row.member, shown_ms) <= saved_ms;
-        was_online.then(|| Some(shown_ms.saturating_sub(saved_ms)))
-    };
-    Waits::new(deliveries.offered.iter().filter_map(wait))
 }
 
 fn add_up<'a>(parts: impl Iterator<Item = &'a BTreeMap<usize, u64>>) -> BTreeMap<usize, u64> {

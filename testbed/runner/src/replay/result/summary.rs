@@ -7,10 +7,12 @@ use lantern_protocol::{RelayId, Settings};
 use lantern_workload::Id;
 use serde::Serialize;
 
+use super::costs::{AgentTraffic, Cost, Uplink};
+use super::waits::Waits;
 use crate::replay::Reads;
-use crate::replay::meter::Load;
 
-const MIB: f64 = (1 << 20) as f64;
+/// The agent whose traffic is printed has about this many members in a bucket: 6,000 in a city.
+const USUAL_MEMBERS: f64 = 6000.0 / 256.0;
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -19,6 +21,10 @@ pub struct Summary {
     pub swept_members: usize,
     pub phone_wire_bytes_per_s: f64,
     pub phone_received_bytes_per_s: f64,
+    /// Of the live phones that have one or two organizers.
+    pub usual_phone_wire_bytes_per_s: f64,
+    /// What partners sent to fronts, for each phone. `None` when the relays ran on other machines.
+    pub partner_bytes_per_s: Option<f64>,
     pub radio_wake_ups_per_day: f64,
     /// Connections that live phones tried to make.
     pub phone_dials: u64,
@@ -40,7 +46,9 @@ pub struct Summary {
     pub alarms: Vec<String>,
     pub wait_all: Waits,
     pub wait_live: Waits,
+    pub wait_surge_live: Waits,
     pub wait_lone_live: Waits,
+    pub wait_lone_live_by_columns: BTreeMap<usize, Waits>,
     pub wait_urgent: Waits,
     pub wait_small_organizers: Waits,
     pub wait_saved: Waits,
@@ -53,7 +61,14 @@ pub struct Summary {
     /// `None` when the relays ran on other machines.
     pub relay: Option<Cost>,
     pub relay_mesh_mbit_per_s: Option<Uplink>,
+    pub relay_mbit_per_s: Option<Uplink>,
+    /// Scaled from this run's phones.
+    pub relay_full_share_mbit_per_s: Option<f64>,
+    /// How fast the pages that a relay holds grow.
+    pub relay_page_bytes_per_s: f64,
     pub agent: Cost,
+    /// By organizer.
+    pub agent_traffic: BTreeMap<String, AgentTraffic>,
     /// Of all agents together.
     pub agent_cores: f64,
     /// What the simulated phones took from the machine.
@@ -87,76 +102,65 @@ pub struct Counts {
     pub conflicting_pages: usize,
 }
 
-/// Nearest-rank percentiles. `None` is an infinite wait, or no wait at all if the count is 0.
-#[derive(Debug, PartialEq, Serialize)]
-pub struct Waits {
-    pub count: usize,
-    pub p50_ms: Option<u64>,
-    pub p99_ms: Option<u64>,
-    pub max_ms: Option<u64>,
-}
-
-/// CPU and peak memory, as a mean for one relay or agent and for the process that used most.
-#[derive(Debug, Serialize)]
-pub struct Cost {
-    pub mean_cores: f64,
-    pub mean_mib: f64,
-    pub process_max_cores: f64,
-    pub process_max_mib: f64,
-}
-
-/// What relays sent to agents and to each other.
-#[derive(Debug, Serialize)]
-pub struct Uplink {
-    pub mean: f64,
-    pub max: f64,
-}
-
-impl Uplink {
-    pub fn new(relays: &[Load]) -> Option<Self> {
-        let rates = relays.iter().filter_map(|load| load.mesh_mbit_per_s);
-        Some(Self {
-            max: rates.clone().reduce(f64::max)?,
-            mean: rates.clone().sum::<f64>() / rates.count() as f64,
-        })
-    }
-}
-
-impl Waits {
-    pub fn new(waits_ms: impl Iterator<Item = Option<u64>>) -> Self {
-        let mut waits_ms: Vec<_> = waits_ms.collect();
-        waits_ms.sort_unstable_by_key(|wait| wait.unwrap_or(u64::MAX));
-        let count = waits_ms.len();
-        let at = |percent: usize| waits_ms[(count * percent).div_ceil(100).checked_sub(1)?];
-        Self {
-            count,
-            p50_ms: at(50),
-            p99_ms: at(99),
-            max_ms: at(100),
-        }
-    }
-}
-
-impl Cost {
-    /// `count` relays or agents ran in these processes.
-    pub fn new(processes: &[Load], count: usize) -> Self {
-        let cores = processes.iter().map(Load::cores);
-        let mib = (processes.iter()).map(|load| load.peak_memory_bytes as f64 / MIB);
-        Self {
-            mean_cores: cores.clone().sum::<f64>() / count.max(1) as f64,
-            mean_mib: mib.clone().sum::<f64>() / count.max(1) as f64,
-            process_max_cores: cores.fold(0.0, f64::max),
-            process_max_mib: mib.fold(0.0, f64::max),
-        }
-    }
-}
-
 impl Summary {
     /// Whether no answer was wrong. What was late or is pending breaks a promise, and is no answer.
     pub fn is_right(&self) -> bool {
         let counts = &self.counts;
         let wrong = counts.missing + counts.doubled + counts.wrong_text + counts.unasked;
         wrong + counts.conflicting_pages + self.alarms.len() == 0
+    }
+
+    /// The main figures in one line, which is printed last.
+    fn in_short(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [live, all] = [&self.wait_surge_live, &self.wait_all].map(|it| seconds(it.p99_ms));
+        write!(f, "p99 s:")?;
+        if self.wait_surge_live.count > 0 {
+            write!(f, " live {live:.1},")?;
+        }
+        match self.wait_all.count {
+            0 => write!(f, " none")?,
+            _ => write!(f, " all {all:.1}")?,
+        }
+        for (columns, waits) in self.wait_lone_live_by_columns.range(..=2) {
+            write!(f, ", lone/{columns} {:.1}", seconds(waits.p99_ms))?;
+        }
+        if let longest @ Some(_) = self.saved_online_to_shown.max_ms {
+            write!(f, " | saved to shown {:.1} s", seconds(longest))?;
+        }
+        let megabytes = self.usual_phone_wire_bytes_per_s * 0.0864;
+        let gigabytes = self.relay_page_bytes_per_s * 86.4e-6;
+        write!(f, " | phone {megabytes:.1} MB/day | relay")?;
+        if let (Some(relay), Some(sent), Some(full)) = (
+            &self.relay,
+            &self.relay_mbit_per_s,
+            self.relay_full_share_mbit_per_s,
+        ) {
+            let (mbit, cores, mib) = (sent.mean, relay.mean_cores, relay.mean_mib);
+            write!(
+                f,
+                " {mbit:.1} Mbit/s (scaled {full:.0}), {cores:.2} cores, {mib:.0} MiB,"
+            )?;
+        }
+        write!(f, " {gigabytes:.1} GB/day")?;
+        let usual = (USUAL_MEMBERS * f64::from(self.settings.buckets)) as usize;
+        if let Some(agent) =
+            (self.agent_traffic.values()).min_by_key(|it| it.members.abs_diff(usual))
+        {
+            let [up, down] =
+                [agent.offer_bytes_per_s, agent.receipt_bytes_per_s].map(|it| it * 8e-6);
+            write!(
+                f,
+                " | agent of {} up {up:.3}, down {down:.3} Mbit/s",
+                agent.members
+            )?;
+        }
+        let verdict = match (self.is_right(), &self.broken[..], self.counts.refused) {
+            (false, ..) => "WRONG",
+            (true, [_, ..], _) => "BROKEN",
+            (true, [], 1..) => "right, with refusals",
+            (true, [], 0) => "right",
+        };
+        write!(f, " | {verdict}")
     }
 }
 
@@ -226,14 +230,19 @@ impl fmt::Display for Summary {
             "agent: {}; {:.2} cores in all",
             self.agent, self.agent_cores
         )?;
-        write!(
+        writeln!(
             f,
             "sizes: pages {}; offers {}; receipts {}",
             sizes(&self.page_bytes),
             sizes(&self.offer_bytes),
             sizes(&self.receipt_bytes)
-        )
+        )?;
+        self.in_short(f)
     }
+}
+
+fn seconds(wait_ms: Option<u64>) -> f64 {
+    wait_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1000.0)
 }
 
 fn sizes(counts: &BTreeMap<usize, u64>) -> String {
@@ -250,7 +259,6 @@ impl fmt::Display for Waits {
         if self.count == 0 {
             return f.write_str("none");
         }
-        let seconds = |wait: Option<u64>| wait.map_or(f64::INFINITY, |ms| ms as f64 / 1000.0);
         let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms].map(seconds);
         let count = self.count;
         write!(

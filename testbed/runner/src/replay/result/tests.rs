@@ -12,7 +12,7 @@ use crate::members::Population;
 use crate::replay::Reads;
 use crate::replay::options::Shared;
 use crate::replay::record::{Alert, Answer, Member};
-use lantern_workload::{Fault, FaultKind, Id, PhoneEvent, PhoneState, Recipients, Send};
+use lantern_workload::{Fault, FaultKind, Id, PhoneEvent, PhoneState, Recipients, Send, Workload};
 
 const ALERT: u64 = 77;
 
