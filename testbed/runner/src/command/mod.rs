@@ -20,7 +20,7 @@ enum Command {
     /// Run a cluster under load and faults, and judge it against each promise.
     Check(check::Args),
     /// Play a workload on a real federation and record every delivery.
-    Replay(replay::Args),
+    Replay(Box<replay::Args>),
     /// Write a seeded workload for `replay`.
     Workload(workload::Args),
     /// Run any command on the network of `--lossy`.
@@ -35,7 +35,7 @@ pub fn main() -> ExitCode {
     let command = Command::parse();
     lantern_process::run(|| match command {
         Command::Check(args) => check::run(args),
-        Command::Replay(args) => replay::run(args),
+        Command::Replay(args) => replay::run(*args),
         Command::Workload(args) => workload::run(args),
         Command::Lossy { command } => run_lossy(&command),
     })

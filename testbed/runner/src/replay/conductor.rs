@@ -61,7 +61,10 @@ pub fn conduct(
 ) -> Result<Summary> {
     let workload = Workload::read(folder)?;
     let plan = setup.plan(&workload)?;
-    let cluster = Cluster::found_with(lantern, scratch, plan, |first| setup.list_uplinks(first))?;
+    let mut amended = Ok(());
+    let amend = |first: &mut _| amended = setup.amend(&workload, first);
+    let cluster = Cluster::found_with(lantern, scratch, plan, amend)?;
+    amended?;
     Stage::write(scratch, cluster.federation(), setup.shared)?;
     let stage = Stage::open(workload, scratch)?;
     let host = |relay: &RelayEntry| Host::of(relay, relay.uplink_kbit.map(u64::from));

@@ -150,7 +150,7 @@ impl Clock {
 
 /// The time between a bucket's pages, at the full pace.
 pub(super) fn page_ms(settings: &Settings) -> u64 {
-    u64::from(settings.round_ms) * u64::from(settings.page_rounds())
+    u64::from(settings.round_ms) * settings.page_rounds()
 }
 
 fn read_cue() -> Result<u64> {

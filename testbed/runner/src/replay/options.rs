@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lantern_phone::{self as phone, Light};
-use lantern_protocol::{Budget, Directory, Settings, sizing};
+use lantern_protocol::{Budget, CHANNEL_MEMBERS, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
 use lantern_cluster::Plan;
@@ -26,6 +26,12 @@ pub struct Setup {
     /// A relay's uplink, which the pace must fit with a full load of phones on each relay.
     #[arg(long, default_value_t = sizing::DEFAULT_UPLINK_MBIT, value_parser = clap::value_parser!(u32).range(1..))]
     pub fit_mbit: u32,
+    /// At the light pace, the time between pages: a whole number of rounds.
+    #[arg(long, default_value_t = 4.0)]
+    pub page_seconds: f64,
+    /// At the light pace, an organizer gets a channel for every so many members in a bucket.
+    #[arg(long, default_value_t = CHANNEL_MEMBERS, value_parser = clap::value_parser!(u32).range(1..))]
+    pub channel_members: u32,
     /// Give each relay 24 kbit/s for each of its live phones, a gigabit's part, plus --mesh-mbit.
     #[arg(long)]
     pub full_uplinks: bool,
@@ -65,8 +71,12 @@ pub struct Shared {
     /// Decides the members' keys, and so their buckets, and which phones are live.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How live phones read their buckets.
-    #[arg(long, default_value = "whole")]
+    /// The way of reading that pages are sized for.
+    #[arg(long, default_value = "whole", overrides_with = "pace_for")]
+    pub pace_for: PaceFor,
+    /// How live phones read their buckets [default: as --pace-for]
+    #[arg(long, default_value = "whole", hide_default_value = true)]
+    #[arg(default_value_if("pace_for", "light", "light"))]
     pub reads: Reads,
     /// The time between a light reader's fetches.
     #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
@@ -93,12 +103,21 @@ pub struct Shared {
 pub enum Reads {
     /// Every page, as a stream.
     Whole,
-    /// Digests, and a fixed number of columns by private information retrieval.
+    /// A subscription to her own channels. At the whole pace, digests and private fetches.
     Light,
     /// The same, on a phone that wakes every 60 s.
     LightDoze,
-    /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read lightly. The rest stream.
+    /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read as the other pace is meant for.
     Mixed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PaceFor {
+    /// Organizers take turns in small pages.
+    Whole,
+    /// Every page has a column for every channel.
+    Light,
 }
 
 /// When a replay on one machine stops.
@@ -118,23 +137,40 @@ impl Shared {
         match (self.reads, member.rem_euclid(10)) {
             (Reads::Mixed, 1) => phone::Reads::Poll,
             (Reads::Mixed, 2) => phone::Reads::Doze { every: DOZE },
-            (Reads::Mixed, 3) => phone::Reads::Light(Light::default()),
+            (Reads::LightDoze, _) if self.pace_for == PaceFor::Light => {
+                phone::Reads::Doze { every: DOZE }
+            }
+            (Reads::Mixed, 3) if self.pace_for == PaceFor::Whole => {
+                phone::Reads::Light(Light::default())
+            }
             _ => (self.light()).map_or(phone::Reads::Stream, phone::Reads::Light),
         }
     }
 
+    /// Whether her phone gets only her own channels' columns.
+    pub(super) fn subscribes(&self, member: Id) -> bool {
+        let reads = (self.reads, member.rem_euclid(10));
+        self.pace_for == PaceFor::Light && !matches!(reads, (Reads::Whole, _) | (Reads::Mixed, 3))
+    }
+
     /// The longest that any phone sleeps.
     pub(super) fn sleep(&self) -> Duration {
-        match (self.reads, self.light()) {
-            (Reads::Mixed, _) => DOZE,
-            (Reads::LightDoze, Some(light)) => light.tick,
-            _ => Duration::ZERO,
+        match self.reads {
+            Reads::Mixed | Reads::LightDoze => self.tick().unwrap_or(DOZE),
+            Reads::Whole | Reads::Light => Duration::ZERO,
         }
     }
 
-    /// `None` unless all phones read lightly.
+    /// How long every phone goes between looks at its bucket, unless pages are pushed to it.
+    pub(super) fn tick(&self) -> Option<Duration> {
+        let doze = (self.reads == Reads::LightDoze).then_some(DOZE);
+        self.light().map(|light| light.tick).or(doze)
+    }
+
+    /// `None` unless all phones read digests.
     pub(super) fn light(&self) -> Option<Light> {
         let usual = match self.reads {
+            _ if self.pace_for == PaceFor::Light => return None,
             Reads::Whole | Reads::Mixed => return None,
             Reads::Light => Light::default(),
             Reads::LightDoze => Light::dozing(DOZE),
@@ -178,8 +214,32 @@ impl Setup {
         })
     }
 
+    /// Completes the first directory of the [`plan`](Self::plan).
+    pub(super) fn amend(&self, workload: &Workload, first: &mut Directory) -> Result<()> {
+        self.list_uplinks(first);
+        for (entry, roster) in first.organizers.iter_mut().zip(workload.rosters.values()) {
+            entry.roster = Some(roster.len() as u32);
+        }
+        if self.shared.pace_for == PaceFor::Whole {
+            return Ok(());
+        }
+        ensure!(
+            self.epsilon == 0.0
+                && self.pace.is_none()
+                && self.selection.as_deref() != Some("committee"),
+            "--pace-for light takes no --epsilon, --pace or committee"
+        );
+        let rounds = (self.page_seconds * 1000.0).round() / f64::from(first.settings.round_ms);
+        ensure!(
+            rounds >= 1.0 && rounds == f64::from(rounds as u16),
+            "--page-seconds must be a whole number of rounds of {} ms",
+            first.settings.round_ms
+        );
+        (first.lay_out(rounds as u16, self.channel_members)).map_err(anyhow::Error::msg)
+    }
+
     /// Gives each relay its uplink, if they are to be full.
-    pub(super) fn list_uplinks(&self, directory: &mut Directory) {
+    fn list_uplinks(&self, directory: &mut Directory) {
         let is_small = |index: usize| self.uneven_uplinks && index % 4 == 3;
         let relays = f64::from(self.relays);
         let small = (0..self.relays.into()).filter(|index| is_small(*index));

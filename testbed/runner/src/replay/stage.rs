@@ -75,7 +75,9 @@ impl Stage {
             .iter()
             .map(|host| (host.mesh.clone(), host.public.clone()));
         let addresses: Vec<_> = addresses.collect();
-        let federation = plan.found(&addresses, |first| setup.list_uplinks(first))?;
+        let mut amended = Ok(());
+        let federation = plan.found(&addresses, |first| amended = setup.amend(workload, first))?;
+        amended?;
         folder::write(root, &federation)?;
         Self::write(root, &federation, setup.shared)
     }

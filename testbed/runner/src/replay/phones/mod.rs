@@ -271,7 +271,7 @@ impl<'a> Phones<'a> {
             let key = stage.population.key(*id);
             (settings.bucket_of(&key.public()), *id, key)
         };
-        let also_live = stage.shared.light().map_or(&[][..], |_| &self.sample.live);
+        let also_live = stage.shared.tick().map_or(&[][..], |_| &self.sample.live);
         let members = self.sample.swept.par_iter().chain(also_live);
         let mut keys: Vec<_> = members.map(with_key).collect();
         keys.sort_by_key(|(bucket, ..)| *bucket);

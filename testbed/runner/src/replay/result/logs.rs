@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use lantern_protocol::{Bucket, Directory, RelayId, Shard};
 
-use crate::replay::cues::page_ms;
 use crate::replay::record::PageRow;
 
 #[derive(Default)]
@@ -44,8 +43,7 @@ impl Logs {
         }
         for shard in directory.settings.all_shards() {
             logs.note_unread(directory, shard, &read);
-            let due = rounds(shard).count() as u64 * u64::from(directory.settings.round_ms)
-                / page_ms(&directory.settings);
+            let due = rounds(shard).count() as u64 / directory.settings.page_rounds();
             let made = published.get(&shard).map_or(0, HashSet::len);
             logs.rounds += due;
             logs.lost_rounds += due.saturating_sub(made as u64);

@@ -45,8 +45,8 @@ pub fn merge(stage: &Stage, records: Vec<Record>, relays: &[Load], out: &Path) -
     let (workload, received) = (&stage.workload, &evidence.received);
     let mut deliveries = Deliveries::new(workload, &evidence.sent, received)?;
     let absences = Absences::of(workload);
-    if let Some(light) = stage.shared.light() {
-        deliveries.delay_as_light_readers(received, light.tick.as_millis() as u64);
+    if let Some(tick) = stage.shared.tick() {
+        deliveries.delay_as_light_readers(received, tick.as_millis() as u64);
     }
     let mut pages: Vec<&PageRow> = received.iter().flat_map(|part| &part.pages).collect();
     pages.sort_unstable();
@@ -151,6 +151,7 @@ impl<'a> Evidence<'a> {
         let small = small_organizers(workload);
         let refusals = deliveries.refusals.iter();
         let way_of = |member| match self.stage.shared.reads_of(member) {
+            Reads::Stream if self.stage.shared.subscribes(member) => "light",
             Reads::Stream => "stream",
             Reads::Poll => "poll",
             Reads::Doze { .. } => "doze",
@@ -181,6 +182,7 @@ impl<'a> Evidence<'a> {
             phone_dials: self.received.iter().flat_map(|part| &part.dials).sum(),
             radio_wake_ups_per_day: 86_400.0 * per_phone_s(|part| part.radio_wake_ups),
             pace: settings.pace,
+            pace_for: self.stage.shared.pace_for,
             epsilon: facts.epsilon,
             phone_sleep_ms: facts.phone_sleep_ms,
             dozing_members: facts.dozing_members,

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::costs::{AgentTraffic, Cost, Uplink};
 use super::waits::Waits;
-use crate::replay::Reads;
+use crate::replay::options::{PaceFor, Reads};
 
 /// The agent whose traffic is printed has about this many members in a bucket: 6,000 in a city.
 const USUAL_MEMBERS: f64 = 6000.0 / 256.0;
@@ -29,6 +29,7 @@ pub struct Summary {
     /// Connections that live phones tried to make.
     pub phone_dials: u64,
     pub pace: u16,
+    pub pace_for: PaceFor,
     pub epsilon: f64,
     /// `None` if the clock started before all audience keys were delivered.
     pub warm_up_ms: Option<u64>,

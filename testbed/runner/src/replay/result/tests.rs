@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 use super::*;
 use crate::members::Population;
 use crate::replay::Reads;
-use crate::replay::options::Shared;
+use crate::replay::options::{PaceFor, Shared};
 use crate::replay::record::{Alert, Answer, Member};
 use lantern_workload::{Fault, FaultKind, Id, PhoneEvent, PhoneState, Recipients, Send, Workload};
 
@@ -50,6 +50,7 @@ fn stage() -> Stage {
         shared: Shared {
             phones: 1,
             seed: 1,
+            pace_for: PaceFor::Whole,
             reads: Reads::Whole,
             light_tick_ms: None,
             light_columns: None,
