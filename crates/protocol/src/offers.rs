@@ -3,11 +3,16 @@
 //! Replicas hash each listed organizer's columns as the pages have them, and sign the root of a tree
 //! over those hashes. Her leaf has a fixed place, so its path also proves that an offer was left out.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Bucket, Directory, Hash, OrganizerId, Settings, Shard};
+use crate::{
+    Bucket, Directory, Hash, OrganizerId, Page, RecordFormat, Selection, Settings, Shard,
+    SignedDirectory,
+};
 
 /// What one organizer gives for one shard and round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,16 +109,50 @@ fn place_bytes(settings: &Settings, shard: Shard) -> usize {
     settings.buckets_of(shard).len() * usize::from(settings.column_bytes)
 }
 
+impl Directory {
+    /// Whether its pages are [placed](crate::Places).
+    pub fn places_pages(&self) -> bool {
+        self.selection() == Selection::Rota && self.settings.record_format >= RecordFormat::Revised
+    }
+}
+
+impl SignedDirectory {
+    /// The columns of each listed organizer who has any in a page that starts at `turn`, by her place in the list.
+    pub fn owners(&self, turn: u32, columns: usize) -> BTreeMap<usize, Vec<usize>> {
+        let listed = |id| self.organizers.binary_search_by_key(&id, |it| it.id).ok();
+        let mut owners = BTreeMap::<_, Vec<_>>::new();
+        for column in 0..columns {
+            if let Some(owner) = self.owner(turn, column).and_then(listed) {
+                owners.entry(owner).or_default().push(column);
+            }
+        }
+        owners
+    }
+}
+
 impl OfferTree {
-    /// `leaves` are in the order of the directory's organizers.
-    pub fn new(mut leaves: Vec<Hash>) -> Self {
+    /// Of one round's pages, in order of bucket, and the version that they name. `None` unless they are placed.
+    pub fn of(pages: &[Page], directory: &SignedDirectory) -> Option<Self> {
+        let organizers = directory.organizers.iter();
+        let mut hashers = Vec::from_iter(organizers.map(|it| OfferHasher::new(directory, it.id)));
+        for page in pages {
+            let (places, columns) = (page.places.as_ref()?, Vec::from_iter(page.columns()));
+            for (listed, hers) in directory.owners(places.turn, columns.len()) {
+                for (column, place) in hers.into_iter().zip(0..=u16::MAX) {
+                    if !places.is_absent(column) {
+                        hashers[listed].add(page.header.bucket, place, columns[column]);
+                    }
+                }
+            }
+        }
+        let mut leaves = Vec::from_iter(hashers.into_iter().map(OfferHasher::finish));
         leaves.resize(leaves.len().next_power_of_two(), Hash::default());
         let above = |level: &Vec<Hash>| {
             let parents = level.chunks_exact(2).map(|it| parent(&it[0], &it[1]));
             (level.len() > 1).then(|| parents.collect())
         };
         let levels = std::iter::successors(Some(leaves), above).collect();
-        Self { levels }
+        Some(Self { levels })
     }
 
     /// For the organizer who has this place in the directory's list, or for nobody.

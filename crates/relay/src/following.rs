@@ -9,9 +9,9 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use lantern_feed::Follower;
-use lantern_feed::follower::{Message, Output};
+use lantern_feed::follower::{Message, Output, is_followed};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Identity, PageNumber, RelayId, Round, Shard, Word};
+use lantern_protocol::{CertifiedPage, Identity, PageNumber, RelayId, Round, Shard, Word};
 use lantern_serve::Server;
 use parking_lot::RwLock;
 
@@ -205,9 +205,17 @@ impl Handles {
 
     fn read(&self, (to, shard, numbers): Read) -> Option<()> {
         let server = self.server.upgrade()?;
-        let buckets = self.versions.get().latest().settings.buckets_of(shard);
+        let directories = self.versions.get();
+        let buckets = directories.latest().settings.buckets_of(shard);
         for number in numbers.rev().map(PageNumber) {
-            let pages = buckets.clone().map(|bucket| server.read(bucket, number));
+            let mut pages = buckets
+                .clone()
+                .map(|bucket| server.read(bucket, number))
+                .peekable();
+            if let Some(Ok(first)) = pages.peek() {
+                let round = CertifiedPage::decode(first.clone()).ok()?.page.header.round;
+                is_followed(directories.at(round)).then_some(())?;
+            }
             if let Ok(pages) = pages.collect() {
                 (self.peers).send(to, &Call::Follow(shard, Message::Pages(pages)));
             }

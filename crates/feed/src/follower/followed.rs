@@ -60,6 +60,21 @@ impl Followed {
         self.span.as_ref().map(|span| span.next)
     }
 
+    /// By the word of two replicas, so that one liar cannot raise it.
+    pub fn next_heard_of(&self) -> Option<u64> {
+        let mut told = Vec::from_iter(self.replicas.values().filter_map(|it| it.next));
+        told.sort_unstable();
+        told.into_iter().nth_back(1)
+    }
+
+    /// A branch of a fork stays, as evidence.
+    pub fn drop_pages(&mut self, step: &mut Step) {
+        if self.span.take_if(|_| !self.is_forked).is_some() {
+            self.early.clear();
+            step.outputs.push_back(Output::Void(step.shard));
+        }
+    }
+
     /// How many replicas have said, since this time, that they have no more than the span.
     pub fn confirmations(&self, since_ms: u64) -> usize {
         let next = self.span.as_ref().map_or(0, |span| span.next);

@@ -22,6 +22,7 @@ pub enum Message {
 pub enum Output {
     Send(RelayId, Shard, Message),
     /// Read these pages of a shard that the relay holds, newest first, and send each as [`Message::Pages`].
+    /// Stop at one that [is not followed](super::is_followed).
     Read(RelayId, Shard, Range<u64>),
     /// Verified pages with this number, for the shard's buckets in order. They may be older than the last.
     Publish(Shard, u64, Vec<Bytes>),

@@ -4,6 +4,8 @@
 //! The other replicas send the page's number. A follower that hears of a page and does not get it asks
 //! one of them. Replicas keep no subscriptions, so a link that restarts loses nothing but time.
 //!
+//! At the light pace only replicas hold a bucket. The others hear only the pages' numbers.
+//!
 //! Pages certify themselves, and a follower verifies each as a phone would. It neither votes nor
 //! stores. Call [`Follower::handle_time`] after any input and at the time that it returns.
 
@@ -70,13 +72,20 @@ impl Follower {
     pub fn is_current(&self, shard: Shard, now_ms: u64) -> bool {
         let settings = &self.directories.at_time(now_ms).settings;
         let since_ms = now_ms.saturating_sub(2 * feed::tick_after_ms(settings));
-        (self.followed.get(&shard))
-            .is_some_and(|it| !it.is_forked && it.confirmations(since_ms) >= settings.majority())
+        (self
+            .followed
+            .get(&shard)
+            .filter(|_| settings.pace_for.is_whole()))
+        .is_some_and(|it| !it.is_forked && it.confirmations(since_ms) >= settings.majority())
     }
 
-    /// One past the newest page that it has of a shard that it follows.
+    /// One past the newest page that it has of a shard that it follows, or at the light pace has heard of.
     pub fn next_page(&self, shard: Shard) -> Option<u64> {
-        self.followed.get(&shard)?.next_page()
+        let followed = self.followed.get(&shard)?;
+        match is_followed(self.directories.at_time(self.looked_ms)) {
+            true => followed.next_page(),
+            false => followed.next_heard_of(),
+        }
     }
 
     /// The shards of which two histories have been certified, since their last repair.
@@ -110,8 +119,9 @@ impl Follower {
             return;
         }
         self.held.entry(shard).or_default().announced_at_ms = now_ms;
+        let is_sent = is_followed(directory) && is_followed(self.directories.at(round));
         for follower in followers(directory, shard).filter(|relay| *relay != self.me) {
-            let message = match source(directory, shard, follower) == self.me {
+            let message = match is_sent && source(directory, shard, follower) == self.me {
                 true => Message::Pages(pages.clone()),
                 false => Message::Has { next: number + 1 },
             };
@@ -139,9 +149,11 @@ impl Follower {
                     .or_default()
                     .handle_has(from, next, now_ms);
             }
-            Message::Pages(pages) if is_news => {
+            Message::Pages(pages) if is_news && is_followed(directory) => {
                 let mut step = step(directory, shard, self.me, now_ms, &mut self.outputs);
-                if let Some(pages) = Verified::new(&directories, shard, pages) {
+                if let Some(pages) = Verified::new(&directories, shard, pages)
+                    && is_followed(directories.at(pages.round))
+                {
                     self.followed
                         .entry(shard)
                         .or_default()
@@ -175,7 +187,10 @@ impl Follower {
         }
         for (shard, followed) in &mut self.followed {
             let mut step = step(directory, *shard, self.me, now_ms, &mut self.outputs);
-            wake_ms = wake_ms.min(followed.handle_time(&mut step).unwrap_or(wake_ms));
+            match is_followed(directory) {
+                true => wake_ms = wake_ms.min(followed.handle_time(&mut step).unwrap_or(wake_ms)),
+                false => followed.drop_pages(&mut step),
+            }
         }
         wake_ms
     }
@@ -235,6 +250,11 @@ impl Follower {
             self.outputs.push_back(Output::Read(from, shard, numbers));
         }
     }
+}
+
+/// Whether pages under this version go to relays that are not their replicas.
+pub fn is_followed(directory: &Directory) -> bool {
+    directory.settings.pace_for.is_whole()
 }
 
 fn followers(directory: &Directory, shard: Shard) -> impl Iterator<Item = RelayId> {
