@@ -120,7 +120,9 @@ fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
     let directory = stage.directory();
     let agent_files = directory.organizers.len() * (directory.relays.len() + FILES_FOR_AGENT);
     let members = stage.workload.rosters.values().map(Vec::len).sum();
-    let phone_files = stage.shared.phones.min(members) * FILES_FOR_FOUR_PHONES / 4;
+    // A subscriber with many organizers has several fronts, and so has one whose check failed.
+    let fronts = 1 + usize::from(directory.layout.is_some());
+    let phone_files = stage.shared.phones.min(members) * fronts * FILES_FOR_FOUR_PHONES / 4;
     [("organizers", agent_files), ("phones", phone_files)]
         .into_iter()
         .flat_map(move |(role, files)| Part::all(files / room + 1).map(move |part| (role, part)))

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use lantern_phone::{EventLoop, Member, Pool, SimulatedPhone, Sockets};
+use lantern_phone::{Choice, EventLoop, Member, Pool, SimulatedPhone, Sockets};
 use lantern_protocol::{Directories, PageNumber};
 
 use super::handset::Handset;
@@ -62,16 +62,16 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
     let began = (Instant::now(), unix_ms());
     let phones = seats.into_iter().map(|seat| {
         let (directories, pool) = (orders.directories.clone(), orders.pool.clone());
+        let is_light = directories.latest().layout.is_some();
+        let mut phone =
+            SimulatedPhone::new(directories, seat.member, Some(PageNumber(0)), pool, began.1);
+        if is_light && !seat.handset.subscribes {
+            (phone.agree(Choice::WholeReads)).unwrap_or_else(|error| seat.handset.alarm(error));
+        }
         Seated {
             handset: seat.handset,
             watcher: seat.watcher,
-            phone: SimulatedPhone::new(
-                directories,
-                seat.member,
-                Some(PageNumber(0)),
-                pool,
-                began.1,
-            ),
+            phone,
             wake_ms: u64::MAX,
             timer_ms: u64::MAX,
         }

@@ -14,6 +14,8 @@ use crate::replay::record::Alert;
 pub struct Handset {
     pub bucket: Bucket,
     pub reads: Reads,
+    /// Whether it gets only its own channels' columns.
+    pub subscribes: bool,
     /// Meters all its runs.
     pub control: Control,
     /// Its loop follows this within a moment.
@@ -30,10 +32,11 @@ pub struct Handset {
 }
 
 impl Handset {
-    pub fn new(bucket: Bucket, reads: Reads) -> Self {
+    pub fn new(bucket: Bucket, reads: Reads, subscribes: bool) -> Self {
         Self {
             bucket,
             reads,
+            subscribes,
             control: Control::default(),
             online: true.into(),
             round: AtomicU64::default(),

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::MemberKey;
-use lantern_phone::{Control, Member, Pool};
+use lantern_phone::{Control, Member, Pool, Reads};
 use lantern_protocol::Bucket;
 use rayon::prelude::*;
 
@@ -56,17 +56,15 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         phones.orders.stop.store(true, SeqCst);
         clock
     })?;
-    let length = |watcher: &Watcher| (watcher.handset.bucket, watcher.pages.load(Relaxed));
-    let lengths: Vec<_> = phones.watchers.iter().map(length).collect();
     tracing::info!("reading every replica's log");
-    received.pages = logs::pull(stage.directory(), &lengths);
+    received.pages = logs::pull(stage.directory(), &phones.watchers);
     times.announce(Milestone::Read);
 
     tracing::info!("verifying the members who were not live; the relays may stop now");
+    let mut swept = phones.sweep(&clock)?;
     let alarms = |phone: &Handset| phone.alarms.lock().clone();
     received.alarms.extend(phones.handsets().flat_map(alarms));
     let mut alerts = HashMap::new();
-    let mut swept = phones.sweep(&clock)?;
     for (id, _, shown) in swept.extract_if(.., |(id, ..)| phones.sample.is_live(*id)) {
         let times = shown.iter().map(|(at_ms, alert)| ((id, alert.id), *at_ms));
         received.with_whole_reads.extend(times);
@@ -115,18 +113,20 @@ impl<'a> Phones<'a> {
             watchers: Vec::new(),
         };
         let settings = &stage.directory().settings;
-        let reads = |id| stage.shared.reads_of(id);
+        let shared = &stage.shared;
         let mine =
             (phones.sample.live.par_iter().enumerate()).filter(|(place, _)| part.has(*place));
         let bucket = |id| settings.bucket_of(&stage.population.key(id).public());
-        phones.live = (mine.map(|(_, &id)| (id, Handset::new(bucket(id), reads(id))))).collect();
+        let handset = |id| Handset::new(bucket(id), shared.reads_of(id), shared.subscribes(id));
+        phones.live = (mine.map(|(_, &id)| (id, handset(id)))).collect();
         // A bucket cannot be chosen, so draw keys until each has one.
         let mut taken: Vec<bool> = (0..settings.buckets).map(|b| !part.has(b.into())).collect();
         while taken.contains(&false) {
             let key = MemberKey::generate(&mut rand::rng());
             let bucket = settings.bucket_of(&key.public());
             if !std::mem::replace(&mut taken[usize::from(bucket.0)], true) {
-                (phones.watchers).push(Watcher::new(&stage.directories, bucket, scratch)?);
+                let handset = Handset::new(bucket, Reads::Stream, shared.subscribes(0));
+                (phones.watchers).push(Watcher::new(&stage.directories, handset, scratch)?);
                 phones.watchers_keys.push(key);
             }
         }

@@ -10,7 +10,7 @@ use lantern_phone::Reads;
 
 use super::Phones;
 use super::handset::Handset;
-use crate::replay::cues::{POLL, unix_ms};
+use crate::replay::cues::{POLL, page_ms, unix_ms};
 use lantern_cluster::catch_interrupts;
 use lantern_workload::Id;
 
@@ -27,7 +27,8 @@ impl Phones<'_> {
         let interrupted = catch_interrupts()?;
         let light = self.stage.shared.light();
         let fetching = light.map(|light| light.tick * TIMEOUT_COLUMNS / u32::from(light.columns));
-        let timeout = TIMEOUT + fetching.unwrap_or(self.stage.shared.sleep());
+        let page_gap = Duration::from_millis(page_ms(&self.stage.directory().settings));
+        let timeout = TIMEOUT + page_gap + fetching.unwrap_or(self.stage.shared.sleep());
         let (stop_unix_ms, expected) = (unix_ms(), self.expected());
         let (mut shown, mut progressed, mut logged) = (0, Instant::now(), Instant::now());
         let mut fewest = usize::MAX;
@@ -67,7 +68,7 @@ impl Phones<'_> {
         expected
     }
 
-    /// A whole reader is behind until it passes the round of the stop. A light reader passes no pages.
+    /// A phone is behind until it passes the round of the stop. A reader of digests passes no pages.
     /// It is behind until it has shown all that was sent to it, or until it says that it is current
     /// so long after the stop that it would count as cut off if it lacked anything from before.
     fn behind(&self, stop_unix_ms: u64, expected: &HashMap<Id, usize>) -> usize {

@@ -1,18 +1,18 @@
 //! Stands in for a bucket's members who are not live phones.
 //!
-//! While the workload plays, a watcher is one more live phone, with no organizers, that puts each
-//! verified page on disk with its time of arrival. Afterwards every member's own phone code scans
-//! those pages, so that this work takes no CPU from the rounds.
+//! While the workload plays, a watcher is one more live phone, with no organizers, that notes each
+//! page's time of arrival. Afterwards every member's own phone code scans her own columns of those
+//! pages, so that this work takes no CPU from the rounds. A watcher that subscribes gets the whole
+//! pages only then, by their heads.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::Result;
-use lantern_phone::{Event, Member, Reads, VerifiedPage, Window};
-use lantern_protocol::{Bucket, CertifiedPage, Directories};
+use lantern_phone::{Event, Member, VerifiedPage, Window};
+use lantern_protocol::{CertifiedPage, Directories, Hash};
 use parking_lot::Mutex;
 
 use super::handset::{Handset, as_shown};
@@ -23,45 +23,75 @@ pub struct Watcher {
     pub handset: Handset,
     /// With the versions that came while it ran.
     directories: Mutex<Directories>,
-    /// For each page: the Unix time (8 bytes), the length (8) and the page.
+    pages: Mutex<Pages>,
+}
+
+struct Pages {
+    /// The Unix time and head of each page that the cursor passed.
+    arrivals: Vec<(u64, Hash)>,
+    /// The first of those, each after its length (8 bytes).
     spool: File,
-    pub pages: AtomicU64,
+    spooled: usize,
 }
 
 impl Watcher {
-    pub fn new(directories: &Directories, bucket: Bucket, scratch: &Path) -> Result<Self> {
+    pub fn new(directories: &Directories, handset: Handset, scratch: &Path) -> Result<Self> {
         Ok(Self {
-            handset: Handset::new(bucket, Reads::Stream),
+            handset,
             directories: Mutex::new(directories.clone()),
-            spool: tempfile::tempfile_in(scratch)?,
-            pages: AtomicU64::default(),
+            pages: Mutex::new(Pages {
+                arrivals: Vec::new(),
+                spool: tempfile::tempfile_in(scratch)?,
+                spooled: 0,
+            }),
         })
+    }
+
+    pub fn pages_passed(&self) -> u64 {
+        self.pages.lock().arrivals.len() as u64
     }
 
     pub fn note(&self, event: &Event) -> Result<()> {
         match event {
             Event::Directory(next) => _ = self.directories.lock().add(next.clone())?,
             Event::Page(page) => {
-                let page = page.certified().encode();
-                let fields = [unix_ms(), page.len() as u64].map(u64::to_be_bytes);
-                (&self.spool).write_all(&[fields.as_flattened(), &page].concat())?;
-                self.pages.fetch_add(1, Relaxed);
+                self.pages.lock().arrivals.push((unix_ms(), page.head()));
+                page.whole().inspect(|whole| self.keep(whole, page.head()));
             }
             _ => {}
         }
         Ok(())
     }
 
+    /// Spools the page if it is the next one that the cursor passed.
+    pub fn keep(&self, page: &CertifiedPage, head: Hash) {
+        let mut pages = self.pages.lock();
+        if (pages.arrivals.get(pages.spooled)).is_some_and(|next| next.1 == head) {
+            let page = page.encode();
+            let length = (page.len() as u64).to_be_bytes();
+            match pages.spool.write_all(&[&length[..], &page].concat()) {
+                Ok(()) => pages.spooled += 1,
+                Err(error) => self.handset.alarm(error),
+            }
+        }
+    }
+
     /// What each member's phone shows of the pages, the warm-up's included. The time is the
     /// page's arrival plus what that member's scan of it took, rounded up.
     pub fn sweep(&self, members: &mut [Member]) -> Result<Vec<Vec<(u64, Alert)>>> {
         let directories = self.directories.lock().clone();
-        let mut spool = BufReader::new(&self.spool);
+        let pages = self.pages.lock();
+        if pages.spooled < pages.arrivals.len() {
+            (self.handset).alarm(format!(
+                "no replica served its page {} whole",
+                pages.spooled
+            ));
+        }
+        let mut spool = BufReader::new(&pages.spool);
         spool.rewind()?;
         let mut window = Window::default();
         let mut shown = vec![Vec::new(); members.len()];
-        for _ in 0..self.pages.load(Relaxed) {
-            let arrived_ms = read_number(&mut spool)?;
+        for (arrived_ms, _) in &pages.arrivals[..pages.spooled] {
             let mut page = vec![0; read_number(&mut spool)? as usize];
             spool.read_exact(&mut page)?;
             let page = CertifiedPage::decode(page.into())?;
