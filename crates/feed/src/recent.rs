@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::feed::RECENT_PAGES;
+use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES, SPAN_PAGES};
 
-/// Up to [`RECENT_PAGES`] consecutive pages, ending with the newest.
+/// A city's pages at the light pace are 110 kB, and this is over a minute of them.
+const MOST_BYTES: usize = 2 << 20;
+
+/// Up to [`RECENT_PAGES`] consecutive pages, or fewer large ones, ending with the newest.
 #[derive(Clone, Default)]
 pub struct Recent {
     first: u64,
@@ -26,9 +29,11 @@ impl Recent {
     /// Takes a newer page, or the one before the oldest. Returns whether it is now the newest.
     /// After a gap, only that page is left.
     pub fn insert(&mut self, number: u64, page: Bytes) -> bool {
-        let (end, is_full) = (self.held().end, self.pages.len() as u64 == RECENT_PAGES);
+        let room = (MOST_BYTES / page.len().max(1)) as u64;
+        let room = room.clamp(MAX_NEWEST + SPAN_PAGES, RECENT_PAGES) as usize;
+        let end = self.held().end;
         if number < end {
-            if number + 1 == self.first && !is_full {
+            if number + 1 == self.first && self.pages.len() < room {
                 self.first = number;
                 self.pages.push_front(page);
             }
@@ -37,7 +42,8 @@ impl Recent {
         if number > end {
             self.first = number;
             self.pages.clear();
-        } else if is_full {
+        }
+        while self.pages.len() >= room {
             self.first += 1;
             self.pages.pop_front();
         }

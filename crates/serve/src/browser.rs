@@ -29,6 +29,7 @@ pub(crate) struct Extras(&'static [(&'static str, &'static str)]);
 /// A request to go on as a WebSocket.
 pub(crate) struct WebSocket {
     accept_key: String,
+    message_bytes: usize,
 }
 
 impl Extras {
@@ -58,7 +59,16 @@ impl Extras {
 impl WebSocket {
     pub fn asked_by(headers: &HeaderMap) -> Option<Self> {
         let accept_key = derive_accept_key(headers.get(SEC_WEBSOCKET_KEY)?.as_bytes());
-        Some(Self { accept_key })
+        Some(Self {
+            accept_key,
+            message_bytes: OWN_BYTES,
+        })
+    }
+
+    /// Lets the client's messages be at least this long.
+    pub fn taking(mut self, message_bytes: usize) -> Self {
+        self.message_bytes = self.message_bytes.max(message_bytes);
+        self
     }
 
     /// Gives `talk` a stream of bytes, which binary messages carry each way. Their bounds mean nothing.
@@ -79,8 +89,8 @@ impl WebSocket {
             .read_buffer_size(BUFFER_BYTES)
             .write_buffer_size(0)
             .max_write_buffer_size(OWN_BYTES)
-            .max_frame_size(Some(OWN_BYTES))
-            .max_message_size(Some(OWN_BYTES));
+            .max_frame_size(Some(self.message_bytes))
+            .max_message_size(Some(self.message_bytes));
         let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let (mut sink, mut messages) = socket.split();
         let (inner, outer) = tokio::io::duplex(BUFFER_BYTES);

@@ -96,6 +96,8 @@ impl PageCache {
         let read_back = move || {
             for number in newest.rev() {
                 cache.put(bucket, PageNumber(number), cache.read(bucket, number).ok()?);
+                // Memory holds fewer large pages.
+                cache.page(bucket, number)?;
             }
             cache.page(bucket, first)
         };

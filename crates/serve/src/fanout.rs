@@ -4,7 +4,7 @@
 //! is noticed at its bucket's next page, or on a timer if none comes. One whose socket is full is tried
 //! again on a timer too.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, IoSlice, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -15,12 +15,13 @@ use std::time::Duration;
 
 use lantern_feed::{Output, StreamId};
 use lantern_protocol::Bucket;
+use lantern_protocol::clock::now_ms;
 use lantern_protocol::feed::Request;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::ServerConnection;
 
 use crate::admission::Place;
-use crate::shared::Shared;
+use crate::shared::{Room, Shared, lower_priority};
 
 const REVIEW_US: u64 = 100_000;
 /// While a shard is stalled its phones tour the relays, and the feeds that they leave would take every place.
@@ -65,8 +66,10 @@ enum Work {
 struct Worker {
     shared: Arc<Shared>,
     subscribers: HashMap<StreamId, Box<Subscriber>>,
-    /// Those whose sockets were full.
-    blocked: HashSet<StreamId>,
+    /// Those whose sockets were full, with the memory that their unsent bytes take.
+    blocked: HashMap<StreamId, Room>,
+    /// Whether it has lowered its priority, which it cannot raise again.
+    has_yielded: bool,
     /// When each bucket was last searched for closed ones.
     searched_us: HashMap<Bucket, u64>,
 }
@@ -78,7 +81,8 @@ impl Fanout {
         let worker = Worker {
             shared: shared.clone(),
             subscribers: HashMap::new(),
-            blocked: HashSet::new(),
+            blocked: HashMap::new(),
+            has_yielded: false,
             searched_us: HashMap::new(),
         };
         let is_stopping = stopping.clone();
@@ -174,7 +178,18 @@ impl Worker {
     fn review(&mut self) {
         let shared = self.shared.clone();
         let (uplink, pages) = (&shared.uplink, &*shared.cache);
-        for id in std::mem::take(&mut self.blocked) {
+        if !self.has_yielded
+            && pages
+                .source
+                .directories()
+                .at_time(now_ms())
+                .layout
+                .is_some()
+        {
+            self.has_yielded = true;
+            lower_priority(5);
+        }
+        for id in std::mem::take(&mut self.blocked).into_keys() {
             if self.write(id, &[]) {
                 uplink
                     .dispatcher()
@@ -214,8 +229,12 @@ impl Worker {
         };
         match subscriber.write(parts) {
             Ok(()) => return true,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.blocked.insert(id);
+            Err(error)
+                if error.kind() == io::ErrorKind::WouldBlock
+                    && let Ok(state) = subscriber.tls.process_new_packets()
+                    && let Ok(room) = self.shared.reserve(state.tls_bytes_to_write()) =>
+            {
+                self.blocked.insert(id, room);
                 self.shared.uplink.dispatcher().handle_blocked(id);
             }
             Err(_) => self.close(id),

@@ -2,7 +2,7 @@
 //!
 //! `listen` admits connections and `routes` answers requests. A feed or a stream leaves the async
 //! runtime for `fanout`, where a page costs each phone one encryption and one write. Both wait for the
-//! `uplink`, in the order that [`lantern_feed`] decides.
+//! `uplink`, in the order that [`lantern_feed`] decides. `subscriptions` go before both.
 //! Nothing here keeps or logs a phone's address.
 
 mod admission;
@@ -16,9 +16,11 @@ mod routes;
 mod server;
 mod shared;
 mod source;
+mod subscriptions;
 mod uplink;
 mod uploads;
 
 pub use lantern_feed::Unavailable;
 pub use server::{Limits, Server, Stats};
 pub use source::Source;
+pub use subscriptions::SubscriptionCounts;

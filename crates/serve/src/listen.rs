@@ -189,6 +189,9 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             let carry = |stream| socket.carry(stream, converse);
             return listener.light_threads.hand_over(bucket, stream, carry);
         }
+        Answer::Subscriptions(caller) => {
+            return (listener.routes.subscriptions).take_over(caller, Box::new(stream), place);
+        }
         Answer::Response(..) => return stream.shutdown().await,
     };
     let (socket, mut tls) = stream.into_inner();
@@ -293,6 +296,7 @@ async fn send_backlog(
             return Some((next, end));
         }
         let run_bytes = BACKLOG_STEP_BYTES.min(shared.uplink.dispatcher().longest_run(class));
+        let (_room, run_bytes) = shared.reserve_run(run_bytes).ok()?;
         let (pages, count) = cache.run(bucket, next, end - next, run_bytes).await.ok()?;
         (shared.uplink.answer(&mut allowance, class, pages.len())).await;
         stream.write_all(&pages).await.ok()?;

@@ -17,11 +17,13 @@ use tokio::time::timeout;
 use crate::browser::WebSocket;
 use crate::light::{self, Light};
 use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
-use crate::shared::{OWN_BYTES, Shared};
+use crate::shared::Shared;
+use crate::subscriptions::{Caller, Subscriptions};
 use crate::uploads::Uploads;
 
 pub(crate) struct Routes {
     pub shared: Arc<Shared>,
+    pub subscriptions: Subscriptions,
     light: RwLock<Arc<Light>>,
     uploads: Uploads,
 }
@@ -38,11 +40,13 @@ pub(crate) enum Answer {
     Light(Bucket, Option<light::Window>),
     /// The same frames, for a browser.
     WebSocket(Bucket, WebSocket),
+    Subscriptions(Caller),
 }
 
 impl Routes {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>, subscriptions: Subscriptions) -> Self {
         Self {
+            subscriptions,
             light: RwLock::new(Arc::new(Light::new(shared.clone()))),
             uploads: Uploads::new(shared.cache.source.clone()),
             shared,
@@ -83,6 +87,13 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
             if let Some(ask) = Ask::parse(rest, query)? =>
         {
             return whole_pages(shared, number(bucket)?, ask).await;
+        }
+        (&Method::GET, ["v1", "buckets", bucket, "subscription"]) => {
+            let caller = (routes.subscriptions).admit_phone(number(bucket)?, &head.headers);
+            return caller.map(Answer::Subscriptions);
+        }
+        (&Method::GET, ["v1", "partner"]) => {
+            return (routes.subscriptions.admit_partner(&head.headers)).map(Answer::Subscriptions);
         }
         (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
             let bucket = number(bucket)?;
@@ -187,11 +198,9 @@ async fn read(
     class: Class,
 ) -> Result<Bytes, Refusal> {
     let run_bytes = RUN_BYTES.min(shared.uplink.dispatcher().longest_run(class));
-    // When slow readers hold all the room, the others get shorter runs.
-    let room = shared.try_reserve(run_bytes);
-    let run_bytes = room.as_ref().map_or(OWN_BYTES, |_| run_bytes);
+    let (room, run_bytes) = shared.reserve_run(run_bytes)?;
     match (shared.cache.run(bucket, start, end - start, run_bytes)).await {
-        Ok((bytes, _)) => Ok(room.unwrap_or_default().holding(bytes)),
+        Ok((bytes, _)) => Ok(room.holding(bytes)),
         Err(_) => Err(shared.cache.servable(bucket)?.excuse(start)),
     }
 }

@@ -16,13 +16,16 @@ use crate::fanout::{Fanout, FanoutThread};
 use crate::light;
 use crate::listen::{self, Listener};
 use crate::routes::Routes;
-use crate::shared::Shared;
+use crate::shared::{Shared, lower_priority};
 use crate::source::Source;
+use crate::subscriptions::{News, SubscriptionCounts, Subscriptions};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Phones past this are told to come back later.
     pub connections: usize,
+    /// Those that it is the front of. It is a partner in as many for each other share of a sharing.
+    pub subscriptions: usize,
     /// Threads for handshakes and pulls. Light readers have as many again, and streams one more.
     pub threads: usize,
     /// What the relay's link carries, packet headers included. `None` takes the directory's figure.
@@ -40,6 +43,7 @@ pub struct Stats {
     pub shed: u64,
     pub counts: Counts,
     pub load: Load,
+    pub subscriptions: SubscriptionCounts,
 }
 
 /// Dropping it closes the listener and every connection.
@@ -55,6 +59,7 @@ impl Default for Limits {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
             connections: files.saturating_sub(2500).clamp(64, 100_000) as usize,
+            subscriptions: lantern_front::limits::SUBSCRIPTIONS,
             threads: 2,
             uplink_bits_per_s: None,
             room_kib: 128 << 10,
@@ -73,7 +78,7 @@ impl Server {
             .worker_threads(limits.threads)
             .max_blocking_threads(4)
             .thread_name("serve")
-            .on_thread_start(yield_to_rounds)
+            .on_thread_start(|| lower_priority(5))
             .enable_all()
             .build()?;
         let shared = Arc::new(Shared::new(
@@ -88,14 +93,18 @@ impl Server {
             let _inside = runtime.enter();
             listen::prepare(socket)?
         };
+        let identity = credentials.identity().clone();
+        let subscriptions = Subscriptions::new(shared.clone(), identity, limits.subscriptions);
         let listener = Arc::new(Listener {
             tls: credentials.public_server().into(),
             admission,
-            routes: Routes::new(shared),
+            routes: Routes::new(shared, subscriptions),
             fanout,
             light_threads: light::Threads::new(limits.threads),
         });
         runtime.spawn(listener.clone().accept(socket));
+        let starting = listener.clone();
+        runtime.spawn(async move { starting.routes.subscriptions.start_when_needed().await });
         Ok(Self {
             listener,
             _fanout_thread,
@@ -107,6 +116,7 @@ impl Server {
     /// memory. It does not block.
     pub fn publish(&self, bucket: Bucket, number: PageNumber, page: Bytes) {
         if self.listener.routes.shared.cache.put(bucket, number, page) {
+            (self.listener.routes.subscriptions).tell(News::Published(bucket));
             self.listener.fanout.published(bucket);
         }
     }
@@ -121,6 +131,7 @@ impl Server {
         for bucket in buckets {
             self.listener.routes.shared.cache.forget(bucket);
             self.listener.fanout.forget(bucket);
+            self.listener.routes.subscriptions.tell(News::Void(bucket));
         }
         self.listener.routes.renew_light();
     }
@@ -141,10 +152,17 @@ impl Server {
         self.listener.routes.shared.carried_percent.load(Relaxed)
     }
 
+    pub fn subscriptions(&self) -> SubscriptionCounts {
+        self.listener.routes.subscriptions.counts()
+    }
+
     pub fn stats(&self) -> Stats {
         let shared = &self.listener.routes.shared;
-        let counts = shared.uplink.dispatcher().counts();
+        let mut counts = shared.uplink.dispatcher().counts();
+        let subscriptions = self.subscriptions();
+        counts.served_bytes += subscriptions.phone_bytes;
         Stats {
+            subscriptions,
             connections: self.listener.admission.open() as u64,
             shed: shared.shed.load(Relaxed) + counts.dropped,
             counts,
@@ -155,16 +173,9 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
+        self.listener.routes.subscriptions.stop();
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
-    }
-}
-
-/// On Linux a nice value belongs to one thread, so a flood of handshakes slows only phones.
-fn yield_to_rounds() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(5) {
-        tracing::debug!(%error, "serving threads keep their priority");
     }
 }

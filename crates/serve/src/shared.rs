@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_feed::{Conditions, Load, Refusal, load};
-use lantern_protocol::Identity;
 use lantern_protocol::clock::now_ms;
+use lantern_protocol::{CertifiedPage, Identity, PaceFor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -67,15 +67,38 @@ impl Shared {
     pub fn review(&self) {
         let (source, own) = (&self.cache.source, *self.load.lock());
         let (directories, live) = (source.directories(), source.loads(own));
-        (self.carried_percent).store(load::carried_percent(&live), Relaxed);
+        let settings = &directories.at_time(now_ms()).settings;
+        let carried_percent = match settings.pace_for {
+            PaceFor::Whole => load::carried_percent(&live),
+            // Whole readers get what is spare, and a relay refuses the subscriptions that it cannot carry.
+            PaceFor::Light => 100,
+        };
+        self.carried_percent.store(carried_percent, Relaxed);
         let conditions = Conditions {
-            settings: &directories.at_time(now_ms()).settings,
-            uplink_kbit: self.own_uplink_kbit.or(source.uplink_kbit()),
+            settings,
+            uplink_kbit: self.uplink_kbit(),
             surplus: load::surplus(own, &live),
         };
         let mut dispatcher = self.uplink.dispatcher();
         dispatcher.handle_time(&conditions, &*self.cache, self.uplink.now_us());
         *self.load.lock() = dispatcher.load();
+    }
+
+    /// `None` has no limit.
+    pub fn uplink_kbit(&self) -> Option<u64> {
+        (self.own_uplink_kbit).or_else(|| self.cache.source.uplink_kbit())
+    }
+
+    /// Memory for a run of pages that should end at `run_bytes`, with the bytes at which it must. When
+    /// slow readers hold all the room, the others get shorter runs, or none if one page is too long.
+    pub fn reserve_run(&self, run_bytes: usize) -> Result<(Room, usize), Refusal> {
+        let directories = self.cache.source.directories();
+        let settings = &directories.at_time(now_ms()).settings;
+        let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace);
+        match self.try_reserve(run_bytes.max(page_bytes)) {
+            Some(room) => Ok((room, run_bytes)),
+            None => Ok((self.reserve(page_bytes)?, OWN_BYTES)),
+        }
     }
 
     pub fn count_shed(&self) {
@@ -117,5 +140,14 @@ struct Held {
 impl AsRef<[u8]> for Held {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+/// On Linux a nice value belongs to one thread, so a flood of handshakes slows only phones.
+pub(crate) fn lower_priority(niceness: i32) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(niceness)
+    {
+        tracing::debug!(%error, "serving threads keep their priority");
     }
 }

@@ -1,5 +1,7 @@
 //! What the dispatcher works out from demand: its load, the queue's weights, idle time and who should move.
 
+use lantern_protocol::PaceFor;
+
 use super::answer::Haste;
 use super::stream::{Part, Stream};
 use super::{Dispatcher, Item, Pages, StreamId, Waiter, What};
@@ -84,7 +86,9 @@ impl<W: Waiter> Dispatcher<W> {
             - std::mem::replace(&mut self.measured_bytes, self.counts.wire_bytes);
         let is_link_full =
             (self.uplink.bytes_per_s()).is_some_and(|it| sent as f64 > FULL_LINK * it * elapsed_s);
-        self.queue.is_processor_short = !is_link_full && self.load.lag_ms > SHORT_LAG_MS;
+        // At the light pace, whole readers' lag must not hold up light readers' handshakes.
+        self.queue.is_processor_short =
+            self.pace_for == PaceFor::Whole && !is_link_full && self.load.lag_ms > SHORT_LAG_MS;
         self.queue.sweep(|item| match &item.what {
             What::Stream(id, _) => self.streams.contains_key(id),
             What::Answer(waiter, ..) | What::Handshake(waiter) => !waiter.is_gone(),

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use lantern_protocol::feed::{self, Request};
-use lantern_protocol::{Bucket, egress};
+use lantern_protocol::{Bucket, PaceFor, egress};
 
 use crate::allowance::usual_bytes_per_s;
 use crate::demand::Demand;
@@ -53,6 +53,7 @@ pub struct Dispatcher<W> {
     page_gap_us: u64,
     tick_after_us: u64,
     majority: usize,
+    pace_for: PaceFor,
     started_us: u64,
     measured_at_us: u64,
     measured_bytes: u64,
@@ -106,6 +107,7 @@ impl<W: Waiter> Dispatcher<W> {
             page_gap_us: 0,
             tick_after_us: 0,
             majority: 0,
+            pace_for: conditions.settings.pace_for,
             started_us: now_us,
             measured_at_us: now_us,
             measured_bytes: 0,
@@ -322,6 +324,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn follow(&mut self, conditions: &Conditions) {
         self.uplink.kbit = conditions.uplink_kbit;
+        self.pace_for = conditions.settings.pace_for;
         self.majority = conditions.settings.majority();
         self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);
         self.page_gap_us = 1000 * conditions.settings.page_gap_ms();

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use lantern_relay_core::Output;
 use lantern_replica::Role;
 use lantern_round::ToAgent;
-use lantern_serve::Stats;
+use lantern_serve::{Stats, SubscriptionCounts};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -86,6 +86,7 @@ pub(super) fn render(counters: &Counters, status: &Status, phones: Stats) -> Str
     let mut registry = Registry::with_prefix("lantern");
     counters.register(&mut registry);
     register_uplink(&mut registry, phones);
+    register_subscriptions(&mut registry, phones.subscriptions);
     register_gauges(&mut registry, status, phones.connections);
     register_shards(&mut registry, &status.shards);
 
@@ -144,6 +145,40 @@ fn register_uplink(registry: &mut Registry, phones: Stats) {
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_subscriptions(registry: &mut Registry, counts: SubscriptionCounts) {
+    let gauges = [
+        ("subscriptions", "Subscriptions as a front", counts.as_front),
+        (
+            "partner_shares",
+            "Subscriptions as a partner",
+            counts.as_partner,
+        ),
+    ];
+    for (name, help, count) in gauges {
+        registry.register(name, help, ConstGauge::new(count as f64));
+    }
+    let counters = [
+        (
+            "subscription_refusals",
+            "Requests refused at a limit",
+            counts.refusals,
+        ),
+        (
+            "partner_silences",
+            "Times that a phone was told of a silent replica",
+            counts.silences,
+        ),
+        (
+            "partner_sent_bytes",
+            "Bytes sent to other replicas for subscriptions",
+            counts.partner_bytes,
+        ),
+    ];
+    for (name, help, count) in counters {
+        registry.register(name, help, ConstCounter::new(count));
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{OnceLock, Weak};
 use lantern_feed::Load;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Shard};
-use lantern_serve::Server;
+use lantern_serve::{Server, SubscriptionCounts};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,8 @@ pub struct Status {
     pub forked: Vec<Shard>,
     #[serde(default)]
     pub load: Load,
+    #[serde(default)]
+    pub subscriptions: SubscriptionCounts,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
     pub problems: Vec<String>,
 }
@@ -120,7 +122,9 @@ impl Status {
         }));
 
         let server = monitor.server.get().and_then(Weak::upgrade);
-        let load = server.map(|server| server.load()).unwrap_or_default();
+        let (load, subscriptions) = server
+            .map(|it| (it.load(), it.subscriptions()))
+            .unwrap_or_default();
         problems.extend(uplink_problem(&load));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
@@ -141,6 +145,7 @@ impl Status {
             shards_followed: monitor.following.current_shards(),
             forked: monitor.following.forked(),
             load,
+            subscriptions,
             problems,
         }
     }

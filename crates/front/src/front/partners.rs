@@ -1,0 +1,210 @@
+//! What the front hears from its partners, any of which may lie.
+
+use std::sync::Arc;
+
+use lantern_protocol::RelayId;
+use lantern_subscription::frames::Trouble;
+use lantern_subscription::partner_frames::{Batch, ShareId, Ticket, ToFront, ToPartner};
+
+use super::adding::Facts;
+use super::{Following, Front, Link, Output, Subscription};
+use crate::Replica;
+
+/// The pages by which one replica may be ahead of another in a following.
+const MOST_AHEAD: u64 = 10;
+/// A partner that is more pages behind than this is offered only if the others are too few.
+const BEHIND_PAGES: u64 = 1;
+
+impl Front {
+    /// There is a new link from a relay that has proved to be `partner`. It is asked for all that it owes.
+    pub fn handle_linked(&mut self, partner: RelayId, replica: &impl Replica) {
+        self.handle_unlinked(partner);
+        let link = Link {
+            key: None,
+            level_shards: Vec::new(),
+            heard_at_ms: replica.now().ms,
+            answered_at_ms: 0,
+        };
+        self.links.insert(partner, link);
+        self.heard.push(partner);
+        let owed = self.readings.iter().filter(|(_, it)| {
+            it.adding.owed_by(partner).is_some() && it.fetch.as_ref().is_none_or(|it| it.has_begun)
+        });
+        for (ticket, share) in Vec::from_iter(owed.map(|(ticket, it)| (*ticket, it.share))) {
+            self.send_shares(share);
+            self.ask(ticket, partner);
+        }
+    }
+
+    /// Its phones are told at the next [`Self::handle_time`].
+    pub fn handle_unlinked(&mut self, partner: RelayId) {
+        if self.links.remove(&partner).is_some() {
+            let holders = self
+                .subscriptions
+                .values_mut()
+                .flat_map(|it| &mut it.holders);
+            holders
+                .filter(|it| it.relay == partner)
+                .for_each(|it| it.is_sent = false);
+        }
+    }
+
+    pub fn handle_frame(&mut self, partner: RelayId, frame: ToFront, replica: &impl Replica) {
+        let Some(link) = self.links.get_mut(&partner) else {
+            return;
+        };
+        link.heard_at_ms = replica.now().ms;
+        match frame {
+            ToFront::Here { key, shards } => {
+                let settings = &replica.directories().latest().settings;
+                let level = shards.into_iter().filter_map(|(shard, next)| {
+                    let bucket = (shard.0 < settings.shards)
+                        .then(|| settings.buckets_of(shard).next())??;
+                    (next.saturating_add(BEHIND_PAGES) >= replica.pages(bucket)?.end)
+                        .then_some(shard)
+                });
+                link.level_shards = level.collect();
+                link.key = Some(key).filter(|it| it.relay == partner);
+                self.outputs
+                    .push(Output::Partner(partner, ToPartner::Heard));
+            }
+            ToFront::Batch(Batch {
+                page,
+                facts,
+                tickets,
+                answers,
+            }) => {
+                link.answered_at_ms = link.heard_at_ms;
+                let facts = facts.filter(|_| partner == self.me).map(Arc::new);
+                let each = answers.len().checked_div(tickets.len()).unwrap_or(0).max(1);
+                for (ticket, answer) in tickets.into_iter().zip(answers.chunks(each)) {
+                    if let Err(causes) =
+                        self.add((partner, ticket), (page, facts.as_ref()), answer, replica)
+                    {
+                        self.stop(ticket, &causes, replica);
+                    }
+                }
+            }
+            ToFront::Stopped { ticket, trouble } => {
+                self.stop_at((partner, ticket), trouble, replica)
+            }
+            ToFront::Dropped { share, trouble } => {
+                self.lose_holder(partner, share, trouble, replica)
+            }
+        }
+        self.begin_fetches(replica);
+    }
+
+    /// Fails with the causes for which the reading ends, which are none if it is finished.
+    fn add(
+        &mut self,
+        (partner, ticket): (RelayId, Ticket),
+        (page, facts): (u64, Option<&Facts>),
+        answer: &[u8],
+        replica: &impl Replica,
+    ) -> Result<(), Vec<(RelayId, Trouble)>> {
+        let Some(reading) = self.readings.get_mut(&ticket) else {
+            return Ok(());
+        };
+        let Some(owed) = reading.adding.owed_by(partner) else {
+            return Ok(());
+        };
+        let is_asked = reading
+            .fetch
+            .as_ref()
+            .is_none_or(|it| it.has_begun && page < it.end);
+        if page != owed || page == u64::MAX || !is_asked || answer.len() != reading.answer_bytes {
+            return Err(vec![(partner, Trouble::Invalid)]);
+        }
+        if reading.fetch.is_none() && page - reading.adding.next >= MOST_AHEAD {
+            let held = replica
+                .is_current(reading.bucket)
+                .then(|| replica.pages(reading.bucket));
+            return Err(match held.flatten() {
+                Some(held) if page > held.end => vec![(partner, Trouble::Invalid)],
+                _ => reading
+                    .adding
+                    .awaited()
+                    .map(|it| (it, Trouble::Lacking))
+                    .collect(),
+            });
+        }
+        reading.adding.add(partner, answer, facts);
+        if reading.fetch.is_none() {
+            let replies = reading.adding.take(reading.sharing, true);
+            if !replies.is_empty() {
+                (reading.since_ms, reading.named) = (None, Vec::new());
+                self.outputs.push(Output::Phone(reading.phone, replies));
+            }
+            if reading.adding.waits_for_partner() {
+                reading.since_ms.get_or_insert(replica.now().ms);
+            }
+        }
+        let whole_to = reading.adding.whole_to();
+        match (&reading.fetch, reading.stops) {
+            (Some(fetch), _) if whole_to == fetch.end => Err(Vec::new()),
+            (_, Some((page, cause))) if whole_to >= page => Err(vec![cause]),
+            _ => Ok(()),
+        }
+    }
+
+    /// The pages before the one at which a replica stopped still go to the phone, when the others have answered.
+    fn stop_at(
+        &mut self,
+        (partner, ticket): (RelayId, Ticket),
+        trouble: Trouble,
+        replica: &impl Replica,
+    ) {
+        // The front has its own copy of the page, and will say so itself if that is true.
+        let is_hearsay = partner != self.me && matches!(trouble, Trouble::OtherLayout { .. });
+        if !is_hearsay
+            && let Some(reading) = self.readings.get_mut(&ticket)
+            && let Some(page) = reading.adding.owed_by(partner)
+        {
+            if page <= reading.adding.whole_to() {
+                self.stop(ticket, &[(partner, trouble)], replica);
+            } else if reading.stops.is_none_or(|(earlier, _)| page < earlier) {
+                reading.stops = Some((page, (partner, trouble)));
+            }
+        }
+    }
+
+    fn lose_holder(
+        &mut self,
+        partner: RelayId,
+        share: ShareId,
+        trouble: Trouble,
+        replica: &impl Replica,
+    ) {
+        if partner == self.me {
+            return self.unsubscribe(share, Some(trouble));
+        }
+        let Some(Subscription {
+            phone,
+            sharing,
+            holders,
+            following,
+            fetches,
+            ..
+        }) = self.subscriptions.get_mut(&share)
+        else {
+            return;
+        };
+        let Some(holder) = holders
+            .iter_mut()
+            .find(|it| it.relay == partner && it.is_sent)
+        else {
+            return;
+        };
+        holder.is_sent = false;
+        holder.refusal = Some(trouble).filter(|it| !matches!(it, Trouble::Full { .. }));
+        let (asker, following, fetches) = ((*phone, *sharing), *following, fetches.clone());
+        match following {
+            Following::Yes(ticket) => self.stop(ticket, &[(partner, trouble)], replica),
+            Following::No | Following::Stopped(_) => self.report(asker, (partner, trouble)),
+        }
+        for ticket in fetches {
+            self.stop(ticket, &[(partner, trouble)], replica);
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! Beginning and ending followings and fetches.
+
+use std::ops::Range;
+
+use lantern_protocol::RelayId;
+use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Reply, SharingNumber, Trouble};
+use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToPartner};
+
+use super::{Adding, Fetch, Following, Front, Output, PhoneId, Reading, Subscription};
+use crate::Replica;
+use crate::limits::{self, FULL, RECENT_PAGES};
+
+/// Answers of fetches that are in memory for slow phones or slow partners: 120 MB.
+const UNTAKEN: usize = 1 << 18;
+/// The last quarter of those is kept for networks with no more than one phone can ask for.
+const FEW_UNTAKEN: usize = MAX_FETCHES * MAX_FETCH_PAGES as usize;
+
+pub(super) type Asker = (PhoneId, SharingNumber);
+
+impl Front {
+    /// Gives each linked replica its share, unless it has that.
+    pub(super) fn send_shares(&mut self, share: ShareId) {
+        let Some(Subscription { terms, holders, .. }) = self.subscriptions.get_mut(&share) else {
+            return;
+        };
+        for holder in holders
+            .iter_mut()
+            .filter(|it| !it.is_sent && it.refusal.is_none())
+        {
+            let sealed = match self.links.contains_key(&holder.relay) {
+                false => None,
+                true if holder.relay == self.me => holder.sealed.take(),
+                true => holder.sealed.clone(),
+            };
+            if let Some(sealed) = sealed {
+                holder.is_sent = true;
+                self.outputs.push(Output::Partner(
+                    holder.relay,
+                    ToPartner::Open {
+                        share,
+                        terms: *terms,
+                        sealed,
+                    },
+                ));
+            }
+        }
+    }
+
+    pub(super) fn follow(&mut self, share: ShareId, from: u64, replica: &impl Replica) {
+        let ticket = self.add_reading(share, from, None);
+        self.subscription(share).following = Following::Yes(ticket);
+        self.ask_all(ticket, replica);
+    }
+
+    /// Returns the first page that the phone lacks, if she was following.
+    pub(super) fn pause(&mut self, share: ShareId) -> Option<u64> {
+        match std::mem::replace(&mut self.subscription(share).following, Following::No) {
+            Following::No => None,
+            Following::Yes(ticket) => Some(self.remove_reading(ticket)?.adding.next),
+            Following::Stopped(next) => Some(next),
+        }
+    }
+
+    /// It waits for [`Self::begin_fetches`].
+    pub(super) fn fetch(
+        &mut self,
+        asker @ (phone, sharing): Asker,
+        asked: Range<u64>,
+        replica: &impl Replica,
+    ) {
+        let (start, place) = (
+            asked.start,
+            (self.phones[&phone].bucket, self.phones[&phone].network),
+        );
+        let (share, next) = match self.check_fetch(asker, &asked, replica) {
+            Ok(found) => found,
+            Err(trouble) => {
+                let reply = self.trouble(sharing, Some(start), (self.me, trouble));
+                return self.end_fetch(asker, start..start, vec![reply]);
+            }
+        };
+        let (end, is_scan) = (
+            asked.end.min(next),
+            next.saturating_sub(start) > RECENT_PAGES,
+        );
+        if end <= start {
+            return self.end_fetch(
+                asker,
+                start..start,
+                Vec::from_iter(self.tick(place.0, replica)),
+            );
+        }
+        let ticket = self.add_reading(
+            share,
+            start,
+            Some(Fetch {
+                asked,
+                end,
+                is_scan,
+                has_begun: false,
+            }),
+        );
+        self.readings
+            .entry(ticket)
+            .and_modify(|it| it.since_ms = Some(replica.now().ms));
+        self.subscription(share).fetches.push(ticket);
+        self.phone(phone).fetches += 1;
+        let backlog = if is_scan {
+            &mut self.scans
+        } else {
+            &mut self.recent
+        };
+        backlog.add(ticket, place, start..end);
+    }
+
+    /// Returns its subscription, and the bucket's next page.
+    fn check_fetch(
+        &self,
+        (phone, sharing): Asker,
+        asked: &Range<u64>,
+        replica: &impl Replica,
+    ) -> Result<(ShareId, u64), Trouble> {
+        let (share, phone) = (self.share_of(phone, sharing)?, &self.phones[&phone]);
+        match replica.pages(phone.bucket) {
+            _ if asked.end.saturating_sub(asked.start) > MAX_FETCH_PAGES => Err(Trouble::Invalid),
+            // She may have read a fetch's end before it is known here to have been written.
+            _ if phone.fetches >= MAX_FETCHES || phone.untaken.len() > MAX_FETCHES => Err(FULL),
+            None => Err(Trouble::Lacking),
+            Some(held) if asked.start < held.start => Err(Trouble::Pruned { first: held.start }),
+            Some(held) => Ok((share, held.end)),
+        }
+    }
+
+    pub(super) fn begin_fetches(&mut self, replica: &impl Replica) {
+        let now_ms = replica.now().ms;
+        for ticket in [self.recent.begin(now_ms), self.scans.begin(now_ms)].concat() {
+            let Some(Reading {
+                phone,
+                adding,
+                since_ms,
+                fetch: Some(fetch),
+                ..
+            }) = self.readings.get_mut(&ticket)
+            else {
+                continue;
+            };
+            let network = self.phones[phone].network;
+            if limits::fits(
+                (self.untaken.total, UNTAKEN),
+                (self.untaken.of(network), FEW_UNTAKEN),
+            ) {
+                (fetch.has_begun, *since_ms) = (true, Some(now_ms));
+                self.untaken
+                    .add(network, (fetch.end - adding.next) as usize);
+                self.ask_all(ticket, replica);
+            } else {
+                self.stop(ticket, &[(self.me, FULL)], replica);
+            }
+        }
+    }
+
+    /// Ends a reading, and tells the phone of these causes. A fetch gives her the pages that are whole.
+    pub(super) fn stop(
+        &mut self,
+        ticket: Ticket,
+        causes: &[(RelayId, Trouble)],
+        replica: &impl Replica,
+    ) {
+        let Some(Reading {
+            share,
+            phone,
+            sharing,
+            bucket,
+            mut adding,
+            fetch,
+            ..
+        }) = self.remove_reading(ticket)
+        else {
+            return;
+        };
+        let Some(Fetch { asked, .. }) = fetch else {
+            self.subscription(share).following = Following::Stopped(adding.next);
+            for cause @ &(relay, trouble) in causes {
+                match trouble.ends_sharing(relay == self.me) {
+                    true => self.unsubscribe(share, Some(trouble)),
+                    false => self.report((phone, sharing), *cause),
+                }
+            }
+            return;
+        };
+        let mut replies = adding.take(sharing, false);
+        replies.extend(
+            causes
+                .iter()
+                .map(|it| self.trouble(sharing, Some(asked.start), *it)),
+        );
+        if causes.is_empty() && adding.next < asked.end {
+            replies.extend(self.tick(bucket, replica));
+        }
+        self.end_fetch((phone, sharing), asked.start..adding.next, replies);
+    }
+
+    pub(super) fn end_fetch(
+        &mut self,
+        (phone, sharing): Asker,
+        answered: Range<u64>,
+        mut replies: Vec<Reply>,
+    ) {
+        let answers = (answered.end - answered.start) as usize;
+        self.untaken.add(self.phones[&phone].network, answers);
+        self.phone(phone).untaken.push_back(answers);
+        replies.push(Reply::Fetched { sharing, answered });
+        self.outputs.push(Output::Fetched(phone, replies));
+    }
+
+    /// Forgets a fetch without telling the phone. Returns what she asked for.
+    pub(super) fn take_back_fetch(&mut self, ticket: Ticket) -> Option<Range<u64>> {
+        Some(self.remove_reading(ticket)?.fetch?.asked)
+    }
+
+    /// Asks one replica that has its share for the pages that it owes.
+    pub(super) fn ask(&mut self, ticket: Ticket, relay: RelayId) {
+        let Reading {
+            share,
+            ref adding,
+            ref fetch,
+            ..
+        } = self.readings[&ticket];
+        let end = fetch.as_ref().map_or(NO_END, |it| it.end);
+        let mut holders = self.subscriptions[&share].holders.iter();
+        if let Some(start) = adding.owed_by(relay).filter(|start| *start < end)
+            && holders.any(|it| it.relay == relay && it.is_sent)
+        {
+            self.outputs.push(Output::Partner(
+                relay,
+                ToPartner::Read {
+                    ticket,
+                    share,
+                    pages: start..end,
+                },
+            ));
+        }
+    }
+
+    /// The phone hears at once of trouble that is known already.
+    fn ask_all(&mut self, ticket: Ticket, replica: &impl Replica) {
+        let share = self.readings[&ticket].share;
+        self.send_shares(share);
+        let holders = &self.subscriptions[&share].holders;
+        let refusals = Vec::from_iter(
+            holders
+                .iter()
+                .filter_map(|it| Some((it.relay, it.refusal?))),
+        );
+        if !refusals.is_empty() {
+            return self.stop(ticket, &refusals, replica);
+        }
+        let relays = Vec::from_iter(holders.iter().map(|it| it.relay));
+        self.watch_reading(ticket, replica);
+        if self.readings.contains_key(&ticket) {
+            relays.into_iter().for_each(|relay| self.ask(ticket, relay));
+        }
+    }
+
+    fn add_reading(&mut self, share: ShareId, from: u64, fetch: Option<Fetch>) -> Ticket {
+        let ticket = Ticket(self.fresh_number());
+        let Subscription {
+            phone,
+            sharing,
+            terms,
+            answer_bytes,
+            ref holders,
+            ..
+        } = self.subscriptions[&share];
+        let adding = Adding::new(from, holders.iter().map(|it| it.relay));
+        let (bucket, since_ms, named) = (terms.bucket, None, Vec::new());
+        self.readings.insert(
+            ticket,
+            Reading {
+                share,
+                phone,
+                sharing,
+                bucket,
+                answer_bytes,
+                adding,
+                since_ms,
+                named,
+                stops: None,
+                fetch,
+            },
+        );
+        ticket
+    }
+
+    fn remove_reading(&mut self, ticket: Ticket) -> Option<Reading> {
+        let reading = self.readings.remove(&ticket)?;
+        let end = reading.fetch.as_ref().map_or(NO_END, |it| it.end);
+        let has_begun = reading.fetch.as_ref().is_none_or(|it| it.has_begun);
+        for holder in &self.subscriptions[&reading.share].holders {
+            if has_begun && holder.is_sent && reading.adding.owed_by(holder.relay) != Some(end) {
+                self.outputs
+                    .push(Output::Partner(holder.relay, ToPartner::Cancel { ticket }));
+            }
+        }
+        if reading.fetch.is_some() {
+            self.recent.remove(ticket);
+            self.scans.remove(ticket);
+            self.subscription(reading.share)
+                .fetches
+                .retain(|it| *it != ticket);
+            self.phone(reading.phone).fetches -= 1;
+            if has_begun {
+                self.untaken.subtract(
+                    self.phones[&reading.phone].network,
+                    (end - reading.adding.next) as usize,
+                );
+            }
+        }
+        Some(reading)
+    }
+}

@@ -1,0 +1,348 @@
+//! What phones ask of the front.
+
+use std::collections::VecDeque;
+
+use lantern_feed::Network;
+use lantern_protocol::{Bucket, RelayId};
+use lantern_subscription::frames::{
+    Held, MAX_NEWEST, MAX_SHARINGS, Reply, Request, SharingNumber, Trouble,
+};
+use lantern_subscription::partner_frames::{ShareId, ToPartner};
+use lantern_subscription::{Sealed, Terms, answer_bytes};
+
+use super::{Following, Front, Holder, Output, Phone, PhoneId, Subscription};
+use crate::limits::{self, FULL};
+use crate::replica::{Replica, holds};
+
+/// The last quarter of the subscriptions is kept for networks with fewer than this.
+const FEW_SUBSCRIPTIONS: usize = 128;
+/// Partners dial a front that has just started within this time.
+const KEYS_WAIT_MS: u64 = 1000;
+
+impl Front {
+    /// A phone has connected.
+    pub fn handle_phone(&mut self, bucket: Bucket, network: Network) -> PhoneId {
+        self.phones_begun += 1;
+        let phone = Phone {
+            bucket,
+            network,
+            sharings: Vec::new(),
+            fetches: 0,
+            untaken: VecDeque::new(),
+            tick_at_ms: 0,
+        };
+        self.phones.insert(PhoneId(self.phones_begun), phone);
+        PhoneId(self.phones_begun)
+    }
+
+    pub fn handle_hang_up(&mut self, id: PhoneId) {
+        let sharings = self.phones.get(&id).map(|it| it.sharings.clone());
+        for (_, share) in sharings.into_iter().flatten() {
+            self.unsubscribe(share, None);
+        }
+        self.awaiting_keys.remove(&id);
+        if let Some(phone) = self.phones.remove(&id) {
+            self.untaken
+                .subtract(phone.network, phone.untaken.iter().sum());
+        }
+    }
+
+    /// The phone's socket has taken its oldest [`Output::Fetched`].
+    pub fn handle_taken(&mut self, id: PhoneId) {
+        if let Some(phone) = self.phones.get_mut(&id) {
+            self.untaken
+                .subtract(phone.network, phone.untaken.pop_front().unwrap_or(0));
+        }
+    }
+
+    /// Pass requests on no faster than [`limits::request_us`] says.
+    pub fn handle_request(&mut self, phone: PhoneId, request: Request, replica: &impl Replica) {
+        if !self.phones.contains_key(&phone) {
+            return;
+        }
+        self.follow_directory(replica);
+        let (sharing, outcome) = match request {
+            Request::Keys => {
+                return self.offer_keys(phone, replica.now().ms + KEYS_WAIT_MS, replica);
+            }
+            Request::Fetch { sharing, pages } => {
+                self.fetch((phone, sharing), pages, replica);
+                return self.begin_fetches(replica);
+            }
+            Request::End { sharing } => {
+                return self
+                    .share_of(phone, sharing)
+                    .map_or((), |share| self.unsubscribe(share, None));
+            }
+            Request::Subscribe {
+                sharing,
+                terms,
+                own,
+                partners,
+            } => {
+                let holders = [(self.me, own)]
+                    .into_iter()
+                    .chain(partners)
+                    .map(Holder::new);
+                (
+                    sharing,
+                    self.subscribe((phone, sharing), terms, holders.collect(), replica),
+                )
+            }
+            Request::Replace {
+                sharing,
+                old,
+                new,
+                sealed,
+            } => {
+                let share = self.share_of(phone, sharing);
+                (
+                    sharing,
+                    share.and_then(|share| self.replace(share, old, (new, sealed), replica)),
+                )
+            }
+            Request::Follow {
+                sharing,
+                from,
+                newest,
+            } => {
+                let share = self.share_of(phone, sharing);
+                (
+                    sharing,
+                    share.and_then(|share| self.start_following(share, from, newest, replica)),
+                )
+            }
+            Request::Pause { sharing } => (
+                sharing,
+                self.share_of(phone, sharing)
+                    .map(|share| _ = self.pause(share)),
+            ),
+        };
+        match (outcome, self.share_of(phone, sharing)) {
+            (Ok(()), _) => {}
+            (Err(trouble), Ok(share)) if trouble.ends_sharing(true) => {
+                self.unsubscribe(share, Some(trouble))
+            }
+            (Err(trouble), _) => self.report((phone, sharing), (self.me, trouble)),
+        }
+    }
+
+    pub(super) fn share_of(
+        &self,
+        phone: PhoneId,
+        sharing: SharingNumber,
+    ) -> Result<ShareId, Trouble> {
+        let mut sharings = self.phones[&phone].sharings.iter();
+        (sharings.find_map(|(it, share)| (*it == sharing).then_some(*share)))
+            .ok_or(Trouble::Invalid)
+    }
+
+    /// Waits until `until_ms` for enough partners.
+    pub(super) fn offer_keys(&mut self, phone: PhoneId, until_ms: u64, replica: &impl Replica) {
+        let (bucket, now) = (self.phones[&phone].bucket, replica.now());
+        let (settings, held) = (
+            &replica.directories().at_time(now.unix_ms).settings,
+            held(replica, bucket),
+        );
+        let mut heard = Vec::from_iter(self.links.iter().filter_map(|(relay, link)| {
+            let is_behind =
+                (settings.shard_of(bucket)).is_none_or(|it| !link.level_shards.contains(&it));
+            let is_offered = self.hears(*relay, now.ms) && holds(replica, *relay, bucket);
+            Some((
+                *relay != self.me,
+                is_behind,
+                link.key.filter(|_| is_offered)?,
+            ))
+        }));
+        if heard.len() < settings.majority() && now.ms < until_ms {
+            self.awaiting_keys.insert(phone, until_ms);
+            return;
+        }
+        heard.sort_by_key(|(is_other, is_behind, _)| (*is_other, *is_behind));
+        let level = heard
+            .iter()
+            .filter(|(is_other, is_behind, _)| !(*is_other && *is_behind));
+        heard.truncate(
+            level
+                .count()
+                .max(limits::most_shares(replica))
+                .min(u8::MAX.into()),
+        );
+        let keys = heard.into_iter().map(|(.., key)| key).collect();
+        self.reply(phone, Reply::Keys { held, keys });
+    }
+
+    fn subscribe(
+        &mut self,
+        (phone, sharing): (PhoneId, SharingNumber),
+        terms: Terms,
+        holders: Vec<Holder>,
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let Phone {
+            bucket,
+            network,
+            ref sharings,
+            ..
+        } = self.phones[&phone];
+        let is_twice = |(index, it): (usize, &Holder)| {
+            holders[..index].iter().any(|other| other.relay == it.relay)
+        };
+        if (terms.front, terms.bucket) != ((holders.len() > 1).then_some(self.me), bucket)
+            || self.share_of(phone, sharing).is_ok()
+            || holders.len() > limits::most_shares(replica)
+            || holders.iter().enumerate().any(is_twice)
+            || holders[1..]
+                .iter()
+                .flat_map(|it| &it.sealed)
+                .any(|it| !is_seed(it))
+        {
+            return Err(Trouble::Invalid);
+        }
+        if !holds(replica, self.me, bucket) {
+            return Err(Trouble::NotReplica);
+        }
+        let directory = self.layouts.find(terms.layout, replica);
+        let answer_bytes = answer_bytes(&directory.ok_or(Trouble::Unopened)?.settings);
+        let limit = limits::subscriptions(self.most_subscriptions, replica);
+        if sharings.len() >= MAX_SHARINGS
+            || !limits::fits(
+                (self.subscribed.total, limit),
+                (self.subscribed.of(network), FEW_SUBSCRIPTIONS),
+            )
+        {
+            return Err(FULL);
+        }
+        let (share, following, fetches) = (ShareId(self.fresh_number()), Following::No, Vec::new());
+        self.subscriptions.insert(
+            share,
+            Subscription {
+                phone,
+                sharing,
+                terms,
+                answer_bytes,
+                holders,
+                following,
+                fetches,
+            },
+        );
+        self.subscribed.add(network, 1);
+        self.phone(phone).sharings.push((sharing, share));
+        self.send_shares(share);
+        Ok(())
+    }
+
+    fn replace(
+        &mut self,
+        share: ShareId,
+        old: RelayId,
+        new: (RelayId, Sealed),
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let Subscription {
+            phone,
+            sharing,
+            ref holders,
+            ref fetches,
+            ..
+        } = self.subscriptions[&share];
+        let place = |relay| holders.iter().position(|it| it.relay == relay);
+        let index = place(old)
+            .filter(|index| *index > 0)
+            .ok_or(Trouble::Invalid)?;
+        if place(new.0).is_some_and(|it| it != index) || !is_seed(&new.1) {
+            return Err(Trouble::Invalid);
+        }
+        // What the old partner has added cannot be taken out again.
+        let fetches = Vec::from_iter(
+            fetches
+                .clone()
+                .into_iter()
+                .filter_map(|it| self.take_back_fetch(it)),
+        );
+        let from = self.pause(share);
+        let old = std::mem::replace(
+            &mut self.subscription(share).holders[index],
+            Holder::new(new),
+        );
+        if old.is_sent {
+            self.outputs
+                .push(Output::Partner(old.relay, ToPartner::Close { share }));
+        }
+        self.send_shares(share);
+        from.into_iter()
+            .for_each(|from| self.follow(share, from, replica));
+        for pages in fetches {
+            self.fetch((phone, sharing), pages, replica);
+        }
+        self.begin_fetches(replica);
+        Ok(())
+    }
+
+    fn start_following(
+        &mut self,
+        share: ShareId,
+        from: u64,
+        newest: u8,
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        self.pause(share);
+        let Subscription {
+            phone,
+            sharing,
+            terms,
+            ..
+        } = self.subscriptions[&share];
+        replica.pages(terms.bucket).ok_or(Trouble::Lacking)?;
+        let held = held(replica, terms.bucket);
+        let oldest = held.pages.end.saturating_sub(newest.min(MAX_NEWEST).into());
+        let from = from.max(oldest).max(held.pages.start);
+        self.reply(
+            phone,
+            Reply::Following {
+                sharing,
+                from,
+                held,
+            },
+        );
+        self.follow(share, from, replica);
+        Ok(())
+    }
+
+    /// Forgets a subscription. The phone is told if there is a `trouble`.
+    pub(super) fn unsubscribe(&mut self, share: ShareId, trouble: Option<Trouble>) {
+        let Some(&Subscription { phone, sharing, .. }) = self.subscriptions.get(&share) else {
+            return;
+        };
+        trouble
+            .into_iter()
+            .for_each(|it| self.report((phone, sharing), (self.me, it)));
+        for holder in std::mem::take(&mut self.subscription(share).holders) {
+            if holder.is_sent {
+                self.outputs
+                    .push(Output::Partner(holder.relay, ToPartner::Close { share }));
+            }
+        }
+        self.pause(share);
+        for ticket in self.subscription(share).fetches.clone() {
+            if let Some(pages) = self.take_back_fetch(ticket) {
+                self.end_fetch((phone, sharing), pages.start..pages.start, Vec::new());
+            }
+        }
+        self.subscriptions.remove(&share);
+        self.phone(phone).sharings.retain(|(_, it)| *it != share);
+        self.subscribed.subtract(self.phones[&phone].network, 1);
+    }
+}
+
+fn held(replica: &impl Replica, bucket: Bucket) -> Held {
+    Held {
+        is_current: replica.is_current(bucket),
+        pages: replica.pages(bucket).unwrap_or_default(),
+        directory: replica.directories().latest().version,
+    }
+}
+
+fn is_seed(sealed: &Sealed) -> bool {
+    sealed.ciphertext.len() == Sealed::SEED_BYTES
+}

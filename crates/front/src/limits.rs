@@ -1,0 +1,84 @@
+//! What strangers, and other replicas, can make a relay hold and do. docs/http.md states these.
+
+use lantern_protocol::{Bucket, egress};
+use lantern_subscription::frames::{MAX_NEWEST, Request, Trouble};
+use lantern_subscription::{Sealed, answer_bytes};
+
+use crate::Replica;
+
+/// Subscriptions at one front, unless the relay is told otherwise. A city's relay has 45,000, and
+/// half as many again when two of six replicas are dead.
+pub const SUBSCRIPTIONS: usize = 80_000;
+/// A bucket's newest pages, whose tables stay in memory. Reading them is no scan.
+pub const RECENT_PAGES: u64 = 40;
+/// The part of the uplink that subscriptions may take. The rest is for the mesh and handshakes.
+pub const UPLINK_PART: f64 = 0.9;
+/// What a sealed share takes of a front's time for requests: about what opening it takes of a processor.
+pub(crate) const OPEN_US: u64 = 40;
+pub(crate) const REQUEST_US: u64 = 10;
+/// For a published page that a following starts with, however fast the uplink is.
+const LEAST_PAGE_US: u64 = 20;
+pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+
+/// Whether one more fits. The last quarter of `limit` is kept for those who hold fewer than `few`, so a
+/// carrier's or a proxy's many phones can take most of it, and no one client all.
+pub(crate) fn fits((total, limit): (usize, usize), (own, few): (usize, usize)) -> bool {
+    total < if own < few { limit } else { limit - limit / 4 }
+}
+
+/// The most shares of one sharing.
+pub(crate) fn most_shares(replica: &impl Replica) -> usize {
+    let versions = (replica.directories()).current_and_coming(replica.now().unix_ms);
+    versions
+        .map(|it| it.settings.majority())
+        .fold(2, usize::max)
+}
+
+/// What one answer takes of the uplink, in nanoseconds.
+fn answer_ns(replica: &impl Replica) -> u64 {
+    let wire_bytes = egress::with_packets(answer_bytes(&replica.directories().latest().settings));
+    (replica.uplink_kbit()).map_or(0, |kbit| wire_bytes as u64 * 8_000_000 / kbit.max(1))
+}
+
+/// No more than `most`, nor than the uplink carries if every other replica is the front of as many.
+pub(crate) fn subscriptions(most: usize, replica: &impl Replica) -> usize {
+    let in_force = replica.directories().at_time(replica.now().unix_ms);
+    let each_ns = most_shares(replica) as u64 * answer_ns(replica);
+    let carried = (1_000_000 * in_force.settings.page_gap_ms()).checked_div(each_ns);
+    carried.map_or(most, |carried| {
+        most.min((UPLINK_PART * carried as f64) as usize)
+    })
+}
+
+/// What one share's answer for a published page takes of a front's time for requests. It goes among the
+/// answers for new pages, so all of those together get half of the uplink at most.
+pub(crate) fn newest_page_us(replica: &impl Replica) -> u64 {
+    LEAST_PAGE_US.max(2 * most_shares(replica) as u64 * answer_ns(replica) / 1000)
+}
+
+/// A front takes requests no faster than these times add up, from one network after another.
+pub fn request_us(request: &Request, bucket: Bucket, replica: &impl Replica) -> u64 {
+    REQUEST_US
+        + match request {
+            Request::Subscribe { partners, .. } => OPEN_US * (1 + partners.len() as u64),
+            Request::Replace { .. } => OPEN_US + newest_page_us(replica),
+            Request::Follow { from, newest, .. } => {
+                let back = replica
+                    .pages(bucket)
+                    .map_or(0, |held| held.end.saturating_sub(*from));
+                back.min(MAX_NEWEST.min(*newest).into()) * newest_page_us(replica)
+            }
+            Request::Keys => newest_page_us(replica) / 2,
+            Request::Pause { .. } | Request::Fetch { .. } | Request::End { .. } => 0,
+        }
+}
+
+/// No honest request is longer: a long share under the widest layout, and a seed for each partner.
+pub fn request_bytes(replica: &impl Replica) -> usize {
+    let laid_out = replica
+        .directories()
+        .iter()
+        .filter(|it| it.layout.is_some());
+    let channels = laid_out.map(|it| it.settings.pace).max().unwrap_or(0);
+    Sealed::long_bytes(channels) + 256 * most_shares(replica)
+}

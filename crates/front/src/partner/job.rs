@@ -1,0 +1,147 @@
+//! The partner's heavy work, which runs away from its state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lantern_protocol::{BodyHash, Bucket, CertifiedPage, Directories, Header, SignedDirectory};
+use lantern_subscription::frames::Trouble;
+use lantern_subscription::partner_frames::{ShareId, Ticket};
+use lantern_subscription::{Sealed, SealingKey, Share, Table, Terms};
+
+/// A front's link, under a number that the next link from that front does not have.
+pub(super) type LinkId = u64;
+
+/// A kind of work. The kinds may run at once, but each only one job at a time, or answers would pass each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// New pages, for those who follow.
+    New,
+    /// Opening sealed shares.
+    Opening,
+    /// Fetches of the pages whose tables are worth keeping in memory.
+    Recent,
+    /// Scans of the disk.
+    Old,
+}
+
+/// A certified page, ready for sums.
+pub struct Prepared {
+    header: Header,
+    /// `None` at the whole pace.
+    table: Option<Table>,
+}
+
+pub struct Job(pub(super) Work);
+
+pub(super) enum Work {
+    Open(LinkId, Vec<Unopened>),
+    /// Readers are in order of their links.
+    Sum(Bucket, u64, Vec<(Reader, Arc<Share>)>),
+}
+
+pub(super) struct Unopened {
+    pub id: ShareId,
+    pub terms: Terms,
+    pub sealed: Sealed,
+    pub key: Arc<SealingKey>,
+    /// A version with the layout of the terms.
+    pub directory: SignedDirectory,
+}
+
+pub(super) type Reader = (LinkId, Ticket);
+
+pub struct Done(pub(super) Outcome);
+
+pub(super) enum Outcome {
+    Opened(LinkId, Vec<(Unopened, Option<Share>)>),
+    Summed {
+        bucket: Bucket,
+        page: u64,
+        sums: Option<Sums>,
+        refused: Vec<(Reader, Trouble)>,
+    },
+}
+
+pub(super) struct Sums {
+    pub facts: (Header, BodyHash),
+    pub readers: Vec<Reader>,
+    pub answers: Bytes,
+}
+
+impl Lane {
+    /// The most urgent first.
+    pub const ALL: [Self; 4] = [Self::New, Self::Opening, Self::Recent, Self::Old];
+}
+
+impl Prepared {
+    /// From the wire form of a page in the relay's own replica. `None` if it is damaged or void.
+    pub fn of(page: Bytes, directories: &Directories) -> Option<Self> {
+        let page = CertifiedPage::decode(page).ok()?.page;
+        let (header, directory) = (page.header, directories.version(page.header.directory)?);
+        let shard = directory.settings.shard_of(header.bucket)?;
+        if directories.is_void(shard, header.number, header.directory) {
+            return None;
+        }
+        let table = match directory.layout {
+            Some(_) => Some(Table::of(&page, directory)?),
+            None => None,
+        };
+        Some(Self { header, table })
+    }
+}
+
+impl Job {
+    /// `prepare` gives a page, or `None` if the relay lacks it. Nothing is ever answered for such a page.
+    pub fn run(self, prepare: impl FnOnce(Bucket, u64) -> Option<Arc<Prepared>>) -> Done {
+        Done(match self.0 {
+            Work::Open(link, unopened) => {
+                let open = |it: Unopened| {
+                    let share = it.key.open(&it.directory, &it.terms, &it.sealed);
+                    (it, share)
+                };
+                Outcome::Opened(link, unopened.into_iter().map(open).collect())
+            }
+            Work::Sum(bucket, page, readers) => {
+                let (sums, refused) = sum(prepare(bucket, page).as_deref(), &readers);
+                Outcome::Summed {
+                    bucket,
+                    page,
+                    sums,
+                    refused,
+                }
+            }
+        })
+    }
+}
+
+fn sum(
+    page: Option<&Prepared>,
+    readers: &[(Reader, Arc<Share>)],
+) -> (Option<Sums>, Vec<(Reader, Trouble)>) {
+    let table = page.and_then(|it| it.table.as_ref());
+    let trouble = page.map_or(Trouble::Lacking, |Prepared { header, .. }| {
+        Trouble::OtherLayout {
+            page: header.number.0,
+            directory: header.directory,
+        }
+    });
+    let (mut answered, mut shares, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+    for (reader, share) in readers {
+        if table.is_some_and(|it| it.answers(share)) {
+            answered.push(*reader);
+            shares.push(&**share);
+        } else {
+            refused.push((*reader, trouble));
+        }
+    }
+    let sums = table.filter(|_| !shares.is_empty()).map(|table| {
+        let mut answers = vec![0; shares.len() * table.answer_bytes()];
+        table.add_answers(&shares, &mut answers);
+        Sums {
+            facts: (*table.header(), table.body_hash()),
+            readers: answered,
+            answers: answers.into(),
+        }
+    });
+    (sums, refused)
+}

@@ -1,0 +1,531 @@
+//! Holds shares for fronts, its own relay's among them, and decides which page to answer next.
+//!
+//! Readings wait at the page that they need, and one job answers all that are there, whichever fronts they
+//! came from. So a new page is one batch, and a scan takes along those that it passes.
+
+mod client;
+mod job;
+mod keys;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use lantern_protocol::{Bucket, Identity, RelayId};
+use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Trouble};
+use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, ToFront, ToPartner};
+use lantern_subscription::{Sealed, Share, Terms};
+use rand::CryptoRng;
+
+use crate::limits::{self, FULL, OPEN_US, RECENT_PAGES};
+use crate::replica::{Layouts, Replica, holds};
+use client::{Client, Held, Reading, Spot};
+pub use job::{Done, Job, Lane, Prepared};
+use job::{LinkId, Outcome, Reader, Sums, Unopened, Work};
+use keys::Keyring;
+
+const HERE_EVERY_MS: u64 = 500;
+const SWEEP_EVERY_MS: u64 = 10_000;
+/// A fetch waits this long for a page that its front had first.
+const PAGE_WAIT_MS: u64 = 1000;
+/// How far from this relay's next page a following may start.
+const FOLLOW_WITHIN: u64 = 16;
+/// How far a front may run ahead of the time that its requests take. An honest one takes them no faster.
+const AT_ONCE_US: u64 = 20_000_000;
+const OPENS_IN_A_JOB: usize = 32;
+
+pub struct Partner {
+    me: RelayId,
+    identity: Identity,
+    most_subscriptions: usize,
+    keys: Keyring,
+    layouts: Layouts,
+    links: BTreeMap<RelayId, LinkId>,
+    links_begun: LinkId,
+    clients: BTreeMap<LinkId, Client>,
+    /// When each front's requests will have had their time. It outlasts a link.
+    paid_at_us: BTreeMap<RelayId, u64>,
+    /// Some of these readings may have ended.
+    spots: BTreeMap<Spot, Vec<Reader>>,
+    /// The spots of followings whose page is here.
+    due: VecDeque<Spot>,
+    /// Fetches of pages that are not all here, each with the time at which it gives up.
+    early: Vec<(Reader, u64)>,
+    /// The link that each lane served last.
+    served: [LinkId; Lane::ALL.len()],
+    here_at_ms: u64,
+    sweep_at_ms: u64,
+    refusals: u64,
+    outputs: Vec<(RelayId, ToFront)>,
+}
+
+impl Partner {
+    /// One front may have it hold `most_subscriptions` shares, and all together a majority's worth of that.
+    pub fn new(me: RelayId, identity: Identity, most_subscriptions: usize) -> Self {
+        Self {
+            me,
+            identity,
+            most_subscriptions,
+            keys: Keyring::default(),
+            layouts: Layouts::default(),
+            links: BTreeMap::new(),
+            links_begun: 0,
+            clients: BTreeMap::new(),
+            paid_at_us: BTreeMap::new(),
+            spots: BTreeMap::new(),
+            due: VecDeque::new(),
+            early: Vec::new(),
+            served: Default::default(),
+            here_at_ms: 0,
+            sweep_at_ms: 0,
+            refusals: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Those that it holds for other fronts.
+    pub fn shares(&self) -> usize {
+        let others = self.clients.values().filter(|it| it.front != self.me);
+        others.map(|it| it.shares.len()).sum()
+    }
+
+    /// Since the start, for being at a limit.
+    pub fn refusals(&self) -> u64 {
+        self.refusals
+    }
+
+    /// Frames to send, in order.
+    pub fn poll(&mut self) -> Vec<(RelayId, ToFront)> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// There is a new link to a relay that has proved to be `front`.
+    pub fn handle_linked(&mut self, front: RelayId, replica: &impl Replica) {
+        self.handle_unlinked(front);
+        self.links_begun += 1;
+        self.links.insert(front, self.links_begun);
+        self.clients.insert(self.links_begun, Client::new(front));
+        self.say_here(front, replica);
+    }
+
+    pub fn handle_unlinked(&mut self, front: RelayId) {
+        (self.links.remove(&front)).and_then(|link| self.clients.remove(&link));
+    }
+
+    pub fn handle_frame(&mut self, front: RelayId, frame: ToPartner, replica: &impl Replica) {
+        let Some(link) = self.links.get(&front).copied() else {
+            return;
+        };
+        match frame {
+            ToPartner::Heard => {}
+            ToPartner::Close { share } => self.client(link).close(share),
+            ToPartner::Cancel { ticket } => self.client(link).cancel(ticket),
+            ToPartner::Open {
+                share,
+                terms,
+                sealed,
+            } => {
+                if let Err(trouble) = self.open((link, share), terms, sealed, replica) {
+                    self.drop_share(link, share, trouble);
+                }
+            }
+            ToPartner::Read {
+                ticket,
+                share,
+                pages,
+            } => {
+                if let Err(trouble) = self.read((link, ticket), share, pages, replica) {
+                    self.stop((link, ticket), trouble);
+                }
+            }
+        }
+    }
+
+    /// The bucket has a new page.
+    pub fn handle_page(&mut self, bucket: Bucket, replica: &impl Replica) {
+        let end = replica.pages(bucket).map_or(0, |held| held.end);
+        for (spot, _) in self
+            .spots
+            .range((Lane::New, bucket, 0)..(Lane::New, bucket, end))
+        {
+            if !self.due.contains(spot) {
+                self.due.push_back(*spot);
+            }
+        }
+    }
+
+    /// Call it first, and then about ten times a second.
+    pub fn handle_time(&mut self, replica: &impl Replica, rng: &mut impl CryptoRng) {
+        let now = replica.now();
+        let has_erased_key = self.keys.rotate((self.me, &self.identity), replica, rng);
+        // A replica that catches up gets pages without publishing each.
+        for bucket in 0..replica.directories().latest().settings.buckets {
+            let spots = (Lane::New, Bucket(bucket), 0)..(Lane::New, Bucket(bucket), NO_END);
+            if self.spots.range(spots).next().is_some() {
+                self.handle_page(Bucket(bucket), replica);
+            }
+        }
+        for (reader, until_ms) in std::mem::take(&mut self.early) {
+            self.place(reader, until_ms, replica);
+        }
+        if now.ms >= self.here_at_ms {
+            self.here_at_ms = now.ms + HERE_EVERY_MS;
+            for front in Vec::from_iter(self.links.keys().copied()) {
+                self.say_here(front, replica);
+            }
+        }
+        if has_erased_key || now.ms >= self.sweep_at_ms {
+            self.sweep_at_ms = now.ms + SWEEP_EVERY_MS;
+            self.sweep();
+        }
+    }
+
+    /// A quick look. If it is false, [`Self::take_job`] has none.
+    pub fn may_have_job(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::New => !self.due.is_empty(),
+            Lane::Opening => self.clients.values().any(|it| !it.unopened.is_empty()),
+            _ => (self.spots.range((lane, Bucket(0), 0)..).next())
+                .is_some_and(|(it, _)| it.0 == lane),
+        }
+    }
+
+    /// Give its result to [`Self::handle_done`] before taking the lane's next.
+    pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
+        loop {
+            let spot = match lane {
+                Lane::Opening => return self.take_sealed(),
+                Lane::New => self.due.pop_front()?,
+                Lane::Recent | Lane::Old => self.in_turn(lane).into_iter().find_map(|link| {
+                    self.served[lane as usize] = link;
+                    let client = self.clients.get_mut(&link)?;
+                    client.first_fetch(lane, |spot| self.spots.contains_key(spot))
+                })?,
+            };
+            let readers = self.take_readers(spot);
+            if !readers.is_empty() {
+                return Some(Job(Work::Sum(spot.1, spot.2, readers)));
+            }
+        }
+    }
+
+    pub fn handle_done(&mut self, Done(outcome): Done, replica: &impl Replica) {
+        match outcome {
+            Outcome::Opened(link, shares) => {
+                for (
+                    Unopened {
+                        id, terms, sealed, ..
+                    },
+                    share,
+                ) in shares
+                {
+                    let held = (self.clients.get_mut(&link)).and_then(|it| it.shares.get_mut(&id));
+                    // A front may have given that name to another share meanwhile.
+                    match (
+                        held.filter(|it| {
+                            (it.terms, it.key) == (terms, sealed.key) && it.share.is_none()
+                        }),
+                        share,
+                    ) {
+                        (None, _) => {}
+                        (Some(_), None) => self.drop_share(link, id, Trouble::Unopened),
+                        (Some(held), Some(share)) => {
+                            held.share = Some(share.into());
+                            for ticket in held.tickets.clone() {
+                                self.place(
+                                    (link, ticket),
+                                    replica.now().ms + PAGE_WAIT_MS,
+                                    replica,
+                                );
+                            }
+                        }
+                    }
+                }
+            }
+            Outcome::Summed {
+                bucket,
+                page,
+                sums,
+                refused,
+            } => {
+                let first = replica.pages(bucket).map_or(0, |held| held.start);
+                for (reader, trouble) in refused {
+                    self.stop(
+                        reader,
+                        if page < first {
+                            Trouble::Pruned { first }
+                        } else {
+                            trouble
+                        },
+                    );
+                }
+                sums.into_iter().for_each(|sums| self.send(page, sums));
+                self.handle_page(bucket, replica);
+            }
+        }
+    }
+
+    fn client(&mut self, link: LinkId) -> &mut Client {
+        self.clients.get_mut(&link).expect("each link has one")
+    }
+
+    fn open(
+        &mut self,
+        (link, id): (LinkId, ShareId),
+        terms: Terms,
+        sealed: Sealed,
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let client @ &Client { front, .. } = &self.clients[&link];
+        let is_too_long = front != self.me && sealed.ciphertext.len() != Sealed::SEED_BYTES;
+        if terms.front.unwrap_or(self.me) != front || is_too_long || client.shares.contains_key(&id)
+        {
+            return Err(Trouble::Invalid);
+        }
+        if !holds(replica, self.me, terms.bucket) || !holds(replica, front, terms.bucket) {
+            return Err(Trouble::NotReplica);
+        }
+        let key = self.keys.find(sealed.key).ok_or(Trouble::Unopened)?.clone();
+        let directory = self
+            .layouts
+            .find(terms.layout, replica)
+            .ok_or(Trouble::Unopened)?
+            .clone();
+        let each = limits::subscriptions(self.most_subscriptions, replica);
+        let (limit, own) = (each * limits::most_shares(replica), client.shares.len());
+        let total = self.clients.values().map(|it| it.shares.len()).sum();
+        if own.max(client.unopened.len()) >= self.most_subscriptions
+            || !limits::fits((total, limit), (own, limit / self.clients.len()))
+        {
+            return Err(FULL);
+        }
+        self.charge(front, OPEN_US, replica.now().ms)?;
+        let (client, share, tickets) = (self.client(link), None, Vec::new());
+        client.shares.insert(
+            id,
+            Held {
+                terms,
+                key: sealed.key,
+                share,
+                tickets,
+            },
+        );
+        client.unopened.push_back(Unopened {
+            id,
+            terms,
+            sealed,
+            key,
+            directory,
+        });
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        reader @ (link, ticket): Reader,
+        share: ShareId,
+        pages: Range<u64>,
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let (client, now_ms) = (&self.clients[&link], replica.now().ms);
+        let held = client.shares.get(&share).ok_or(Trouble::Unopened)?;
+        let (bucket, follows) = (held.terms.bucket, pages.end == NO_END);
+        if pages.is_empty()
+            || !follows && pages.end - pages.start > MAX_FETCH_PAGES
+            || held.tickets.len() > MAX_FETCHES
+            || client.readings.contains_key(&ticket)
+            || follows && (held.tickets.iter()).any(|it| client.readings[it].lane == Lane::New)
+        {
+            return Err(Trouble::Invalid);
+        }
+        let end = replica.pages(bucket).ok_or(Trouble::Lacking)?.end;
+        let back = end.saturating_sub(pages.start);
+        let (lane, time_us) = match follows {
+            true if pages.start.abs_diff(end) > FOLLOW_WITHIN => return Err(Trouble::Lacking),
+            true => (Lane::New, back * limits::newest_page_us(replica)),
+            false if back <= RECENT_PAGES => (Lane::Recent, 0),
+            false => (Lane::Old, 0),
+        };
+        self.charge(client.front, limits::REQUEST_US + time_us, now_ms)?;
+        let client = self.client(link);
+        client.readings.insert(
+            ticket,
+            Reading {
+                share,
+                lane,
+                bucket,
+                pages,
+            },
+        );
+        client
+            .shares
+            .entry(share)
+            .and_modify(|it| it.tickets.push(ticket));
+        self.place(reader, now_ms + PAGE_WAIT_MS, replica);
+        Ok(())
+    }
+
+    fn charge(&mut self, front: RelayId, time_us: u64, now_ms: u64) -> Result<(), Trouble> {
+        let (paid_at_us, now_us) = (self.paid_at_us.entry(front).or_default(), 1000 * now_ms);
+        if *paid_at_us > now_us + AT_ONCE_US {
+            return Err(FULL);
+        }
+        *paid_at_us = now_us.max(*paid_at_us) + time_us;
+        Ok(())
+    }
+
+    /// Puts a reading at its first page, once its share is open.
+    fn place(
+        &mut self,
+        reader @ (link, ticket): Reader,
+        until_ms: u64,
+        replica: &impl Replica,
+    ) -> Option<()> {
+        let client = self.clients.get_mut(&link)?;
+        let reading = client.readings.get(&ticket)?;
+        client.shares.get(&reading.share)?.share.as_ref()?;
+        let spot @ (lane, bucket, _) = reading.spot();
+        if lane != Lane::New {
+            if (replica.pages(bucket)).is_none_or(|held| held.end < reading.pages.end) {
+                match replica.now().ms < until_ms {
+                    true => self.early.push((reader, until_ms)),
+                    false => self.stop(reader, Trouble::Lacking),
+                }
+                return None;
+            }
+            client.fetches.entry(lane).or_default().push_back(ticket);
+        }
+        self.spots.entry(spot).or_default().push(reader);
+        (lane == Lane::New).then(|| self.handle_page(bucket, replica))
+    }
+
+    /// All links, starting after the one that the lane served last.
+    fn in_turn(&self, lane: Lane) -> Vec<LinkId> {
+        let next = self.served[lane as usize] + 1;
+        let clients = self.clients.range(next..).chain(self.clients.range(..next));
+        clients.map(|(link, _)| *link).collect()
+    }
+
+    fn take_sealed(&mut self) -> Option<Job> {
+        let mut links = self.in_turn(Lane::Opening).into_iter();
+        let link = links.find(|link| !self.clients[link].unopened.is_empty())?;
+        self.served[Lane::Opening as usize] = link;
+        let Client {
+            shares, unopened, ..
+        } = self.client(link);
+        let first = unopened.drain(..OPENS_IN_A_JOB.min(unopened.len()));
+        Some(Job(Work::Open(
+            link,
+            first.filter(|it| shares.contains_key(&it.id)).collect(),
+        )))
+    }
+
+    fn take_readers(&mut self, spot @ (lane, bucket, page): Spot) -> Vec<(Reader, Arc<Share>)> {
+        let mut waiting = self.spots.remove(&spot).unwrap_or_default();
+        waiting.sort();
+        let mut readers = Vec::with_capacity(waiting.len());
+        waiting.retain(|reader @ (link, ticket)| {
+            let client = self.clients.get_mut(link);
+            client
+                .and_then(|it| it.advance(*ticket, spot))
+                .is_some_and(|(share, goes_on)| {
+                    readers.push((*reader, share));
+                    goes_on
+                })
+        });
+        if !waiting.is_empty() {
+            self.spots
+                .entry((lane, bucket, page + 1))
+                .or_default()
+                .append(&mut waiting);
+        }
+        readers
+    }
+
+    fn send(
+        &mut self,
+        page: u64,
+        Sums {
+            facts,
+            readers,
+            mut answers,
+        }: Sums,
+    ) {
+        let each = answers.len() / readers.len();
+        let links = readers.chunk_by(|one, other| one.0 == other.0);
+        for readers in links.flat_map(|it| it.chunks(MAX_BATCH)) {
+            let answers = answers.split_to(readers.len() * each);
+            if let Some(&Client { front, .. }) = self.clients.get(&readers[0].0) {
+                let facts = Some(facts).filter(|_| front == self.me);
+                let tickets = readers.iter().map(|(_, ticket)| *ticket).collect();
+                self.outputs.push((
+                    front,
+                    ToFront::Batch(Batch {
+                        page,
+                        facts,
+                        tickets,
+                        answers,
+                    }),
+                ));
+            }
+        }
+    }
+
+    fn stop(&mut self, (link, ticket): Reader, trouble: Trouble) {
+        if let Some(client) = self.clients.get_mut(&link) {
+            client.cancel(ticket);
+            self.refusals += u64::from(trouble == FULL);
+            self.outputs
+                .push((client.front, ToFront::Stopped { ticket, trouble }));
+        }
+    }
+
+    fn drop_share(&mut self, link: LinkId, share: ShareId, trouble: Trouble) {
+        self.client(link).close(share);
+        self.refusals += u64::from(trouble == FULL);
+        self.outputs.push((
+            self.clients[&link].front,
+            ToFront::Dropped { share, trouble },
+        ));
+    }
+
+    fn say_here(&mut self, front: RelayId, replica: &impl Replica) {
+        let directory = replica.directories().at_time(replica.now().unix_ms);
+        let shards = (directory.shards_held_by(front)).filter_map(|shard| {
+            let bucket = directory.settings.buckets_of(shard).next()?;
+            Some((shard, replica.pages(bucket)?.end))
+        });
+        if let Some(key) = self.keys.newest() {
+            let shards = shards.take(u8::MAX.into()).collect();
+            self.outputs.push((front, ToFront::Here { key, shards }));
+        }
+    }
+
+    /// Erases expired shares, and forgets readings that have ended.
+    fn sweep(&mut self) {
+        let expired = self.clients.iter().flat_map(|(link, client)| {
+            let expired = (client.shares.iter()).filter(|(_, it)| self.keys.find(it.key).is_none());
+            expired.map(|(share, _)| (*link, *share))
+        });
+        for (link, share) in Vec::from_iter(expired) {
+            self.drop_share(link, share, Trouble::Expired);
+        }
+        self.spots.retain(|_, readers| {
+            readers.retain(|(link, ticket)| {
+                (self.clients.get(link)).is_some_and(|it| it.readings.contains_key(ticket))
+            });
+            readers.sort();
+            readers.dedup();
+            !readers.is_empty()
+        });
+        for Client {
+            fetches, readings, ..
+        } in self.clients.values_mut()
+        {
+            let mut seen = BTreeSet::new();
+            for fetches in fetches.values_mut() {
+                fetches.retain(|ticket| readings.contains_key(ticket) && seen.insert(*ticket));
+            }
+        }
+    }
+}

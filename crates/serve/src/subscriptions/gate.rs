@@ -1,0 +1,57 @@
+//! Lets requests through no faster than the front can afford them, from one network after another.
+
+use std::time::Duration;
+
+use lantern_feed::Network;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// Networks that share one wait as one.
+const QUEUES: usize = 4096;
+/// How far requests may run ahead of their time.
+const AT_ONCE: Duration = Duration::from_millis(500);
+
+/// Its locks are fair, and only the first of each network's requests waits for the second.
+pub(super) struct Gate {
+    networks: Vec<Mutex<()>>,
+    paid_at: Mutex<Instant>,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self {
+            networks: (0..QUEUES).map(|_| Mutex::default()).collect(),
+            paid_at: Instant::now().into(),
+        }
+    }
+}
+
+impl Gate {
+    pub async fn pass(&self, network: Network, cost: Duration) {
+        let _first_of_its_network = self.networks[network.0 as usize % QUEUES].lock().await;
+        let mut paid_at = self.paid_at.lock().await;
+        if *paid_at > Instant::now() + AT_ONCE {
+            sleep_until(*paid_at - AT_ONCE).await;
+        }
+        *paid_at = Instant::now().max(*paid_at) + cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_network_with_many_requests_holds_up_no_other() {
+        let (gate, passed) = (Gate::default(), parking_lot::Mutex::new(Vec::new()));
+        let ask = async |network| {
+            gate.pass(Network(network), Duration::ZERO).await;
+            passed.lock().push(network);
+        };
+        let busy = gate.paid_at.lock().await;
+        tokio::join!(biased; join_all([0, 0, 0, 0, 1, 2].map(ask)), async { drop(busy) });
+        assert_eq!(*passed.lock(), [0, 1, 2, 0, 0, 0]);
+    }
+}

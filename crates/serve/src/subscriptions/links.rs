@@ -1,0 +1,234 @@
+//! The links between fronts and partners: one each way between any two replicas of a shard.
+//!
+//! The partner dials. So TLS proves the front to it, and its batches leave by a socket whose buffer
+//! grows with the path, which an accepted one's does not. It proves itself with a signature that only
+//! that front sees, and no other takes.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{CONNECTION, HOST, UPGRADE};
+use hyper::{HeaderMap, Request};
+use hyper_util::rt::TokioIo;
+use lantern_feed::Refusal;
+use lantern_front::{Replica, fellow_replicas};
+use lantern_link::{dial, tls};
+use lantern_protocol::{RelayEntry, RelayId, Signature};
+use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
+use lantern_subscription::wire::Frame;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::desk::Desk;
+use super::outbox::{Outbox, Peer, read_frame, switch};
+use crate::admission::Place;
+
+/// The partner's id, a space, and its signature of the front's key in hex.
+const PARTNER_HEADER: &str = "lantern-partner";
+const PURPOSE: &str = "partner of this front";
+const REDIAL_AFTER: Duration = Duration::from_millis(500);
+/// A new link has the front ask again for all that the partner owes.
+const RELINK_AFTER_MS: u64 = 250;
+const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// Each side speaks twice a second.
+const SILENCE_LIMIT: Duration = Duration::from_secs(6);
+const OWN_BUFFER_BYTES: usize = 256 << 10;
+
+/// Links the relay's own front and partner, and dials each other front for as long as the directory says.
+pub(super) async fn keep(desk: Arc<Desk>) {
+    let (one, other) = tokio::io::duplex(OWN_BUFFER_BYTES);
+    tokio::spawn(be_front(desk.clone(), desk.me, one));
+    tokio::spawn(be_partner(desk.clone(), desk.me, other));
+    let mut dialled = HashMap::<RelayId, (String, JoinHandle<()>)>::new();
+    loop {
+        let now = desk.moment();
+        let fellows = fellow_replicas(now.directories(), desk.me, now.now().unix_ms);
+        let is_outdated = |id: &_, (address, _): &mut (String, _)| {
+            fellows
+                .get(id)
+                .is_none_or(|it| it.public_address != *address)
+        };
+        for (id, (_, dialling)) in dialled.extract_if(is_outdated) {
+            dialling.abort();
+            desk.front(|front, _| front.links.get(&id).map(|link| link.close()));
+        }
+        for (id, front) in fellows {
+            let dial = || {
+                (
+                    front.public_address.clone(),
+                    tokio::spawn(keep_dialling(desk.clone(), front.clone())),
+                )
+            };
+            dialled.entry(id).or_insert_with(dial);
+        }
+        sleep(REDIAL_AFTER).await;
+    }
+}
+
+/// The fellow replica that made this request.
+pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<RelayId, Refusal> {
+    let now = desk.moment();
+    let prove = || {
+        let (id, signature) = headers
+            .get(PARTNER_HEADER)?
+            .to_str()
+            .ok()?
+            .split_once(' ')?;
+        let signature = Signature(hex::FromHex::from_hex(signature).ok()?);
+        let partner = *fellow_replicas(now.directories(), desk.me, now.now().unix_ms)
+            .get(&id.parse().ok()?)?;
+        (partner.card.signing)
+            .verifies(PURPOSE, &desk.identity.public_key().0, &signature)
+            .then_some(partner.id)
+    };
+    let partner = prove().ok_or(Refusal::NotFound(
+        "only a replica of one of this relay's shards is its partner",
+    ))?;
+    let mut linked_at_ms = desk.linked_at_ms.lock();
+    if (linked_at_ms.get(&partner)).is_some_and(|at_ms| now.now().ms < at_ms + RELINK_AFTER_MS) {
+        return Err(Refusal::Overloaded);
+    }
+    linked_at_ms.insert(partner, now.now().ms);
+    Ok(partner)
+}
+
+pub(super) async fn accept(
+    desk: Arc<Desk>,
+    partner: RelayId,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    _place: Place,
+) -> io::Result<()> {
+    switch(&mut stream).await?;
+    be_front(desk, partner, stream).await
+}
+
+async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
+    loop {
+        let linked = async {
+            let stream = timeout(HANDSHAKE_LIMIT, dial(&desk, &front)).await??;
+            be_partner(desk.clone(), front.id, stream).await
+        };
+        if let Err(error) = linked.await {
+            tracing::debug!(relay = %front.id, %error, "no link to a front");
+        }
+        sleep(REDIAL_AFTER).await;
+    }
+}
+
+async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
+    let socket = dial::tcp(&front.public_address, None, CONNECT_LIMIT).await?;
+    let connector = TlsConnector::from(tls::anonymous_client(front.card.signing));
+    let stream = TokioIo::new(connector.connect(tls::server_name(), socket).await?);
+    let signature = hex::encode(desk.identity.sign(PURPOSE, &front.card.signing.0).0);
+    let request = Request::get("/v1/partner")
+        .header(HOST, "lantern")
+        .header(CONNECTION, "upgrade")
+        .header(UPGRADE, lantern_subscription::frames::UPGRADE)
+        .header(PARTNER_HEADER, format!("{} {signature}", desk.me));
+    let request = request.body(String::new()).map_err(io::Error::other)?;
+    let upgrade = async {
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        let upgraded = async { hyper::upgrade::on(sender.send_request(request).await?).await };
+        tokio::try_join!(upgraded, connection.with_upgrades())
+    };
+    Ok(TokioIo::new(upgrade.await.map_err(io::Error::other)?.0))
+}
+
+async fn be_front(
+    desk: Arc<Desk>,
+    partner: RelayId,
+    stream: impl AsyncRead + AsyncWrite,
+) -> io::Result<()> {
+    let outbox = outbox_to(&desk, partner);
+    desk.front(|front, now| {
+        (front.links.insert(partner, outbox.clone())).inspect(|earlier| earlier.close());
+        front.handle_linked(partner, now);
+    });
+    let _unlink = OnDrop(|| {
+        desk.front(|front, _| {
+            if front.is_link(partner, &outbox) {
+                front.links.remove(&partner);
+                front.handle_unlinked(partner);
+            }
+        });
+    });
+    carry(stream, &outbox, |frame| {
+        desk.front(|front, now| {
+            front
+                .is_link(partner, &outbox)
+                .then(|| front.handle_frame(partner, frame, now))
+        });
+    })
+    .await
+}
+
+async fn be_partner(
+    desk: Arc<Desk>,
+    front: RelayId,
+    stream: impl AsyncRead + AsyncWrite,
+) -> io::Result<()> {
+    let outbox = outbox_to(&desk, front);
+    desk.partner(|partner, now| {
+        partner.links.insert(front, outbox.clone());
+        partner.handle_linked(front, now);
+    });
+    let _unlink = OnDrop(|| {
+        desk.partner(|partner, _| {
+            if partner.is_link(front, &outbox) {
+                partner.links.remove(&front);
+                partner.handle_unlinked(front);
+            }
+        });
+    });
+    carry(stream, &outbox, |frame| {
+        desk.partner(|partner, now| partner.handle_frame(front, frame, now))
+    })
+    .await
+}
+
+fn outbox_to(desk: &Desk, relay: RelayId) -> Arc<Outbox> {
+    Arc::new(Outbox::new(if relay == desk.me {
+        Peer::Itself
+    } else {
+        Peer::Replica
+    }))
+}
+
+async fn carry<T: Frame>(
+    stream: impl AsyncRead + AsyncWrite,
+    outbox: &Outbox,
+    handle: impl Fn(T),
+) -> io::Result<()> {
+    let (mut reading, writing) = tokio::io::split(stream);
+    let limit = if outbox.peer == Peer::Itself {
+        Duration::MAX
+    } else {
+        SILENCE_LIMIT
+    };
+    let listen = async {
+        loop {
+            let frame = async {
+                let kind = reading.read_u8().await?;
+                read_frame(&mut reading, kind, MAX_FRAME_BYTES).await
+            };
+            handle(timeout(limit, frame).await??);
+        }
+    };
+    tokio::select! {
+        ended = outbox.write_to(writing, drop) => ended,
+        ended = listen => ended,
+    }
+}
+
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}

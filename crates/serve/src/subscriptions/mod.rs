@@ -1,0 +1,257 @@
+//! Sockets and threads around [`lantern_front`], which decides.
+//!
+//! A page goes from `work`, which computes answers, over `links` to each front, and from there to each
+//! `phone`. Every step has a thread of its own, which whole reads and handshakes never use, and all
+//! that is sent waits only for the `pacer`. No share, sealed or open, is stored or logged.
+
+mod desk;
+mod gate;
+mod links;
+mod outbox;
+mod pacer;
+mod phone;
+mod work;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::HeaderMap;
+use lantern_feed::Refusal;
+use lantern_protocol::{Bucket, Identity, RelayId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio_rustls::server::TlsStream;
+
+use crate::admission::Place;
+use crate::browser::WebSocket;
+use crate::shared::Shared;
+use desk::Desk;
+
+const TIME_EVERY: Duration = Duration::from_millis(100);
+const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
+
+/// None depends on what is real, or on what a share selects. All but the first two are since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscriptionCounts {
+    pub as_front: u64,
+    pub as_partner: u64,
+    /// For being at a limit.
+    pub refusals: u64,
+    /// The times that a phone was told of a silent replica.
+    pub silences: u64,
+    /// Frames sent to phones.
+    pub phone_bytes: u64,
+    /// Frames sent to other replicas.
+    pub partner_bytes: u64,
+}
+
+/// Runs nothing until a version of the directory has a layout.
+pub(crate) struct Subscriptions {
+    shared: Arc<Shared>,
+    identity: Identity,
+    limit: usize,
+    state: Mutex<State>,
+}
+
+enum State {
+    Idle,
+    Running(Running),
+    Stopped,
+}
+
+struct Running {
+    desk: Arc<Desk>,
+    news: mpsc::UnboundedSender<News>,
+    phones: Runtime,
+    links: Runtime,
+}
+
+pub(crate) enum News {
+    Published(Bucket),
+    Void(Bucket),
+}
+
+/// Who wants to leave HTTP.
+pub(crate) enum Caller {
+    Phone(Bucket, Option<WebSocket>),
+    Partner(RelayId),
+}
+
+impl Subscriptions {
+    pub fn new(shared: Arc<Shared>, identity: Identity, limit: usize) -> Self {
+        Self {
+            shared,
+            identity,
+            limit,
+            state: Mutex::new(State::Idle),
+        }
+    }
+
+    /// Partners must be linked before the first phone comes.
+    pub async fn start_when_needed(&self) {
+        while self.desk().is_err() {
+            tokio::time::sleep(5 * TIME_EVERY).await;
+        }
+    }
+
+    pub fn admit_phone(&self, bucket: Bucket, headers: &HeaderMap) -> Result<Caller, Refusal> {
+        self.desk()?;
+        self.shared.cache.source.pages(bucket)?;
+        Ok(Caller::Phone(bucket, WebSocket::asked_by(headers)))
+    }
+
+    pub fn admit_partner(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
+        links::admit(&*self.desk()?, headers).map(Caller::Partner)
+    }
+
+    /// Moves the connection to the thread for its kind.
+    pub fn take_over(
+        &self,
+        caller: Caller,
+        mut stream: Box<TlsStream<TcpStream>>,
+        place: Place,
+    ) -> io::Result<()> {
+        let State::Running(Running {
+            desk,
+            phones,
+            links,
+            ..
+        }) = &*self.state.lock()
+        else {
+            return Ok(());
+        };
+        let runtime = if matches!(caller, Caller::Partner(_)) {
+            links
+        } else {
+            phones
+        };
+        let _inside = runtime.enter();
+        let socket = stream.get_mut().0;
+        *socket = TcpStream::from_std(
+            std::os::fd::AsFd::as_fd(socket)
+                .try_clone_to_owned()?
+                .into(),
+        )?;
+        match caller {
+            Caller::Phone(bucket, None) => {
+                runtime.spawn(phone::serve(desk.clone(), bucket, stream, place))
+            }
+            Caller::Phone(bucket, Some(socket)) => runtime.spawn(phone::serve_browser(
+                desk.clone(),
+                bucket,
+                (socket, stream),
+                place,
+            )),
+            Caller::Partner(relay) => {
+                runtime.spawn(links::accept(desk.clone(), relay, stream, place))
+            }
+        };
+        Ok(())
+    }
+
+    /// It does not wait for the threads that serve.
+    pub fn tell(&self, news: News) {
+        if let State::Running(running) = &*self.state.lock() {
+            // It fails only once the server is stopping.
+            _ = running.news.send(news);
+        }
+    }
+
+    pub fn counts(&self) -> SubscriptionCounts {
+        self.desk().map(|desk| desk.counts()).unwrap_or_default()
+    }
+
+    /// Closes every connection, and erases every key and share.
+    pub fn stop(&self) {
+        if let State::Running(running) = std::mem::replace(&mut *self.state.lock(), State::Stopped)
+        {
+            running.stop();
+        }
+    }
+
+    fn desk(&self) -> Result<Arc<Desk>, Refusal> {
+        let mut state = self.state.lock();
+        if let State::Idle = *state {
+            let (directories, key) = (
+                self.shared.cache.source.directories(),
+                self.identity.public_key(),
+            );
+            directories
+                .iter()
+                .find(|it| it.layout.is_some())
+                .ok_or(NOT_LIGHT)?;
+            let me = (directories.iter().rev()).find_map(|it| it.relay_with_key(&key));
+            let desk = Desk::new(
+                self.shared.clone(),
+                (me.ok_or(NOT_LIGHT)?.id, &self.identity),
+                self.limit,
+            );
+            let running = Running::start(Arc::new(desk));
+            let running =
+                running.inspect_err(|error| tracing::warn!(%error, "cannot serve subscriptions"));
+            *state = State::Running(running.or(Err(Refusal::Overloaded))?);
+        }
+        match &*state {
+            State::Running(running) => Ok(running.desk.clone()),
+            _ => Err(NOT_LIGHT),
+        }
+    }
+}
+
+impl Running {
+    fn start(desk: Arc<Desk>) -> io::Result<Self> {
+        let runtime = |name| {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder
+                .worker_threads(1)
+                .thread_name(name)
+                .enable_all()
+                .build()
+        };
+        let (news, heard) = mpsc::unbounded_channel();
+        let running = Self {
+            desk: desk.clone(),
+            news,
+            phones: runtime("front")?,
+            links: runtime("partners")?,
+        };
+        if let Err(error) = work::start(&desk) {
+            running.stop();
+            return Err(error);
+        }
+        running.links.spawn(keep_time(desk.clone(), heard));
+        running.links.spawn(links::keep(desk));
+        Ok(running)
+    }
+
+    fn stop(self) {
+        self.desk.stop();
+        self.phones.shutdown_background();
+        self.links.shutdown_background();
+    }
+}
+
+async fn keep_time(desk: Arc<Desk>, mut news: mpsc::UnboundedReceiver<News>) {
+    let mut clock = tokio::time::interval(TIME_EVERY);
+    clock.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            Some(news) = news.recv() => match news {
+                News::Published(bucket) => {
+                    desk.partner(|partner, now| partner.handle_page(bucket, now));
+                    desk.front(|front, now| front.handle_page(bucket, now));
+                }
+                News::Void(bucket) => desk.front(|front, now| front.handle_void(bucket, now)),
+            },
+            _ = clock.tick() => {
+                desk.partner(|partner, now| partner.handle_time(now, &mut rand::rng()));
+                desk.front(|front, now| front.handle_time(now));
+            }
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Six replicas that serve subscriptions over made-up pages, for tests, fuzzing and the benchmark.
+//!
+//! A [`Simulation`] runs their real decisions on one clock, and [`serve`] starts a real server. A
+//! [`Subscriber`] checks every answer against the [`Archive`].
+
+mod archive;
+mod simulation;
+mod sockets;
+mod subscriber;
+
+pub use archive::{Archive, REPLICAS};
+pub use simulation::{Phone, Simulation};
+pub use sockets::{Connection, dial, listeners, request, serve};
+pub use subscriber::Subscriber;

@@ -1,0 +1,110 @@
+//! What strangers and a lying front can take.
+
+use lantern_subscription::frames::{MAX_FETCHES, MAX_SHARINGS, Trouble};
+use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToFront, ToPartner};
+
+use crate::scene::{Member, key, pages, shard, trouble};
+
+const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+
+#[test]
+fn one_address_gets_three_quarters_of_the_subscriptions_and_others_the_rest() {
+    let shard = &mut shard(1, 200);
+    let mut subscribe = |network| Member::subscribe(shard, [0, 1, 2, 3], network).hear(shard);
+    (0..150).for_each(|_| assert_eq!(subscribe(0), pages([])));
+    assert_eq!(subscribe(0), trouble(0, FULL));
+    (1..=50).for_each(|network| assert_eq!(subscribe(network), pages([])));
+    assert_eq!(subscribe(51), trouble(0, FULL));
+    assert_eq!(shard.fronts[0].counts().refusals, 2);
+}
+
+#[test]
+fn a_connection_has_a_limit_on_sharings_fetches_and_pages() {
+    let shard = &mut shard(200, 100);
+    let mut member = Member::subscribe(shard, [0, 1, 2, 3], 0);
+    for number in 1..=MAX_SHARINGS as u8 {
+        Member::subscribe_on(shard, (member.phone, number), [0, 1, 2, 3]);
+    }
+    assert_eq!(member.hear(shard), trouble(0, FULL));
+    member.fetch(shard, 0..129);
+    assert_eq!(member.hear(shard), trouble(0, Trouble::Invalid));
+    (0..=MAX_FETCHES).for_each(|_| member.fetch(shard, 0..1));
+    assert_eq!(member.hear(shard), (vec![0; MAX_FETCHES], vec![(0, FULL)]));
+}
+
+#[test]
+fn phones_that_never_read_fill_only_their_own_networks_room() {
+    let shard = &mut shard(128, 1000);
+    let hoard = |shard: &mut _| {
+        let member = Member::subscribe(shard, [0, 1, 2, 3], 7);
+        shard.blocked.insert(member.phone);
+        (0..MAX_FETCHES).for_each(|_| member.fetch(shard, 0..128));
+        shard.receive(member.phone);
+        shard.said.clear();
+        member.phone.1
+    };
+    let hoarders = Vec::from_iter((0..96).map(|_| hoard(shard)));
+    let [mut neighbour, mut other] =
+        [7, 8].map(|network| Member::subscribe(shard, [0, 1, 2, 3], network));
+    neighbour.fetch(shard, 0..5);
+    other.fetch(shard, 0..5);
+    assert_eq!(
+        (neighbour.hear(shard), other.hear(shard)),
+        (trouble(0, FULL), pages(0..5))
+    );
+    shard.fronts[0].handle_hang_up(hoarders[0]);
+    neighbour.fetch(shard, 0..5);
+    assert_eq!(neighbour.hear(shard), pages(0..5));
+}
+
+#[test]
+fn a_lying_front_is_refused_past_its_part_and_other_fronts_are_served() {
+    let shard = &mut shard(20, 50);
+    let (mut liar, key) = (
+        Member::subscribe(shard, [5, 1, 2, 3], 0).subscriber,
+        key(shard, 5, 1),
+    );
+    let (terms, sealed) = (
+        liar.sharing.terms(),
+        liar.seal(&shard.archive, 1, &key, &mut shard.rng),
+    );
+    for share in (100..200).map(ShareId) {
+        shard.tell_partner(
+            5,
+            1,
+            &ToPartner::Open {
+                share,
+                terms,
+                sealed: sealed.clone(),
+            },
+        );
+    }
+    shard.settle();
+    assert_eq!(
+        (shard.partners[1].shares(), shard.partners[1].refusals()),
+        (50, 51)
+    );
+    let ticket = Ticket(1);
+    for _ in 0..100_000 {
+        shard.tell_partner(5, 1, &ToPartner::Cancel { ticket });
+        shard.tell_partner(
+            5,
+            1,
+            &ToPartner::Read {
+                ticket,
+                share: ShareId(100),
+                pages: 4..NO_END,
+            },
+        );
+    }
+    assert_eq!(
+        shard.partners[1].poll().pop().unwrap().1,
+        ToFront::Stopped {
+            ticket,
+            trouble: FULL
+        }
+    );
+    let mut member = Member::following(shard);
+    shard.publish(&[]);
+    assert_eq!(member.hear(shard), pages([20]));
+}

@@ -1,0 +1,7 @@
+//! Subscriptions as a phone sees them, under faults and at the limits.
+
+mod faults;
+mod limits;
+mod reading;
+mod scene;
+mod servers;

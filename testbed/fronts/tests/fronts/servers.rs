@@ -1,0 +1,266 @@
+//! Real servers, linked over TLS on this machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{SinkExt, StreamExt};
+use lantern_fronts::{Archive, Connection, REPLICAS, Subscriber, dial, listeners, request, serve};
+use lantern_protocol::{Bucket, Identity, RelayId};
+use lantern_serve::{Limits, Server, Source};
+use lantern_subscription::SignedKey;
+use lantern_subscription::frames::{Reply, Request, Trouble};
+use lantern_subscription::wire::{Frame, framed_bytes};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_tungstenite::tungstenite::Message;
+
+const BUCKET: Bucket = Bucket(0);
+
+struct Servers {
+    archive: Arc<Archive>,
+    running: Vec<Option<Server>>,
+}
+
+struct Member {
+    connection: Connection,
+    subscriber: Subscriber,
+    keys: Vec<SignedKey>,
+}
+
+fn run(limits: Limits, test: impl AsyncFnOnce(&mut Servers)) {
+    let (listeners, addresses) = listeners();
+    let archive = Arc::new(Archive::new(&addresses, 1, 543));
+    // Each port stays taken to the end, so that no server dials another test's.
+    let start = |relay: usize| {
+        serve(
+            &archive,
+            relay,
+            listeners[relay].try_clone().unwrap(),
+            limits,
+        )
+        .unwrap()
+    };
+    let mut servers = Servers {
+        running: (0..REPLICAS).map(|it| Some(start(it))).collect(),
+        archive,
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    let test = async { tokio::time::timeout(Duration::from_secs(120), test(&mut servers)).await };
+    runtime.unwrap().block_on(test).unwrap();
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+impl Servers {
+    fn publish(&self) {
+        let number = self.archive.grow();
+        for server in self.running.iter().flatten() {
+            server.publish(BUCKET, number, self.archive.read(BUCKET, number).unwrap());
+        }
+    }
+
+    fn get(&self, relay: usize) -> &Server {
+        self.running[relay].as_ref().unwrap()
+    }
+
+    /// With relay 0 as her front and the next three as partners, from the page to come.
+    async fn follower(&self) -> Member {
+        let (archive, rng) = (&self.archive, &mut rand::rng());
+        let mut connection = Connection::open(archive, 0, BUCKET).await.unwrap();
+        let keys = connection.keys(REPLICAS).await.unwrap();
+        let mut subscriber = Subscriber::new(archive, 0, (BUCKET, Some(RelayId(0))), rng);
+        let requests = [
+            subscriber.subscribe(archive, &keys[..4], rng),
+            subscriber.follow(archive.end()),
+        ];
+        connection.send(&requests).await.unwrap();
+        while !matches!(connection.receive().await.unwrap(), Reply::Following { .. }) {}
+        Member {
+            connection,
+            subscriber,
+            keys,
+        }
+    }
+}
+
+impl Member {
+    async fn pages(&mut self, archive: &Archive, count: usize) -> Vec<u64> {
+        let mut pages = Vec::new();
+        while pages.len() < count {
+            pages.extend(
+                self.subscriber
+                    .check(archive, &self.connection.receive().await.unwrap()),
+            );
+        }
+        pages.sort();
+        pages
+    }
+}
+
+#[test]
+fn a_phone_follows_and_fetches_and_its_shares_end_with_its_connection() {
+    run(Limits::default(), async |servers| {
+        (0..200).for_each(|_| servers.publish());
+        let mut member = servers.follower().await;
+        let fetches = [128..200, 0..128].map(|it| member.subscriber.fetch(it));
+        member.connection.send(&fetches).await.unwrap();
+        (0..2).for_each(|_| servers.publish());
+        assert_eq!(
+            member.pages(&servers.archive, 202).await,
+            Vec::from_iter(0..202)
+        );
+        let [front, partner] = [0, 1].map(|it| servers.get(it).subscriptions());
+        assert_eq!((front.as_front, partner.as_partner), (1, 1));
+        assert!(front.phone_bytes > 202 * 447 && partner.partner_bytes > 202 * 430);
+        drop(member);
+        until(|| servers.get(1).subscriptions().as_partner == 0).await;
+    });
+}
+
+#[test]
+fn a_partner_that_stops_is_named_and_replaced() {
+    run(Limits::default(), async |servers| {
+        let mut member = servers.follower().await;
+        servers.running[2] = None;
+        while !matches!(
+            member.connection.receive().await.unwrap(),
+            Reply::Trouble {
+                relay: RelayId(2),
+                trouble: Trouble::Silent,
+                ..
+            }
+        ) {}
+        servers.publish();
+        let sealed = member
+            .subscriber
+            .seal(&servers.archive, 2, &member.keys[5], &mut rand::rng());
+        let replace = Request::Replace {
+            sharing: member.subscriber.number,
+            old: RelayId(2),
+            new: RelayId(5),
+            sealed,
+        };
+        member.connection.send(&[replace]).await.unwrap();
+        assert_eq!(member.pages(&servers.archive, 1).await, [0]);
+    });
+}
+
+#[test]
+fn a_websocket_carries_the_same_frames() {
+    run(Limits::default(), async |servers| {
+        (0..20).for_each(|_| servers.publish());
+        let (
+            archive,
+            Member {
+                mut subscriber,
+                keys,
+                ..
+            },
+        ) = (&servers.archive, servers.follower().await);
+        let (url, stream) = (
+            "wss://lantern/v1/buckets/0/subscription",
+            dial(archive, 0).await.unwrap(),
+        );
+        let (mut socket, _) = tokio_tungstenite::client_async(url, stream).await.unwrap();
+        for request in [
+            subscriber.subscribe(archive, &keys[..4], &mut rand::rng()),
+            subscriber.fetch(0..20),
+        ] {
+            socket
+                .send(Message::binary(request.encode()))
+                .await
+                .unwrap();
+        }
+        let mut bytes = Vec::new();
+        while framed_bytes(&bytes).is_none_or(|length| bytes.len() < length) {
+            bytes.extend(socket.next().await.unwrap().unwrap().into_data());
+        }
+        bytes.truncate(framed_bytes(&bytes).unwrap());
+        assert_eq!(
+            subscriber.check(archive, &Reply::decode(bytes.into()).unwrap()),
+            Vec::from_iter(0..20)
+        );
+    });
+}
+
+#[test]
+fn only_a_replicas_signature_for_this_front_makes_a_link() {
+    run(Limits::default(), async |servers| {
+        let (relays, stranger) = (&servers.archive.local.relays, Identity::from_seed(&[9; 32]));
+        let status = async |signer: &Identity, front: usize| {
+            let signature = signer.sign("partner of this front", &relays[front].public_key().0);
+            let header = format!("lantern-partner: 1 {}\r\n", hex::encode(signature.0));
+            let mut stream = dial(&servers.archive, 0).await.unwrap();
+            request(&mut stream, "/v1/partner", &header).await.unwrap()[9..12].to_string()
+        };
+        for (signer, front) in [(&stranger, 0), (&relays[2], 0), (&relays[1], 2)] {
+            assert_eq!(status(signer, front).await, "404");
+        }
+        // The real one may just have linked.
+        while status(&relays[1], 0).await != "101" {}
+    });
+}
+
+#[test]
+fn a_malformed_or_oversized_frame_ends_the_connection() {
+    run(Limits::default(), async |servers| {
+        for frame in [[99, 0, 0, 0], [2, 0, 32, 0]] {
+            let Connection(mut stream) =
+                Connection::open(&servers.archive, 0, BUCKET).await.unwrap();
+            stream
+                .write_all(&[&frame[..], &Request::Keys.encode()].concat())
+                .await
+                .unwrap();
+            assert!(stream.read_u8().await.is_err());
+        }
+    });
+}
+
+#[test]
+fn a_light_reader_is_served_while_whole_readers_are_owed_minutes_of_the_uplink() {
+    let limits = Limits {
+        uplink_bits_per_s: Some(100_000),
+        ..Limits::default()
+    };
+    run(limits, async |servers| {
+        let (mut member, mut feeds) = (servers.follower().await, Vec::new());
+        for _ in 0..8 {
+            feeds.push(dial(&servers.archive, 0).await.unwrap());
+            request(feeds.last_mut().unwrap(), "/v1/buckets/0/feed", "")
+                .await
+                .unwrap();
+        }
+        for page in 0..10 {
+            servers.publish();
+            assert_eq!(member.pages(&servers.archive, 1).await, [page]);
+        }
+        let whole_pages_sent = servers.get(0).stats().counts.served_bytes / 110_000;
+        assert!(
+            whole_pages_sent < 8,
+            "her tenth page came before every feed's first"
+        );
+    });
+}
+
+#[test]
+fn whole_pages_that_memory_has_no_room_for_are_refused() {
+    run(
+        Limits {
+            room_kib: 64,
+            ..Limits::default()
+        },
+        async |servers| {
+            servers.publish();
+            let mut stream = dial(&servers.archive, 0).await.unwrap();
+            let head = request(&mut stream, "/v1/buckets/0/pages?from=0", "")
+                .await
+                .unwrap();
+            assert!(head.starts_with("HTTP/1.1 503"), "{head}");
+        },
+    );
+}
