@@ -1,6 +1,7 @@
 //! The worker against a cluster played by the test, with real phone code reading what it publishes.
 
 mod audience;
+mod channels;
 mod clocks;
 mod corrections;
 mod damage;
@@ -10,6 +11,7 @@ mod faults;
 mod handover;
 mod keys;
 mod late_versions;
+mod layouts;
 mod life;
 mod mixes;
 mod outbox;
@@ -99,6 +101,18 @@ fn to_all(text: &str) -> Draft {
         to: Audience::Everyone,
         text: text.into(),
         ..Draft::default()
+    }
+}
+
+impl Phone {
+    fn new(key: MemberKey, pair: Pair) -> Self {
+        Self {
+            key,
+            contact: Contact::new(pair),
+            read: Vec::new(),
+            inbox: Vec::new(),
+            notices: Vec::new(),
+        }
     }
 }
 
@@ -193,17 +207,8 @@ impl Bench {
             self.worker().listing.device.verifying_key(),
         );
         let pair = Pair::from_shared_secret(&key.public(), key.public(), &device, self.enrolled_ms);
-        let contact = Contact::new(pair.clone());
-        self.phones.insert(
-            id.clone(),
-            Phone {
-                key,
-                contact,
-                read: Vec::new(),
-                inbox: Vec::new(),
-                notices: Vec::new(),
-            },
-        );
+        self.phones
+            .insert(id.clone(), Phone::new(key, pair.clone()));
         Enrolment { id, pair }
     }
 
@@ -215,17 +220,7 @@ impl Bench {
         );
         let invitation: Invitation = invitation.parse().unwrap();
         let (pair, reply) = invitation.accept(&key, &device, &mut self.rng).unwrap();
-        let contact = Contact::new(pair);
-        self.phones.insert(
-            label.into(),
-            Phone {
-                key,
-                contact,
-                read: Vec::new(),
-                inbox: Vec::new(),
-                notices: Vec::new(),
-            },
-        );
+        self.phones.insert(label.into(), Phone::new(key, pair));
         reply.to_string()
     }
 

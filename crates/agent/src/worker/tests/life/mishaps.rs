@@ -15,6 +15,7 @@ impl Life {
     /// The relays hand back the stamp that the last run left with them.
     pub(super) fn start_agent(&mut self) {
         self.bench.restart();
+        self.send_versions();
         let stamps = self.bench.worker().store.begin_stamps().unwrap();
         self.bench.worker().requeue().unwrap();
         self.stamp.inspect(|it| stamps.handle_stamp(it));

@@ -5,6 +5,7 @@
 
 mod alerts;
 mod audiences;
+mod layouts;
 mod mishaps;
 mod model;
 mod notices;
@@ -41,6 +42,8 @@ struct Life {
     stamps: Option<Arc<crate::store::Stamps>>,
     stamp: Option<crate::store::Stamp>,
     words: notices::Words,
+    /// Those after the first.
+    versions: Vec<SignedDirectory>,
     story: Vec<String>,
     breaches: BTreeSet<&'static str>,
 }
@@ -82,6 +85,11 @@ const ACTS: [(Act, usize); 23] = [
 
 impl Life {
     fn play(seed: u64) -> Self {
+        Self::play_with(seed, |_| {})
+    }
+
+    /// `before_act` is what the federation does meanwhile.
+    fn play_with(seed: u64, mut before_act: impl FnMut(&mut Self)) -> Self {
         let mut life = Self {
             bench: Bench::new(0),
             rng: StdRng::seed_from_u64(seed),
@@ -97,6 +105,7 @@ impl Life {
             stamps: None,
             stamp: None,
             words: Default::default(),
+            versions: Vec::new(),
             story: Vec::new(),
             breaches: BTreeSet::new(),
         };
@@ -111,6 +120,7 @@ impl Life {
         }
         life.owe_no_notices();
         for _ in 0..STEPS {
+            before_act(&mut life);
             let acts = ACTS.iter().flat_map(|(act, often)| vec![act; *often]);
             acts.choose(&mut life.rng).unwrap()(&mut life);
             life.note_owed_notices();
@@ -119,6 +129,11 @@ impl Life {
         life.finish();
         life.judge_notices();
         life
+    }
+
+    fn assert_sound(&self, seed: u64) {
+        let story = self.story.join("\n");
+        assert!(self.breaches.is_empty(), "seed {seed}:\n{story}");
     }
 
     fn next(&mut self) -> usize {
@@ -344,7 +359,7 @@ impl Life {
     }
 
     fn finish(&mut self) {
-        self.publish();
+        self.catch_up();
         for _ in 0..500 {
             self.offer_with(1.0);
             self.publish();
@@ -382,9 +397,7 @@ pub fn seeds(usual: &str) -> std::ops::Range<u64> {
 
 fn assert_sound(seed: u64) {
     println!("seed {seed}");
-    let life = Life::play(seed);
-    let story = life.story.join("\n");
-    assert!(life.breaches.is_empty(), "seed {seed}:\n{story}");
+    Life::play(seed).assert_sound(seed);
 }
 
 #[test]
