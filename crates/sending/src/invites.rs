@@ -11,8 +11,6 @@ use lantern_protocol::{
 use lantern_round::{Invite, Schedule, Task};
 
 use crate::credit::Credit;
-#[allow(unused_imports)]
-use crate::interim::*;
 use crate::traffic::outage_ms;
 use crate::turns::{Fate, Turn, Turns};
 use crate::{Arrangement, Assignment};

@@ -15,7 +15,6 @@ mod downlink;
 mod follow;
 mod followers;
 mod handoff;
-mod interim;
 mod invites;
 mod lane_limit;
 mod lease;

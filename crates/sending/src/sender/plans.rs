@@ -11,8 +11,6 @@ use rand::CryptoRng;
 use super::{Exposure, Sender};
 use crate::Channel;
 use crate::handoff::{Plan, Taken};
-#[allow(unused_imports)]
-use crate::interim::*;
 use crate::queue::{Coming, PLANNED_ROUNDS, Source};
 use crate::table::Table;
 
