@@ -4,8 +4,10 @@ use lantern_protocol::{Directories, Identity, PublicKey, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::cohorts::Cohort;
 use crate::error::Error;
 use crate::profile::Profile;
+use crate::store::keyholders::Keyholders;
 use crate::store::{Row, Store, Table};
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +37,36 @@ pub(crate) fn profile(
 }
 
 pub(crate) fn save_identity(store: &Store, identity: &Identity) -> Result<(), Error> {
+    if let Some(mut holders) = store.stored_keyholders()? {
+        holders.handle_new_device(identity);
+        store.put(0, &holders)?;
+    }
     store.put(0, &DeviceSeed((*identity.seed()).into()))
+}
+
+/// A key that this device asked for, once the administrator has listed it in the place of `key`.
+pub(crate) fn successor(
+    holders: &Keyholders,
+    directories: &Directories,
+    key: &PublicKey,
+) -> Option<Identity> {
+    let is_listed = |key: &PublicKey| directories.latest().organizer_with_key(key).is_some();
+    (holders.next_devices()).find(|it| is_listed(&it.public_key()) && !is_listed(key))
+}
+
+/// The key to start with, which is its [`successor`] if it has one.
+pub(crate) fn take_identity(store: &Store, directories: &Directories) -> Result<Identity, Error> {
+    let old = identity(store)?;
+    let Some(new) = successor(&store.keyholders()?, directories, &old.public_key()) else {
+        return Ok(old);
+    };
+    store.transaction(|| {
+        store.put(0, &profile(store, directories, &old.public_key())?)?;
+        // Members' own keys change with the device's, but audience keys would stay readable.
+        store.delete::<Cohort>(0..=u32::MAX)?;
+        save_identity(store, &new)
+    })?;
+    Ok(new)
 }
 
 pub(crate) fn identity(store: &Store) -> Result<Identity, Error> {

@@ -53,6 +53,12 @@ pub enum Error {
     KeyReused,
     #[error("the passphrase is wrong")]
     WrongPassphrase,
+    #[error("too many tries; wait {0} seconds")]
+    TooManyTries(u64),
+    #[error(
+        "only its owner can unlock the agent now, since it cannot be sure that it has her latest changes"
+    )]
+    OwnerMustUnlock,
     #[error("there is no agent in {0}; make one with `lantern org init`")]
     NoAgent(PathBuf),
     #[error(

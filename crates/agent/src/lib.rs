@@ -12,6 +12,7 @@
 //! | `links` | All that a relay can see. It offers cover when no column is ready, and never waits for the worker |
 
 mod cohorts;
+mod deputies;
 mod device;
 mod error;
 mod interface;
@@ -29,6 +30,7 @@ mod worker;
 
 use lantern_protocol::clock::now_ms;
 
+pub use deputies::{Deputies, Deputy, DeputyState, KeyRequest, Removal, Unlock};
 pub use error::{Affected, Error, Flagged, Refusal};
 pub use interface::{Agent, EXPORT_HEADINGS, Import, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};

@@ -66,6 +66,12 @@ pub struct Credential {
     pub verifier: Vec<u8>,
 }
 
+impl Credential {
+    pub fn is_called(&self, name: &str) -> bool {
+        crate::group_key(&self.name) == crate::group_key(name)
+    }
+}
+
 impl Row for Profile {
     const TABLE: Table = Table::Profile;
 }

@@ -11,7 +11,8 @@ pub(crate) const REDO: [&str; 5] = [
     "Remove again anyone whom you removed after the backup, and opt out again anyone who opted out.",
     "Cut off again any phone that you cut off or replaced after the backup, and invite its owner again.",
     "Invite again anyone who enrolled after the backup, and import your latest list.",
-    "Remove again any login that you removed after the backup.",
+    "Remove again any login that you removed after the backup. If she was a deputy, and this \
+     device has had no new key since, run `lantern org new-key` after this review.",
     "Write again any alert that you scheduled, edited or corrected after the backup. Alerts sent \
      since then can no longer be corrected, so send a new one.",
 ];

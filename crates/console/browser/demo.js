@@ -30,6 +30,13 @@ export async function startDemo() {
   /** @param {string[]} args */
   const lantern = (...args) =>
     execFileSync(LANTERN, args, { cwd: root, env, encoding: "utf8", stdio: "pipe" }).trim();
+  /** @param {string[]} options */
+  async function runRestored(...options) {
+    const args = ["org", "run", "--dir", "restored", "--listen", "127.0.0.1:0", ...options];
+    const agent = spawn(LANTERN, args, { cwd: root, env, stdio: ["ignore", "pipe", "inherit"] });
+    await once(agent.stdout, "data");
+    return { url: endpointOf(join(root, "restored")).url, stop: () => agent.kill() && once(agent, "exit") };
+  }
   return {
     url: endpointOf(organizer).url,
     lantern,
@@ -65,11 +72,10 @@ export async function startDemo() {
     /** Restores a backup to a folder of its own, and runs it. @param {string} backup */
     async restore(backup) {
       lantern("org", "restore", backup, "--dir", "restored");
-      const args = ["org", "run", "--dir", "restored", "--listen", "127.0.0.1:0"];
-      const agent = spawn(LANTERN, args, { cwd: root, env, stdio: ["ignore", "pipe", "inherit"] });
-      await once(agent.stdout, "data");
-      return { url: endpointOf(join(root, "restored")).url, stop: () => agent.kill() && once(agent, "exit") };
+      return runRestored();
     },
+    /** Starts that agent again, as a service would after a reboot. */
+    reboot: () => runRestored("--locked"),
     stop() {
       for (const phone of phones) phone.kill();
       return demo.kill("SIGINT") && once(demo, "exit");

@@ -12,7 +12,7 @@ use axum::middleware;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use lantern_agent::Agent;
-use lantern_agent::http::{self, Server};
+use lantern_agent::http::{self, Server, Starter};
 
 /// What to pass to [`Server::serve`]: the console, and import for holders of the token.
 pub fn router(agent: &Agent, server: &Server) -> Router {
@@ -24,7 +24,14 @@ pub fn router(agent: &Agent, server: &Server) -> Router {
     let console = pages::routes()
         .nest("/console", login::guard(agent.clone(), api))
         .layer(middleware::from_fn(pages::confine));
-    console.nest("/v1", server.behind_token(imports))
+    console.nest("/v1", server.behind_token(agent, imports))
+}
+
+/// What to pass to [`Server::wait_for_passphrase`]: the same page, whose login then unlocks the agent.
+pub fn locked_router(starter: Starter) -> Router {
+    pages::routes()
+        .nest("/console", login::locked(starter))
+        .layer(middleware::from_fn(pages::confine))
 }
 
 /// The page seals unsent drafts with this before the browser stores them. Each login has her own.

@@ -14,12 +14,11 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use lantern_agent::http::{Caller, Problem};
+use lantern_agent::http::{Caller, Credentials, Problem, Starter, Tries};
 use lantern_agent::{Agent, Error, Lock, Login};
 use lantern_protocol::fresh;
 use parking_lot::Mutex;
 use rand::RngExt;
-use serde::Deserialize;
 use serde_json::json;
 use subtle::ConstantTimeEq;
 
@@ -32,21 +31,18 @@ const SESSION_LIFE: Duration = Duration::from_secs(12 * 3600);
 const MAX_SESSIONS: usize = 16;
 /// Far more than a new passphrase can need, since releases up to 0.3 took one of any length.
 const MAX_LOGIN_BYTES: usize = 128 << 10;
-const FREE_TRIES: u32 = 5;
-const FIRST_WAIT: Duration = Duration::from_secs(5);
-/// Short, since whoever guesses also keeps out those who share her count.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// Tries are forgotten after this long without one.
-const TRIES_LIFE: Duration = Duration::from_secs(3600);
 
 struct Gate {
     agent: Agent,
     /// Distinct for each agent, because agents on one machine share a cookie jar.
     cookie_name: String,
     sessions: Mutex<Sessions>,
-    /// Those of other accounts on this machine, and those of the agent's own.
-    tries: [Mutex<Tries>; 2],
+    guesses: Guesses,
 }
+
+/// The tries of other accounts on this machine, and those of the agent's own.
+#[derive(Default)]
+struct Guesses([Mutex<Tries>; 2]);
 
 #[derive(Default)]
 struct Sessions(VecDeque<Session>);
@@ -61,27 +57,13 @@ struct Session {
     _held: Arc<()>,
 }
 
-/// Failed tries since the organizer's last good one.
-#[derive(Default)]
-struct Tries {
-    count: u32,
-    last: Option<SystemTime>,
-}
-
-#[derive(Deserialize)]
-struct Credentials {
-    /// None for the organizer herself.
-    name: Option<String>,
-    passphrase: String,
-}
-
 /// Puts `api` behind a login, and adds `/login`, `/logout` and `/session`.
 pub fn guard(agent: Agent, api: Router) -> Router {
     let gate = Arc::new(Gate {
         agent,
         cookie_name: format!("lantern-{:08x}", fresh::rng().random::<u32>()),
         sessions: Mutex::default(),
-        tries: Default::default(),
+        guesses: Guesses::default(),
     });
     let login = post(login).layer(DefaultBodyLimit::max(MAX_LOGIN_BYTES));
     api.route("/logout", post(logout).with_state(gate.clone()))
@@ -90,21 +72,28 @@ pub fn guard(agent: Agent, api: Router) -> Router {
         .route("/login", login.with_state(gate))
 }
 
+/// `/unlock`, for an agent that is waiting.
+pub fn locked(starter: Starter) -> Router {
+    let unlock = post(unlock).layer(DefaultBodyLimit::max(MAX_LOGIN_BYTES));
+    Router::new().route("/unlock", unlock.with_state((starter, Arc::default())))
+}
+
+async fn unlock(
+    State((starter, guesses)): State<(Starter, Arc<Guesses>)>,
+    Extension(caller): Extension<Caller>,
+    Json(given): Json<Credentials>,
+) -> Result<impl IntoResponse, Error> {
+    guesses.take(caller).await?;
+    starter.unlock(given).await.map(|()| Json(json!({})))
+}
+
 async fn login(
     gate: State<Arc<Gate>>,
     headers: HeaderMap,
     Extension(caller): Extension<Caller>,
     given: Json<Credentials>,
-) -> Result<Response, Problem> {
-    // A program of the agent's own account has no need to guess, since it can read the token.
-    let is_ours = account::is_ours(caller).await;
-    let tries = &gate.tries[usize::from(is_ours)];
-    if let Err(wait) = tries.lock().take(SystemTime::now()) {
-        let seconds = (wait.as_secs() + 1).to_string();
-        let advice = format!("too many tries; wait {seconds} seconds");
-        let problem = Problem::new(StatusCode::TOO_MANY_REQUESTS, advice);
-        return Ok(([(header::RETRY_AFTER, seconds)], problem).into_response());
-    }
+) -> Result<Response, Error> {
+    let tries = gate.guesses.take(caller).await?;
     let lock = Lock::passphrase(&given.passphrase);
     let login = gate.agent.log_in(given.name.as_deref(), lock).await;
     // A conflict is told only to someone whose passphrase was right.
@@ -155,6 +144,15 @@ fn cookie<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a [u8]> {
     cookies.find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
 }
 
+impl Guesses {
+    /// Counts a try, and gives the count that it is in.
+    async fn take(&self, caller: Caller) -> Result<&Mutex<Tries>, Error> {
+        // A program of the agent's own account has no need to guess, since it can read the token.
+        let tries = &self.0[usize::from(account::is_ours(caller).await)];
+        tries.lock().take(SystemTime::now()).map(|()| tries)
+    }
+}
+
 impl Sessions {
     /// A browser's tabs share one cookie, so one that a session is using stays.
     fn open(&mut self, login: Login, sent: Option<&[u8]>, now: SystemTime) -> Session {
@@ -188,59 +186,12 @@ impl Sessions {
     }
 }
 
-impl Tries {
-    /// Counts a try before its outcome is known, so that parallel or abandoned ones count too.
-    fn take(&mut self, now: SystemTime) -> Result<(), Duration> {
-        let since = self.last.and_then(|last| now.duration_since(last).ok());
-        if since > Some(TRIES_LIFE) {
-            self.count = 0;
-        }
-        if let (Some(excess), Some(since)) = (self.count.checked_sub(FREE_TRIES), since) {
-            let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(excess));
-            if let Some(left) = wait.min(LONGEST_WAIT).checked_sub(since) {
-                return Err(left);
-            }
-        }
-        (self.count, self.last) = (self.count.saturating_add(1), Some(now));
-        Ok(())
-    }
-
-    /// A named login takes back only its own try, or she could guess at the organizer's
-    /// passphrase without end.
-    fn succeed(&mut self, is_organizer: bool) {
-        self.count = if is_organizer {
-            0
-        } else {
-            self.count.saturating_sub(1)
-        };
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn at(seconds: u64) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
-    }
-
-    #[test]
-    fn a_guesser_gets_about_one_try_a_minute() {
-        let mut tries = Tries::default();
-        let taken: Vec<u64> = (0..3600).filter(|s| tries.take(at(*s)).is_ok()).collect();
-        assert_eq!(taken[..10], [0, 1, 2, 3, 4, 10, 21, 42, 83, 144]);
-        assert_eq!(taken.len(), 66);
-    }
-
-    #[test]
-    fn a_named_login_buys_no_more_guesses() {
-        let mut tries = Tries::default();
-        let guesses = (0..100).take_while(|_| {
-            let is_in = tries.take(at(0)).is_ok();
-            tries.succeed(false);
-            is_in && tries.take(at(0)).is_ok()
-        });
-        assert_eq!(guesses.count(), 5);
     }
 
     #[test]

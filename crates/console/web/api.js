@@ -57,11 +57,15 @@ export async function request(path, init) {
     throw new Problem({ status: 0, error: "Lantern is not answering. Is it still running?" });
   });
   if (response.ok) return response;
-  if (response.status === 401 && path !== "login") dispatchEvent(new Event("loggedout"));
-  // An agent that is waiting for its passphrase answers in plain words.
+  if (response.status === 423) dispatchEvent(new Event("locked"));
   const isJson = response.headers.get("content-type")?.startsWith("application/json");
   const text = (await response.text()) || response.statusText;
-  throw new Problem(isJson ? JSON.parse(text) : { status: response.status, error: text });
+  const problem = new Problem(isJson ? JSON.parse(text) : { status: response.status, error: text });
+  // A wrong passphrase in a form ends no session, nor does a late answer to an earlier one.
+  const isCurrent = headers["x-lantern-session"] === (sessionStorage.getItem(TOKEN) ?? "");
+  if (response.status === 401 && isCurrent && !problem.message.includes("passphrase"))
+    dispatchEvent(new Event("loggedout"));
+  throw problem;
 }
 
 /** Empty values are left out of the query.
@@ -108,9 +112,14 @@ export const findAlert = (id) => find(`alerts/${id}`);
 
 /** Saves an answer as a file, named by today's date and `ending`. @param {string} path @param {string} ending */
 export async function download(path, ending) {
+  saveAs(await (await request(path)).blob(), `lantern-${new Date().toISOString().slice(0, 10)}.${ending}`);
+}
+
+/** @param {Blob} blob @param {string} name */
+export function saveAs(blob, name) {
   const link = document.createElement("a");
-  link.href = URL.createObjectURL(await (await request(path)).blob());
-  link.download = `lantern-${new Date().toISOString().slice(0, 10)}.${ending}`;
+  link.href = URL.createObjectURL(blob);
+  link.download = name;
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }
@@ -118,15 +127,20 @@ export async function download(path, ending) {
 /** Who is logged in. The organizer herself has no name. @type {{name: string | null}} */
 export const session = { name: null };
 
-/** @param {string} name @param {string} passphrase */
+/** Unlocks an agent that is waiting. @param {string} name @param {string} passphrase */
 export async function logIn(name, passphrase) {
-  sessionStorage.setItem(TOKEN, (await post("login", { name: name || null, passphrase })).token);
+  const given = { name: name || null, passphrase };
+  const { token } = await post("login", given).catch(async (problem) => {
+    if (problem.status !== 423) throw problem;
+    await post("unlock", given).catch((problem) => {
+      if (problem.status !== 401 || !name) throw problem;
+      throw new Error("The passphrase is wrong, or you are not a deputy who can unlock Lantern.");
+    });
+    return post("login", given);
+  });
+  sessionStorage.setItem(TOKEN, token);
 }
 
 export function logOut() {
   return post("logout").finally(() => sessionStorage.removeItem(TOKEN));
-}
-
-export function hasSession() {
-  return sessionStorage.getItem(TOKEN) !== null;
 }

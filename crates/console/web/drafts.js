@@ -75,13 +75,33 @@ export function noteRefusal(written, text, reason) {
 export async function load() {
   bareKeys = JSON.parse(sessionStorage.getItem(BARE_KEYS) ?? "{}");
   if (key || !isSecureContext) return;
-  const secret = Uint8Array.from(await get("draft-key"));
-  key = await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
-  place = `lantern-drafts-${new Uint32Array(await crypto.subtle.digest("SHA-256", secret))[0]}`;
+  [key, place] = await fetchKey();
   const sealed = Uint8Array.from(JSON.parse(sessionStorage.getItem(place) ?? "[]"));
   const cipher = { name: "AES-GCM", iv: sealed.slice(0, NONCE_BYTES) };
   const opened = await crypto.subtle.decrypt(cipher, key, sealed.slice(NONCE_BYTES)).catch(() => null);
   if (opened) state = { ...state, ...JSON.parse(new TextDecoder().decode(opened)) };
+}
+
+/** @returns {Promise<[CryptoKey, string]>} */
+async function fetchKey() {
+  const secret = Uint8Array.from(await get("draft-key"));
+  return [
+    await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]),
+    `lantern-drafts-${new Uint32Array(await crypto.subtle.digest("SHA-256", secret))[0]}`,
+  ];
+}
+
+let isFollowing = false;
+
+/** The key changes with the store's, as when a deputy comes or goes, and a reload would find only the new one. */
+export async function followKey() {
+  if (!key || isFollowing) return;
+  isFollowing = true;
+  const [old, fetched] = [place, await fetchKey().finally(() => (isFollowing = false))];
+  if (fetched[1] === old) return;
+  [key, place] = fetched;
+  await save();
+  sessionStorage.removeItem(old);
 }
 
 export function save() {

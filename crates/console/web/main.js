@@ -1,6 +1,6 @@
 // Logging in and out, and moving between the screens.
 
-import { get, hasSession, logIn, logOut, session } from "./api.js";
+import { get, logIn, logOut, session } from "./api.js";
 import { asked, resumeDialogs, suspendDialogs } from "./decide.js";
 import { $, act, complain } from "./dom.js";
 import * as drafts from "./drafts.js";
@@ -52,6 +52,8 @@ async function enter() {
   [session.name, hasEntered] = [name, true];
   $("bdi", "who").textContent = session.name;
   document.body.classList.toggle("named", session.name !== null);
+  $("form", "own-passphrase").hidden = session.name === null;
+  $("p", "locked").hidden = true;
   await loadDrafts();
   [login.hidden, screens.hidden] = [true, false];
   showStatus();
@@ -61,6 +63,7 @@ async function enter() {
 
 /** Forms and questions stay as they are, to be there if the same person logs in again. */
 function askPassphrase() {
+  if (!login.hidden) return;
   suspendDialogs();
   [login.hidden, screens.hidden] = [false, true];
   passphrase.focus();
@@ -93,6 +96,11 @@ for (const button of document.querySelectorAll("[data-close]")) {
 }
 addEventListener("hashchange", navigate);
 addEventListener("loggedout", askPassphrase);
+addEventListener("loggedin", () => screens.hidden && enter().catch(askPassphrase));
+addEventListener("locked", () => {
+  $("p", "locked").hidden = false;
+  askPassphrase();
+});
 // The second half of a double click is no answer to whatever the first half brought up.
 /** @type {EventTarget | null} */
 let clicked = null;
@@ -113,11 +121,11 @@ function poll() {
   showStatus();
   // The status says so if the agent does not answer.
   dropErased().catch(() => {});
+  drafts.followKey().catch(() => {});
   if (current() === "sent") showSent();
   if (current() === "settings") showBackups();
 }
 setInterval(poll, POLL_MS);
 document.addEventListener("visibilitychange", poll);
 
-if (hasSession()) enter().catch(askPassphrase);
-else askPassphrase();
+enter().catch(askPassphrase);

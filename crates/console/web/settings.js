@@ -1,8 +1,9 @@
-// The Settings screen: backups, logins, exports and erasing. A named login can only export.
+// The Settings screen: backups, logins, exports and erasing. Of these, a named login can only export.
 
 /** @import {Alert, Status} from "./api.js" */
 import { download, get, post, session } from "./api.js";
 import { confirmed, pagedList } from "./decide.js";
+import { removeDeputy, showDeputies } from "./deputies.js";
 import { $, act, coalesced, isolated, make, number, own, smallButton } from "./dom.js";
 import { forgetRefusals } from "./drafts.js";
 import { showStatus } from "./status.js";
@@ -33,8 +34,12 @@ export const showBackups = coalesced(backups, async () => {
   $("p", "backup-state").textContent = `Automatic backups are ${state}. ${last}`;
 });
 
+/** @type {string[]} */
+let deputies = [];
+
 /** @param {string} login */
 async function remove(login) {
+  if (deputies.includes(login)) return removeDeputy(login);
   const text = "They are logged out at once. What they sent or scheduled stays.";
   if (!(await confirmed(`Remove the login ${isolated(login)}?`, text, "Remove"))) return;
   await post("logins", [login], "DELETE");
@@ -44,6 +49,7 @@ async function remove(login) {
 async function showLogins() {
   /** @type {string[]} */
   const all = await get("logins");
+  deputies = await showDeputies(all);
   const line = (/** @type {string} */ it) =>
     make(
       "li",
@@ -70,6 +76,7 @@ export const showSettings = coalesced(backups, async () => {
   await Promise.all([showBackups(), showLogins()]);
 });
 
+addEventListener("deputieschange", () => Promise.all([showStatus(), showSettings()]));
 act(backups, async () => {
   await change({ backup_folder: folder.value.trim() || null });
   folder.defaultValue = folder.value;
@@ -93,11 +100,11 @@ act(logins, async () => {
   /** @type {string[]} */
   const all = await get("logins");
   const known = all.find((it) => it.toLowerCase() === name.value.trim().toLowerCase());
-  if (
-    known &&
-    !(await confirmed(`Give ${isolated(known)} a new passphrase?`, "The old one stops working.", "Change it"))
-  )
-    return;
+  const text = [
+    "The old one stops working.",
+    known && deputies.includes(known) && "She is a deputy no longer, until you name her again.",
+  ];
+  if (known && !(await confirmed(`Give ${isolated(known)} a new passphrase?`, text, "Change it"))) return;
   await post("logins", { name: name.value, passphrase: passphrase.value });
   logins.reset();
   await showLogins();

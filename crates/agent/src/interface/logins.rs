@@ -1,29 +1,25 @@
 //! Several people who work one list.
 //!
-//! A login's passphrase lets her into a running agent, and opens neither the store nor a backup.
-//! So removing a login leaves her nothing.
+//! A login's passphrase lets her into a running agent. Unless she is a [deputy](super::deputies) it
+//! opens neither the store nor a backup, so removing her login leaves her nothing.
+
+use std::time::SystemTime;
 
 use tokio::sync::Semaphore;
 
 use super::{Agent, aside};
 use crate::profile::{Credential, Login};
 use crate::roster::person::check_label;
+use crate::store::Recipient;
 use crate::worker::Worker;
-use crate::{Error, Lock, group_key};
+use crate::{Error, Lock};
 
 const MAX_LOGINS: usize = 100;
 
 impl Agent {
     /// With no name, `lock` is tried against the store. A passphrase takes 64 MiB and a moment.
     pub async fn log_in(&self, name: Option<&str>, lock: Lock) -> Result<Login, Error> {
-        let named = |name| {
-            self.logins
-                .lock()
-                .iter()
-                .find(|it| is_called(it, name))
-                .cloned()
-        };
-        let credential = name.and_then(named);
+        let credential = name.and_then(|name| self.credential(name));
         // An unknown name takes as long as a wrong passphrase.
         let verifier = match &credential {
             Some(credential) => credential.verifier.clone(),
@@ -40,6 +36,41 @@ impl Agent {
             ));
         }
         Ok(Login::new(credential))
+    }
+
+    pub(super) fn credential(&self, name: &str) -> Option<Credential> {
+        let logins = self.logins.lock();
+        logins.iter().find(|it| it.is_called(name)).cloned()
+    }
+
+    /// Logs in, with a limit on guesses.
+    pub(super) async fn check_passphrase(
+        &self,
+        name: Option<&str>,
+        lock: Lock,
+    ) -> Result<Login, Error> {
+        let whose = name.map(|it| self.credential(it).map(|it| it.name).unwrap_or_default());
+        (self.tries.lock().entry(whose.clone()).or_default()).take(SystemTime::now())?;
+        let login = self.log_in(name, lock).await?;
+        self.tries.lock().remove(&whose);
+        Ok(login)
+    }
+
+    /// A login's own change of passphrase, which ends her sessions.
+    pub async fn change_passphrase(&self, name: &str, old: Lock, new: Lock) -> Result<(), Error> {
+        let login = self.check_passphrase(Some(name), old).await?;
+        let old = login.credential.ok_or(Error::WrongPassphrase)?;
+        let Credential { name, verifier } = old.clone();
+        let salt = self.call(move |it| it.deputys_salt(&name)).await?;
+        let stretched = stretch(move || {
+            let slot =
+                || salt.map(|salt| (salt, Recipient::of(&new.clone().of_deputy(&old.name), salt)));
+            (!new.opens(&verifier)).then(|| (new.verifier(), slot(), old.clone()))
+        });
+        let same = || Error::Invalid("the new passphrase is the same as the old".into());
+        let (verifier, slot, old) = stretched.await?.ok_or_else(same)?;
+        self.with_logins(move |it| it.change_passphrase(&old, verifier, slot))
+            .await
     }
 
     /// `false` once the login has been removed, or given another passphrase, or its session has ended.
@@ -80,14 +111,14 @@ impl Agent {
             .collect())
     }
 
-    /// Adds a login, or gives one another passphrase.
+    /// Adds a login, or gives one another passphrase. A deputy is then one no longer.
     pub async fn set_login(&self, name: String, lock: Lock) -> Result<(), Error> {
         self.check_owner()?;
         let name = name.trim().to_owned();
         check_label("a login's name", &name)?;
         let verifier = stretch(move || lock.verifier()).await?;
         self.change_logins(|logins| {
-            logins.retain(|it| !is_called(it, &name));
+            logins.retain(|it| !it.is_called(&name));
             logins.push(Credential { name, verifier });
             let too_many = || Error::Invalid(format!("an agent has at most {MAX_LOGINS} logins"));
             (logins.len() <= MAX_LOGINS)
@@ -101,7 +132,7 @@ impl Agent {
         self.check_owner()?;
         self.change_logins(move |logins| {
             names.iter().try_for_each(|name| {
-                let place = logins.iter().position(|it| is_called(it, name));
+                let place = logins.iter().position(|it| it.is_called(name));
                 let unknown = || Error::Invalid(format!("no login is called {name:?}"));
                 place.map(|it| drop(logins.remove(it))).ok_or_else(unknown)
             })
@@ -113,9 +144,20 @@ impl Agent {
         &self,
         change: impl FnOnce(&mut Vec<Credential>) -> Result<(), Error> + Send + 'static,
     ) -> Result<(), Error> {
+        let unlocker = self.unlocker.clone();
+        // A deputy may have kept the token.
+        self.with_logins(move |it| it.change_logins(change, || unlocker.renew_token()))
+            .await
+    }
+
+    /// For work that may change who can log in.
+    pub(super) async fn with_logins(
+        &self,
+        change: impl FnOnce(&mut Worker) -> Result<(), Error> + Send + 'static,
+    ) -> Result<(), Error> {
         let copy = self.logins.clone();
         let work = move |worker: &mut Worker| {
-            let changed = worker.change_logins(change);
+            let changed = change(worker);
             *copy.lock() = worker.logins();
             changed
         };
@@ -124,7 +166,9 @@ impl Agent {
 }
 
 /// One passphrase at a time, since each takes 64 MiB. That holds too if the caller hangs up.
-async fn stretch<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
+pub(super) async fn stretch<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
     static HASHING: Semaphore = Semaphore::const_new(1);
     let permit = HASHING.acquire().await;
     aside(move || {
@@ -132,8 +176,4 @@ async fn stretch<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -
         Ok(work())
     })
     .await
-}
-
-fn is_called(credential: &Credential, name: &str) -> bool {
-    group_key(&credential.name) == group_key(name)
 }

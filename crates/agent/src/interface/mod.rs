@@ -3,6 +3,7 @@
 //! Long lists reach the worker in slices, because a lone alert may have to wait for one.
 
 mod alerts;
+mod deputies;
 mod export;
 pub mod http;
 mod import;
@@ -10,9 +11,11 @@ mod logins;
 mod people;
 pub(crate) mod salvage;
 mod setup;
+mod tries;
+mod unlocking;
 mod upkeep;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -42,6 +45,9 @@ pub struct Agent {
     importing: Arc<tokio::sync::Mutex<()>>,
     /// A copy of the store's, so that a session can be checked with no wait.
     logins: Arc<Mutex<Vec<Credential>>>,
+    unlocker: Arc<unlocking::Unlocker>,
+    /// Of those who are let in already, by the login whose passphrase they give.
+    tries: Arc<Mutex<HashMap<Option<String>, tries::Tries>>>,
     /// Backups that were handed out and count once they are saved, by their takers' tickets.
     unsaved_backups: Arc<Mutex<VecDeque<(u64, BackupMark)>>>,
     /// Who acts through this clone.
@@ -49,6 +55,16 @@ pub struct Agent {
 }
 
 impl Agent {
+    /// Starts it with a deputy's passphrase, or with no name the owner's.
+    pub async fn start_as(
+        dir: &Path,
+        name: Option<&str>,
+        lock: Lock,
+        options: Options,
+    ) -> Result<Self, Error> {
+        Self::start(dir, &name.into_iter().fold(lock, Lock::of_deputy), options).await
+    }
+
     /// A store that is too damaged to use as it is gets rebuilt first, and the status says so.
     pub async fn start(dir: &Path, lock: &Lock, options: Options) -> Result<Self, Error> {
         let folder = dir.to_owned();
@@ -63,7 +79,11 @@ impl Agent {
                 let (folder, key) = (dir.to_owned(), lock.clone());
                 match aside(move || salvage::salvage(&folder, &key)).await {
                     // These say nothing of whether it can be mended.
-                    Err(error @ (Error::WrongPassphrase | Error::Refused(Refusal::DiskFull))) => {
+                    Err(
+                        error @ (Error::WrongPassphrase
+                        | Error::OwnerMustUnlock
+                        | Error::Refused(Refusal::DiskFull)),
+                    ) => {
                         return Err(error);
                     }
                     rebuilt => rebuilt.or(Err(damage))?,
@@ -92,8 +112,11 @@ impl Agent {
     /// length would show in when the links start.
     fn open(dir: &Path, lock: &Lock, mut options: Options) -> Result<(Self, Answer<()>), Error> {
         let mut store = Store::open(dir, lock)?;
-        let (identity, directories) = (device::identity(&store)?, device::directories(&store)?);
+        let directories = device::directories(&store)?;
+        let identity = device::take_identity(&store, &directories)?;
         let profile = setup::prepare(&store, &mut options)?;
+        let deputy = unlocking::identify(&store, lock)?;
+        let _no_room = store.drop_stray_slots(lock);
         let (proxy, stamps) = (profile.route.proxy()?, store.begin_stamps()?);
         let (links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
         let may_dial = profile.knows_route(options.route.as_ref());
@@ -119,7 +142,9 @@ impl Agent {
             stop: Arc::new(Mutex::new(Some(stop_sender))),
             running,
             importing: Arc::default(),
-            logins: Arc::new(profile.logins.into()),
+            logins: Arc::new(worker.logins().into()),
+            unlocker: Arc::default(),
+            tries: Arc::default(),
             unsaved_backups: Arc::default(),
             login: Login::default(),
         };
@@ -128,7 +153,8 @@ impl Agent {
             *logins.lock() = worker.logins();
             (shared.may_dial).store(worker.knows_route(), Ordering::Relaxed);
         });
-        let (requeue, requeued) = job(Worker::begin);
+        agent.unlocker.deputy.lock().clone_from(&deputy);
+        let (requeue, requeued) = job(|it| it.begin().map(|()| it.note_unlock(deputy)));
         let _queued = agent.queues.prompt.try_send(requeue);
         let links = tokio::spawn(links.run(stop));
         threads::worker().spawn(async move {
@@ -150,8 +176,10 @@ impl Agent {
 
     pub async fn status(&self) -> Result<Status, Error> {
         let traffic = self.links.traffic.lock().clone();
-        self.ask(&self.queues.prompt, |worker| worker.status(traffic))
-            .await
+        let status = self.ask(&self.queues.prompt, |worker| worker.status(traffic));
+        let mut status = status.await?;
+        status.warnings.extend(self.token_warning());
+        Ok(status)
     }
 
     pub async fn directories(&self) -> Result<Directories, Error> {

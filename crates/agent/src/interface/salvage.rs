@@ -15,6 +15,7 @@ pub(crate) fn salvage(dir: &Path, lock: &Lock) -> Result<(), Error> {
         identity(store)?;
         directories(store)?;
         store.get::<Profile>(0)?;
+        super::unlocking::identify(store, lock)?;
         index_alerts(store)
     })
 }

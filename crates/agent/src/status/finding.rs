@@ -38,6 +38,7 @@ pub enum Concern {
     Damage,
     BackupStale,
     BackupFailed,
+    Deputies,
 }
 
 impl Concern {

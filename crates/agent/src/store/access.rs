@@ -29,7 +29,12 @@ impl Store {
     }
 
     /// Lifts the fault for an owner who reads everything again.
-    pub fn clear_fault(&self) {
+    pub fn clear_fault(&mut self) {
+        self.lift_fault();
+        let _another_fault = self.settle_key();
+    }
+
+    fn lift_fault(&self) {
         self.access.fault.take();
         self.proof.borrow_mut().is_current = false;
     }
@@ -94,7 +99,7 @@ impl Store {
             self.commit_as(tally)
         });
         synced.map_err(|error| {
-            self.clear_fault();
+            self.lift_fault();
             self.set_fault(Error::InDoubt(error.to_string()))
         })
     }

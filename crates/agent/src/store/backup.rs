@@ -12,6 +12,7 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 
+use super::slots::SLOT_BYTES;
 use super::tally::Tally;
 use super::vault::Vault;
 use super::{Lock, Store, file, staging};
@@ -117,6 +118,8 @@ impl Store {
                 return Err(DAMAGED);
             }
             store.reconcile()?;
+            store.suspend_deputies()?;
+            let rekey = rekey || store.keyholders()?.is_key_due;
             let store = if rekey { store.rekey(lock)? } else { store };
             store.transaction(|| adjust(&store, trailer.map(|it| it.made_ms)))
         });
@@ -137,6 +140,10 @@ impl Snapshot {
         if !copy.ruined_places()?.is_empty() || !copy.has_whole_index()? || copy.has_lost_write()? {
             return Err(damage_unresolved());
         }
+        // Only the owner's passphrase opens a backup.
+        let sql = "UPDATE vault SET wrapped_key = substr(wrapped_key, 1, ?1)
+            WHERE length(wrapped_key) > ?1";
+        copy.db.execute(sql, [SLOT_BYTES as u32])?;
         drop(copy);
         // SQLite went by its name, so this fails if that is now another file's.
         let mut file = self.copy.reopen()?;

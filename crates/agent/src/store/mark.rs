@@ -46,7 +46,7 @@ impl Store {
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
             key: self.tag("stamp", &[]).into(),
-            veils: self.veils()?,
+            veils: self.veils()?.into(),
             history: Mutex::new(History {
                 marks: [mark].into(),
                 lost: None,
@@ -56,6 +56,15 @@ impl Store {
             }),
         };
         Ok(self.stamps.insert(stamps.into()).clone())
+    }
+
+    /// After a change of key, so that the old one reads no later mark.
+    pub(super) fn renew_veils(&self) -> Result<(), Error> {
+        if let Some(stamps) = &self.stamps {
+            let veils = self.veils()?;
+            *stamps.veils.lock() = veils;
+        }
+        Ok(())
     }
 
     /// One for each change of key, the latest last.

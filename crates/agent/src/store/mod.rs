@@ -12,11 +12,13 @@ pub mod bad_disk;
 mod file;
 pub mod folder;
 mod index;
+pub mod keyholders;
 mod mark;
 mod migrations;
 mod proof;
 mod rekey;
 mod salvage;
+mod slots;
 mod spares;
 pub mod staging;
 mod stamp;
@@ -36,6 +38,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use crate::error::Error;
+pub use slots::Recipient;
 pub use stamp::{Stamp, Stamps};
 pub use vault::Lock;
 use vault::Vault;
@@ -71,6 +74,7 @@ pub(crate) enum Table {
     LeaveChecks = 51,
     Told = 52,
     Ratchet = 53,
+    Keyholders = 70,
 }
 
 impl Table {
@@ -87,6 +91,7 @@ impl Table {
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Series => "a series of corrections",
             Self::Ratchet => "the time of the keys",
+            Self::Keyholders => "the list of deputies",
             Self::Import => "an import",
             Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
             Self::Roles => "the roles of columns",
@@ -111,6 +116,8 @@ pub(crate) struct Store {
     path: PathBuf,
     vault: Arc<Vault>,
     lineage: rekey::Lineage,
+    /// Of a change of key that may or may not have been committed.
+    unsettled: Option<rekey::NewKey>,
     witness: OnceCell<witness::Witness>,
     /// The places of rows that were wanted, and were missing or did not open.
     damaged: RefCell<BTreeSet<i64>>,
@@ -187,6 +194,7 @@ impl Store {
             path: path.into(),
             vault,
             lineage: Default::default(),
+            unsettled: None,
             witness: OnceCell::new(),
             damaged: RefCell::default(),
             mended: Cell::new(0),
@@ -393,16 +401,14 @@ fn places(table: u8, numbers: RangeInclusive<u32>) -> RangeInclusive<i64> {
     place(numbers.start())..=place(numbers.end())
 }
 
-/// If the first copy has lost a change of passphrase, a rebuild takes the second.
+/// If the first copy has lost a change of key, a rebuild takes the second.
 fn unwrap_key(db: &Connection, lock: &Lock) -> Result<Vault, Error> {
     let first = wrapped_key(db)?;
-    let other = salvage::wrapped_keys(db).find(|it| *it != first && Vault::is_whole(it));
-    match Vault::unwrap(&first, lock) {
-        Err(Error::WrongPassphrase) if other.is_some_and(|it| lock.opens(&it)) => {
-            Err(Error::Unreadable)
-        }
-        outcome => outcome,
+    if !salvage::wrapped_keys(db).any(|it| it != first && slots::is_whole(&it)) {
+        return slots::unwrap(&first, lock);
     }
+    let (vault, wrapped) = salvage::newest_key(db, lock)?;
+    (wrapped == first).then_some(vault).ok_or(Error::Unreadable)
 }
 
 fn wrapped_key(db: &Connection) -> Result<Vec<u8>, Error> {

@@ -18,7 +18,7 @@ use super::index::{Tag, Tags};
 use super::spares::{self, ROW_TABLES, Sound};
 use super::tally::{self, Tally};
 use super::vault::{self, Vault};
-use super::{Store, file};
+use super::{Store, file, slots};
 use crate::error::Error;
 
 /// By place.
@@ -218,9 +218,10 @@ impl Store {
             }
         }
         self.reconcile_index()?;
+        self.mend_slots()?;
         // The first copy of the key has opened the store. A stale second would open with an old passphrase.
         let key = self.wrapped_key()?;
-        if Vault::is_whole(&key) {
+        if slots::is_whole(&key) {
             let sql = "UPDATE spare_vault SET wrapped_key = ?1 WHERE wrapped_key IS NOT ?1";
             let _unwritten = self.write(&|db| db.execute(sql, [&key]).map(drop));
         }

@@ -1,9 +1,12 @@
 //! Giving the store a new key, so that the old one opens nothing that is stored from then on.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::index::TAG_TABLES;
+use super::keyholders::Keyholders;
 use super::vault::{self, Vault};
 use super::{Lock, Row, Store, Table, file, spares};
 use crate::error::Error;
@@ -12,12 +15,18 @@ use crate::error::Error;
 pub(super) const LINEAGE: u32 = 1;
 
 /// What outlasts a change of key, since the values that were hashed are gone. It opens nothing.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Lineage {
     /// `None` while the store has its first key.
     tag_key: Option<Zeroizing<[u8; 32]>>,
     /// The index of alerts is not sealed, so each change hashes it once more, with one of these.
     index_keys: Vec<Zeroizing<[u8; 32]>>,
+}
+
+pub(super) struct NewKey {
+    vault: Arc<Vault>,
+    lineage: Lineage,
+    wrapped: Vec<u8>,
 }
 
 impl Row for Lineage {
@@ -41,33 +50,103 @@ impl Store {
         (self.lineage.index_keys.iter()).fold(first, |tag, key| rehash(key, &tag))
     }
 
-    /// Seals every row under a new key, and that under `lock`, in one transaction.
+    /// Gives the store a new key, which the owner's `lock` opens. Deputies keep their passphrases.
     pub fn rekey(mut self, lock: &Lock) -> Result<Self, Error> {
-        self.check_structure()?;
-        self.reconcile()?;
-        // Every row is about to be taken at its word.
-        self.write_mended()?;
-        let (new, index_key) = (Vault::generate(), vault::random_key());
-        let mut lineage = std::mem::take(&mut self.lineage);
-        (lineage.tag_key).get_or_insert_with(|| self.vault.tag_key().clone());
-        lineage.index_keys.push(index_key.clone());
-        let wrapped = new.wrap(lock);
-        self.begin()?;
-        let resealed = self.put(LINEAGE, &lineage).and_then(|()| {
-            self.mark_change_of_key()?;
-            self.write(&|db| {
-                db.execute("UPDATE vault SET wrapped_key = ?", [&wrapped])?;
-                reseal(db, &self.vault, &new)?;
-                (TAG_TABLES.iter()).try_for_each(|table| rehash_index(db, table, &index_key))?;
-                self.proof.borrow_mut().recount(db, &new)
-            })
-        });
-        // The commit seals the tally.
-        (self.vault, self.lineage) = (new.into(), lineage);
-        self.finish(resealed)?;
+        self.make_sound()?;
+        self.change_key(self.stored_keyholders()?, Some(lock), |_| Ok(()))?;
         // Otherwise the next start does it.
         let _no_room = self.compact();
         Ok(self)
+    }
+
+    /// If the list of deputies is lost, so that none could be removed, all are. It takes the owner's `lock`.
+    pub fn drop_stray_slots(&mut self, lock: &Lock) -> Result<(), Error> {
+        if lock.deputy().is_some() || !self.has_stray_slots()? {
+            return Ok(());
+        }
+        self.make_sound()?;
+        self.change_key(self.stored_keyholders()?, Some(lock), |_| Ok(()))
+    }
+
+    /// Gives a running store a new key, for `holders`, in one transaction with what `also` writes.
+    pub fn rekey_for(
+        &mut self,
+        holders: Keyholders,
+        also: impl FnOnce(&Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        // The disk may have lost a write since the store was proved, and new sums would hide that.
+        let had_lost = self.has_lost_write()?;
+        self.proof.borrow_mut().is_current = false;
+        self.make_sound()?;
+        if self.has_lost_write()? && !had_lost {
+            return Err(self.set_fault(Error::Unreadable));
+        }
+        self.sync_witness_next();
+        self.change_key(Some(holders), None, also)
+    }
+
+    /// Every row is about to be taken at its word.
+    fn make_sound(&self) -> Result<(), Error> {
+        self.check_structure()?;
+        self.reconcile()?;
+        self.write_mended()
+    }
+
+    fn change_key(
+        &mut self,
+        mut holders: Option<Keyholders>,
+        lock: Option<&Lock>,
+        also: impl FnOnce(&Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (vault, index_key) = (Arc::new(Vault::generate()), vault::random_key());
+        let mut lineage = self.lineage.clone();
+        (lineage.tag_key).get_or_insert_with(|| self.vault.tag_key().clone());
+        lineage.index_keys.push(index_key.clone());
+        let wrapped =
+            (holders.as_mut().unwrap_or(&mut Keyholders::default())).wrap(&vault, lock)?;
+        self.begin()?;
+        let old_tally = self.proof.borrow().tally.clone();
+        let resealed = also(self).and_then(|()| {
+            self.put(LINEAGE, &lineage)?;
+            holders.iter().try_for_each(|it| self.put(0, it))?;
+            self.mark_change_of_key()?;
+            self.write(&|db| {
+                db.execute("UPDATE vault SET wrapped_key = ?", [&wrapped])?;
+                reseal(db, &self.vault, &vault)?;
+                (TAG_TABLES.iter()).try_for_each(|table| rehash_index(db, table, &index_key))?;
+                self.proof.borrow_mut().recount(db, &vault)
+            })
+        });
+        // The commit seals the tally.
+        let old_vault = std::mem::replace(&mut self.vault, vault.clone());
+        let committed = self.finish(resealed);
+        if committed.is_ok() || self.fault().is_some() {
+            self.unsettled = Some(NewKey {
+                vault,
+                lineage: lineage.clone(),
+                wrapped,
+            });
+        }
+        if committed.is_err() {
+            let proof = self.proof.get_mut();
+            (self.vault, proof.tally, proof.is_current) = (old_vault, old_tally, false);
+            return committed;
+        }
+        self.lineage = lineage;
+        self.settle_key()
+    }
+
+    /// After a fault, takes whichever key the file turns out to have.
+    pub(super) fn settle_key(&mut self) -> Result<(), Error> {
+        let Some(new) = &self.unsettled else {
+            return Ok(());
+        };
+        if new.wrapped == self.wrapped_key()? {
+            (self.vault, self.lineage) = (new.vault.clone(), new.lineage.clone());
+            self.renew_veils()?;
+        }
+        self.unsettled = None;
+        Ok(())
     }
 }
 

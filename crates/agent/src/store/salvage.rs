@@ -8,6 +8,7 @@ mod reach;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use rusqlite::Connection;
 use super::index::TAG_TABLES;
 use super::spares::{self, ROW_TABLES};
 use super::vault::Vault;
-use super::{Lock, Store, file, migrations, rekey, staging, tally};
+use super::{Lock, Store, file, migrations, rekey, slots, staging, tally};
 use crate::error::Error;
 pub(super) use first_page::check_first_page;
 use reach::Copier;
@@ -34,11 +35,10 @@ impl Store {
     ) -> Result<(), Error> {
         let path = file::find(dir)?;
         let (db, _copy) = first_page::most_readable(&path)?;
-        let unwrap = |wrapped: Vec<u8>| Vault::unwrap(&wrapped, lock);
-        let is_whole = |it: &Result<_, _>| matches!(it, Ok(_) | Err(Error::WrongPassphrase));
-        let vault = (wrapped_keys(&db).map(unwrap).filter(is_whole)).min_by_key(Result::is_err);
-        let vault = vault.unwrap_or(Err(Error::Unreadable))?;
-        let wrapped = vault.wrap(lock);
+        let (vault, mut wrapped) = newest_key(&db, lock)?;
+        if !slots::are_in(&wrapped) {
+            wrapped = vault.wrap(lock);
+        }
         replace_file(&db, &path, (vault.into(), &wrapped), adjust)
     }
 
@@ -52,7 +52,7 @@ impl Store {
         if self.check_structure().is_ok() {
             return Ok(());
         }
-        let wrapped = wrapped_keys(&self.db).find(|it| Vault::is_whole(it));
+        let wrapped = wrapped_keys(&self.db).find(|it| slots::is_whole(it));
         let key = (self.vault.clone(), &wrapped.ok_or(Error::Unreadable)?[..]);
         let known = self.proof.borrow().tally.clone();
         let replaced = replace_file(&self.db, &self.path, key, |new| {
@@ -145,6 +145,23 @@ fn sound_table(db: &Connection) -> Option<&'static str> {
 fn is_sound(db: &Connection, table: &str) -> bool {
     let read_all = format!("SELECT max(sealed) FROM {table}");
     file::check_integrity(db, table).is_ok() && db.query_row(&read_all, [], |_| Ok(())).is_ok()
+}
+
+/// Of the keys that `lock` opens in the two copies, that of the latest commit, and its copy.
+///
+/// A deputy whom either copy refuses is refused, since the other may be from before her removal.
+pub(super) fn newest_key(db: &Connection, lock: &Lock) -> Result<(Vault, Vec<u8>), Error> {
+    let (mut opened, mut failure) = (Vec::new(), Error::Unreadable);
+    for wrapped in wrapped_keys(db) {
+        match slots::unwrap(&wrapped, lock) {
+            Ok(vault) => opened.push((vault, wrapped)),
+            Err(wrong @ Error::WrongPassphrase) if lock.deputy().is_some() => return Err(wrong),
+            Err(wrong @ Error::WrongPassphrase) => failure = wrong,
+            Err(_) => {}
+        }
+    }
+    let age = |(vault, _): &(Vault, _)| Reverse(tally::last_commit(db, vault));
+    opened.into_iter().min_by_key(age).ok_or(failure)
 }
 
 pub(super) fn wrapped_keys(db: &Connection) -> impl Iterator<Item = Vec<u8>> {

@@ -27,7 +27,7 @@ const LAST_MARK: u64 = 1 << 44;
 /// What the worker and the links share.
 pub struct Stamps {
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
-    pub(super) veils: Vec<Veil>,
+    pub(super) veils: Mutex<Vec<Veil>>,
     pub(super) history: Mutex<History>,
 }
 
@@ -55,7 +55,7 @@ impl Stamps {
     pub fn seal(&self) -> Stamp {
         let (mark, mut words): (u64, [u64; 3]) =
             (self.history.lock().latest(), fresh::rng().random());
-        match self.veils.last() {
+        match self.veils.lock().last() {
             None => words[0] = mark,
             Some(veil) => words = [veil.mark, mark ^ veil.mask(words[2]), words[2]],
         }
@@ -80,7 +80,8 @@ impl Stamps {
         let mut plain = [[0; 8]; 3];
         self.cipher().unwrap(stamp, plain.as_flattened_mut()).ok()?;
         let [open, veiled, nonce] = plain.map(u64::from_be_bytes);
-        let veil = self.veils.iter().find(|it| it.mark == open);
+        let veils = self.veils.lock();
+        let veil = veils.iter().find(|it| it.mark == open);
         // A twin that changed its key from the same state has another veil.
         let mark = veil.map(|it| veiled ^ it.mask(nonce));
         Some(mark.filter(|it| *it < LAST_MARK).unwrap_or(open))

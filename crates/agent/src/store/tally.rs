@@ -35,11 +35,8 @@ pub(super) struct Tally {
 impl Tally {
     /// The newest of the file's two and `known`. It is lost if the header tells of a later one.
     pub fn read(db: &Connection, vault: &Vault, known: &Self) -> rusqlite::Result<Self> {
-        let open = |sealed: Option<Vec<u8>>| {
-            let plain = vault.open_or_mend(&PLACE.to_be_bytes(), &sealed?)?;
-            postcard::from_bytes::<Self>(&plain).ok()
-        };
-        let all = (spares::copies(db, PLACE)?.into_iter()).filter_map(open);
+        let copies = spares::copies(db, PLACE)?;
+        let all = copies.iter().flatten().filter_map(|it| open(vault, it));
         let newest = all.chain([known.clone()]).max_by_key(|it| it.commits);
         let mut tally = newest.unwrap_or_default();
         let unseen = tally.commits_before(header(db)?);
@@ -85,6 +82,16 @@ impl Tally {
         let ahead = stated.wrapping_sub(self.commits as u32);
         if ahead < NEAR { ahead } else { 0 }
     }
+}
+
+fn open(vault: &Vault, sealed: &[u8]) -> Option<Tally> {
+    postcard::from_bytes(&vault.open_or_mend(&PLACE.to_be_bytes(), sealed)?).ok()
+}
+
+/// The last that was made under this key, as far as a damaged file shows.
+pub(super) fn last_commit(db: &Connection, vault: &Vault) -> Option<u64> {
+    let commits = |table| Some(open(vault, &spares::copy(db, table, PLACE).ok()??)?.commits);
+    spares::ROW_TABLES.into_iter().filter_map(commits).max()
 }
 
 pub(super) fn header(db: &Connection) -> rusqlite::Result<i32> {

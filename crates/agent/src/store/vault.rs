@@ -18,19 +18,26 @@ const ARGON2_PARALLELISM: u32 = 4;
 const MIN_PASSPHRASE_CHARS: usize = 8;
 /// A terminal takes a line of 4,095 bytes, and a character may need four.
 const MAX_PASSPHRASE_CHARS: usize = 1000;
-const SALT_BYTES: usize = 16;
+pub(super) const SALT_BYTES: usize = 16;
 /// The salt, and the store key with its tag and nonce.
-const WRAPPED_BYTES: usize = SALT_BYTES + 32 + SEAL_BYTES;
+pub(super) const WRAPPED_BYTES: usize = SALT_BYTES + 32 + SEAL_BYTES;
 /// What follows a sealed row's own bytes: its tag and its nonce.
 const SEAL_BYTES: usize = 16 + NONCE_LEN;
 /// Any person, and any alert to a few. The trials for a row this long take about 0.1 s.
 const MAX_MENDED_BYTES: usize = 5000;
 
-type Key = Zeroizing<[u8; 32]>;
+pub(super) const DAMAGED_KEY: Error = Error::Damaged("the key that the passphrase opens");
+
+pub(super) type Key = Zeroizing<[u8; 32]>;
+pub(super) type Salt = [u8; SALT_BYTES];
 
 /// What opens an agent's store.
 #[derive(Clone)]
-pub struct Lock(Secret);
+pub struct Lock {
+    secret: Secret,
+    /// Her name, as names are compared. `None` for the owner.
+    deputy: Option<String>,
+}
 
 #[derive(Clone)]
 enum Secret {
@@ -39,9 +46,14 @@ enum Secret {
 }
 
 impl Lock {
+    fn new(secret: Secret) -> Self {
+        let deputy = None;
+        Self { secret, deputy }
+    }
+
     /// A person's passphrase, stretched with Argon2id.
     pub fn passphrase(passphrase: &str) -> Self {
-        Self(Secret::Passphrase(passphrase.to_owned().into()))
+        Self::new(Secret::Passphrase(passphrase.to_owned().into()))
     }
 
     /// A passphrase that is being chosen.
@@ -64,7 +76,7 @@ impl Lock {
 
     /// A uniformly random key, which needs no stretching.
     pub fn key(key: [u8; 32]) -> Self {
-        Self(Secret::Key(key.into()))
+        Self::new(Secret::Key(key.into()))
     }
 
     /// A value that this lock [`opens`](Self::opens), and that guards nothing.
@@ -72,14 +84,20 @@ impl Lock {
         Vault::generate().wrap(self)
     }
 
-    pub(crate) fn opens(&self, wrapped: &[u8]) -> bool {
-        Vault::unwrap(wrapped, self).is_ok()
+    /// The same passphrase, as that deputy's.
+    pub(crate) fn of_deputy(self, name: &str) -> Self {
+        let deputy = Some(crate::group_key(name));
+        Self { deputy, ..self }
+    }
+
+    pub(crate) fn deputy(&self) -> Option<&str> {
+        self.deputy.as_deref()
     }
 
     /// Keyboards differ in whether an accent is part of its letter. The composed form comes first,
     /// and seals. Releases up to 0.3 sealed with whichever was typed.
-    fn forms(&self) -> Vec<Self> {
-        let Secret::Passphrase(typed) = &self.0 else {
+    pub(super) fn forms(&self) -> Vec<Self> {
+        let Secret::Passphrase(typed) = &self.secret else {
             return vec![self.clone()];
         };
         let forms = [
@@ -89,11 +107,20 @@ impl Lock {
         ];
         let mut forms = Vec::from(forms.map(Zeroizing::<String>::new));
         forms.dedup();
-        Vec::from_iter(forms.into_iter().map(|it| Self(Secret::Passphrase(it))))
+        Vec::from_iter(forms.into_iter().map(|it| Self {
+            secret: Secret::Passphrase(it),
+            deputy: self.deputy.clone(),
+        }))
+    }
+
+    /// The secret key of her [slot](super::slots).
+    pub(super) fn slot_key(&self, salt: &[u8]) -> Key {
+        let salt = Sha256::digest([salt, self.deputy().unwrap_or_default().as_bytes()].concat());
+        self.vault(&salt).tag("slot key", &salt).into()
     }
 
     fn vault(&self, salt: &[u8]) -> Vault {
-        match &self.0 {
+        match &self.secret {
             Secret::Key(key) => Vault::new(key.clone()),
             Secret::Passphrase(passphrase) => {
                 let mut key = Key::default();
@@ -123,7 +150,7 @@ impl Vault {
         Self::new(random_key())
     }
 
-    fn new(key: Key) -> Self {
+    pub(super) fn new(key: Key) -> Self {
         let root = hkdf::Salt::new(hkdf::HKDF_SHA256, b"lantern agent store").extract(&*key);
         let rows = root.expand(&[b"rows"], &AES_256_GCM_SIV);
         let tags = root.expand(&[b"tags"], hmac::HMAC_SHA256);
@@ -143,8 +170,18 @@ impl Vault {
     }
 
     fn wrap_exactly(&self, lock: &Lock) -> Vec<u8> {
-        let salt: [u8; SALT_BYTES] = fresh::rng().random();
-        with_checksum([&salt, &lock.vault(&salt).seal(&salt, self.key.to_vec())[..]].concat())
+        let salt: Salt = fresh::rng().random();
+        with_checksum([&salt, &self.sealed_by(&lock.vault(&salt), &salt)[..]].concat())
+    }
+
+    pub(super) fn sealed_by(&self, other: &Self, place: &[u8]) -> Vec<u8> {
+        other.seal(place, self.key.to_vec())
+    }
+
+    /// Opens what was [sealed by](Self::sealed_by) this one.
+    pub(super) fn open_key(&self, place: &[u8], sealed: &[u8]) -> Option<Self> {
+        let key: [u8; 32] = self.open(place, sealed)?[..].try_into().ok()?;
+        Some(Self::new(key.into()))
     }
 
     pub fn is_whole(wrapped: &[u8]) -> bool {
@@ -152,19 +189,16 @@ impl Vault {
     }
 
     pub fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Self, Error> {
-        const DAMAGED: Error = Error::Damaged("the key that the passphrase opens");
         let checked = |bytes: &[u8]| {
             let body = bytes.get(..WRAPPED_BYTES)?.to_vec();
             // Format 1 has no checksum, and its key is needed to migrate it.
             (body == bytes || with_checksum(body.clone()) == bytes).then_some(body)
         };
         let wrapped = checked(wrapped).or_else(|| Some(mend(wrapped, checked)?.1));
-        let wrapped = wrapped.ok_or(DAMAGED)?;
+        let wrapped = wrapped.ok_or(DAMAGED_KEY)?;
         let (salt, sealed) = wrapped.split_at(SALT_BYTES);
-        let key = (lock.forms().iter()).find_map(|it| it.vault(salt).open(salt, sealed));
-        let key = key.ok_or(Error::WrongPassphrase)?;
-        let key: [u8; 32] = key[..].try_into().or(Err(DAMAGED))?;
-        Ok(Self::new(key.into()))
+        let vault = (lock.forms().iter()).find_map(|it| it.vault(salt).open_key(salt, sealed));
+        vault.ok_or(Error::WrongPassphrase)
     }
 
     /// Encrypts in place. The result opens only at `place`, so rows cannot be swapped.

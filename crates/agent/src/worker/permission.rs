@@ -92,6 +92,7 @@ impl Worker {
             it.backup_serial = None;
         })?;
         self.upkeep.backups = Default::default();
+        self.suspend_deputies()?;
         self.store.write_off_losses()?;
         self.requeue()
     }
@@ -158,6 +159,8 @@ impl Worker {
             (people(&given.keep)?, people(&given.withdraw)?),
             (given.other_invitations).map(|it| it == InvitationDecision::Withdraw),
         )?;
+        // A full disk may have kept the start from it.
+        self.suspend_deputies()?;
         // She may have entered people since the restore, and they may have what was due.
         self.requeue()?;
         self.note_review()?;

@@ -128,6 +128,9 @@ impl Worker {
                 ),
             }];
         }
+        if let Some(unused) = self.unused_device_key() {
+            of_links = vec![unused];
+        }
         if self.knows_route() || traffic.relays > 0 {
             problems.extend(of_links);
         }
@@ -273,6 +276,7 @@ impl Worker {
         ];
         self.unaddressed()
             .chain(all.into_iter().flatten())
+            .chain(self.deputy_warnings())
             .collect()
     }
 

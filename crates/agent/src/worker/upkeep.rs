@@ -1,12 +1,14 @@
 //! Keeping the store: its settings, erasing old alerts, and clearing damage.
 
+mod deputies;
+
 use lantern_budget::Ledger;
 
 use super::Worker;
 use super::backups::{Backups, Original};
 use super::erasing::{Erasing, erase_slice};
 use crate::outbox::Stored;
-use crate::profile::{BackupMark, Credential};
+use crate::profile::BackupMark;
 use crate::roster::TooSoon;
 use crate::store::backup::Snapshot;
 use crate::{AlertId, Error, Preferences};
@@ -33,7 +35,9 @@ impl Worker {
     }
 
     pub(super) fn compact(&mut self) -> Result<(), Error> {
-        self.upkeep.compaction.run(&self.store, &self.clock);
+        if self.renew_key().is_ok() {
+            self.upkeep.compaction.run(&self.store, &self.clock);
+        }
         Ok(())
     }
 
@@ -47,21 +51,6 @@ impl Worker {
         self.upkeep.backups = Backups::default();
         self.upkeep.erasing = Erasing::default();
         Ok(())
-    }
-
-    pub fn change_logins(
-        &mut self,
-        change: impl FnOnce(&mut Vec<Credential>) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let mut logins = self.profile.logins.clone();
-        change(&mut logins)?;
-        let is_removal = self.profile.logins.iter().any(|it| !logins.contains(it));
-        (self.profile).change(&self.store, |it| it.logins = logins)?;
-        self.outdate_backups(is_removal)
-    }
-
-    pub fn logins(&self) -> Vec<Credential> {
-        self.profile.logins.clone()
     }
 
     pub fn console_key(&self, login: &str) -> [u8; 32] {

@@ -3,6 +3,7 @@
 mod alerts;
 mod answers;
 mod audience;
+mod deputies;
 mod import;
 mod passphrase;
 mod people;
@@ -60,6 +61,8 @@ enum Command {
     Alerts(alerts::Command),
     #[command(flatten)]
     Upkeep(upkeep::Command),
+    #[command(flatten)]
+    Deputies(deputies::Command),
 }
 
 pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
@@ -71,11 +74,15 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
         Command::People(command) => people::run(command, &Client::open(&dir)?, json),
         Command::Alerts(command) => alerts::run(command, &Client::open(&dir)?, json),
         Command::Upkeep(command) => upkeep::run(command, &Client::open(&dir)?, json),
+        Command::Deputies(command) => deputies::run(command, &dir, json),
     };
     outcome.or_else(
         |error| match (error.downcast_ref(), error.downcast_ref::<std::io::Error>()) {
             (Some(ClientError::Problem(problem)), _) => {
                 remark(&format!("lantern: {}", plain(&problem.error)));
+                if problem.status == 403 && problem.refusal.is_none() {
+                    remark("A deputy unlocked the agent. As its owner, run `lantern org unlock`.");
+                }
                 for line in answers::describe(&problem.departures) {
                     remark(&line);
                 }

@@ -48,8 +48,12 @@ pub enum Command {
     Install(Args),
     /// Stop that service, and remove it. The agent's folder stays.
     Uninstall,
-    /// Give a waiting agent its passphrase.
-    Unlock,
+    /// Give a waiting agent its passphrase. After a deputy has, this gives the owner her rights back.
+    Unlock {
+        /// Unlock as this deputy, with her own passphrase.
+        #[arg(long = "as", value_name = "NAME")]
+        deputy: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -84,19 +88,25 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
             std::fs::remove_file(unit_path()?)?;
             println!("Removed. Nothing is sent until you run `lantern org run`.");
         }
-        Command::Unlock => {
-            let client = Client::open(dir)?;
-            match client.get::<Value>("status", &()) {
-                Err(ClientError::Problem(problem)) if problem.status == 423 => {
-                    let given = json!({ "passphrase": *passphrase::current()? });
-                    client.post::<Value>("unlock", &given)?;
-                }
-                running => drop(running?),
-            }
-            println!("The agent is running.");
-        }
+        Command::Unlock { deputy } => unlock(dir, deputy)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn unlock(dir: &Path, deputy: Option<String>) -> Result<()> {
+    let client = Client::open(dir)?;
+    // Only the owner may ask this.
+    let needs_passphrase = match client.get::<Value>("logins", &()) {
+        Err(ClientError::Problem(it)) if it.status == 423 => true,
+        Err(ClientError::Problem(it)) if matches!(it.status, 401 | 403) => deputy.is_none(),
+        running => running.map(|_| false)?,
+    };
+    if needs_passphrase {
+        let given = json!({ "name": deputy, "passphrase": *passphrase::current()? });
+        client.post::<Value>("unlock", &given)?;
+    }
+    println!("The agent is running.");
+    Ok(())
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -130,7 +140,8 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
             Some(agent) => agent,
             waiting => {
                 announce("The agent is waiting for its passphrase. Run `lantern org unlock`.");
-                waiting.insert(server.wait_for_passphrase(dir, options).await?)
+                let console = lantern_console::locked_router;
+                waiting.insert(server.wait_for_passphrase(dir, options, console).await?)
             }
         };
         let url = &server.endpoint().url;

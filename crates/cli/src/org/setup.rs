@@ -40,7 +40,11 @@ pub enum Command {
         new_device: bool,
     },
     /// Change the passphrase while the agent is stopped. Scripts set LANTERN_NEW_PASSPHRASE.
-    Passphrase,
+    Passphrase {
+        /// Change this deputy's or login's own instead, while the agent runs.
+        #[arg(long = "as", value_name = "NAME")]
+        login: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -82,7 +86,10 @@ pub fn run(command: Command, dir: &Path) -> Result<ExitCode> {
         }
         Command::Backup { to } => back_up(dir, &to)?,
         Command::Restore { from, new_device } => restore(dir, &from, new_device)?,
-        Command::Passphrase => {
+        Command::Passphrase { login: Some(name) } => {
+            super::deputies::change_passphrase(dir, &name)?
+        }
+        Command::Passphrase { login: None } => {
             Agent::check_stopped(dir)
                 .context("the passphrase can be changed only while the agent is stopped")?;
             Agent::change_lock(dir, &lock()?, &new_lock(passphrase::NEW)?)?;

@@ -1,4 +1,4 @@
-//! Looking after a running agent: the review of a restore, settings, erasing and logins.
+//! Looking after a running agent: the review of a restore, settings and erasing.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,9 +9,9 @@ use lantern_agent::{
     AlertDecision, AlertId, Decisions, InvitationDecision, Preferences, Review, save_file,
 };
 use lantern_protocol::clock::now_ms;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::{passphrase, show};
+use super::show;
 use crate::terminal::{answer, plain, time};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -45,14 +45,6 @@ pub enum Command {
     },
     /// Erase the entries that `status` reports as damaged.
     Repair,
-    /// List, add or remove the logins of others who work this list in the console.
-    Logins {
-        /// Add one, or change its passphrase. Scripts set LANTERN_NEW_PASSPHRASE.
-        #[arg(long, value_name = "NAME")]
-        add: Option<String>,
-        #[arg(long, value_name = "NAME")]
-        remove: Vec<String>,
-    },
 }
 
 #[derive(clap::Args)]
@@ -121,17 +113,6 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
             "What was damaged is erased. Import your list again, and invite whoever is missing."
                 .into()
         })?,
-        Command::Logins { add, remove } => {
-            if !remove.is_empty() {
-                client.delete::<Value>("logins", &remove)?;
-            }
-            if let Some(name) = add {
-                let chosen = passphrase::choose(passphrase::NEW)?;
-                client.post::<Value>("logins", &json!({"name": name, "passphrase": *chosen}))?;
-            }
-            let names: Vec<String> = client.get("logins", &())?;
-            (names.iter()).try_for_each(|name| answer(name, json, |name| plain(name)))?;
-        }
     }
     Ok(ExitCode::SUCCESS)
 }

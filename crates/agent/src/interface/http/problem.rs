@@ -57,7 +57,9 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let status = match &error {
-            Error::Refused(Refusal::OutboxFull { .. }) => StatusCode::TOO_MANY_REQUESTS,
+            Error::Refused(Refusal::OutboxFull { .. }) | Error::TooManyTries(_) => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
             Error::Refused(Refusal::DiskFull) => StatusCode::INSUFFICIENT_STORAGE,
             Error::Refused(_) | Error::Forbidden => StatusCode::FORBIDDEN,
             Error::Invalid(_) | Error::NotEnrolled(_) | Error::Unmergeable(_) => {
@@ -70,6 +72,7 @@ impl From<Error> for Problem {
             Error::WrongPassphrase | Error::LoggedOut => StatusCode::UNAUTHORIZED,
             Error::KeyReused
             | Error::Conflict(_)
+            | Error::OwnerMustUnlock
             | Error::SharedPhone(_)
             | Error::Renamed(_)
             | Error::Departures(_) => StatusCode::CONFLICT,
@@ -101,6 +104,10 @@ impl IntoResponse for Problem {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        Problem::from(self).into_response()
+        let wait = match self {
+            Self::TooManyTries(seconds) => Some([(header::RETRY_AFTER, seconds.to_string())]),
+            _ => None,
+        };
+        (wait, Problem::from(self)).into_response()
     }
 }

@@ -65,6 +65,21 @@ struct NewLogin {
     passphrase: String,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewDeputy {
+    name: String,
+    owner_passphrase: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewPassphrase {
+    name: String,
+    passphrase: String,
+    new_passphrase: String,
+}
+
 /// The agent, acting as the request's [`Login`] if it has one.
 impl FromRequestParts<Agent> for Agent {
     type Rejection = Infallible;
@@ -108,6 +123,13 @@ pub fn routes(agent: Agent) -> Router {
         .route("/erasures", post(erase))
         .route("/damage/dismiss", post(erase_damaged))
         .route("/logins", get(logins).post(set_login).delete(remove_logins))
+        .route("/passphrase", post(change_passphrase))
+        .route(
+            "/deputies",
+            get(deputies).post(name_deputy).delete(remove_deputies),
+        )
+        .route("/deputies/former", delete(forget_former_deputies))
+        .route("/device-key", post(request_device_key))
         .fallback(StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::from_fn_with_state(
@@ -329,6 +351,33 @@ async fn set_login(agent: Agent, Json(login): Json<NewLogin>) -> Result<Json<Val
 
 async fn remove_logins(agent: Agent, Json(names): Json<Vec<String>>) -> impl IntoResponse {
     agent.remove_logins(names).await.map(done)
+}
+
+async fn change_passphrase(agent: Agent, Json(given): Json<NewPassphrase>) -> impl IntoResponse {
+    let old = Lock::passphrase(&given.passphrase);
+    let new = Lock::new_passphrase(&given.new_passphrase)?;
+    (agent.change_passphrase(&given.name, old, new).await).map(done)
+}
+
+async fn deputies(agent: Agent) -> impl IntoResponse {
+    agent.deputies().await.map(Json)
+}
+
+async fn name_deputy(agent: Agent, Json(given): Json<NewDeputy>) -> impl IntoResponse {
+    let owner = Lock::passphrase(&given.owner_passphrase);
+    agent.name_deputy(given.name, owner).await.map(done)
+}
+
+async fn remove_deputies(agent: Agent, Json(names): Json<Vec<String>>) -> impl IntoResponse {
+    agent.remove_deputies(names).await.map(done)
+}
+
+async fn forget_former_deputies(agent: Agent) -> impl IntoResponse {
+    agent.forget_former_deputies().await.map(done)
+}
+
+async fn request_device_key(agent: Agent) -> impl IntoResponse {
+    agent.request_device_key().await.map(Json)
 }
 
 fn done((): ()) -> Json<Value> {

@@ -507,7 +507,7 @@ fn a_page_that_is_out_of_order_is_not_taken_for_a_lost_write() {
             let mut bytes = whole.clone();
             bytes[at + bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&path, bytes).unwrap();
-            if let Ok(store) = crate::store::Store::open(bench.dir.path(), &Lock::key(LOCK))
+            if let Ok(mut store) = crate::store::Store::open(bench.dir.path(), &Lock::key(LOCK))
                 && store.check_structure().is_err()
             {
                 store.clear_fault();

@@ -1,5 +1,7 @@
 //! A restore gives exactly the backup or a refusal, and brings back nothing that was undone.
 
+mod deputies;
+
 use rand::RngExt;
 
 use super::steps::*;
@@ -149,6 +151,10 @@ fn a_copy_of_the_database_and_a_folder_with_leftovers_are_refused() {
 
 /// Whether the old lock and an old wrapped key give the device's key in the store of `dir`.
 fn opens_with_key_of(old: &[u8], dir: &std::path::Path) -> bool {
+    opens_with(old, &Lock::key(LOCK), dir)
+}
+
+fn opens_with(old: &[u8], lock: &Lock, dir: &std::path::Path) -> bool {
     let taken = TempDir::new().unwrap();
     let path = taken.path().join("agent.db");
     std::fs::copy(dir.join("agent.db"), &path).unwrap();
@@ -156,7 +162,7 @@ fn opens_with_key_of(old: &[u8], dir: &std::path::Path) -> bool {
     db.execute("UPDATE vault SET wrapped_key = ?", [old])
         .unwrap();
     drop(db);
-    let store = Store::open(taken.path(), &Lock::key(LOCK));
+    let store = Store::open(taken.path(), lock);
     store.and_then(|it| device::identity(&it)).is_ok()
 }
 

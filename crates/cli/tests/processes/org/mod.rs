@@ -1,6 +1,7 @@
 //! An organizer's day on a cluster of real processes, through the command line and HTTP alone.
 
 mod audiences;
+mod deputies;
 mod interface;
 mod restore;
 mod sending;

@@ -1,0 +1,123 @@
+//! The token: announcing it in the agent's folder, checking it and changing it.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use lantern_process::door::Caller;
+use lantern_protocol::{files, fresh};
+use parking_lot::Mutex;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+
+use super::Problem;
+use crate::Agent;
+
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+pub const ENDPOINT_FILE: &str = "endpoint.json";
+/// The file is padded to one length, so that it can be overwritten in place.
+const ENDPOINT_BYTES: usize = 256;
+/// A token ends only by changing.
+const NO_END: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// How to reach a running agent. Whoever can read it from the agent's folder acts as the one who
+/// unlocked it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub url: String,
+    pub token: String,
+    /// The release that the agent runs. Up to 0.3.0 it did not say.
+    pub release: Option<String>,
+}
+
+/// Requests that are under way lose their right when the second part is dropped.
+pub struct Token(Mutex<(Endpoint, Arc<()>)>);
+
+impl Endpoint {
+    fn new(url: String) -> Self {
+        Self {
+            url,
+            token: hex::encode(fresh::rng().random::<[u8; 32]>()),
+            release: Some(RELEASE.into()),
+        }
+    }
+
+    fn to_file(&self) -> Vec<u8> {
+        let text = serde_json::to_string(self).expect("it is plain data");
+        format!("{text:ENDPOINT_BYTES$}").into()
+    }
+}
+
+impl Token {
+    /// Also gives the announcement, which is locked for as long as it is open.
+    pub fn announce(dir: &Path, url: String) -> io::Result<(Self, File)> {
+        let (path, endpoint) = (dir.join(ENDPOINT_FILE), Endpoint::new(url));
+        // On a full disk.
+        files::replace(&path, &endpoint.to_file()).or_else(|error| {
+            let mut earlier = OpenOptions::new().write(true).open(&path).or(Err(error))?;
+            earlier.write_all(&endpoint.to_file())
+        })?;
+        // On NFS, an exclusive lock needs a file that is open for writing.
+        let announcement = OpenOptions::new().write(true).open(path)?;
+        announcement.lock()?;
+        Ok((Self(Mutex::new((endpoint, Arc::default()))), announcement))
+    }
+
+    pub fn endpoint(&self) -> Endpoint {
+        self.0.lock().0.clone()
+    }
+
+    pub fn renew(&self, announcement: &File) {
+        let mut current = self.0.lock();
+        *current = (Endpoint::new(current.0.url.clone()), Arc::default());
+        if let Err(error) = announcement.write_all_at(&current.0.to_file(), 0) {
+            tracing::error!(%error, "only the console can be used until the agent is restarted");
+        }
+    }
+
+    fn check(&self, request: &Request) -> Result<Arc<()>, Problem> {
+        let (endpoint, held) = &*self.0.lock();
+        let given = request.headers().get(header::AUTHORIZATION);
+        let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        if given.is_some_and(|given| given.ct_eq(endpoint.token.as_bytes()).into()) {
+            request.extensions().get().map(Caller::vouch);
+            return Ok(held.clone());
+        }
+        let advice =
+            format!("send `Authorization: Bearer TOKEN`, with the token in {ENDPOINT_FILE}");
+        Err(Problem::new(StatusCode::UNAUTHORIZED, advice))
+    }
+}
+
+/// For routes that act as nobody.
+pub async fn require(
+    State(token): State<Arc<Token>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    token.check(&request)?;
+    Ok(next.run(request).await)
+}
+
+/// Gives the request the token's login.
+pub async fn admit(
+    State((token, agent)): State<(Arc<Token>, Agent)>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    // In this order, or a deputy's token could get the rights of the one that replaces it.
+    let (login, held) = (agent.tokens_login(), token.check(&request)?);
+    let advice = "the deputy who unlocked the agent is one no longer, so its owner must run `lantern org unlock`";
+    let login = login.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, advice.into()))?;
+    (request.extensions_mut()).insert(login.during(&held, SystemTime::now() + NO_END));
+    drop(held);
+    Ok(next.run(request).await)
+}

@@ -1,0 +1,194 @@
+//! A deputy's key opens the store only in her time, whatever fails or is put back.
+
+use rustix::io::Errno;
+
+use super::*;
+use crate::DeputyState;
+use crate::profile::Credential;
+use crate::store::Recipient;
+use crate::store::bad_disk::BadDisk;
+
+fn lock(name: &str, secret: u8) -> Lock {
+    Lock::key([secret; 32]).of_deputy(name)
+}
+
+impl Bench {
+    fn name_deputy(&mut self, name: &str) {
+        let owner = Recipient::of_owner(&Lock::key(LOCK));
+        self.worker().name_deputy(name, owner).unwrap();
+    }
+
+    fn add_deputy(&mut self, name: &str) {
+        let login = Credential {
+            name: name.into(),
+            verifier: Vec::new(),
+        };
+        let add = |all: &mut Vec<_>| {
+            all.push(login);
+            Ok(())
+        };
+        self.worker().change_logins(add, || ()).unwrap();
+        self.name_deputy(name);
+        self.choose_passphrase(name, 1).unwrap();
+    }
+
+    fn choose_passphrase(&mut self, name: &str, secret: u8) -> Result<(), Error> {
+        let worker = self.worker();
+        let old = worker.logins().into_iter().find(|it| it.name == name);
+        let slot =
+            (worker.deputys_salt(name)?).map(|it| (it, Recipient::of(&lock(name, secret), it)));
+        worker.change_passphrase(&old.unwrap(), vec![secret], slot)
+    }
+
+    fn remove_deputy(&mut self, name: &str) -> Result<(), Error> {
+        let remove = |all: &mut Vec<Credential>| {
+            all.retain(|it| it.name != name);
+            Ok(())
+        };
+        self.worker().change_logins(remove, || ())
+    }
+
+    fn slots(&mut self) -> Vec<u8> {
+        self.worker().wrapped_key().unwrap()
+    }
+
+    /// Whether the key that `lock` opens in these slots opens today's store.
+    fn yields_to(&self, slots: &[u8], lock: &Lock) -> bool {
+        opens_with(slots, lock, self.dir.path())
+    }
+}
+
+#[test]
+fn what_she_kept_opens_nothing_after_her_removal_or_her_next_passphrase() {
+    let mut bench = Bench::new(2);
+    bench.add_deputy("Bo");
+    bench.add_deputy("Cy");
+    let kept = bench.slots();
+    assert!(bench.yields_to(&kept, &lock("Bo", 1)));
+    let alert = bench.send(to_all("hall")).unwrap().alert;
+    bench.remove_deputy("Bo").unwrap();
+    let now = bench.slots();
+    assert!(!bench.yields_to(&kept, &lock("Bo", 1)) && !lock("Bo", 1).opens(&now));
+    assert!(bench.yields_to(&now, &lock("Cy", 1)));
+    assert!(bench.warning(Concern::Deputies).unwrap().contains("Bo"));
+    bench.choose_passphrase("Cy", 2).unwrap();
+    assert!(!bench.yields_to(&now, &lock("Cy", 1)));
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["hall"]);
+    assert!(
+        bench
+            .worker()
+            .store
+            .alert_number(alert.0)
+            .unwrap()
+            .is_some()
+    );
+    bench.restart();
+    assert_eq!(bench.warning(Concern::Damage), None);
+}
+
+#[test]
+fn the_owners_new_passphrase_keeps_deputies_and_outlasts_their_removal() {
+    let mut bench = Bench::new(1);
+    let locks = [LOCK, [7; 32]].map(Lock::key);
+    bench.add_deputy("Bo");
+    bench.worker = None;
+    Agent::change_lock(bench.dir.path(), &locks[0], &locks[1]).unwrap();
+    let mut store = Store::open(bench.dir.path(), &lock("Bo", 1)).unwrap();
+    let mut holders = store.keyholders().unwrap();
+    holders.remove("Bo", 0);
+    store.rekey_for(holders, |_| Ok(())).unwrap();
+    let slots = store.wrapped_key().unwrap();
+    assert_eq!(locks.map(|it| it.opens(&slots)), [false, true]);
+}
+
+#[test]
+fn no_restore_brings_back_her_or_a_key_that_she_had() {
+    let mut bench = Bench::new(1);
+    let before = bench.backup().unwrap();
+    bench.add_deputy("Bo");
+    let first = bench.slots();
+    bench.add_deputy("Cy");
+    let (during, kept) = (bench.backup().unwrap(), bench.slots());
+    assert!(!during.windows(32).any(|it| kept.ends_with(it)));
+    bench.remove_deputy("Bo").unwrap();
+    for backup in [before, during] {
+        restore(&mut bench, &backup, None);
+        bench.worker().confirm(Decisions::default()).unwrap();
+        for slots in [&first, &kept, &bench.slots()] {
+            assert!(!bench.yields_to(slots, &lock("Bo", 1)));
+        }
+        assert!(bench.worker().logins().is_empty());
+    }
+    bench.name_deputy("Cy");
+    let states = bench.worker().deputies().unwrap().deputies;
+    assert!((states.iter().map(|it| it.state)).eq([DeputyState::Suspended, DeputyState::Ready]));
+    assert!(lock("Cy", 1).opens(&bench.slots()) && !lock("Bo", 1).opens(&bench.slots()));
+}
+
+#[test]
+fn a_new_device_needs_no_other_key_for_deputies_of_the_old_one() {
+    let mut bench = Bench::new(1);
+    bench.add_deputy("Bo");
+    bench.add_deputy("Cy");
+    bench.remove_deputy("Bo").unwrap();
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    assert!(!lock("Cy", 1).opens(&bench.slots()));
+    bench.remove_deputy("Cy").unwrap();
+    assert_eq!(bench.warning(Concern::Deputies), None);
+}
+
+/// At each call in turn the disk fails: once, or until the agent recovers or is restarted.
+fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&mut Bench) -> bool) {
+    for (length, crashes) in [(1, false), (1 << 20, false), (1 << 20, true)] {
+        for first in 0.. {
+            let mut bench = Bench::new(1);
+            bench.add_deputy("Bo");
+            bench.add_deputy("Cy");
+            let kept = bench.slots();
+            let disk = BadDisk::new(bench.dir.path(), first..first + length, Errno::IO);
+            let (outcome, has_failed) = (change(&mut bench), disk.has_failed());
+            bench.worker.take_if(|_| crashes);
+            drop(disk);
+            match crashes {
+                true => bench.restart(),
+                false => bench.worker().recover(),
+            }
+            bench.worker().compact().unwrap();
+            let (is_made, now) = (is_made(&mut bench), bench.slots());
+            let case = format!("{first} {length} {crashes} {outcome:?}");
+            assert!(is_made || outcome.is_err(), "{case}");
+            assert_eq!(bench.yields_to(&kept, &lock("Bo", 1)), !is_made, "{case}");
+            for login in bench.worker().logins() {
+                assert!(
+                    bench.yields_to(&now, &lock(&login.name, login.verifier[0])),
+                    "{case}"
+                );
+            }
+            bench.send(to_all("hall")).expect(&case);
+            bench.restart();
+            let status = bench.status();
+            assert_eq!((status.queued, status.needs_review), (1, false), "{case}");
+            if !has_failed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_removal_that_fails_anywhere_is_either_not_made_or_finished() {
+    with_each_failure(
+        |it| it.remove_deputy("Bo"),
+        |it| it.worker().logins().len() == 1,
+    );
+}
+
+#[test]
+fn a_change_of_passphrase_that_fails_anywhere_leaves_her_one_that_works() {
+    with_each_failure(
+        |it| it.choose_passphrase("Bo", 2),
+        |it| it.worker().logins()[0].verifier == [2],
+    );
+}
