@@ -19,8 +19,9 @@ const notice = $("div", "send-notice");
 let shown;
 
 const showPreview = coalesced(form, async () => {
-  const [written, values] = [drafts.active(), drafts.active().values];
+  const written = drafts.active();
   const standing = await catchUp(written);
+  const values = JSON.stringify(written.values);
   if (written !== drafts.active()) return;
   if (!written.tried && !form.ariaBusy && (await hasMissedItsTime(written, standing))) return;
   try {
@@ -29,7 +30,7 @@ const showPreview = coalesced(form, async () => {
     const it = await previews.preview(standing.current, wanted);
     if (written !== drafts.active()) return;
     const foreseen = { written: standing.current, wanted, it };
-    if (values === written.values) {
+    if (values === JSON.stringify(written.values)) {
       if (wanted.corrects) written.wasFor ??= it.recipients;
       shown = foreseen;
     }
