@@ -69,9 +69,9 @@ export async function startDemo() {
     run: (phone) =>
       phones.push(spawn(LANTERN, ["member", "run", "--dir", phone], { cwd: root, stdio: "ignore" })),
     root,
-    /** Restores a backup to a folder of its own, and runs it. @param {string} backup */
-    async restore(backup) {
-      lantern("org", "restore", backup, "--dir", "restored");
+    /** Restores a backup to a folder of its own, and runs it. @param {string} backup @param {string[]} options */
+    async restore(backup, ...options) {
+      lantern("org", "restore", backup, "--dir", "restored", ...options);
       return runRestored();
     },
     /** Starts that agent again, as a service would after a reboot. */

@@ -23,7 +23,8 @@ const [GIVEN, HERS] = ["what the owner gave her", "known to her alone"];
 /** `lantern org`, on an agent that the tests can restart. @param {string[]} args */
 const ours = (...args) => demo.lantern("org", ...args, "--dir", "restored");
 org("backup", "copy.backup");
-let agent = await demo.restore("copy.backup");
+// With the same key, relays would tell it that the demo's agent is newer.
+let agent = await demo.restore("copy.backup", "--new-device");
 after(() => agent.stop());
 ours("review", "--confirm", "--alerts", "cancel", "--invitations", "keep");
 

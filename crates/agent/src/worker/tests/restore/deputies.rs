@@ -141,12 +141,16 @@ fn a_new_device_needs_no_other_key_for_deputies_of_the_old_one() {
 
 /// At each call in turn the disk fails: once, or until the agent recovers or is restarted.
 fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&mut Bench) -> bool) {
+    let mut bench = Bench::new(1);
+    bench.add_deputy("Bo");
+    bench.add_deputy("Cy");
+    let (kept, path) = (bench.slots(), bench.dir.path().join("agent.db"));
+    let start = std::fs::read(&path).unwrap();
     for (length, crashes) in [(1, false), (1 << 20, false), (1 << 20, true)] {
         for first in 0.. {
-            let mut bench = Bench::new(1);
-            bench.add_deputy("Bo");
-            bench.add_deputy("Cy");
-            let kept = bench.slots();
+            bench.worker = None;
+            std::fs::write(&path, &start).unwrap();
+            bench.restart();
             let disk = BadDisk::new(bench.dir.path(), first..first + length, Errno::IO);
             let (outcome, has_failed) = (change(&mut bench), disk.has_failed());
             bench.worker.take_if(|_| crashes);
