@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{
-    AlertId, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences, RowChanges,
-    Trouble, Who,
+    AlertId, Choice, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
+    RowChanges, Trouble, Who,
 };
 use lantern_protocol::{Directories, OrganizerId};
 use serde::Deserialize;
@@ -64,6 +64,13 @@ enum Change {
     Block {
         organizer: OrganizerId,
         blocked: bool,
+    },
+    Watch {
+        organizer: OrganizerId,
+        watched: bool,
+    },
+    Agree {
+        choice: Choice,
     },
     Leave {
         organizer: OrganizerId,
@@ -186,20 +193,35 @@ impl Keeper {
         json!(candidates.unwrap_or_default()).to_string()
     }
 
-    pub fn join(&mut self, joining: &Joining, same_as: Option<u32>) -> Result<(), JsError> {
-        let who = same_as.map(who);
-        let rng = &mut rand::rng();
-        let directories =
-            (joining.directories.as_ref()).ok_or_else(|| fault(Error::NoDirectory))?;
-        let Some(phone) = &mut self.phone else {
-            let member = Member::new(MemberKey::generate(rng));
-            let mut phone = KeeperHalf::create(directories.clone(), member, CLOCKS);
-            phone.join(&joining.invitation, who, rng).map_err(fault)?;
-            self.phone = Some(phone);
-            return Ok(());
+    /// What reading will trust and cost once she has joined.
+    pub fn pace(&self, joining: &Joining) -> Result<String, JsError> {
+        let organizer = joining.invitation.organizer();
+        let pace = match &self.phone {
+            Some(phone) => phone.pace_with(organizer),
+            None => joining.new_phone()?.pace_with(organizer),
         };
-        phone.add_directories(directories).map_err(fault)?;
-        phone.join(&joining.invitation, who, rng).map_err(fault)?;
+        Ok(json!(pace).to_string())
+    }
+
+    /// `choice` is how she reads at the light pace.
+    pub fn join(
+        &mut self,
+        joining: &Joining,
+        same_as: Option<u32>,
+        choice: Option<String>,
+    ) -> Result<(), JsError> {
+        let choice: Option<Choice> = serde_json::from_value(choice.into())?;
+        let join = |phone: &mut KeeperHalf| {
+            phone.add_directories(joining.directories.as_ref().ok_or(Error::NoDirectory)?)?;
+            phone.join(&joining.invitation, same_as.map(who), &mut rand::rng())?;
+            choice.map_or(Ok(()), |it| phone.agree(it))
+        };
+        if let Some(phone) = &mut self.phone {
+            return join(phone).map_err(fault);
+        }
+        let mut phone = joining.new_phone()?;
+        join(&mut phone).map_err(fault)?;
+        self.phone = Some(phone);
         Ok(())
     }
 
@@ -216,6 +238,8 @@ impl Keeper {
                 enrolment,
                 same_as,
             } => phone.identify(organizer, enrolment, who(same_as)),
+            Change::Watch { organizer, watched } => phone.set_watched(organizer, watched),
+            Change::Agree { choice } => phone.agree(choice),
             Change::Delete { ids } => phone.delete(&ids).map(drop),
             Change::Prefer {
                 muted,
@@ -288,6 +312,17 @@ impl Joining {
     }
 }
 
+impl Joining {
+    fn new_phone(&self) -> Result<KeeperHalf, JsError> {
+        let directories = self
+            .directories
+            .clone()
+            .ok_or_else(|| fault(Error::NoDirectory))?;
+        let member = Member::new(MemberKey::generate(&mut rand::rng()));
+        Ok(KeeperHalf::create(directories, member, CLOCKS))
+    }
+}
+
 /// Her answer is an enrolment's number, or 0 for someone else.
 fn who(same_as: u32) -> Who {
     match same_as {
@@ -309,6 +344,15 @@ fn news(event: Event) -> Option<Value> {
         Event::Revoked { organizer_name, .. } | Event::Unreadable { organizer_name, .. } => {
             json!({ "is": "unreachable", "organizer": organizer_name })
         }
+        Event::Computer {
+            organizer,
+            organizer_name,
+            off_since_ms,
+            watched: true,
+        } => {
+            json!({ "is": "computer", "id": organizer, "organizer": organizer_name, "offSinceMs": off_since_ms })
+        }
+        Event::PaceQuestion(pace) => json!({ "is": "paceQuestion", "pace": pace }),
         Event::TooOld => json!({ "is": "tooOld" }),
         Event::CutOff => json!({ "is": "cutOff" }),
         Event::Current => json!({ "is": "current" }),

@@ -17,6 +17,10 @@ extern "C" {
     #[wasm_bindgen(method)]
     fn get(this: &Line, path: &str);
     #[wasm_bindgen(method)]
+    fn open(this: &Line, path: &str);
+    #[wasm_bindgen(method)]
+    fn send(this: &Line, bytes: Vec<u8>);
+    #[wasm_bindgen(method)]
     fn take(this: &Line) -> Option<Part>;
     #[wasm_bindgen(method)]
     fn close(this: &Line);
@@ -82,10 +86,14 @@ impl Network for Dialler {
 
 impl Connection for Fetching {
     fn send(&mut self, request: Request<'_>) {
-        let Request::Get(path) = request else {
-            unreachable!("whole reads only get");
-        };
-        self.0.get(path);
+        match request {
+            Request::Get(path) => self.0.get(path),
+            Request::Subscription(bucket) => {
+                self.0.open(&format!("/v1/buckets/{bucket}/subscription"))
+            }
+            Request::Frames(bytes) => self.0.send(bytes.into()),
+            _ => unreachable!("a browser only gets and subscribes"),
+        }
     }
 
     fn receive(&mut self) -> Result<Option<Piece>, Trouble> {

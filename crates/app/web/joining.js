@@ -1,13 +1,14 @@
 // Taking an invitation, from the link that opened the app or from a pasted text.
 
 import { ask } from "./connection.js";
-import { $, act, complain, fill, make } from "./dom.js";
+import { $, act, complain, make } from "./dom.js";
+import { choicesAt, terms } from "./pace.js";
 import { askToPersist } from "./settings.js";
-import { own, personOf, words } from "./words.js";
+import { own, personOf, time, words } from "./words.js";
 
 const [section, title, pasted] = [$("section", "offer"), $("h2", "offer-title"), $("textarea", "pasted")];
 
-/** @type {{text: string, offer?: Offer, problem?: unknown} | undefined} */
+/** @type {{text: string, offer?: Offer, problem?: unknown, choice?: Choice} | undefined} */
 let invitation;
 
 function end() {
@@ -33,10 +34,27 @@ async function consider(text) {
 
 /** @param {string} text @param {number} [sameAs] an enrolment's number, or 0 for someone else */
 async function join(text, sameAs) {
-  await ask({ do: "join", text, sameAs });
+  await ask({ do: "join", text, sameAs, choice: invitation?.choice });
   end();
   askToPersist();
   $("h2", $("section", "replies").hidden ? "inbox-title" : "replies-title").focus();
+}
+
+/** What joining is her word for. A question that is open stays so unless she answers it here.
+ * @param {NonNullable<typeof invitation>} asked @param {Pace | null | undefined} pace */
+function reading(asked, pace) {
+  if (!pace) return [];
+  const title = pace.has_begun ? "" : `${words.fromThen(time(pace.from_ms))} `;
+  if (!pace.light) return [make("p", {}, title + terms(pace, "whole_pace"))];
+  /** @param {Choice} choice */
+  const option = (choice) => {
+    const checked = choice === (asked.choice ?? pace.choice);
+    const onchange = () => Object.assign(asked, { choice });
+    const input = make("input", { type: "radio", name: "reading", checked, onchange });
+    return make("label", { className: "tick" }, input, make("span", {}, terms(pace, choice)));
+  };
+  const legend = make("legend", {}, title || words.readingTitle);
+  return [make("fieldset", { className: "stack" }, legend, ...choicesAt(pace).map(option))];
 }
 
 export function showOffer() {
@@ -48,19 +66,20 @@ export function showOffer() {
     act(make("button", { type: "button", className }, label), work);
   const waiting = problem ? words.cannotJoin : words.checkingInvitation;
   title.textContent = offer ? words.joinTitle(own(offer.organizer)) : waiting;
-  const lines = offer ? [words.joinText(own(offer.federation)), words.joinCost, words.keepOpen] : [];
+  const lines = offer ? [words.joinText(own(offer.federation)), words.keepOpen] : [];
   if (offer && !("Notification" in window)) lines.push(words.cannotNotify);
   const candidates = offer?.candidates ?? [];
-  if (candidates.length > 0) lines.push(words.whoIsIt);
   // No answer stands out, since either wrong one misleads.
   const people = candidates.map((it) => answer(words.joinAs(personOf(it)), () => join(text, it.number), ""));
   const joins =
     people.length > 0
       ? [...people, answer(words.joinAsOther, () => join(text, 0), "")]
       : [answer(words.join, () => join(text))];
-  fill(
-    $("div", "offer-text"),
-    lines.map((it) => make("p", {}, it)),
+  $("div", "offer-text").replaceChildren(
+    ...lines.map((it) => make("p", {}, it)),
+    ...reading(invitation, offer?.pace.now),
+    ...reading(invitation, offer?.pace.next),
+    make("p", {}, candidates.length > 0 && words.whoIsIt),
   );
   complain(section, problem);
   $("div", "offer-answers").replaceChildren(

@@ -170,7 +170,11 @@ class Run {
       const { status, body } = await download(address).catch(() => ({ status: 0, body: new Uint8Array() }));
       joining.answer(status, body);
     }
-    const offer = { ...JSON.parse(joining.offer()), candidates: JSON.parse(this.keeper.candidates(joining)) };
+    const offer = {
+      ...JSON.parse(joining.offer()),
+      candidates: JSON.parse(this.keeper.candidates(joining)),
+      pace: JSON.parse(this.keeper.pace(joining)),
+    };
     this.considered = { text, joining };
     return { offer, joining };
   }
@@ -183,7 +187,7 @@ class Run {
     if (command.do === "consider") return (await this.consider(command.text)).offer;
     const joining = command.do === "join" && (await this.consider(command.text)).joining;
     await this.inTurn(async () => {
-      if (joining) this.keeper.join(joining, command.sameAs);
+      if (joining) this.keeper.join(joining, command.sameAs, command.choice);
       else if (command.do === "show") this.told.inbox = "";
       else this.keeper.change(JSON.stringify(command));
       await this.step(true).catch(end);

@@ -1,4 +1,4 @@
-// One of the reader's connections to a relay. It carries one request and its answer at a time.
+// One of the reader's connections to a relay. It carries one request and its answer at a time, or subscriptions.
 
 /** No cookie, referrer or cached copy may link a member's visits. @type {RequestInit} */
 export const ANONYMOUS = {
@@ -8,6 +8,8 @@ export const ANONYMOUS = {
   redirect: "error",
 };
 const DIAL_LIMIT_MS = 30_000;
+/** Nothing can hold a WebSocket back, so a relay that gets this far ahead of the reader is dropped. */
+const MAX_QUEUED_BYTES = 16 << 20;
 
 /** One with no fields is the end of an answer.
  * @typedef {{bytes?: Uint8Array, status?: number, retryAfterS?: number, failure?: string}} Part */
@@ -21,6 +23,8 @@ export class Line {
   #part;
   #onTaken = () => {};
   #abort = new AbortController();
+  /** @type {Promise<WebSocket> | undefined} */
+  #socket;
   #address;
   #onNews;
 
@@ -32,11 +36,17 @@ export class Line {
 
   /** @param {string} path */
   get(path) {
-    this.dateMs = undefined;
-    this.#fetch(path).catch((error) => {
-      this.isDialling = false;
-      this.#offer({ failure: String(error) });
-    });
+    this.#answer(() => this.#fetch(path));
+  }
+
+  /** All that the relay sends is then one answer. @param {string} path */
+  open(path) {
+    this.#answer(async () => this.#connect(path));
+  }
+
+  /** @param {Uint8Array<ArrayBuffer>} bytes */
+  send(bytes) {
+    this.#socket?.then((it) => it.readyState === it.OPEN && it.send(bytes));
   }
 
   take() {
@@ -52,25 +62,61 @@ export class Line {
     this.#onTaken();
   }
 
-  /** @param {string} path */
-  async #fetch(path) {
-    if (!this.#address) throw new Error("the relay has no web address");
+  /** @param {() => Promise<ReadableStream<Uint8Array> | null>} begin */
+  async #answer(begin) {
+    this.dateMs = undefined;
     const limit = setTimeout(() => this.isDialling && this.#abort.abort(), DIAL_LIMIT_MS);
-    const asked = fetch(this.#address + path, { ...ANONYMOUS, signal: this.#abort.signal });
-    const { status, headers, body } = await asked.finally(() => clearTimeout(limit));
+    try {
+      if (!this.#address) throw new Error("the relay has no web address");
+      for (const chunks = (await begin())?.getReader(); chunks; ) {
+        const { value: bytes } = await chunks.read();
+        if (!bytes) break;
+        this.signsOfLife += 1;
+        await this.#offer({ bytes });
+      }
+      this.#offer({});
+    } catch (error) {
+      this.isDialling = false;
+      this.#offer({ failure: String(error) });
+    }
+    clearTimeout(limit);
+  }
+
+  #onAnswered() {
     this.isDialling = false;
-    this.dateMs = Date.parse(headers.get("date") ?? "") || undefined;
     this.signsOfLife += 1;
     this.#onNews(0);
+  }
+
+  /** @param {string} path */
+  async #fetch(path) {
+    const asked = fetch(this.#address + path, { ...ANONYMOUS, signal: this.#abort.signal });
+    const { status, headers, body } = await asked;
+    this.dateMs = Date.parse(headers.get("date") ?? "") || undefined;
+    this.#onAnswered();
     const retryAfterS = Number(headers.get("retry-after")) || undefined;
     if (status !== 200) await this.#offer({ status, retryAfterS });
-    for (const chunks = body?.getReader(); chunks; ) {
-      const { value: bytes } = await chunks.read();
-      if (!bytes) break;
-      this.signsOfLife += 1;
-      await this.#offer({ bytes });
+    return body;
+  }
+
+  /** @param {string} path @returns {ReadableStream<Uint8Array>} */
+  #connect(path) {
+    const socket = new WebSocket((this.#address + path).replace(/^http/, "ws"));
+    socket.binaryType = "arraybuffer";
+    this.#abort.signal.addEventListener("abort", () => socket.close());
+    socket.onopen = () => this.#onAnswered();
+    this.#socket = new Promise((resolve) => socket.addEventListener("open", () => resolve(socket)));
+    /** @param {ReadableStreamDefaultController<Uint8Array>} queue */
+    function start(queue) {
+      socket.onmessage = ({ data }) => {
+        if (data.byteLength > 0 && Number(queue.desiredSize) > 0) queue.enqueue(new Uint8Array(data));
+        else socket.close();
+      };
+      socket.onclose = () => queue.error(new Error("the relay took no WebSocket"));
+      // What came before the end may say why.
+      socket.addEventListener("open", () => Object.assign(socket, { onclose: () => queue.close() }));
     }
-    this.#offer({});
+    return new ReadableStream({ start }, { highWaterMark: MAX_QUEUED_BYTES, size: (it) => it.length + 100 });
   }
 
   /** Nothing more is read until the part is taken, so a relay cannot fill the memory. @param {Part} part */

@@ -6,6 +6,7 @@ import { showInbox } from "./inbox.js";
 import { considerLink, isJoining, showOffer } from "./joining.js";
 import * as notices from "./notices.js";
 import { showOrganizers } from "./organizers.js";
+import { showPace } from "./pace.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
 import { switchLanguage, translatePage, words } from "./words.js";
@@ -29,6 +30,7 @@ function show() {
   $("form", "paste").hidden = !view || isJoining();
   $("section", "device").hidden = !phone && !view?.unusable;
   if (!phone) $("section", "replies").hidden = true;
+  showPace(phone?.status.pace);
   if (!view || !phone) return;
   showOrganizers(phone);
   showSettings(phone.preferences, view.usage);
@@ -41,6 +43,8 @@ function hear(message) {
     if (message.view.phone?.status.too_old && !view?.phone?.status.too_old)
       navigator.serviceWorker?.ready.then((it) => it.update()).catch(reportError);
     if (view?.phone && !message.view.phone && hadPhone) notices.tellOfEviction();
+    if (view?.phone?.status.pace.question && !message.view.phone?.status.pace.question)
+      notices.withdrawQuestion();
     if (isFirst || failure) notices.withdrawStop();
     [view, failure] = [message.view, undefined];
     if (isFirst) considerLink();

@@ -2,10 +2,11 @@
 
 import { $, act, announce } from "./dom.js";
 import { marks, original, recipient } from "./inbox.js";
+import { change } from "./pace.js";
 import { askToPersist } from "./settings.js";
-import { own, personOf, words } from "./words.js";
+import { own, personOf, time, words } from "./words.js";
 
-const [CUT_OFF, TOO_OLD, STOPPED] = ["cut off", "too old", "stopped"];
+const [CUT_OFF, TOO_OLD, STOPPED, QUESTION] = ["cut off", "too old", "stopped", "question"];
 
 const permission = () => ("Notification" in window ? Notification.permission : "denied");
 /** @param {Alert} alert */
@@ -50,6 +51,13 @@ function raiseOne(news) {
     notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
   } else if (news.is === "unreachable") {
     notify(words.notAll, { body: own(news.organizer), tag: `organizer ${news.organizer}`, silent: true });
+  } else if (news.is === "computer") {
+    const tag = `computer ${news.id}`;
+    if (news.offSinceMs === null) return withdraw((it) => it === tag);
+    const body = words.watchedOff(own(news.organizer), time(news.offSinceMs));
+    notify(words.computerOff, { body, tag, requireInteraction: true });
+  } else if (news.is === "paceQuestion") {
+    notify(words.paceQuestion, { body: change(news.pace), tag: QUESTION, requireInteraction: true });
   } else if (news.is === "cutOff") {
     notify(words.cutOff, { body: words.cutOffText, tag: CUT_OFF, silent: true });
   } else if (news.is === "tooOld") {
@@ -69,6 +77,8 @@ export function raise(news) {
 export const tellOfStop = () =>
   notify(words.stopped, { body: words.stoppedText, tag: STOPPED, silent: true });
 export const withdrawStop = () => withdraw((tag) => tag === STOPPED);
+
+export const withdrawQuestion = () => withdraw((tag) => tag === QUESTION);
 
 export const tellOfEviction = () => notify(words.evicted, { body: words.evictedText, tag: "evicted" });
 

@@ -2,7 +2,7 @@
 
 import { ask } from "./connection.js";
 import { $, announce, button, choice, confirmed, fill, make } from "./dom.js";
-import { warnings } from "./status.js";
+import { computer, warnings } from "./status.js";
 import { own, personOf, words } from "./words.js";
 
 /** @param {string} code @param {string} subject */
@@ -56,10 +56,13 @@ function identifyButton({ id, enrolments }, enrolment) {
 
 /** @param {Organizer} organizer */
 function card(organizer) {
-  const { id, name, standing, superseded, left } = organizer;
+  const { id, name, standing, superseded, left, watched } = organizer;
   const enrolments = organizer.enrolments.filter((it) => !superseded.includes(it.number));
   const blocked = standing !== "blocked";
   const block = () => ask({ do: "block", organizer: id, blocked });
+  const watch = async () =>
+    (watched || (await confirmed(words.watchTitle(own(name)), words.watchText, words.watch))) &&
+    ask({ do: "watch", organizer: id, watched: !watched });
   /** @param {Enrolment} it */
   const person = (it) =>
     make(
@@ -81,7 +84,7 @@ function card(organizer) {
     { className: "card stack" },
     make("h3", {}, own(name)),
     standing === "blocked" && make("p", {}, words.blocked),
-    ...warnings(organizer).map((it) => make("p", {}, it)),
+    ...[...warnings(organizer), ...computer(organizer)].map((it) => make("p", {}, it)),
     ...enrolments.map(person),
     ...left.flatMap(({ person, code }) => [
       make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
@@ -93,6 +96,7 @@ function card(organizer) {
         { className: "row" },
         button(`block-${id}`, blocked ? words.block : words.unblock, own(name), block),
         leaveButton(organizer),
+        blocked && button(`watch-${id}`, watched ? words.unwatch : words.watch, own(name), watch),
       ),
   );
 }

@@ -24,6 +24,10 @@ export function warnings({ name, standing, enrolments, superseded }) {
   ];
 }
 
+/** @param {Organizer} organizer */
+export const computer = ({ name, off_since_ms, watched }) =>
+  off_since_ms === null ? [] : [(watched ? words.watchedOff : words.off)(own(name), time(off_since_ms))];
+
 /** @param {Phone} phone @param {View} view @returns {Standing} */
 function ofPhone({ status, has_verdict }, { atMs, cannotStore }) {
   const isFresh = Math.abs(Date.now() - atMs) < FRESH_MS;
@@ -34,14 +38,17 @@ function ofPhone({ status, has_verdict }, { atMs, cannotStore }) {
     status.forked_pages.length > 0 && words.fork,
     status.overflowed && words.overflowed,
     ...unreached,
+    ...status.organizers.filter((it) => it.watched).flatMap(computer),
     hasNobody && words.nobody,
   ].flatMap((it) => it || []);
   const notes = [
+    ...status.organizers.filter((it) => !it.watched).flatMap(computer),
     status.pruned_pages > 0 && words.missed,
     status.damaged && words.damaged,
     status.clock_ahead_ms !== null && words.wrongClock,
   ].flatMap((it) => it || []);
   if (status.too_old) return { tone: "bad", lines: [words.tooOld, words.tooOldText] };
+  if (status.pace.question?.has_begun) return { tone: "bad", lines: [words.undecided, words.undecidedText] };
   if (!isFresh || !has_verdict)
     return { tone: "warn", lines: [words.checking, words.checkingText, ...faults, ...notes] };
   if (status.cut_off) return { tone: "bad", lines: [words.cutOff, words.cutOffText, ...faults, ...notes] };

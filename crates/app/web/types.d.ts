@@ -46,6 +46,24 @@ interface Organizer {
   enrolments: Enrolment[];
   superseded: number[];
   left: { person: string | null; code: string }[];
+  off_since_ms: number | null;
+  watched: boolean;
+}
+
+type Choice = "whole_pace" | "light_reads" | "whole_reads";
+
+interface Pace {
+  from_ms: number;
+  has_begun: boolean;
+  choice: Choice | null;
+  whole_bytes_a_day: number;
+  light: { bytes_a_day: number; colluders: number; replicas: number; relays: number } | null;
+}
+
+interface PaceStatus {
+  now: Pace;
+  next: Pace | null;
+  question: Pace | null;
 }
 
 interface Preferences {
@@ -60,6 +78,7 @@ interface Phone {
     as_of_ms: number | null;
     cut_off: boolean;
     too_old: boolean;
+    pace: PaceStatus;
     clock_ahead_ms: number | null;
     pruned_pages: number;
     overflowed: boolean;
@@ -92,12 +111,15 @@ interface Offer {
   federation: string;
   organizer: string;
   candidates: Enrolment[];
+  pace: PaceStatus;
 }
 
 type News =
   | { is: "alert"; alert: Alert }
   | { is: "enrolment"; organizer: string; enrolment: Enrolment }
   | { is: "unreachable"; organizer: string }
+  | { is: "computer"; id: number; organizer: string; offSinceMs: number | null }
+  | { is: "paceQuestion"; pace: Pace }
   | { is: "silent" | "tooOld" | "cutOff" | "current" };
 
 type Command =
@@ -105,7 +127,9 @@ type Command =
   | { do: "erase" }
   | { do: "changeNetwork" }
   | { do: "consider"; text: string }
-  | { do: "join"; text: string; sameAs?: number }
+  | { do: "join"; text: string; sameAs?: number; choice?: Choice }
+  | { do: "agree"; choice: Choice }
+  | { do: "watch"; organizer: number; watched: boolean }
   | { do: "block"; organizer: number; blocked: boolean }
   | { do: "leave"; organizer: number; enrolment?: number }
   | { do: "identify"; organizer: number; enrolment: number; sameAs: number }

@@ -52,6 +52,36 @@ export const en = {
   revoked: (name) => `The federation no longer lists ${name}, so no alert can come from there.`,
   /** @type {One} */
   unreadable: (name) => `Wrong clocks erased today's key for ${name}. Ask for a new invitation.`,
+  /** @type {Two} */
+  off: (name, time) => `The computer of ${name} has been off since ${time}, so it can send nothing.`,
+  computerOff: "An organizer's computer is off",
+  /** @type {Two} */
+  watchedOff: (name, time) =>
+    `The computer of ${name} has been off since ${time}. Nothing goes out, even on a schedule, until Lantern is started and unlocked there.`,
+
+  paceQuestion: "Lantern needs your answer",
+  /** @type {One} */
+  paceChanges: (time) =>
+    `The way that alerts reach you changes on ${time}. From then on, they wait at the relays until you choose.`,
+  /** @type {One} */
+  paceChanged: (time) =>
+    `The way that alerts reach you changed on ${time}. Since then, they wait at the relays until you choose.`,
+  undecided: "No alerts until you answer",
+  undecidedText: "Choose below. The relays keep alerts only for a limited time.",
+  readingTitle: "How you get alerts",
+  /** @type {One} */
+  fromThen: (time) => `From ${time}:`,
+  /** @type {(data: string, colluders: number, replicas: number, relays: number) => string} */
+  lightTerms: (data, colluders, replicas, relays) =>
+    `Download little: about ${data} a day. Of the federation's ${relays} relays, ${replicas} serve you. If ${colluders} of those act together, they can learn which organizers you follow.`,
+  /** @type {One} */
+  wholeTerms: (data) =>
+    `Download everything: about ${data} a day, however quiet the day. No relays can learn which organizers you follow.`,
+  choices: {
+    light_reads: "Download little",
+    whole_reads: "Download everything",
+    whole_pace: "Download everything",
+  },
 
   pasteTitle: "Have an invitation?",
   pasteLabel: "Paste its link or code",
@@ -62,8 +92,6 @@ export const en = {
   joinTitle: (name) => `Get alerts from ${name}?`,
   /** @type {One} */
   joinText: (federation) => `The federation ${federation} lists this organizer.`,
-  joinCost:
-    "To hide who gets alerts, Lantern downloads as much on a quiet day as on a busy one. That can be 200 MB a day, so use Wi-Fi if your data is limited.",
   join: "Join",
   whoIsIt: "This phone has joined that organizer before. Whom is this invitation for?",
   /** @type {One} */
@@ -145,6 +173,12 @@ export const en = {
   block: "Block",
   unblock: "Unblock",
   blocked: "Blocked. Alerts sent meanwhile are skipped for good, and the organizer cannot tell.",
+  watch: "Warn me if off",
+  unwatch: "Stop warning me",
+  /** @type {One} */
+  watchTitle: (name) => `Be warned when the computer of ${name} is off?`,
+  watchText:
+    "This is for the organizer and her colleagues. A relay could fake the warning to see who reacts, so leave it off if nobody may know that you follow her.",
   leave: "Leave",
   /** @type {One} */
   leaveTitle: (name) => `Leave ${name}?`,

@@ -44,6 +44,26 @@ export const es = {
   ended: (name, person) => `${person}: terminó una inscripción con ${name}.`,
   revoked: (name) => `La federación ya no incluye a ${name}, así que no pueden llegar sus alertas.`,
   unreadable: (name) => `Un error de reloj borró la clave de hoy para ${name}. Pida una nueva invitación.`,
+  off: (name, time) =>
+    `La computadora de ${name} está apagada desde el ${time}, así que no puede enviar nada.`,
+  computerOff: "La computadora de una organización está apagada",
+  watchedOff: (name, time) =>
+    `La computadora de ${name} está apagada desde el ${time}. No saldrá nada, ni lo programado, hasta que se inicie y desbloquee Lantern allí.`,
+
+  paceQuestion: "Lantern necesita su respuesta",
+  paceChanges: (time) =>
+    `La forma en que le llegan las alertas cambia el ${time}. Desde entonces esperarán en los servidores hasta que usted elija.`,
+  paceChanged: (time) =>
+    `La forma en que le llegan las alertas cambió el ${time}. Desde entonces esperan en los servidores hasta que usted elija.`,
+  undecided: "Sin alertas hasta que responda",
+  undecidedText: "Elija más abajo. Los servidores guardan las alertas solo por un tiempo limitado.",
+  readingTitle: "Cómo recibe las alertas",
+  fromThen: (time) => `Desde el ${time}:`,
+  lightTerms: (data, colluders, replicas, relays) =>
+    `Descargar poco: unos ${data} al día. De los ${relays} servidores de la federación, ${replicas} le atienden. Si ${colluders} de ellos se ponen de acuerdo, pueden saber a qué organizaciones sigue.`,
+  wholeTerms: (data) =>
+    `Descargar todo: unos ${data} al día, aunque sea un día tranquilo. Los servidores no pueden saber a qué organizaciones sigue.`,
+  choices: { light_reads: "Descargar poco", whole_reads: "Descargar todo", whole_pace: "Descargar todo" },
 
   pasteTitle: "¿Tiene una invitación?",
   pasteLabel: "Pegue su enlace o código",
@@ -52,8 +72,6 @@ export const es = {
   cannotJoin: "No se puede usar esta invitación",
   joinTitle: (name) => `¿Quiere recibir alertas de ${name}?`,
   joinText: (federation) => `La federación ${federation} incluye a esta organización.`,
-  joinCost:
-    "Para ocultar quién recibe alertas, Lantern descarga lo mismo en un día tranquilo que en uno agitado. Pueden ser 200 MB al día, así que use wifi si sus datos son limitados.",
   join: "Unirme",
   whoIsIt: "Este teléfono ya se había unido a esa organización. ¿Para quién es esta invitación?",
   joinAs: (person) => `Unirme como ${person}`,
@@ -126,6 +144,11 @@ export const es = {
   unblock: "Desbloquear",
   blocked:
     "Bloqueada. Lo que envíe mientras tanto se descarta para siempre, y la organización no puede saberlo.",
+  watch: "Avisarme si se apaga",
+  unwatch: "Dejar de avisarme",
+  watchTitle: (name) => `¿Recibir un aviso si se apaga la computadora de ${name}?`,
+  watchText:
+    "Es para quienes llevan la organización. Un servidor podría fingir el aviso para ver quién reacciona, así que no lo active si nadie debe saber que usted la sigue.",
   leave: "Darse de baja",
   leaveTitle: (name) => `¿Darse de baja de ${name}?`,
   leaveText: "No llegarán más de estas alertas. Para volver, necesitará una nueva invitación.",

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use lantern_notification::MemberKey;
-use lantern_phone::{self as phone, EnrolmentStatus, Member, Options, Who};
+use lantern_phone::{self as phone, Choice, EnrolmentStatus, Member, Options, Who};
 use lantern_protocol::{Directories, OrganizerId, SignedDirectory, fresh};
 use types::{Event, InboxEntry, Left, Preferences, Reads, Status};
 
@@ -42,7 +42,8 @@ pub trait Listener: Send + Sync {
 
 #[uniffi::export]
 impl Phone {
-    /// Makes a member's key. `directories` are the federation's signed files, from version 1 on.
+    /// Makes a member's key. `directories` are the federation's signed files, from version 1 on. That is
+    /// her word for the paces in them, so show her the status's `pace` before the first run.
     #[uniffi::constructor]
     pub fn create(folder: String, directories: Vec<Vec<u8>>) -> Result<Self, PhoneError> {
         let member = Member::new(MemberKey::generate(&mut fresh::rng()));
@@ -105,6 +106,16 @@ impl Phone {
 
     pub fn set_blocked(&self, organizer: u32, blocked: bool) -> Result<(), PhoneError> {
         Ok(self.load()?.set_blocked(OrganizerId(organizer), blocked)?)
+    }
+
+    /// For the organizer herself or a colleague, who wants to be warned when her computer is off.
+    pub fn set_watched(&self, organizer: u32, watched: bool) -> Result<(), PhoneError> {
+        Ok(self.load()?.set_watched(OrganizerId(organizer), watched)?)
+    }
+
+    /// Gives the member's word for a way of reading, at a pace that is in force or announced.
+    pub fn agree(&self, choice: Choice) -> Result<(), PhoneError> {
+        Ok(self.load()?.agree(choice)?)
     }
 
     pub fn status(&self) -> Result<Status, PhoneError> {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lantern_phone::{
-    self as phone, EnrolmentState, EnrolmentStatus, Kind, Light, Options,
-    OrganizerState as Standing, Who,
+    self as phone, Choice, EnrolmentState, EnrolmentStatus, Kind, Light, LightTerms, Options,
+    OrganizerState as Standing, Pace, PaceStatus, Who,
 };
 
 #[uniffi::remote(Enum)]
@@ -50,6 +50,37 @@ pub enum Who {
     SomeoneElse,
 }
 
+#[uniffi::remote(Enum)]
+pub enum Choice {
+    WholePace,
+    LightReads,
+    WholeReads,
+}
+
+#[uniffi::remote(Record)]
+pub struct LightTerms {
+    pub bytes_a_day: u64,
+    pub colluders: u32,
+    pub replicas: u32,
+    pub relays: u32,
+}
+
+#[uniffi::remote(Record)]
+pub struct Pace {
+    pub from_ms: u64,
+    pub has_begun: bool,
+    pub choice: Option<Choice>,
+    pub whole_bytes_a_day: u64,
+    pub light: Option<LightTerms>,
+}
+
+#[uniffi::remote(Record)]
+pub struct PaceStatus {
+    pub now: Pace,
+    pub next: Option<Pace>,
+    pub question: Option<Pace>,
+}
+
 /// An enrolment that the member has ended, with the code that marks her as opted out.
 #[derive(uniffi::Record)]
 pub struct Left {
@@ -71,11 +102,11 @@ pub struct Preferences {
 
 #[derive(uniffi::Enum)]
 pub enum Reads {
-    /// Stream the whole bucket from a replica.
+    /// Get each page as it is published. At the light pace, `agree` decides whether it is read whole.
     Whole,
     /// Poll an HTTP cache for the whole bucket.
     Cache { url: String },
-    /// Read the whole bucket at each push, and at least this often.
+    /// Read at each push, and at least this often.
     Doze { every_seconds: u32 },
     /// Digests and private fetches, at the default rate.
     Light,
@@ -123,6 +154,9 @@ pub struct Organizer {
     /// The numbers of those that get no alerts, but whose person has another here that does. They need no warning.
     pub superseded: Vec<u32>,
     pub left: Vec<Left>,
+    /// Her computer has been off since then. Show it, and raise no notification.
+    pub off_since_ms: Option<u64>,
+    pub watched: bool,
 }
 
 #[derive(uniffi::Record)]
@@ -144,6 +178,8 @@ pub struct Status {
     pub overflowed: bool,
     pub forked: bool,
     pub organizers: Vec<Organizer>,
+    /// What reading trusts and costs, and any question for the member.
+    pub pace: PaceStatus,
 }
 
 #[derive(uniffi::Enum)]
@@ -196,6 +232,17 @@ pub enum Event {
     },
     /// The federation needs a newer release of the app. The phone is cut off until it has that.
     TooOld,
+    /// Her computer is off, or on again. One relay can fake it, so raise a notification only if she is `watched`.
+    Computer {
+        organizer: u32,
+        organizer_name: String,
+        off_since_ms: Option<u64>,
+        watched: bool,
+    },
+    /// The federation changes to this pace. Ask the member, and call `agree`.
+    PaceQuestion {
+        pace: Pace,
+    },
 }
 
 impl Event {
@@ -236,6 +283,18 @@ impl Event {
                 organizer: organizer.0,
                 organizer_name,
             },
+            Computer {
+                organizer,
+                organizer_name,
+                off_since_ms,
+                watched,
+            } => Self::Computer {
+                organizer: organizer.0,
+                organizer_name,
+                off_since_ms,
+                watched,
+            },
+            PaceQuestion(pace) => Self::PaceQuestion { pace },
             CannotStore { cause } => Self::CannotStore { cause },
             Stored => Self::Stored,
             WrongClock { ahead_ms } => Self::WrongClock { ahead_ms },
@@ -342,6 +401,8 @@ impl From<phone::Status> for Status {
             standing: it.state,
             enrolments: it.enrolments,
             superseded: it.superseded,
+            off_since_ms: it.off_since_ms,
+            watched: it.watched,
             left: it.left.into_iter().map(Into::into).collect(),
         };
         Self {
@@ -354,6 +415,7 @@ impl From<phone::Status> for Status {
             as_of_ms: status.as_of_ms,
             cut_off: status.cut_off,
             too_old: status.too_old,
+            pace: status.pace,
             has_queue: status.has_queue,
             pruned_pages: status.pruned_pages,
             overflowed: status.overflowed,

@@ -1,7 +1,7 @@
 //! What the member has agreed to. A phone never starts to trust a majority, or to read many times
 //! more data, without her word.
 
-use lantern_protocol::{Directories, Directory, PaceFor, Round};
+use lantern_protocol::{Directories, Directory, PaceFor, Round, Settings, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
 /// How a phone gets a page.
@@ -26,75 +26,100 @@ pub enum Choice {
 /// Her word holds for the changes of pace that she could know of when she gave it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Consent {
-    /// How she reads at a light pace that began by this round.
-    light: Option<(Round, Way)>,
+    light: Option<AtLight>,
     /// She reads at a whole pace that began by this round.
     whole: Option<Round>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct AtLight {
+    way: Way,
+    /// It holds for a light pace that began by this round.
+    began: Round,
+    /// The start of the last version that she knew of, and its rounds between pages. A later one
+    /// may at most halve those.
+    known: (Round, u64),
 }
 
 impl Consent {
     /// For a phone with nobody to ask.
     pub const ALWAYS: Self = Self {
-        light: Some((Round(u64::MAX), Way::Subscription)),
+        light: Some(AtLight {
+            way: Way::Subscription,
+            began: Round(u64::MAX),
+            known: (Round(u64::MAX), 0),
+        }),
         whole: Some(Round(u64::MAX)),
     };
 
     /// Joining a federation is her word for its pace, and for any change that it has announced.
     pub fn on_joining(directories: &Directories) -> Self {
-        Self {
-            light: last_start(directories, PaceFor::Light).map(|it| (it, Way::Subscription)),
-            whole: last_start(directories, PaceFor::Whole),
-        }
+        (Self::default().with(Choice::LightReads, directories)).unwrap_or_default()
     }
 
     /// How she reads the pages that name `version`. `None` until she has said.
     pub fn way(self, directories: &Directories, version: &Directory) -> Option<Way> {
-        let began = || start(directories, version);
+        let began = || start(directories, version, |it| it.pace_for);
         match (version.settings.pace_for, self.light) {
-            (PaceFor::Light, light) => light.filter(|it| began() <= it.0).map(|it| it.1),
-            (PaceFor::Whole, Some((light, Way::Subscription))) => {
-                (Some(began()) <= self.whole.max(Some(light))).then_some(Way::Whole)
+            (PaceFor::Light, light) => {
+                let (known, page_rounds) = light?.known;
+                let costs_as_agreed = version.activation <= known
+                    || page_rounds <= 2 * version.settings.page_rounds();
+                (costs_as_agreed && began() <= light?.began).then_some(light?.way)
+            }
+            (PaceFor::Whole, Some(light)) if light.way == Way::Subscription => {
+                (Some(began()) <= self.whole.max(Some(light.began))).then_some(Way::Whole)
             }
             // It costs her no more than before.
             (PaceFor::Whole, _) => Some(Way::Whole),
         }
     }
 
-    /// `None` if the federation has never had that pace, nor announced it.
+    /// `None` if the federation has never offered that, nor announced it.
     pub fn with(self, choice: Choice, directories: &Directories) -> Option<Self> {
-        let last_whole = last_start(directories, PaceFor::Whole);
+        // A version that was withdrawn does not count.
+        let last = |pace_for| {
+            (directories.current_and_coming(0)).rfind(|it| it.settings.pace_for == pace_for)
+        };
+        let began = |version: &SignedDirectory| start(directories, version, |it| it.pace_for);
+        let whole = self.whole.max(last(PaceFor::Whole).map(began));
         let way = match choice {
-            Choice::WholePace => {
-                let whole = Some(self.whole.max(last_whole)?);
-                return Some(Self { whole, ..self });
-            }
+            Choice::WholePace => return whole.map(|_| Self { whole, ..self }),
             Choice::LightReads => Way::Subscription,
             Choice::WholeReads => Way::Whole,
         };
-        let light = (self.light.map(|it| it.0)).max(last_start(directories, PaceFor::Light))?;
-        // One who has read whole until now is not asked about a return that is already announced.
-        let had_subscribed = self.light.is_some_and(|it| it.1 == Way::Subscription);
-        Some(Self {
-            light: Some((light, way)),
-            whole: self.whole.max(last_whole.filter(|_| !had_subscribed)),
-        })
+        let Some(last) = last(PaceFor::Light) else {
+            let light = self.light.map(|it| AtLight { way, ..it });
+            return (way == Way::Whole || light.is_some()).then_some(Self { light, ..self });
+        };
+        let known = (last.activation, last.settings.page_rounds());
+        let light = Some(AtLight {
+            way,
+            began: (self.light).map_or(began(last), |it| it.began.max(began(last))),
+            known: (self.light.map(|it| it.known).filter(|it| it.0 > known.0)).unwrap_or(known),
+        });
+        Some(
+            match self.light.is_some_and(|it| it.way == Way::Subscription) {
+                true => Self { light, ..self },
+                // One who has read whole until now is not asked about a return that is already announced.
+                false => Self { light, whole },
+            },
+        )
     }
 }
 
-/// The round since which the federation has had this version's pace without a break.
-fn start<'a>(directories: &'a Directories, mut version: &'a Directory) -> Round {
+/// The round since which that setting has been as it is in `version`.
+pub(crate) fn start<'a, T: PartialEq>(
+    directories: &'a Directories,
+    mut version: &'a Directory,
+    setting: impl Fn(&Settings) -> T,
+) -> Round {
     while version.version > 1 {
         let before = directories.at(Round(version.activation.0 - 1));
-        if before.settings.pace_for != version.settings.pace_for {
+        if setting(&before.settings) != setting(&version.settings) {
             break;
         }
         version = before;
     }
     version.activation
-}
-
-/// A version that was withdrawn does not count.
-fn last_start(directories: &Directories, pace_for: PaceFor) -> Option<Round> {
-    let last = (directories.current_and_coming(0)).rfind(|it| it.settings.pace_for == pace_for)?;
-    Some(start(directories, last))
 }

@@ -53,6 +53,8 @@ pub enum Error {
     NoSuchAlert(AlertId),
     #[error("a cache is given as http://HOST[:PORT][/PATH], or the same with https")]
     BadCache,
+    #[error("a cache serves only whole pages, and the member has not agreed to whole reads")]
+    CacheNeedsWholeReads,
     #[cfg(unix)]
     #[error(transparent)]
     BadProxy(#[from] lantern_link::dial::BadProxy),

@@ -48,6 +48,7 @@ pub struct Phone {
 
 impl Phone {
     /// Sets a phone up in `folder`. It will read every page from now on, whenever it first runs.
+    /// That is the member's word for the paces in `directories`, so show her [`Status::pace`] before it does.
     pub fn create(folder: &Path, directories: Directories, member: Member) -> Result<Self, Error> {
         let state = State::new(directories, member, Record::new(None, Moment::now()));
         let store = Some(Store::create(folder, &state)?);
@@ -135,6 +136,11 @@ impl Phone {
         self.change(|state| state.set_blocked(organizer, blocked, Moment::now()))
     }
 
+    /// For the organizer herself or a colleague, whose app should raise [`Event::Computer`] as a warning.
+    pub fn set_watched(&mut self, organizer: OrganizerId, watched: bool) -> Result<(), Error> {
+        self.change(|state| state.set_watched(organizer, watched))
+    }
+
     /// Gives the member's word for a way of reading, at a pace that is in force or announced. A run
     /// follows it within a few seconds.
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
@@ -193,6 +199,9 @@ impl Phone {
                 return Err(Error::BadRate);
             }
         }
+        if options.cache.is_some() && self.status().pace.now.choice == Some(Choice::LightReads) {
+            return Err(Error::CacheNeedsWholeReads);
+        }
         let events = EventLoop::new()?;
         let sockets = Sockets::new(&events, 0, control).with_cache(options.cache.as_deref())?;
         let lock = self.store.as_ref().map(Store::lock_for_run).transpose()?;
@@ -246,6 +255,8 @@ impl Phone {
         let (mut verdict, mut level_ms) = (Verdict::default(), None);
         (self.state.standing_warnings()).for_each(|event| teller.tell(event, true));
         loop {
+            (self.state.pace_question(Moment::now()).into_iter())
+                .for_each(|it| teller.tell(it, true));
             let is_first = !verdict.is_given();
             let (event, holds_ms) = verdict.review(&self.state, Moment::now());
             if let Some(event) = event {

@@ -34,6 +34,8 @@ pub(crate) const ERASURE: Key = (11, 2);
 const NEEDED_FORMAT: Key = (11, 1);
 /// Without it, she has agreed to the whole pace alone.
 const CONSENT: Key = (12, 0);
+const WATCHED: Key = (12, 1);
+const ABSENCES: Key = (12, 2);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -69,7 +71,11 @@ impl Rows {
             directories: state.directories.iter().map(|it| &it.bytes()[..]).collect(),
         };
         let mut rows = Self::of_parts(&parts);
-        rows.0.insert(CONSENT, encode(&state.consent));
+        rows.0.extend([
+            (CONSENT, encode(&state.consent)),
+            (WATCHED, encode(&state.watched)),
+            (ABSENCES, encode(&state.absences)),
+        ]);
         rows.seal(generation);
         rows
     }
@@ -120,6 +126,8 @@ impl Rows {
         let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
         state.preferences = preferences;
         state.consent = self.get(CONSENT).unwrap_or_default();
+        state.watched = self.get(WATCHED).unwrap_or_default();
+        state.absences = self.get(ABSENCES).unwrap_or_default();
         state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.record.unsearched = self.get(UNSEARCHED).flatten();
         state.record.erasure = self.get(ERASURE).unwrap_or_default();

@@ -1,5 +1,6 @@
 //! `lantern member`: the reference phone.
 
+mod pace;
 mod run;
 mod set;
 mod show;
@@ -11,7 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
-use lantern_phone::{AlertId, Error, Member, Phone};
+use lantern_phone::{AlertId, Choice, Error, Member, Phone};
 use lantern_protocol::founding::address::app_of_link;
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
@@ -50,6 +51,9 @@ enum Command {
         invitation: Vec<String>,
         #[command(flatten)]
         who: Answer,
+        /// At the light pace, read every channel. That trusts nobody, and takes far more data.
+        #[arg(long)]
+        whole_reads: bool,
     },
     /// Say whom an enrolment is for, if you were never asked or answered wrongly.
     #[command(mut_group("Answer", |group| group.required(true)))]
@@ -68,6 +72,12 @@ enum Command {
     Inbox,
     /// Say whether the phone is current and enrolled. Exits with 3 if it is not.
     Status,
+    /// Answer a change of the federation's pace, or change how this phone reads at the light pace.
+    Agree { way: pace::Way },
+    /// Be warned when an organizer's computer is off. For the organizer herself, or a colleague.
+    Watch { organizer: OrganizerId },
+    /// Stop those warnings.
+    Unwatch { organizer: OrganizerId },
     /// Stop showing an organizer's alerts. She cannot tell.
     Block { organizer: OrganizerId },
     /// Show an organizer's alerts again from now on.
@@ -104,13 +114,18 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             federation,
             invitation,
             who,
+            whole_reads,
         } => {
             let text = invitation.join(" ");
             let invitation = text.parse().map_err(Error::Invitation)?;
             let mut phone =
                 open_to_join(&dir, federation.as_deref(), app_of_link(&text), &invitation)?;
             let who = who.or_ask(&phone.candidates(&invitation), json)?;
-            show::joined(out, &phone.join_as(&invitation, who)?, json)?;
+            if whole_reads {
+                phone.agree(Choice::WholeReads)?;
+            }
+            let joined = phone.join_as(&invitation, who)?;
+            show::joined(out, &joined, &phone.status().pace, json)?;
         }
         Command::Identify {
             organizer,
@@ -130,6 +145,14 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
                 return Ok(NOT_CURRENT.into());
             }
         }
+        Command::Agree { way } => {
+            let mut phone = open()?;
+            phone.agree(way.into())?;
+            let status = phone.status().pace;
+            answer(&json!(status), json, |_| pace::all(&status).join("\n"))?;
+        }
+        Command::Watch { organizer } => open()?.set_watched(organizer, true)?,
+        Command::Unwatch { organizer } => open()?.set_watched(organizer, false)?,
         Command::Block { organizer } => open()?.set_blocked(organizer, true)?,
         Command::Unblock { organizer } => open()?.set_blocked(organizer, false)?,
         Command::Leave {
@@ -188,7 +211,15 @@ fn open_to_join(
 
 fn write_evidence(phone: &Phone, folder: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(!phone.forks().is_empty(), "this phone has seen no fork");
-    for fork in phone.forks() {
+    let proved =
+        || (phone.forks().iter()).filter(|it| !it.held.is_empty() && !it.offered.is_empty());
+    anyhow::ensure!(
+        proved().next().is_some(),
+        "light reads leave no signed pages; give the federation bucket {} and page {}",
+        phone.status().bucket,
+        phone.forks()[0].page
+    );
+    for fork in proved() {
         for (name, page) in [("held", &fork.held), ("offered", &fork.offered)] {
             let path = folder.join(format!("{}-{name}.page", fork.page));
             files::replace(&path, page).with_context(|| path.display().to_string())?;

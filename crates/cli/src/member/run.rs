@@ -6,11 +6,11 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
-use lantern_phone::{Control, Event, Light, Options, Phone, Reads};
+use lantern_phone::{Choice, Control, Event, Light, Options, Phone, Reads};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use super::show;
+use super::{pace, show};
 
 /// The exit code when silence cannot be trusted. Errors exit with 1, bad usage with 2.
 pub const NOT_CURRENT: u8 = 3;
@@ -19,7 +19,7 @@ const LONGEST_STOP: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Run {
-    /// How to get pages [default: whole, or poll with --cache].
+    /// How to get pages [default: stream, or poll with --cache].
     #[arg(long)]
     reads: Option<Mode>,
     /// Read from an HTTP cache instead of the relays.
@@ -44,12 +44,14 @@ pub struct Run {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Mode {
-    /// Stream the whole bucket.
-    #[value(alias = "stream")]
+    /// Get each page as it is published. At the light pace, `agree` decides whether it is read whole.
+    Stream,
+    /// Its earlier name.
+    #[value(hide = true)]
     Whole,
     /// Ask for the whole bucket page by page.
     Poll,
-    /// Read the whole bucket at each wake-up, and stay disconnected in between.
+    /// Read only at each wake-up.
     Doze,
     /// Read digests, and fetch a few columns privately from two relays.
     Light,
@@ -66,6 +68,16 @@ impl Run {
             "--once cannot be used with light reads: the time that it took would tell how much came"
         );
         let mut phone = Phone::open(dir)?;
+        let agreed = phone.status().pace;
+        if let (Some(Mode::Whole | Mode::Poll), Some(Choice::LightReads))
+        | (Some(Mode::Light | Mode::LightDoze), Some(Choice::WholeReads)) =
+            (self.reads, agreed.now.choice)
+        {
+            eprintln!("At the light pace, --reads says only when to read.");
+            pace::agreed(&agreed)
+                .iter()
+                .for_each(|it| eprintln!("{it}"));
+        }
         // Storing it again would fail on a full disk.
         if self.proxy.is_some() && self.proxy != phone.preferences().proxy {
             phone.set_preferences(|preferences| preferences.proxy = self.proxy)?;
@@ -121,7 +133,7 @@ impl Run {
         };
         match self.reads {
             None if self.cache.is_some() => Reads::Poll,
-            None | Some(Mode::Whole) => Reads::Stream,
+            None | Some(Mode::Stream | Mode::Whole) => Reads::Stream,
             Some(Mode::Poll) => Reads::Poll,
             Some(Mode::Doze) => Reads::Doze { every },
             Some(Mode::Light) => light(Light {

@@ -4,11 +4,12 @@ use std::io::{self, Write};
 
 use jiff::{SignedDuration, Span, SpanRound, Unit};
 use lantern_phone::{
-    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, OrganizerState, Phone,
-    Status, Trouble,
+    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, OrganizerState,
+    PaceStatus, Phone, Status, Trouble,
 };
 use serde_json::{Value, json};
 
+use super::pace;
 use crate::terminal::{plain, quoted, time};
 
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
@@ -76,6 +77,19 @@ fn event_json(event: &Event) -> Value {
             "organizer": organizer,
             "organizer_name": organizer_name,
         }),
+        Event::Computer {
+            organizer,
+            organizer_name,
+            off_since_ms,
+            watched,
+        } => json!({
+            "event": "computer",
+            "organizer": organizer,
+            "organizer_name": organizer_name,
+            "off_since_ms": off_since_ms,
+            "watched": watched,
+        }),
+        Event::PaceQuestion(pace) => json!({ "event": "pace_question", "pace": pace }),
         Event::CannotStore { cause } => json!({ "event": "cannot_store", "cause": cause }),
         Event::Stored => json!({ "event": "stored" }),
         Event::WrongClock { ahead_ms } => json!({ "event": "wrong_clock", "ahead_ms": ahead_ms }),
@@ -129,6 +143,7 @@ impl Events {
             OrganizerState::Unreadable => !self.said_unreadable,
             _ => true,
         });
+        (status.organizers.iter_mut()).for_each(|it| it.off_since_ms = None);
         warnings(out, &status)
     }
 
@@ -163,6 +178,13 @@ impl Events {
             } => writeln!(out, "{}", enrolled(organizer_name, enrolment)),
             Event::Revoked { organizer_name, .. } => revoked(out, organizer_name),
             Event::Unreadable { organizer_name, .. } => unreadable(out, organizer_name),
+            Event::Computer {
+                organizer_name,
+                off_since_ms,
+                watched,
+                ..
+            } => computer(out, organizer_name, *off_since_ms, *watched),
+            Event::PaceQuestion(it) => writeln!(out, "{}", pace::question(it)),
             Event::CannotStore { cause } => writeln!(
                 out,
                 "CANNOT STORE: {cause}. Alerts still come, and go to the inbox once there is room."
@@ -204,7 +226,12 @@ impl Events {
 }
 
 /// Only the code goes to `out`, so that it can be piped.
-pub fn joined(out: &mut impl Write, joined: &Joined, as_json: bool) -> io::Result<()> {
+pub fn joined(
+    out: &mut impl Write,
+    joined: &Joined,
+    pace: &PaceStatus,
+    as_json: bool,
+) -> io::Result<()> {
     let Joined {
         reply,
         repeat,
@@ -214,8 +241,11 @@ pub fn joined(out: &mut impl Write, joined: &Joined, as_json: bool) -> io::Resul
         let reply = reply.to_string();
         return json(
             out,
-            &json!({ "reply": reply, "repeat": repeat, "unblocked": unblocked }),
+            &json!({ "reply": reply, "repeat": repeat, "unblocked": unblocked, "pace": pace }),
         );
+    }
+    if pace.now.light.is_some() || pace.next.or(pace.question).is_some() {
+        pace::all(pace).iter().for_each(|it| eprintln!("{it}"));
     }
     if *unblocked {
         eprintln!("You had blocked this organizer. She is now unblocked.");
@@ -265,6 +295,7 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
         out,
         "{name}, directory {directory_version}, bucket {bucket}. Alerts: {alerts}."
     )?;
+    (pace::agreed(&status.pace).iter()).try_for_each(|it| writeln!(out, "{it}"))?;
     for organizer in &status.organizers {
         let state = match organizer.state {
             OrganizerState::Active
@@ -327,6 +358,9 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if status.too_old {
         writeln!(out, "{TOO_OLD}")?;
     }
+    if let Some(it) = &status.pace.question {
+        writeln!(out, "{}", pace::question(it))?;
+    }
     if status.overflowed {
         writeln!(out, "{OVERFLOW}")?;
     }
@@ -361,6 +395,14 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         let is_enrolled = |it: &EnrolmentStatus| it.state == EnrolmentState::Enrolled;
         let is_reached =
             |it: &EnrolmentStatus| is_enrolled(it) || organizer.superseded.contains(&it.number);
+        if organizer.off_since_ms.is_some() {
+            computer(
+                out,
+                &organizer.name,
+                organizer.off_since_ms,
+                organizer.watched,
+            )?;
+        }
         if organizer.state == OrganizerState::Unreadable {
             unreadable(out, &organizer.name)?;
         }
@@ -420,6 +462,27 @@ fn same_person(
          Answer with `lantern member identify {} --enrolment {number}` and `--same-as {other}` or `--someone-else`.",
         organizer.id
     )
+}
+
+fn computer(
+    out: &mut impl Write,
+    organizer: &str,
+    off_since_ms: Option<u64>,
+    watched: bool,
+) -> io::Result<()> {
+    let name = plain(organizer);
+    match (off_since_ms.map(time), watched) {
+        (Some(since), true) => writeln!(
+            out,
+            "AGENT OFF: the computer of {name} has been off since {since}. \
+             Nothing goes out, even on a schedule, until its agent is started and unlocked."
+        ),
+        (Some(since), false) => writeln!(
+            out,
+            "The computer of {name} has been off since {since}, so she can send nothing. This phone is in order."
+        ),
+        (None, _) => writeln!(out, "The computer of {name} is on again."),
+    }
 }
 
 fn unreadable(out: &mut impl Write, organizer: &str) -> io::Result<()> {

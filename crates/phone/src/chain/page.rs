@@ -177,7 +177,6 @@ impl VerifiedPage {
     }
 
     /// Whether any of her columns came. `None` if the page has no place for one.
-    #[allow(dead_code)]
     pub(crate) fn has_column_of(&self, followed: Followed) -> Option<bool> {
         match &self.0.page {
             Body::Channels(held) => Some(!held.column(self.channel(followed)?)?.is_empty()),

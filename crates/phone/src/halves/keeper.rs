@@ -12,8 +12,8 @@ use crate::clock::Moment;
 use crate::consent::Choice;
 use crate::error::Error;
 use crate::keeper::{
-    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Left, Member, Preferences, Record,
-    State, Status, Who,
+    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Left, Member, PaceStatus,
+    Preferences, Record, State, Status, Who,
 };
 use crate::options::Reads;
 use crate::report::Report;
@@ -142,6 +142,7 @@ impl KeeperHalf {
         }
         state.renew_entries(&mut events, now);
         state.delete_old_alerts(now);
+        events.extend(state.pace_question(now));
         events.extend(self.verdict.review(state, now).0);
         events.extend(state.storage_event());
         Ok(events)
@@ -228,6 +229,16 @@ impl KeeperHalf {
     pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {
         let now = self.time.now();
         self.change(|state| state.set_blocked(id, blocked, now))
+    }
+
+    /// As [`crate::Phone::set_watched`].
+    pub fn set_watched(&mut self, id: OrganizerId, watched: bool) -> Result<(), Error> {
+        self.change(|state| state.set_watched(id, watched))
+    }
+
+    /// What reading will trust and cost once she has joined this organizer.
+    pub fn pace_with(&self, organizer: OrganizerId) -> PaceStatus {
+        self.state.pace_status(Some(organizer), self.time.now())
     }
 
     /// As [`crate::Phone::agree`].

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::enrolment::EnrolmentStatus;
 use super::inbox::InboxEntry;
+use super::pace::Pace;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
 use crate::transport::Source;
@@ -38,6 +39,17 @@ pub enum Event {
         organizer: OrganizerId,
         organizer_name: String,
     },
+    /// None of this organizer's columns has come for minutes, or with `None`, one has again. Each run
+    /// repeats the first. One relay can fake it, so raise a notification only if she is `watched`.
+    Computer {
+        organizer: OrganizerId,
+        organizer_name: String,
+        off_since_ms: Option<u64>,
+        watched: bool,
+    },
+    /// The federation changes to this pace, and the phone needs the member's word for it. Each run
+    /// repeats it, and it comes again when the change begins. From then on the phone is cut off until she answers.
+    PaceQuestion(Pace),
     /// The federation has moved to a format that this release cannot read. The phone is cut off until
     /// the app is upgraded, and then gets what it missed. Each run repeats it at its start.
     TooOld,

@@ -1,5 +1,6 @@
 //! The half of a phone that holds the member's keys and inbox. It is free of I/O.
 
+mod absence;
 mod announcements;
 mod blocks;
 mod digests;
@@ -31,6 +32,7 @@ pub use event::{Event, Fork};
 pub use inbox::{Alert, InboxEntry};
 pub(crate) use inbox::{Deleted, Inbox, NO_ENROLMENT};
 pub use member::{Joined, Left, Member};
+pub use pace::{LightTerms, Pace, PaceStatus};
 pub(crate) use people::People;
 pub use people::Who;
 pub use preferences::{Preferences, QuietHours};

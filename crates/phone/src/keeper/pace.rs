@@ -1,11 +1,129 @@
 //! The member's word on each pace, and all else of her choosing that the reader goes by.
 
+use std::collections::BTreeSet;
+
+use lantern_protocol::{OrganizerId, PaceFor, SignedDirectory, costs};
+use serde::Serialize;
+
+use super::event::Event;
 use super::state::{Gap, State};
-use crate::consent::{Choice, Way};
+use crate::clock::Moment;
+use crate::consent::{self, Choice, Way};
 use crate::error::Error;
 use crate::report::Choices;
 
+const SLOTS: usize = 2;
+
+/// How the phone reads, and what the member has yet to say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct PaceStatus {
+    pub now: Pace,
+    /// If another pace is announced, or another time between pages.
+    pub next: Option<Pace>,
+    /// The first that the phone has yet to read at, and that she has not agreed to. Put it before her,
+    /// and give her answer to `agree`.
+    pub question: Option<Pace>,
+}
+
+/// One of the federation's paces, as it bears on this phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Pace {
+    pub from_ms: u64,
+    pub has_begun: bool,
+    /// `None` while she is undecided.
+    pub choice: Option<Choice>,
+    /// What reading the whole bucket takes. That trusts nobody.
+    pub whole_bytes_a_day: u64,
+    /// `None` at the whole pace.
+    pub light: Option<LightTerms>,
+}
+
+/// What light reads cost and trust.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct LightTerms {
+    /// With her present organizers.
+    pub bytes_a_day: u64,
+    /// So many of her bucket's replicas, acting together, learn which organizers she follows.
+    pub colluders: u32,
+    pub replicas: u32,
+    /// In the whole federation.
+    pub relays: u32,
+}
+
+impl PaceStatus {
+    /// Whether alerts wait at the relays for her answer.
+    pub fn is_undecided(&self) -> bool {
+        self.question.is_some_and(|it| it.has_begun)
+    }
+}
+
 impl State {
+    /// With `joining`, as it will be once she follows that organizer too.
+    pub fn pace_status(&self, joining: Option<OrganizerId>, now: Moment) -> PaceStatus {
+        let now_ms = self.time_ms(now);
+        let in_force = self.directories.at_time(now_ms);
+        let mut coming = self.directories.current_and_coming(now_ms);
+        let next = coming.find(|it| it.settings.page_rounds != in_force.settings.page_rounds);
+        let pace = |version| self.pace(version, joining, now);
+        PaceStatus {
+            now: pace(in_force),
+            next: next.map(pace),
+            question: self.unanswered(now).map(pace),
+        }
+    }
+
+    pub fn is_undecided(&self, now: Moment) -> bool {
+        (self.unanswered(now)).is_some_and(|it| self.pace_begins_ms(it) <= self.time_ms(now))
+    }
+
+    /// Each run asks, and asks again when the change comes into force.
+    pub fn pace_question(&mut self, now: Moment) -> Option<Event> {
+        let question = self.unanswered(now).map(|it| self.pace(it, None, now));
+        let asked = question.map(|it| (it.from_ms, it.has_begun));
+        let is_news = std::mem::replace(&mut self.run.asked, asked) != asked;
+        question.filter(|_| is_news).map(Event::PaceQuestion)
+    }
+
+    fn unanswered(&self, now: Moment) -> Option<&SignedDirectory> {
+        let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
+        let mut unread = self.directories.current_and_coming(read_ms);
+        unread.find(|it| self.consent.way(&self.directories, it).is_none())
+    }
+
+    fn pace_begins_ms(&self, version: &SignedDirectory) -> u64 {
+        (version.settings).round_start_ms(consent::start(&self.directories, version, |it| {
+            it.page_rounds
+        }))
+    }
+
+    fn pace(&self, version: &SignedDirectory, joining: Option<OrganizerId>, now: Moment) -> Pace {
+        let (settings, from_ms) = (&version.settings, self.pace_begins_ms(version));
+        let organizers = self.member.enrolments.iter().map(|it| it.organizer);
+        let subscriptions = BTreeSet::from_iter(organizers.chain(joining))
+            .len()
+            .div_ceil(SLOTS);
+        let shard =
+            (settings.shard_of(self.bucket())).filter(|_| settings.pace_for == PaceFor::Light);
+        let choice = |way| match (settings.pace_for, way) {
+            (PaceFor::Whole, _) => Choice::WholePace,
+            (PaceFor::Light, Way::Subscription) => Choice::LightReads,
+            (PaceFor::Light, Way::Whole) => Choice::WholeReads,
+        };
+        Pace {
+            from_ms,
+            has_begun: from_ms <= self.time_ms(now),
+            choice: self.consent.way(&self.directories, version).map(choice),
+            whole_bytes_a_day: costs::whole_bytes_a_day(settings) as u64,
+            light: shard.map(|shard| LightTerms {
+                bytes_a_day: costs::phone_bytes_a_day(settings) as u64
+                    * subscriptions.max(1) as u64,
+                colluders: version.colluders(shard) as u32,
+                replicas: version.replicas(shard).len() as u32,
+                relays: version.relays.len() as u32,
+            }),
+        }
+    }
+
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
         self.consent = (self.consent.with(choice, &self.directories)).ok_or(Error::NoSuchPace)?;
         Ok(())

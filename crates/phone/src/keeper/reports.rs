@@ -224,6 +224,7 @@ impl State {
         if is_reading && self.current_for_ms(now) > 0 {
             self.note_revocations(now, events);
             self.note_unreadable(now, events);
+            self.note_absences(now, events);
         }
         Ok(())
     }
@@ -259,6 +260,7 @@ impl State {
     /// For when other pages may come under the same numbers.
     fn forget_pages_from(&mut self, first: PageNumber) {
         self.forks.retain(|fork| fork.page < first);
+        self.absences.forget_from(first);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);
         (self.window, self.run.preview, self.run.reached) = Default::default();
@@ -294,6 +296,7 @@ impl State {
         }
         let found = self.member.search(&self.window, Pass::InOrder);
         self.keep(found, now, events);
+        self.note_marks(&page);
         self.undo_drift(page.time_ms(), now);
         self.forget_before(page.era(), number, page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
@@ -320,6 +323,7 @@ impl State {
             Cursor::starting_at(PageNumber(pruned.end)),
             CHECKPOINT_PAGES,
         );
+        self.absences.forget_from(PageNumber(0));
         self.record.pruned_pages += pruned.end - pruned.start;
         self.checkpoint();
         events.push(Event::Pruned(pruned));

@@ -1,6 +1,6 @@
 //! All that a phone knows, and what the member can change of it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
 use lantern_notification::{AlertId, Invitation};
@@ -8,6 +8,7 @@ use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
+use super::absence::Absences;
 use super::announcements::Announcements;
 use super::digests::Digests;
 use super::enrolment::Enrolment;
@@ -31,6 +32,9 @@ pub(crate) struct State {
     pub member: Member,
     pub preferences: Preferences,
     pub consent: Consent,
+    /// The organizers of whose computers she wants to be warned.
+    pub watched: Vec<OrganizerId>,
+    pub absences: Absences,
     pub record: Record,
     pub inbox: Inbox,
     pub announcements: Announcements,
@@ -87,6 +91,10 @@ pub(super) struct Run {
     pub told_revoked: bool,
     /// Those whose alerts the app has been told that it cannot open.
     pub unreadable: Vec<OrganizerId>,
+    /// Those whose computers the app has been told are off.
+    pub off: BTreeSet<OrganizerId>,
+    /// The start of the pace that the app was last asked about, and whether it had begun.
+    pub asked: Option<(u64, bool)>,
     /// The app has been told that the storage fails.
     pub told_unstored: bool,
 }
@@ -182,6 +190,8 @@ impl State {
             directories,
             member,
             preferences: Preferences::default(),
+            watched: Vec::new(),
+            absences: Absences::default(),
             progress: record.checkpoint.clone(),
             record,
             inbox: Inbox::default(),
@@ -202,6 +212,7 @@ impl State {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
         (self.searched, self.announcements) = (mine.searched, mine.announcements);
+        self.absences = mine.absences;
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {

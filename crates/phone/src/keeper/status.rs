@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::event::Event;
 use super::member::Left;
+use super::pace::PaceStatus;
 use super::state::State;
 use crate::clock::Moment;
 use crate::options::Light;
@@ -32,6 +33,8 @@ pub struct Status {
     pub cut_off: bool,
     /// That is because its federation needs a newer release.
     pub too_old: bool,
+    /// It is also cut off while [`PaceStatus::is_undecided`].
+    pub pace: PaceStatus,
     /// It is cut off only because light reads are still fetching a queue. The connection is sound.
     pub has_queue: bool,
     /// How far the phone's clock is ahead of the federation's, if it is wrong by 10 s or more.
@@ -61,6 +64,10 @@ pub struct OrganizerStatus {
     /// The numbers of those that get no alerts, but whose person has another here that does. They need no warning.
     pub superseded: Vec<u32>,
     pub left: Vec<Left>,
+    /// Her computer has been off since then, as far as the pages show. `None` while the phone is cut off.
+    pub off_since_ms: Option<u64>,
+    /// The member has asked to be warned of that.
+    pub watched: bool,
 }
 
 /// Whether an organizer's alerts reach this phone, and if not, why.
@@ -87,7 +94,9 @@ pub enum OrganizerState {
 impl Status {
     /// Whether no alert means that none was sent.
     pub fn is_healthy(&self) -> bool {
-        let is_reached = |it: &OrganizerStatus| it.state == OrganizerState::Active;
+        let is_reached = |it: &OrganizerStatus| {
+            it.state == OrganizerState::Active && !(it.watched && it.off_since_ms.is_some())
+        };
         let is_chosen = |it: &OrganizerStatus| {
             matches!(it.state, OrganizerState::Blocked | OrganizerState::Left)
         };
@@ -113,6 +122,7 @@ impl State {
             as_of_ms: self.as_of_ms(),
             cut_off: self.complete_for_ms(now) == 0,
             too_old: self.is_too_old(),
+            pace: self.pace_status(None, now),
             has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
@@ -136,7 +146,7 @@ impl State {
         let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
-        if self.is_too_old() {
+        if self.is_too_old() || self.is_undecided(now) {
             return 0;
         }
         let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
@@ -246,7 +256,7 @@ impl State {
         Some(Era::of(&self.directories, by.version, shard))
     }
 
-    fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
+    pub(super) fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
         let mut versions = self.directories.current_and_coming(self.time_ms(now));
         let listed = versions.find_map(|version| version.organizer(id));
         let entry = listed.or_else(|| {
@@ -272,8 +282,12 @@ impl State {
         // An earlier one that waits may be a first try of the same person's.
         let newest = states.clone().last();
         let left = self.member.left.iter().filter(|it| it.organizer == id);
+        let is_followed = listed.is_some() && enrolments.clone().any(|it| !it.is_blocked());
         OrganizerStatus {
             id,
+            off_since_ms: (self.absences.off_since_ms(id))
+                .filter(|_| is_followed && self.current_for_ms(now) > 0),
+            watched: self.watched.contains(&id),
             name: entry.map(|entry| entry.name.clone()).unwrap_or_default(),
             state: match enrolments.clone().next() {
                 None => OrganizerState::Left,

@@ -1,0 +1,97 @@
+//! What each way of reading trusts and costs, and `lantern member agree`.
+
+use lantern_phone::{Choice, Pace, PaceStatus};
+
+use crate::terminal::time;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Way {
+    /// At the light pace, read only your organizers' channels. It trusts a majority of your bucket's relays.
+    LightReads,
+    /// At the light pace, read every channel. It trusts nobody, and takes far more data.
+    WholeReads,
+    /// Follow the federation back to the whole pace. It trusts nobody, and takes more data.
+    WholePace,
+}
+
+impl From<Way> for Choice {
+    fn from(way: Way) -> Self {
+        match way {
+            Way::LightReads => Self::LightReads,
+            Way::WholeReads => Self::WholeReads,
+            Way::WholePace => Self::WholePace,
+        }
+    }
+}
+
+/// With any question that is still open.
+pub fn all(status: &PaceStatus) -> Vec<String> {
+    let mut lines = agreed(status);
+    lines.extend(status.question.as_ref().map(question));
+    lines
+}
+
+/// What she has agreed to, now and for later.
+pub fn agreed(status: &PaceStatus) -> Vec<String> {
+    let later = (status.next.iter()).map(|it| {
+        (
+            format!("From {} this phone will read", time(it.from_ms)),
+            it,
+        )
+    });
+    let paces = [("This phone reads".into(), &status.now)]
+        .into_iter()
+        .chain(later);
+    let describe = |(start, pace): (String, &Pace)| {
+        Some(match pace.choice? {
+            Choice::LightReads => format!(
+                "{start} {}\n`lantern member agree whole-reads` trusts nobody, and takes {}.",
+                light(pace)?,
+                data(pace.whole_bytes_a_day)
+            ),
+            Choice::WholePace | Choice::WholeReads => format!("{start} {}", whole(pace)),
+        })
+    };
+    paces.filter_map(describe).collect()
+}
+
+pub fn question(pace: &Pace) -> String {
+    let from = time(pace.from_ms);
+    let news = match pace.has_begun {
+        true => format!(
+            "UNDECIDED: the federation's pace changed at {from}. Alerts since then wait at the relays until you answer."
+        ),
+        false => format!(
+            "PLEASE ANSWER: the federation's pace changes at {from}. From then on, alerts wait at the relays until you do."
+        ),
+    };
+    let answer = |way, what| format!("\n  `lantern member agree {way}` reads {what}");
+    match light(pace) {
+        Some(light) => news + &answer("light-reads", light) + &answer("whole-reads", whole(pace)),
+        None => news + &answer("whole-pace", whole(pace)),
+    }
+}
+
+fn light(pace: &Pace) -> Option<String> {
+    let light = pace.light?;
+    Some(format!(
+        "only your organizers' channels, on {}. {} of the federation's {} relays hold your bucket. \
+         If {} of those act together, they learn which organizers your address follows.",
+        data(light.bytes_a_day),
+        light.replicas,
+        light.relays,
+        light.colluders
+    ))
+}
+
+fn whole(pace: &Pace) -> String {
+    let data = data(pace.whole_bytes_a_day);
+    format!("the whole bucket, on {data}. That trusts nobody.")
+}
+
+fn data(bytes_a_day: u64) -> String {
+    match bytes_a_day as f64 / 1e6 {
+        mb if mb < 1000.0 => format!("about {mb:.1} MB a day"),
+        mb => format!("about {:.1} GB a day", mb / 1000.0),
+    }
+}
