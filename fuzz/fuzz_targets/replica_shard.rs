@@ -9,9 +9,9 @@ use bytes::Bytes;
 use lantern_fuzz::{FEDERATION, Splice, WITH_COMMITTEE, splice};
 use lantern_protocol::committee::{self, Attestation, Duty, Seats};
 use lantern_protocol::{
-    Directories, Hash, PageNumber, RelayId, Round, Selection, Shard, SignedDirectory,
+    Directories, Hash, PageNumber, Places, RelayId, Round, Selection, Shard, SignedDirectory,
 };
-use lantern_replica::{Event, MemoryReplica, Role};
+use lantern_replica::{Event, MemoryReplica, Placing, Proposal, Role};
 
 const SHARD: Shard = Shard(0);
 const FIRST: Round = Round(1000);
@@ -28,8 +28,24 @@ fn propose(
     let columns = committee::MIN_COLUMNS.min(directory.settings.pace);
     let bytes = usize::from(columns) * usize::from(directory.settings.column_bytes);
     let pages = vec![Bytes::from(vec![7; bytes]); directory.settings.buckets_of(SHARD).count()];
+    let mut proposal = Proposal {
+        round,
+        directory: 1,
+        columns: pages.clone(),
+        attestation: None,
+        placing: None,
+    };
     if directory.selection() == Selection::Rota {
-        let _ = replica.propose(round, pages, None, now_ms);
+        let width = usize::from(directory.settings.column_bytes);
+        proposal
+            .columns
+            .iter_mut()
+            .for_each(|it| it.truncate(width));
+        proposal.placing = Some(Placing {
+            places: Places::new(0, [false]),
+            is_repeated: false,
+        });
+        let _ = replica.propose(proposal, now_ms);
         return;
     }
     let mut helpers = directory.candidates(SHARD, round);
@@ -63,7 +79,8 @@ fn propose(
         absent: Some(Default::default()),
         signatures,
     };
-    let _ = replica.propose(round, pages, Some(attestation), now_ms);
+    proposal.attestation = Some(attestation.into());
+    let _ = replica.propose(proposal, now_ms);
 }
 
 libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<(u8, Splice)>)| {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Mutex, OnceLock};
 
+use crate::turns::Mark;
 use crate::{PublicKey, Round, Selection, Share};
 
 #[derive(Debug)]
@@ -13,6 +14,7 @@ pub(crate) struct Index {
     /// For the rounds that were last new.
     pub shuffles: Mutex<VecDeque<(Round, Vec<usize>)>>,
     pub turns: OnceLock<Vec<usize>>,
+    pub marks: OnceLock<Vec<Mark>>,
     pub shares: OnceLock<Vec<Share>>,
 }
 
@@ -23,6 +25,7 @@ impl Index {
             organizers: keys.zip(0..).collect(),
             shuffles: Mutex::default(),
             turns: OnceLock::new(),
+            marks: OnceLock::new(),
             shares: OnceLock::new(),
         }
     }

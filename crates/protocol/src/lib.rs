@@ -69,5 +69,5 @@ pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey}
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
 pub use settings::{PaceFor, RecordFormat, Selection, Settings};
-pub use turns::Share;
+pub use turns::{NextTurn, Share};
 pub use word::Word;

@@ -4,6 +4,7 @@
 
 use std::sync::PoisonError;
 
+use crate::turns::Mark;
 use crate::{
     Directory, OrganizerEntry, PublicKey, RelayId, Round, Selection, Shard, Share, SignedDirectory,
 };
@@ -27,6 +28,12 @@ impl SignedDirectory {
 
     pub fn turns(&self) -> &[usize] {
         self.index.turns.get_or_init(|| Directory::turns(self))
+    }
+
+    /// Those of the [turns](Self::turns), which rise.
+    pub(crate) fn marks(&self) -> &[Mark] {
+        let marks = || Vec::from_iter(self.marked_turns().into_iter().map(|(mark, _)| mark));
+        self.index.marks.get_or_init(marks)
     }
 
     /// One of [`Directory::shares`]. A device that is not listed is taken to have one lane.

@@ -114,13 +114,14 @@ impl Receipt {
             let heads = Vec::from_iter(heads.iter().flat_map(|head| head.0));
             ReceiptKey(half(Hash::of(&[b"lantern receipt key\0", &heads])))
         });
+        let unplaced = pages.iter().filter(|it| it.places.is_none());
         Self {
             shard,
             number: header.number,
             round: header.round,
             previous_round,
             directory: header.directory,
-            buckets: Vec::from_iter(pages.iter().map(|it| PageHashes::of(key, it.columns()))),
+            buckets: Vec::from_iter(unplaced.map(|it| PageHashes::of(key, it.columns()))),
             key,
             seats: attestation.map(|it| it.seats),
             absent,

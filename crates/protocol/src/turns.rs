@@ -1,9 +1,10 @@
 //! The order in which lanes get a rota's pages, and how long an organizer waits for hers.
 //!
-//! It follows from the directory alone, and never from what is sent. Only a leader acts on it: an
-//! agent answers the invites that come, so leaders of other releases may keep another order.
+//! It follows from the directory alone, and never from what is sent.
 
-use crate::{Directory, Selection};
+use serde::{Deserialize, Serialize};
+
+use crate::{Directory, Selection, SignedDirectory};
 
 /// 2³² divided by the golden ratio. Any run of its multiples is spread evenly over 32 bits.
 const GOLDEN: u32 = 0x9e37_79b9;
@@ -21,17 +22,68 @@ pub struct Share {
     rest: (u64, u64),
 }
 
+/// Where a shard's rota goes on. It means the same under every version of the directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextTurn {
+    /// The last lane that has had its turn. `None` before the first page.
+    after: Option<Mark>,
+}
+
+/// How far through the cycle a lane comes, in 32 bits, and then its organizer's id.
+pub(crate) type Mark = u64;
+
+impl NextTurn {
+    /// The turn at which the next page should start.
+    pub fn under(self, directory: &SignedDirectory) -> u32 {
+        let marks = directory.marks();
+        match directory.layout {
+            Some(_) => 0,
+            None => {
+                (marks.partition_point(|it| Some(*it) <= self.after) % marks.len().max(1)) as u32
+            }
+        }
+    }
+
+    /// After a page that starts at `turn`. One that lacks the next lane, since the page before it was lost,
+    /// moves nothing: its lanes have had an extra turn.
+    pub fn after(self, directory: &SignedDirectory, turn: u32, columns: usize) -> Self {
+        let (marks, turn) = (directory.marks(), turn as usize);
+        let (cycle, taken) = (marks.len(), columns.min(marks.len()));
+        if directory.layout.is_some() || taken == 0 {
+            return self;
+        }
+        let before_next = (self.under(directory) as usize + cycle - turn % cycle) % cycle;
+        match self.after.is_none() || before_next < taken {
+            true => Self {
+                after: Some(marks[(turn + taken - 1) % cycle]),
+            },
+            false => self,
+        }
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            after: self.after.or(other.after),
+        }
+    }
+}
+
 impl Directory {
     /// One cycle of a rota: for each lane, its organizer's place in the list. Each organizer's lanes
     /// are spread evenly, so that her next one is never far off.
     pub fn turns(&self) -> Vec<usize> {
+        Vec::from_iter(self.marked_turns().into_iter().map(|(_, place)| place))
+    }
+
+    pub(crate) fn marked_turns(&self) -> Vec<(Mark, usize)> {
         let lanes = self.organizers.iter().enumerate().flat_map(|(place, it)| {
-            let (lanes, start) = (u64::from(it.lanes), GOLDEN.wrapping_mul(place as u32));
-            (0..lanes).map(move |lane| ((lane << 32 | u64::from(start)) / lanes, place))
+            let (lanes, start) = (u64::from(it.lanes), GOLDEN.wrapping_mul(it.id.0));
+            let fraction = move |lane: u64| (lane << 32 | u64::from(start)) / lanes;
+            (0..lanes).map(move |lane| (fraction(lane) << 32 | u64::from(it.id.0), place))
         });
         let mut lanes = Vec::from_iter(lanes);
         lanes.sort_unstable();
-        lanes.into_iter().map(|(_, place)| place).collect()
+        lanes
     }
 
     /// Each organizer's, in the list's order. With a committee, it is what she gets while pages have room.

@@ -10,6 +10,7 @@ use lantern_round::Schedule;
 
 use crate::message::Ready;
 use crate::pace::{Pace, Surroundings};
+use crate::turns::{Turn, Turns};
 
 /// A candidate that reaches fewer than nine tenths of the agents that the leader does has just
 /// restarted or is cut off.
@@ -31,15 +32,13 @@ pub(crate) struct Leader {
     /// Earlier committees that are still at work. They count as failed meanwhile, or a helper that holds
     /// its messages would spoil the next rounds too before the first had expired.
     pub unfinished: Vec<(Round, Seats)>,
-    /// Where the rota goes on.
-    pub next_lane: Option<usize>,
+    pub turns: Turns,
 }
 
 pub(crate) enum Move {
     Probe(RelayId, Round),
     Seat(Duty),
-    /// With this many columns.
-    Rota(Round, u16),
+    Rota(Turn),
 }
 
 struct Probe {
@@ -68,7 +67,7 @@ impl Leader {
             is_hurried: false,
             failures: Vec::new(),
             unfinished: Vec::new(),
-            next_lane: None,
+            turns: Turns::default(),
         }
     }
 
@@ -89,12 +88,12 @@ impl Leader {
         self.failures.push((round, seats));
     }
 
-    /// Call it while the replica can commit. `agents` are those linked to this relay.
+    /// Call it while the replica can commit. `agents` are those linked to this relay, which has run since `started_ms`.
     pub fn handle_time(
         &mut self,
         directories: &Directories,
         surroundings: &Surroundings,
-        agents: usize,
+        (agents, started_ms): (usize, u64),
     ) -> Vec<Move> {
         let now_ms = surroundings.now_ms;
         let round = directories.latest().next_round(self.shard, now_ms);
@@ -109,11 +108,23 @@ impl Leader {
         if pace.rests {
             return Vec::new();
         }
-        let is_new = self.begun.replace(round) != Some(round);
+        let is_new = self.begun != Some(round);
         match directory.selection() {
-            Selection::Rota if pace.skips || !is_new => Vec::new(),
-            Selection::Rota => vec![Move::Rota(round, pace.columns)],
-            Selection::Committee if is_new => self.probe(directory, round, &schedule, now_ms),
+            Selection::Rota if pace.skips || !is_new => {
+                self.begun = Some(round);
+                Vec::new()
+            }
+            Selection::Rota => {
+                let log = (directories, &surroundings.replicas[&self.shard]);
+                let times_ms = (started_ms, now_ms);
+                let turn = (self.turns).begin(log, (self.shard, round), pace.columns, times_ms);
+                self.begun = turn.map(|it| it.round).or(self.begun);
+                Vec::from_iter(turn.map(Move::Rota))
+            }
+            Selection::Committee if is_new => {
+                self.begun = Some(round);
+                self.probe(directory, round, &schedule, now_ms)
+            }
             Selection::Committee => {
                 let duty = self.choose(directory, &schedule, (agents, pace), now_ms);
                 Vec::from_iter(duty.map(Move::Seat))

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lantern_budget::{NoiseScale, Sums};
 use lantern_protocol::committee::Attestation;
 use lantern_protocol::{PublicKey, RelayId, Round, Shard};
+use lantern_replica::Placing;
 use lantern_round::{Refusal, ToAgent};
 
 use crate::message::{Body, ToPeer};
@@ -18,8 +19,11 @@ pub enum Output {
     Propose {
         shard: Shard,
         round: Round,
+        /// The version under which the round ran.
+        directory: u32,
         pages: Vec<Bytes>,
         attestation: Option<Box<Attestation>>,
+        placing: Option<Placing>,
     },
     /// Answer with [`Input::Noise`](crate::Input::Noise). Draw it on another thread, since the time
     /// that it takes tells its size.

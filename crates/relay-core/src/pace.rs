@@ -38,10 +38,12 @@ impl Surroundings<'_> {
         Pace {
             columns,
             rests: budgeted == 0,
-            skips: skips(
-                carried.max(LEAST_CARRIED_PERCENT).min(self.kept_up_percent),
-                round.0 + u64::from(shard.0),
-            ),
+            // Only whole readers could fill the uplinks at the light pace, and they must delay nobody.
+            skips: directory.settings.pace_for.is_whole()
+                && skips(
+                    carried.max(LEAST_CARRIED_PERCENT).min(self.kept_up_percent),
+                    round.0 + u64::from(shard.0),
+                ),
         }
     }
 }

@@ -48,8 +48,10 @@ impl Proposals {
                 Some(_) => outputs.push_back(Output::Propose {
                     shard,
                     round,
+                    directory: directories.at(round).version,
                     pages,
                     attestation: Some(attestation),
+                    placing: None,
                 }),
                 None => outputs.push_back(Output::lost(key, Refusal::NoMajority)),
             }

@@ -111,6 +111,7 @@ impl Core {
             }
             Input::PeerDown(relay) => self.rounds.handle_peer_down(relay),
             Input::Refused(shard, round, cause) => {
+                self.rounds.handle_refusal(shard, round);
                 (self.outputs).push_back(Output::lost((shard, round), explain(cause)));
             }
             Input::Noise(noise) => self.counter.handle_noise(noise),

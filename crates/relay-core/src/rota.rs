@@ -1,61 +1,49 @@
-//! A round without a committee. The page goes to lanes in the order of the directory's turns, whatever they hold,
-//! so there is no choice to hide. If all lanes fit, all are published in every round.
+//! A round without a committee. Every column of the page has a fixed owner, whatever it holds, so there
+//! is no choice to hide.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lantern_protocol::{PublicKey, Round, Shard, SignedDirectory};
+use lantern_protocol::{Columns, Places, PublicKey, Settings, Shard, SignedDirectory};
+use lantern_replica::Placing;
 use lantern_round::Refusal;
-use rand::CryptoRng;
-use rand::seq::SliceRandom;
+
+use crate::turns::Turn;
 
 pub(crate) struct Rota {
-    buckets: usize,
-    columns: usize,
-    column_bytes: usize,
-    lanes: BTreeMap<PublicKey, u16>,
-    offers: BTreeMap<PublicKey, Bytes>,
+    directory: SignedDirectory,
+    shard: Shard,
+    turn: Turn,
+    /// Each agent's columns of the page.
+    owners: BTreeMap<PublicKey, Vec<usize>>,
+    offers: BTreeMap<PublicKey, Columns>,
 }
 
 impl Rota {
-    /// Takes the lanes of `linked` agents from `next_lane` on, and moves that past them.
-    pub fn new(
-        directory: &SignedDirectory,
-        (shard, round): (Shard, Round),
-        columns: u16,
-        linked: &BTreeSet<PublicKey>,
-        next_lane: &mut Option<usize>,
-    ) -> Self {
-        let columns = usize::from(columns);
-        let turns = directory.turns().iter();
-        let all = turns.map(|place| &directory.organizers[*place].card.signing);
-        let count = all.len();
-        // Where a leader that had run every round would be.
-        let first = next_lane.unwrap_or(round.0 as usize * columns) % count.max(1);
-        let in_order = all.enumerate().cycle().skip(first).take(count);
-        let mut lanes = BTreeMap::new();
-        for (lane, agent) in in_order.filter(|(_, it)| linked.contains(it)).take(columns) {
-            *lanes.entry(*agent).or_default() += 1;
-            *next_lane = Some(lane + 1);
-        }
+    pub fn new(directory: &SignedDirectory, shard: Shard, turn: Turn) -> Self {
+        let owners = directory.owners(turn.first, turn.columns).into_iter();
+        let key = |listed: usize| directory.organizers[listed].card.signing;
         Self {
-            buckets: directory.settings.buckets_of(shard).len(),
-            columns,
-            column_bytes: directory.settings.column_bytes.into(),
-            lanes,
+            directory: directory.clone(),
+            shard,
+            turn,
+            owners: owners.map(|(listed, hers)| (key(listed), hers)).collect(),
             offers: BTreeMap::new(),
         }
     }
 
-    pub fn lanes(&self, agent: &PublicKey) -> Option<u16> {
-        self.lanes.get(agent).copied()
+    pub fn settings(&self) -> &Settings {
+        &self.directory.settings
     }
 
-    /// An agent may use fewer lanes than it was given.
-    pub fn handle_offer(&mut self, agent: &PublicKey, columns: Bytes) -> Result<(), Refusal> {
-        let lanes = self.lanes(agent).ok_or(Refusal::NotInvited)?;
-        let lane_bytes = self.buckets * self.column_bytes;
-        if !columns.len().is_multiple_of(lane_bytes) || columns.len() / lane_bytes > lanes.into() {
+    pub fn lanes(&self, agent: &PublicKey) -> Option<u16> {
+        Some(self.owners.get(agent)?.len() as u16)
+    }
+
+    /// An agent may fill fewer columns than she has.
+    pub fn handle_offer(&mut self, agent: &PublicKey, columns: Columns) -> Result<(), Refusal> {
+        let owned = self.owners.get(agent).ok_or(Refusal::NotInvited)?;
+        if !columns.fits(self.settings(), self.shard, owned.len()) {
             return Err(Refusal::Malformed);
         }
         if self.offers.contains_key(agent) {
@@ -65,20 +53,27 @@ impl Rota {
         Ok(())
     }
 
-    /// Random columns stand in for those that did not come.
-    pub fn pages(&self, rng: &mut impl CryptoRng) -> Vec<Bytes> {
-        let page = |bucket: usize| {
-            let mut filler = vec![0; self.columns * self.column_bytes];
-            rng.fill_bytes(&mut filler);
-            let offered = self.offers.values().flat_map(|offer| {
-                let bytes = offer.len() / self.buckets;
-                offer[bucket * bytes..][..bytes].chunks(self.column_bytes)
-            });
-            let all = offered.chain(filler.chunks(self.column_bytes));
-            let mut columns = Vec::from_iter(all.take(self.columns));
-            columns.shuffle(rng);
-            Bytes::from(columns.concat())
+    /// `is_awaiting` says that an agent who was invited has not answered.
+    pub fn pages(&self, is_awaiting: bool) -> (Vec<Bytes>, Placing) {
+        let (settings, turn) = (self.settings(), self.turn);
+        let width = usize::from(settings.column_bytes);
+        let empty = |bucket| (bucket, vec![0; turn.columns * width]);
+        let mut pages = BTreeMap::from_iter(settings.buckets_of(self.shard).map(empty));
+        let mut absent = vec![true; turn.columns];
+        for (agent, offer) in &self.offers {
+            let hers = &self.owners[agent];
+            for ((bucket, place), bytes) in offer.each(settings, self.shard) {
+                let column = hers[usize::from(place)];
+                let page = pages.get_mut(&bucket).expect("a bucket of this shard");
+                page[column * width..][..width].copy_from_slice(bytes);
+                absent[column] = false;
+            }
+        }
+        let placing = Placing {
+            places: Places::new(turn.first, absent),
+            is_repeated: turn.is_taken_over && is_awaiting
+                || turn.is_early && self.offers.len() < self.owners.len(),
         };
-        (0..self.buckets).map(page).collect()
+        (pages.into_values().map(Bytes::from).collect(), placing)
     }
 }

@@ -128,6 +128,13 @@ impl Rounds {
         }
     }
 
+    /// The replica would not take the round's pages.
+    pub fn handle_refusal(&mut self, shard: Shard, round: Round) {
+        if let Some(leader) = self.leaders.get_mut(&shard) {
+            leader.turns.handle_loss(round);
+        }
+    }
+
     /// The link to `relay` has ended, and messages may have been lost with it.
     pub fn handle_peer_down(&mut self, relay: RelayId) {
         (self.sittings.values_mut()).for_each(|it| it.handle_peer(relay, Message::Abort));
@@ -216,6 +223,11 @@ impl Rounds {
             wakes.push(directories.latest().offer_time_ms(shard, round));
             // The last leader's committee may still be at work, and a second would stop it.
             let seated = self.seatings.get(&(shard, round)).and_then(Seating::seated);
+            if let Some(leader) = self.leaders.get_mut(&shard)
+                && status.leader != Some(self.me)
+            {
+                leader.turns = Default::default();
+            }
             if status.refusal.is_some() {
                 continue;
             }
@@ -229,7 +241,11 @@ impl Rounds {
             let is_behind = own.any(|(_, it)| it.is_crawling()) && !Flaw::Unthrottled.is_planted();
             let moves = match seated.is_some() || is_behind {
                 true => Vec::new(),
-                false => leader.handle_time(&directories, surroundings, self.agents.len()),
+                false => leader.handle_time(
+                    &directories,
+                    surroundings,
+                    (self.agents.len(), self.started_ms),
+                ),
             };
             wakes.extend(leader.next_wake_ms(directories.latest(), now_ms));
             (moves.into_iter()).for_each(|next| self.make(shard, next, now_ms, rng));
@@ -241,7 +257,7 @@ impl Rounds {
         });
         self.sittings.retain(|(shard, round), sitting| {
             let now = (directories.at(*round).version, now_ms);
-            let Some(ending) = sitting.advance(now, (&mut self.outputs, &mut self.proposals), rng)
+            let Some(ending) = sitting.advance(now, (&mut self.outputs, &mut self.proposals))
             else {
                 wakes.extend(sitting.next_wake_ms(now_ms));
                 return true;
@@ -255,8 +271,10 @@ impl Rounds {
             }
             self.last_failed
                 .extend(ending.has_failed.then_some((*shard, *round)));
-            if let Some((leader, seats)) = self.leaders.get_mut(shard).zip(ending.suspects) {
-                leader.handle_failure(*round, seats);
+            match (self.leaders.get_mut(shard), ending.suspects) {
+                (Some(leader), Some(seats)) => leader.handle_failure(*round, seats),
+                (Some(leader), None) if ending.has_failed => leader.turns.handle_loss(*round),
+                _ => {}
             }
             false
         });
@@ -392,18 +410,10 @@ impl Rounds {
                 self.outputs.extend(duty.seats.helpers().iter().map(seat));
                 self.sit(duty, now_ms, rng);
             }
-            Move::Rota(round, columns) => {
-                let leader = self.leaders.get_mut(&shard).expect("it made the move");
-                let directory = self.directories.at(round);
-                let rota = Rota::new(
-                    directory,
-                    (shard, round),
-                    columns,
-                    &self.agents,
-                    &mut leader.next_lane,
-                );
-                self.last_seated.insert(shard, round);
-                self.begin(shard, round, Work::Rota(rota), now_ms);
+            Move::Rota(turn) => {
+                let rota = Rota::new(self.directories.at(turn.round), shard, turn);
+                self.last_seated.insert(shard, turn.round);
+                self.begin(shard, turn.round, Work::Rota(rota.into()), now_ms);
             }
         }
     }

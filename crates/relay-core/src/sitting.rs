@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lantern_committee::{self as committee, Message, OfferError, Seat};
 use lantern_protocol::committee::Seats;
-use lantern_protocol::{OrganizerId, PublicKey, RelayId, Round, Shard, SignedDirectory};
+use lantern_protocol::{Columns, OrganizerId, PublicKey, RelayId, Round, Shard, SignedDirectory};
 use lantern_round::{Invite, Offer, Refusal, Schedule, Task};
-use rand::CryptoRng;
 
 use crate::message::Body;
 use crate::output::Output;
@@ -19,7 +18,7 @@ const STRAGGLER_DIVISOR: usize = 10;
 
 pub(crate) enum Work {
     Seat(Box<Seat>),
-    Rota(Rota),
+    Rota(Box<Rota>),
 }
 
 pub(crate) struct Ending {
@@ -44,6 +43,11 @@ pub(crate) struct Sitting {
     offers: usize,
     /// Since when only stragglers have been missing.
     nearly_full_ms: Option<u64>,
+    /// Since when half of the offers have been there.
+    half_full_ms: Option<u64>,
+    /// At the light pace an agent who is left out has her next turn in the next page, and one who is
+    /// waited for delays every page.
+    is_light: bool,
     is_crawling: bool,
     /// When another seat last sent anything.
     heard_ms: u64,
@@ -72,6 +76,8 @@ impl Sitting {
             awaited: BTreeSet::new(),
             offers: 0,
             nearly_full_ms: None,
+            half_full_ms: None,
+            is_light: directory.layout.is_some(),
             is_crawling: false,
             heard_ms: 0,
         }
@@ -108,7 +114,10 @@ impl Sitting {
                     OfferError::Malformed => Refusal::Malformed,
                 })?;
             }
-            (Work::Rota(rota), Offer::Columns(columns)) => rota.handle_offer(agent, columns)?,
+            (Work::Rota(rota), Offer::Columns(bytes)) => {
+                rota.handle_offer(agent, Columns::first(bytes, rota.settings(), self.shard))?;
+            }
+            (Work::Rota(rota), Offer::Channels(columns)) => rota.handle_offer(agent, columns)?,
             _ => return Err(Refusal::NotInvited),
         }
         self.offers += 1;
@@ -146,28 +155,31 @@ impl Sitting {
         &mut self,
         (version, now_ms): (u32, u64),
         (outputs, proposals): (&mut VecDeque<Output>, &mut Proposals),
-        rng: &mut impl CryptoRng,
     ) -> Option<Ending> {
         let (shard, round) = (self.shard, self.round);
         let missing = self.awaited.len();
         let is_nearly_full =
             self.offers > 0 && missing * STRAGGLER_DIVISOR <= missing + self.offers;
         self.nearly_full_ms = is_nearly_full.then(|| self.nearly_full_ms.unwrap_or(now_ms));
+        self.half_full_ms =
+            (self.offers >= missing.max(1)).then(|| self.half_full_ms.unwrap_or(now_ms));
         let closes = !self.is_closed && now_ms >= self.closing_ms();
         self.is_closed |= closes;
         let is_open = (self.schedule.earliest_ms()..self.expiry_ms()).contains(&now_ms);
         let ending = match &mut self.work {
             // The clock can also jump back.
             _ if !is_open => Err("it ran out of time".to_owned()),
-            // The log would publish the old version's lanes and size under the new one's name.
-            // A committee's attestation names its version, so there the log itself refuses.
+            // The log would refuse it, and the next round can make it up if that is known now.
             Work::Rota(_) if version != self.version => Err("the directory changed".to_owned()),
             Work::Rota(rota) if closes => {
+                let (pages, placing) = rota.pages(missing > 0);
                 outputs.push_back(Output::Propose {
                     shard,
                     round,
-                    pages: rota.pages(rng),
+                    directory: version,
+                    pages,
                     attestation: None,
+                    placing: Some(placing),
                 });
                 Ok(())
             }
@@ -250,9 +262,12 @@ impl Sitting {
     /// ahead would leave them out, and a leader could seat it to have the deciding report.
     fn closing_ms(&self) -> u64 {
         let schedule = &self.schedule;
-        match self.nearly_full_ms {
+        let nearly_ms = self.nearly_full_ms.map(|ms| ms + schedule.eighth_ms);
+        let half_ms =
+            (self.half_full_ms.filter(|_| self.is_light)).map(|ms| ms + 2 * schedule.eighth_ms);
+        match nearly_ms.into_iter().chain(half_ms).min() {
             _ if self.awaited.is_empty() => schedule.offer_ms,
-            Some(ms) => (ms + schedule.eighth_ms).clamp(schedule.close_ms, schedule.last_close_ms),
+            Some(ms) => ms.clamp(schedule.close_ms, schedule.last_close_ms),
             None => schedule.last_close_ms,
         }
     }

@@ -9,7 +9,7 @@ use lantern_link::{Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Identity, PublicKey, RelayId, fresh};
 use lantern_relay_core::{Core, Input, Output};
-use lantern_replica::Refusal;
+use lantern_replica::{Proposal, Refusal};
 use lantern_round::{Invite, Task, ToAgent};
 use lantern_serve::Server;
 use tokio::sync::mpsc;
@@ -154,14 +154,20 @@ impl Driver {
             Output::Propose {
                 shard,
                 round,
-                pages,
+                directory,
+                pages: columns,
                 attestation,
+                placing,
             } => {
                 let held = handles.shards.get(shard).ok_or(Refusal::NotLeader);
-                let attestation = attestation.map(|boxed| *boxed);
-                if let Err(refusal) =
-                    held.and_then(|it| it.replica.propose(round, pages, attestation))
-                {
+                let proposal = Proposal {
+                    round,
+                    directory,
+                    columns,
+                    attestation,
+                    placing,
+                };
+                if let Err(refusal) = held.and_then(|it| it.replica.propose(proposal)) {
                     tracing::info!(%shard, %round, %refusal, "could not propose a round");
                     self.handle(Input::Refused(shard, round, refusal));
                 }

@@ -1,6 +1,6 @@
 //! The replicas that this relay runs, and where their events go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Shard};
-use lantern_replica::{Config, Event, Replica, Role, Status, last_repair};
-use lantern_round::{Refusal, ToAgent};
+use lantern_protocol::{Directories, Identity, RelayId, Shard};
+use lantern_replica::{Config, Event, Receipts, Replica, Role, Status, last_repair};
+use lantern_round::Refusal;
 use lantern_serve::Server;
 use parking_lot::RwLock;
 use tokio::sync::{Notify, mpsc, watch};
@@ -23,6 +23,9 @@ use crate::peers::Peers;
 use crate::versions::Versions;
 use crate::witness::Witness;
 use crate::{Error, Home};
+
+/// More than an agent goes back for.
+const KEPT_RECEIPTS: usize = 12;
 
 #[derive(Clone)]
 pub struct Shards {
@@ -55,8 +58,8 @@ pub struct Held {
 /// What the agents that follow a shard wait on.
 #[derive(Clone)]
 pub struct Progress {
-    /// The newest page's number and its receipt, encoded once for all agents.
-    pub newest: Option<(PageNumber, Bytes)>,
+    /// Of the newest pages, worked out once for all agents.
+    pub receipts: VecDeque<Arc<Receipts>>,
     /// Why the replica is not up to date, and when to start saying so. That is a round later, so that
     /// an election does not send every reader looking for another replica.
     pub trouble: Option<(Refusal, Instant)>,
@@ -208,7 +211,7 @@ impl Keeper {
                     .set_directories(Directories::clone(&directories));
             } else if versions.any(|each| each.replicas(shard).contains(&self.me)) || dir.exists() {
                 let (progress, watcher) = watch::channel(Progress {
-                    newest: None,
+                    receipts: VecDeque::new(),
                     trouble: Some((Refusal::CatchingUp, Instant::now())),
                 });
                 let router = Router {
@@ -261,11 +264,14 @@ impl Router {
                     (number.0, certified.round),
                     pages.collect(),
                 );
-                for (bucket, page) in certified.pages {
-                    self.server.publish(bucket, number, page);
+                for (bucket, page) in &certified.pages {
+                    self.server.publish(*bucket, number, page.clone());
                 }
-                let newest = receipt_frame(&certified.receipt).map(|frame| (number, frame));
-                (self.progress).send_modify(|progress| progress.newest = newest);
+                let newest = certified.receipts(&self.versions.get()).map(Arc::new);
+                self.progress.send_modify(|Progress { receipts, .. }| {
+                    receipts.extend(newest);
+                    receipts.drain(..receipts.len().saturating_sub(KEPT_RECEIPTS));
+                });
             }
             Event::Status(status) => {
                 let round_ms = self.versions.get().latest().settings.round_ms;
@@ -303,11 +309,6 @@ fn trouble(status: &Status) -> Option<Refusal> {
         _ if status.leader.is_some() => Some(Refusal::CatchingUp),
         _ => Some(Refusal::NoMajority),
     }
-}
-
-pub fn receipt_frame(receipt: &[u8]) -> Option<Bytes> {
-    let receipt = postcard::from_bytes(receipt).ok()?;
-    Some(lantern_link::encode(&ToAgent::Receipt(receipt)))
 }
 
 #[cfg(test)]

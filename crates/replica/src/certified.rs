@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use lantern_protocol::{
-    Bucket, CertifiedPage, CertifiedReceipt, Directories, Hash, PageNumber, RelayId, Round, Shard,
+    Bucket, CertifiedPage, CertifiedReceipt, Directories, Hash, OfferTree, PageNumber, PublicKey,
+    RelayId, Round, Shard, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
 
@@ -13,12 +14,46 @@ pub struct Certified {
     pub round: Round,
     /// Each bucket's [`CertifiedPage`], encoded.
     pub pages: Vec<(Bucket, Bytes)>,
-    /// The [`CertifiedReceipt`] in postcard.
+    /// The [`CertifiedReceipt`] in postcard, with no organizer's own part.
     pub receipt: Bytes,
 }
 
+/// One round's receipt, for any agent.
+pub struct Receipts {
+    shared: CertifiedReceipt,
+    tree: Option<OfferTree>,
+    directory: SignedDirectory,
+}
+
+impl Receipts {
+    pub fn number(&self) -> PageNumber {
+        self.shared.receipt.number
+    }
+
+    pub fn of(&self, agent: &PublicKey) -> CertifiedReceipt {
+        let listed = self.directory.place_in_list(agent);
+        CertifiedReceipt {
+            offers: self.tree.as_ref().map(|tree| tree.offers(listed)),
+            ..self.shared.clone()
+        }
+    }
+}
+
 impl Certified {
-    pub(crate) fn bytes(&self) -> usize {
+    /// It hashes every column. `None` if the round's directory is not among these.
+    pub fn receipts(&self, directories: &Directories) -> Option<Receipts> {
+        let shared: CertifiedReceipt = postcard::from_bytes(&self.receipt).ok()?;
+        let directory = directories.version(shared.receipt.directory)?.clone();
+        let page = |(_, bytes): &(_, Bytes)| Some(CertifiedPage::decode(bytes.clone()).ok()?.page);
+        let pages: Vec<_> = self.pages.iter().map(page).collect::<Option<_>>()?;
+        Some(Receipts {
+            shared,
+            tree: OfferTree::of(&pages, &directory),
+            directory,
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
         self.receipt.len() + self.pages.iter().map(|(_, page)| page.len()).sum::<usize>()
     }
 

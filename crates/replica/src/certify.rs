@@ -87,6 +87,7 @@ impl Waiting {
         let Committed {
             pages,
             receipt,
+            offers,
             hashes,
         } = &self.committed;
         let certificate = |n: usize| {
@@ -103,7 +104,7 @@ impl Waiting {
         let certified_receipt = CertifiedReceipt {
             receipt: receipt.clone(),
             certificate: certificate(pages.len()),
-            offers: None,
+            offers: offers.clone(),
         };
         Certified {
             number: receipt.number,

@@ -3,15 +3,15 @@
 //! Applying is a function of the log and the signed directories alone, so all replicas build the
 //! same pages. It is here, not at the leader, that a round commits at most once and in order.
 
-use bytes::Bytes;
-use lantern_protocol::committee::Attestation;
 use lantern_protocol::{
-    Directory, Hash, Header, Page, PageNumber, Receipt, Round, Selection, Settings, Shard,
+    Directory, Hash, Header, NextTurn, OfferTree, Offers, Page, PageNumber, Receipt, Round,
+    Settings, Shard, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Change, Membership};
 use crate::position::Position;
+use crate::proposal::Proposal;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -19,17 +19,6 @@ pub(crate) enum Command {
     Nothing,
     Publish(Proposal),
     Membership(Change),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proposal {
-    pub round: Round,
-    /// The version of the directory under which the round ran.
-    pub directory: u32,
-    /// Each bucket's columns, back to back.
-    pub columns: Vec<Bytes>,
-    /// `None` on a rota.
-    pub attestation: Option<Box<Attestation>>,
 }
 
 /// Everything that later entries need from earlier ones. It is Raft's snapshot.
@@ -51,36 +40,17 @@ pub(crate) struct Chain {
     /// The log came from a release without committees, and none has chosen a page since. It may hold
     /// rounds without an attestation, which slow replicas have yet to copy.
     pub predates_committees: bool,
+    /// Only a leader acts on it, and no page depends on it, so a false snapshot can do it no lasting harm.
+    pub next_turn: NextTurn,
 }
 
 /// A committed round that is not yet signed.
 pub(crate) struct Committed {
     pub pages: Vec<Page>,
     pub receipt: Receipt,
+    pub offers: Option<Offers>,
     /// What a replica signs: each page's head, then the receipt's hash.
     pub hashes: Vec<Hash>,
-}
-
-impl Proposal {
-    pub fn fits(&self, settings: &Settings, shard: Shard) -> bool {
-        let column_bytes = usize::from(settings.column_bytes);
-        let page_fits = |page: &Bytes| {
-            page.len().is_multiple_of(column_bytes)
-                && page.len() <= column_bytes * usize::from(settings.pace)
-        };
-        self.columns.len() == settings.buckets_of(shard).len() && self.columns.iter().all(page_fits)
-    }
-
-    /// Whether the round was chosen in the way that its directory says.
-    pub fn is_attested(&self, directory: &Directory, shard: Shard) -> bool {
-        match (directory.selection(), &self.attestation) {
-            (Selection::Rota, attestation) => attestation.is_none(),
-            (Selection::Committee, attestation) => (attestation.as_ref()).is_some_and(|it| {
-                it.verify(directory, shard, self.round, &self.columns)
-                    .is_ok()
-            }),
-        }
-    }
 }
 
 impl Chain {
@@ -102,26 +72,31 @@ impl Chain {
             && self.heads.len() == settings.buckets_of(shard).len()
     }
 
-    /// Whether the round is in order and well formed.
-    pub fn admits(&self, proposal: &Proposal, directory: &Directory, shard: Shard) -> bool {
+    /// Whether the round is in order, the first of its period and well formed.
+    pub fn admits(&self, proposal: &Proposal, directory: &SignedDirectory, shard: Shard) -> bool {
         // The replicas of an older directory may have left, and then nobody could certify the round.
         // And going back a version would bring back the devices that it revoked.
         directory.version >= self.membership.version.max(self.directory)
-            && Some(proposal.round) > self.last_round
-            && proposal.fits(&directory.settings, shard)
+            && Some(directory.page_due(shard, proposal.round)) > self.last_round
+            && proposal.fits(directory, shard)
     }
 
-    /// Adds a page to every bucket, if the chain admits the round.
+    /// Adds a page to every bucket, if the chain admits the round. The last `kept` pages stay.
     pub fn publish(
         &mut self,
         proposal: &Proposal,
-        directory: &Directory,
+        directory: &SignedDirectory,
         shard: Shard,
+        kept: u64,
     ) -> Option<Committed> {
         let settings = &directory.settings;
         if !self.admits(proposal, directory, shard) {
             return None;
         }
+        let placing = proposal
+            .placing
+            .as_ref()
+            .filter(|_| directory.places_pages());
         let buckets = settings
             .buckets_of(shard)
             .zip(&self.heads)
@@ -137,7 +112,7 @@ impl Chain {
                 },
                 column_bytes: settings.column_bytes,
                 body: body.clone(),
-                places: None,
+                places: placing.map(|it| it.places.clone()),
             })
             .collect();
         let attestation = proposal.attestation.as_deref();
@@ -152,13 +127,18 @@ impl Chain {
         self.predates_committees &= attestation.is_none();
         self.last_round = Some(proposal.round);
         self.next_page += 1;
-        // A round adds at most one page, so this many pages span at least the retention period.
-        let kept = settings.retention_rounds.unwrap_or(u64::MAX);
+        self.next_turn = proposal.moves(self.next_turn, directory);
         self.first_page = self.first_page.max(self.next_page.saturating_sub(kept));
-        let hashes = [&self.heads[..], &[receipt.hash(directory)]].concat();
+        let offers = OfferTree::of(&pages, directory).map(|tree| tree.offers(None));
+        let hashes = [
+            &self.heads[..],
+            &[receipt.hash_with(directory, offers.as_ref())],
+        ]
+        .concat();
         Some(Committed {
             pages,
             receipt,
+            offers,
             hashes,
         })
     }

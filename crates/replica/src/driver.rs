@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::committee::Attestation;
-use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Round, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard, SignedDirectory};
 use parking_lot::Mutex;
 
-use crate::chain::{Chain, Proposal};
+use crate::chain::Chain;
 use crate::clock::Now;
 use crate::clock_note::ClockNote;
 use crate::error::Error;
 use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, Setup, TICK_MS};
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::status::{Event, Refusal, Role, Status};
 use crate::store::{Archive, DiskStore, Image, Store, StoreError};
@@ -187,27 +187,16 @@ impl Replica {
         }
     }
 
-    /// Offers a round: each bucket's columns, back to back, and the committee's attestation unless a
-    /// rota chose them. `Ok` is no promise, and only a receipt shows that the round was committed.
-    pub fn propose(
-        &self,
-        round: Round,
-        columns: Vec<Bytes>,
-        attestation: Option<Attestation>,
-    ) -> Result<(), Refusal> {
+    /// `Ok` is no promise, and only a receipt shows that the round was committed.
+    pub fn propose(&self, proposal: Proposal) -> Result<(), Refusal> {
         let shared = self.shared.lock();
         shared.status.refusal.map_or(Ok(()), Err)?;
-        let directory = shared.directories.at(round);
-        let proposal = Proposal {
-            round,
-            directory: directory.version,
-            columns,
-            attestation: attestation.map(Box::new),
-        };
-        if !proposal.fits(&directory.settings, self.shard) {
+        let directory = shared.directories.at(proposal.round);
+        let is_in_force = proposal.directory == directory.version;
+        if is_in_force && !proposal.fits(directory, self.shard) {
             return Err(Refusal::Malformed);
         }
-        if Some(round) <= shared.status.last_round {
+        if !is_in_force || Some(proposal.round) <= shared.status.last_round {
             return Err(Refusal::StaleRound);
         }
         self.enqueue(Input::Propose(proposal))
@@ -379,13 +368,9 @@ impl Worker {
 fn handle(node: &mut Node<DiskStore>, input: Input, now: Now) {
     match input {
         Input::Message(from, message) => node.handle_message(from, &message, now),
-        Input::Propose(Proposal {
-            round,
-            columns,
-            attestation,
-            ..
-        }) => {
-            if let Err(refusal) = node.propose(round, columns, attestation, now) {
+        Input::Propose(proposal) => {
+            let round = proposal.round;
+            if let Err(refusal) = node.propose(proposal, now) {
                 tracing::info!(%round, %refusal, "dropped a round");
             }
         }

@@ -29,8 +29,10 @@ mod patience;
 #[cfg(test)]
 mod planted;
 mod position;
+mod proposal;
 mod recovery;
 mod repair;
+mod retention;
 mod scrub;
 mod seen;
 #[cfg(test)]
@@ -40,12 +42,13 @@ mod store;
 mod watch;
 mod witness;
 
-pub use certified::Certified;
+pub use certified::{Certified, Receipts};
 pub use driver::{Config, Replica, check_folder, found};
 pub use error::Error;
 #[cfg(any(test, feature = "simulation"))]
 pub use memory::MemoryReplica;
 pub use message::MAX_MESSAGE_BYTES;
+pub use proposal::{Placing, Proposal};
 pub use repair::last_repair;
 pub use status::{Dispute, Event, Refusal, Role, Status};
 pub use store::{Archive, ReadError};

@@ -4,10 +4,11 @@ use raft::eraftpb::{self, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::encoding::encode;
 use crate::membership::Membership;
 use crate::position::Position;
+use crate::proposal::Proposal;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -54,12 +55,6 @@ impl Entry {
             term: entry.term,
             command,
         }
-    }
-}
-
-impl Proposal {
-    pub(crate) fn bytes(&self) -> usize {
-        self.columns.iter().map(|page| page.len()).sum()
     }
 }
 

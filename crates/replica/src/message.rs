@@ -15,7 +15,7 @@ use crate::membership::raft_id;
 use crate::position::{MAX_COUNTER, Position};
 use crate::recovery::{Incarnations, Report};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Takes the place of the version in a message to a witness.
 const WITNESS_REQUEST: u8 = 0x80 | VERSION;
 /// All of a lone replica's question to another relay: how far has it seen the shard go?

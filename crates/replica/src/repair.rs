@@ -57,7 +57,7 @@ pub(crate) fn apply(
             heads: repair.heads.clone(),
             directory: by.version,
             repaired_by: by.version,
-            predates_committees: false,
+            ..Chain::default()
         });
         image.commit = next_page + 1;
         image.promises.term = image.promises.term.max(1);

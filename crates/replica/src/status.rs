@@ -1,7 +1,7 @@
 //! What a replica tells the relay around it. None of it depends on what the columns hold.
 
 use bytes::Bytes;
-use lantern_protocol::{Hash, PageNumber, RelayId, Round};
+use lantern_protocol::{Hash, NextTurn, PageNumber, RelayId, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::certified::Certified;
@@ -82,6 +82,12 @@ pub struct Status {
     pub repaired_pages: u64,
     /// The newest round known to be committed.
     pub last_round: Option<Round>,
+    /// The newest round in the log, committed or not.
+    #[serde(skip)]
+    pub logged_round: Option<Round>,
+    /// Where the rota goes on after that one.
+    #[serde(skip)]
+    pub next_turn: NextTurn,
     pub voters: Vec<RelayId>,
     /// The previous voters, while a swap is under way.
     pub outgoing: Vec<RelayId>,

@@ -34,7 +34,7 @@ impl Watch {
     pub fn step(
         &mut self,
         (leader, pages): (Option<RelayId>, u64),
-        settings: &Settings,
+        (settings, page_gap_ms): (&Settings, u64),
         (now_ms, step_ms): (u64, u64),
     ) -> bool {
         self.failed.retain(|(_, until_ms)| now_ms < *until_ms);
@@ -57,7 +57,7 @@ impl Watch {
         let others = self.passed_over().filter(|it| *it != leader).count() as u64;
         let idle_ms = self.idle_ms.entry(leader).or_default();
         *idle_ms += step_ms;
-        if *idle_ms < (1 + others) * timeout_ms(settings) {
+        if *idle_ms < (1 + others) * timeout_ms(settings, page_gap_ms) {
             return false;
         }
         *idle_ms = 0;
@@ -93,7 +93,7 @@ impl Watch {
 }
 
 /// Longer than three lost rounds in a row, or than one among rounds that are skipped or sat out.
-fn timeout_ms(settings: &Settings) -> u64 {
+fn timeout_ms(settings: &Settings, page_gap_ms: u64) -> u64 {
     let round_ms = u64::from(settings.round_ms);
-    round_ms.max(1_000) * 9 / 2 + 2 * (settings.page_gap_ms() - round_ms)
+    round_ms.max(1_000) * 9 / 2 + 2 * (page_gap_ms - round_ms)
 }

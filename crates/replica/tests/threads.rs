@@ -4,14 +4,15 @@ use std::fs;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Hash, PageNumber, RelayId, Round, Selection, Settings,
-    Shard,
+    Bucket, CertifiedPage, Directories, Hash, PageNumber, Places, RelayId, Round, Selection,
+    Settings, Shard,
 };
-use lantern_replica::{Config, Error, Event, Refusal, Replica, Role, Witness, found};
+use lantern_replica::{
+    Config, Error, Event, Placing, Proposal, Refusal, Replica, Role, Witness, found,
+};
 use rand::SeedableRng;
 use tempfile::TempDir;
 
@@ -38,7 +39,7 @@ impl Group {
         };
         let addresses = vec![Default::default(); usize::from(replicas) + 1];
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-        let local = founding::local(settings, &addresses, &[1], &mut rng).unwrap();
+        let local = founding::local(settings, &addresses, &[2], &mut rng).unwrap();
         let mut group = Self {
             round: Round(0),
             replicas: addresses.iter().map(|_| None).collect(),
@@ -127,16 +128,24 @@ impl Group {
                 let now = group.local.directory.settings.round_at(now_ms());
                 let round = (group.round.next()).clamp(Round(now.0 - 5), Round(now.0 + 8));
                 (proposed, group.round) = (Instant::now(), round);
-                running()
-                    .for_each(|replica| _ = replica.propose(group.round, group.columns(), None));
+                running().for_each(|replica| _ = replica.propose(group.proposal(group.round)));
             }
             running().all(|replica| replica.archive().pages().end >= pages)
         });
     }
 
-    fn columns(&self) -> Vec<Bytes> {
+    fn proposal(&self, round: Round) -> Proposal {
         let bytes = 2 * usize::from(self.local.directory.settings.column_bytes);
-        vec![vec![self.round.0 as u8; bytes].into(); 2]
+        Proposal {
+            round,
+            directory: 1,
+            columns: vec![vec![round.0 as u8; bytes].into(); 2],
+            attestation: None,
+            placing: Some(Placing {
+                places: Places::new(0, [false; 2]),
+                is_repeated: false,
+            }),
+        }
     }
 
     /// The head after `pages` pages, if the replica can serve them all. They must verify and chain.
@@ -217,11 +226,14 @@ fn bad_requests_get_typed_refusals() {
     group.run_until(|group| group.replica(id).status().next_page.0 > 0);
     let replica = group.replica(id);
     assert_eq!(
-        replica.propose(Round(1), group.columns(), None),
+        replica.propose(group.proposal(Round(1))),
         Err(Refusal::StaleRound)
     );
     assert_eq!(
-        replica.propose(group.round.next(), Vec::new(), None),
+        replica.propose(Proposal {
+            columns: Vec::new(),
+            ..group.proposal(group.round.next())
+        }),
         Err(Refusal::Malformed)
     );
     let again = found(&group.dir(id), &group.local.directory, Shard(0));
@@ -236,7 +248,7 @@ fn pages_of_another_federation_are_refused_even_without_their_log() {
     group.stop(id);
     fs::remove_file(group.dir(id).join("log")).unwrap();
     let addresses = vec![Default::default(); 2];
-    let other = founding::local(ours.settings.clone(), &addresses, &[1], &mut rand::rng());
+    let other = founding::local(ours.settings.clone(), &addresses, &[2], &mut rand::rng());
     let check = |first| {
         lantern_replica::check_folder(&group.dir(id), &Directories::new(first).unwrap(), Shard(0))
     };

@@ -12,6 +12,8 @@ pub struct Schedule {
     pub early_start_ms: u64,
     /// After this no helper sits, which leaves time to hear of a rival committee before offers are made.
     pub last_seat_ms: u64,
+    /// After this, an agent on a slow link may have sent her offer already.
+    pub late_start_ms: u64,
     /// After this, a rota's agents would not be invited in time.
     pub last_start_ms: u64,
     /// Offers are due to arrive.
@@ -43,6 +45,7 @@ impl Schedule {
             start_ms: at(-6),
             early_start_ms: at(-8),
             last_seat_ms: at(-3),
+            late_start_ms: at(-4),
             last_start_ms: at(-1),
             offer_ms,
             close_ms: at(1),

@@ -8,7 +8,7 @@ use lantern_budget::Sums;
 use lantern_local_federation::founding::Local;
 use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard};
 use lantern_relay_core::{Body, Core, Due, Feed, Input, Output, ToPeer, Wanted};
-use lantern_replica::{Certified, Event, MemoryReplica, Status, Witness, last_repair};
+use lantern_replica::{Certified, Event, MemoryReplica, Proposal, Status, Witness, last_repair};
 use lantern_round::{ToAgent, ToRelay};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -276,7 +276,8 @@ impl Relay {
                     Due::Number(number) => ToAgent::Published { shard, number },
                     Due::Receipt(number) => match self.replicas[&shard].certified(number) {
                         Some(it) => {
-                            ToAgent::Receipt(postcard::from_bytes(&it.receipt).expect("its own"))
+                            let receipts = it.receipts(&self.directories).expect("its own");
+                            ToAgent::Receipt(receipts.of(&self.agents[agent]))
                         }
                         None => break,
                     },
@@ -306,13 +307,20 @@ impl Relay {
             Output::Propose {
                 shard,
                 round,
-                pages,
+                directory,
+                pages: columns,
                 attestation,
+                placing,
             } => {
                 let replica = self.replicas.get_mut(&shard).expect("it led the shard");
-                if let Err(cause) =
-                    replica.propose(round, pages, attestation.map(|it| *it), true_ms)
-                {
+                let proposal = Proposal {
+                    round,
+                    directory,
+                    columns,
+                    attestation,
+                    placing,
+                };
+                if let Err(cause) = replica.propose(proposal, true_ms) {
                     self.tell(Input::Refused(shard, round, cause), true_ms);
                 }
             }

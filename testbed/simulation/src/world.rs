@@ -264,13 +264,14 @@ impl World {
         &self.network.seen
     }
 
-    /// Whether any column was in two of the pages that leaders chose, published or not.
+    /// Whether any column was in two of the pages that leaders chose, published or not. Absent ones are zeros.
     pub fn has_repeated_a_column(&self) -> bool {
         let width = usize::from(self.keys.directory.settings.column_bytes);
         let chosen = self.relays.iter().flat_map(|relay| &relay.chosen);
         let mut seen = BTreeSet::new();
         !chosen
             .flat_map(|page| page.chunks(width))
+            .filter(|it| it.iter().any(|byte| *byte != 0))
             .all(|it| seen.insert(it))
     }
 

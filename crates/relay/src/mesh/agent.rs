@@ -90,9 +90,11 @@ pub async fn read_requests(
                 mesh.pass_on(Input::Offer(agent, shard, round, offer)).await;
             }
             ToRelay::Follow { shard, from } => {
-                feeds.follow(mesh, shard, Wanted::Receipts(from), &sender)?
+                feeds.follow((mesh, agent), shard, Wanted::Receipts(from), &sender)?
             }
-            ToRelay::Watch { shard } => feeds.follow(mesh, shard, Wanted::Numbers, &sender)?,
+            ToRelay::Watch { shard } => {
+                feeds.follow((mesh, agent), shard, Wanted::Numbers, &sender)?
+            }
             ToRelay::Unfollow { shard } => feeds.unfollow(shard),
             ToRelay::Stamp(stamp) => mesh.contacts.note_stamp(agent, stamp),
             ToRelay::Budget(message) => mesh.pass_on(Input::AgentBudget(agent, message)).await,
@@ -120,7 +122,7 @@ pub async fn tell_of_removal(versions: Versions, removal: u32, mut link: Link) -
 impl Feeds {
     fn follow(
         &mut self,
-        mesh: &Mesh,
+        (mesh, agent): (&Mesh, PublicKey),
         shard: Shard,
         wanted: Wanted,
         sender: &Sender,
@@ -129,7 +131,12 @@ impl Feeds {
         if shard.0 >= mesh.versions.get().latest().settings.shards {
             return Err(io::Error::other("there is no such shard"));
         }
-        let feed = receipts::feed(mesh.shards.clone(), shard, wanted, sender.clone());
+        let to = receipts::Recipient {
+            agent,
+            sender: sender.clone(),
+            versions: mesh.versions.clone(),
+        };
+        let feed = receipts::feed(mesh.shards.clone(), shard, wanted, to);
         self.receipts.insert(shard, self.tasks.spawn(feed));
         Ok(())
     }
@@ -144,7 +151,8 @@ impl Feeds {
 
 fn offer_bytes(directory: &Directory, agent: &PublicKey) -> usize {
     let entry = directory.organizer_with_key(agent);
-    entry.map_or(0, |entry| Offer::most_bytes(directory, entry.lanes))
+    let most = entry.map(|it| directory.channels(it.id).unwrap_or(it.lanes));
+    most.map_or(0, |columns| Offer::most_bytes(directory, columns))
 }
 
 async fn feed_directories(versions: Versions, mut known: u32, sender: Sender) {

@@ -1,31 +1,44 @@
 //! Feeding one shard's receipts to one agent, in order of page number.
 
-use bytes::Bytes;
+use std::sync::Arc;
+use std::time::Duration;
+
 use lantern_link::{Order, Sender, encode};
-use lantern_protocol::{PageNumber, Shard};
+use lantern_protocol::{PageNumber, PublicKey, Shard};
 use lantern_relay_core::{Due, Feed, Wanted};
+use lantern_replica::Receipts;
 use lantern_round::{Refusal, ToAgent};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout_at;
 
 use crate::message::in_shard_order;
-use crate::shards::{Held, Shards, receipt_frame};
+use crate::shards::{Held, Shards};
+use crate::versions::Versions;
 
 /// Agents that catch up share this many threads, however slow the disk is.
 static READERS: Semaphore = Semaphore::const_new(2);
+/// An old receipt takes a whole round's pages to work out, so each thread reads no faster than this.
+const READ_BYTES_PER_MS: usize = 10_000;
+
+/// Whom a feed is for.
+pub struct Recipient {
+    pub agent: PublicKey,
+    pub sender: Sender,
+    pub versions: Versions,
+}
 
 /// Sends what the replica holds and then each new receipt, until it can no longer keep up to date.
-pub async fn feed(shards: Shards, shard: Shard, wanted: Wanted, sender: Sender) {
+pub async fn feed(shards: Shards, shard: Shard, wanted: Wanted, to: Recipient) {
     let refusal = match shards.get(shard) {
-        Some(held) => follow(&held, shard, wanted, &sender).await,
+        Some(held) => follow(&held, shard, wanted, &to).await,
         None => Refusal::NotAReplica,
     };
     let frame = encode(&ToAgent::CannotFollow { shard, refusal });
-    sender.feed(in_shard_order(shard), frame).await;
+    to.sender.feed(in_shard_order(shard), frame).await;
 }
 
-async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> Refusal {
+async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Refusal {
     let archive = held.replica.archive();
     let mut changes = held.progress.clone();
     let mut feed = Feed::new(wanted, archive.pages());
@@ -36,15 +49,18 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> R
     loop {
         let progress = changes.borrow_and_update().clone();
         while let Some(due) = feed.poll(archive.pages()) {
-            let frame = match (due, &progress.newest) {
-                (Due::Number(number), _) => Some(encode(&ToAgent::Published { shard, number })),
-                (Due::Receipt(number), Some((newest, frame))) if *newest == number => {
-                    Some(frame.clone())
+            let frame = match due {
+                Due::Number(number) => Some(ToAgent::Published { shard, number }),
+                Due::Receipt(number) => {
+                    let receipts = match progress.receipts.iter().find(|it| it.number() == number) {
+                        Some(kept) => Some(kept.clone()),
+                        None => read(held, number, &to.versions).await,
+                    };
+                    receipts.map(|it| ToAgent::Receipt(it.of(&to.agent)))
                 }
-                (Due::Receipt(number), _) => read(held, number).await,
             };
             match frame {
-                Some(frame) if sender.feed(order, frame.clone()).await => {}
+                Some(frame) if to.sender.feed(order, encode(&frame)).await => {}
                 _ => return Refusal::CatchingUp,
             }
         }
@@ -61,12 +77,15 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, sender: &Sender) -> R
     }
 }
 
-async fn read(held: &Held, number: PageNumber) -> Option<Bytes> {
+async fn read(held: &Held, number: PageNumber, versions: &Versions) -> Option<Arc<Receipts>> {
     let permit = READERS.acquire().await.ok()?;
-    let archive = held.replica.archive();
+    let (archive, directories) = (held.replica.archive(), versions.get());
     let read = spawn_blocking(move || {
         let _permit = permit;
-        receipt_frame(&archive.receipt(number).ok()?)
+        let certified = archive.certified(number).ok()?;
+        let rest_ms = certified.bytes() / READ_BYTES_PER_MS;
+        std::thread::sleep(Duration::from_millis(rest_ms as u64));
+        certified.receipts(&directories).map(Arc::new)
     });
     read.await.ok()?
 }

@@ -5,9 +5,7 @@ pub(crate) mod disk;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use lantern_protocol::committee::Attestation;
-use lantern_protocol::{Directories, Identity, PageNumber, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{Directories, Identity, PageNumber, PublicKey, RelayId, Shard};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -16,6 +14,7 @@ use crate::certified::Certified;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::node::{COMPACT_EVERY, Node, Setup, TICK_MS};
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::status::{Event, Refusal, Status};
 use crate::store::{Image, Store};
@@ -67,14 +66,8 @@ impl MemoryReplica {
         self.node.handle_message(from, message, at(now_ms));
     }
 
-    pub fn propose(
-        &mut self,
-        round: Round,
-        columns: Vec<Bytes>,
-        attestation: Option<Attestation>,
-        now_ms: u64,
-    ) -> Result<(), Refusal> {
-        (self.node).propose(round, columns, attestation.map(Box::new), at(now_ms))
+    pub fn propose(&mut self, proposal: Proposal, now_ms: u64) -> Result<(), Refusal> {
+        self.node.propose(proposal, at(now_ms))
     }
 
     pub fn set_agents(&mut self, linked: Arc<BTreeSet<PublicKey>>) {

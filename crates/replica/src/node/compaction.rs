@@ -4,8 +4,9 @@
 //! of them, so a page is written little more than twice: to the log and to the archive.
 
 use super::state::Node;
-use crate::chain::{Chain, Proposal};
+use crate::chain::Chain;
 use crate::log::Entry;
+use crate::proposal::Proposal;
 use crate::store::Store;
 
 /// For slow followers the log keeps no more than these bytes, unless that is fewer entries than these.

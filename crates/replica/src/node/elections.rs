@@ -6,11 +6,12 @@ use rand::RngExt;
 use super::compaction::weight;
 use super::state::Node;
 use super::timing::{ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS};
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::log::Entry;
 use crate::membership::{majority, raft_id, relay_id};
 use crate::message::RaftMessage;
 use crate::position::Position;
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::store::Store;
 

@@ -11,9 +11,9 @@ use lantern_protocol::{Hash, RelayId};
 
 use super::state::Node;
 use crate::agreement::excludes_forks;
-use crate::chain::Proposal;
 use crate::encoding::encode;
 use crate::membership::majority;
+use crate::proposal::Proposal;
 use crate::recovery::Report;
 use crate::store::Store;
 

@@ -1,16 +1,15 @@
 //! The leader's duties: taking rounds, following the directory, and handing over.
 
-use bytes::Bytes;
-use lantern_protocol::committee::Attestation;
-use lantern_protocol::{RelayId, Round};
+use lantern_protocol::RelayId;
 
 use super::state::Node;
 use super::timing::{ELECTION_TICKS, LEVEL_WITHIN, TICK_MS};
 use crate::agreement::excludes_forks;
-use crate::chain::{Command, Proposal};
+use crate::chain::Command;
 use crate::clock::Now;
 use crate::log::Entry;
 use crate::membership::{majority, raft_id};
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::status::Refusal;
 use crate::store::Store;
@@ -27,44 +26,28 @@ const RESIGNATION_MS: u64 = 30_000;
 
 impl<S: Store> Node<S> {
     /// Puts a round in the log. Only a receipt shows that it was committed.
-    pub fn propose(
-        &mut self,
-        round: Round,
-        columns: Vec<Bytes>,
-        attestation: Option<Box<Attestation>>,
-        now: Now,
-    ) -> Result<(), Refusal> {
+    pub fn propose(&mut self, proposal: Proposal, now: Now) -> Result<(), Refusal> {
         self.now = now;
         self.refusal().map_or(Ok(()), Err)?;
+        let (round, shard) = (proposal.round, self.setup.shard);
         let directory = self.setup.directories.at(round);
-        let proposal = Proposal {
-            round,
-            directory: directory.version,
-            columns,
-            attestation,
-        };
-        let logged = self
-            .log()
-            .proposals_after(self.chain.applied.index)
-            .next_back();
-        let newest = logged
-            .map(|logged| logged.round)
-            .max(self.leadership.proposed)
-            .max(self.chain.last_round);
+        let newest = self.logged_round().max(self.leadership.proposed);
         // A round that the followers refuse would block this log, so our own clock is not enough.
         let reached_ms = self
             .clock
             .reached_ms(majority(self.chain.membership.voters.len()), now);
-        if !proposal.fits(&directory.settings, self.setup.shard) {
+        if proposal.directory != directory.version {
+            Err(Refusal::StaleRound)
+        } else if !proposal.fits(directory, shard) {
             Err(Refusal::Malformed)
-        } else if Some(round) <= newest
+        } else if Some(directory.page_due(shard, round)) <= newest
             || self.has_expired(&proposal, 1, self.clock.wall_ms(now))
-            || !self.chain.admits(&proposal, directory, self.setup.shard)
+            || !self.chain.admits(&proposal, directory, shard)
         {
             Err(Refusal::StaleRound)
         } else if self.is_ahead(round, 1, reached_ms.max(self.log_time_ms())) {
             Err(Refusal::FutureRound)
-        } else if !proposal.is_attested(directory, self.setup.shard) {
+        } else if !proposal.is_attested(directory, shard) {
             Err(Refusal::Unattested)
         } else {
             let index = self.append(Command::Publish(proposal));
@@ -177,12 +160,14 @@ impl<S: Store> Node<S> {
         let held_ms = self.now.steady_ms - self.leadership.since_ms;
         // Just after a commit no round is half done, so the handover costs no round.
         let quiet_ms = self.now.steady_ms - self.last_commit_ms;
-        let gap_ms = self.settings().page_gap_ms();
+        let gap_ms = self.page_gap_ms();
         let has_served = held_ms >= TENURE_MS && (quiet_ms <= 2 * TICK_MS || quiet_ms > 2 * gap_ms);
         let (is_listed, votes) = (preferred.contains(&me), voters.contains(&me));
         if !self.is_reluctant() && is_listed && votes {
-            let first = preferred.first().copied();
-            return first.filter(|it| has_served && self.may_succeed(*it) && self.is_fit(*it));
+            let first = preferred.first().copied().filter(|_| has_served);
+            return first.filter(|it| {
+                self.may_succeed(*it) && self.is_fit(*it) && self.has_our_agents(*it)
+            });
         }
         (held_ms >= HANDOVER_RETRY_MS).then_some(())?;
         // Only a new voter can finish a swap.

@@ -21,6 +21,7 @@ mod stalls;
 mod state;
 mod status;
 mod timing;
+mod turns;
 
 pub(crate) use state::{Node, Setup};
 pub(crate) use status::LEADERLESS_MS;

@@ -7,9 +7,11 @@ use raft::{INVALID_ID, StateRole};
 use super::state::Node;
 use crate::agreement::Agreement;
 use crate::certified::Certified;
-use crate::chain::{Command, Proposal};
+use crate::chain::Command;
 use crate::message::{Body, CATCH_UP_BYTES};
 use crate::position::Position;
+use crate::proposal::Proposal;
+use crate::retention::kept_pages;
 use crate::status::Event;
 use crate::store::{Store, StoreError};
 
@@ -101,7 +103,8 @@ impl<S: Store> Node<S> {
             .version(self.chain.directory.max(u32::from(number == 0)))
             .unwrap_or(&directory)
             .clone();
-        let Some(committed) = self.chain.publish(proposal, &directory, shard) else {
+        let kept = kept_pages(&self.setup.directories, &directory, proposal.round);
+        let Some(committed) = self.chain.publish(proposal, &directory, shard, kept) else {
             return;
         };
         self.last_commit_ms = self.now.steady_ms;
@@ -161,6 +164,7 @@ impl<S: Store> Node<S> {
             if certified.number.0 + 1 == self.store.pages().end {
                 (self.page_directory, self.certified_round) =
                     (certified.directory(), Some(certified.round));
+                self.recall_turn();
             }
             self.writes.backfilled.pop();
         }

@@ -49,6 +49,11 @@ pub(super) struct Reach {
     pub needed: BTreeSet<RelayId>,
 }
 
+fn is_set(bits: &[u8], place: usize) -> bool {
+    bits.get(place / 8)
+        .is_some_and(|it| it >> (place % 8) & 1 == 1)
+}
+
 impl<S: Store> Node<S> {
     /// The agents that are linked to this relay.
     pub fn set_agents(&mut self, linked: Arc<BTreeSet<PublicKey>>) {
@@ -61,6 +66,15 @@ impl<S: Store> Node<S> {
 
     pub(super) fn lacks_an_agent(&self) -> bool {
         (self.reach.lacking.values()).any(|since_ms| self.now.steady_ms - since_ms >= LACK_MS)
+    }
+
+    /// Whether `relay` has every agent that we have. One that has just started would cost the others their turns.
+    pub(super) fn has_our_agents(&self, relay: RelayId) -> bool {
+        let directory = self.setup.directories.at_time(self.clock.wall_ms(self.now));
+        let theirs = (self.reach.theirs.get(&relay)).filter(|it| it.0 == directory.version);
+        let mut ours = (self.reach.linked.iter()).filter_map(|it| directory.place_in_list(it));
+        directory.selection() != Selection::Rota
+            || ours.all(|place| theirs.is_some_and(|it| is_set(&it.1, place)))
     }
 
     pub(super) fn tick_reach(&mut self) {
@@ -96,11 +110,10 @@ impl<S: Store> Node<S> {
         let theirs = Vec::from_iter(theirs.filter(|it| it.0 == version).map(|it| &it.1));
         let mut linked = vec![0; directory.organizers.len().div_ceil(8)];
         for (place, entry) in directory.organizers.iter().enumerate() {
-            let (key, byte, bit) = (entry.card.signing, place / 8, 1 << (place % 8));
-            let has = |bits: &&&Vec<u8>| bits.get(byte).is_some_and(|it| it & bit != 0);
+            let key = entry.card.signing;
             if reach.linked.contains(&key) {
-                linked[byte] |= bit;
-            } else if theirs.iter().filter(has).count() >= enough {
+                linked[place / 8] |= 1 << (place % 8);
+            } else if theirs.iter().filter(|it| is_set(it, place)).count() >= enough {
                 (reach.lacking).insert(key, *before.get(&key).unwrap_or(&now_ms));
             }
         }
@@ -162,7 +175,7 @@ impl<S: Store> Node<S> {
         let theirs = self.gate.reports().map(|(_, it)| it.pages_archived);
         if let Some(pages) = theirs.max().filter(|it| *it > known) {
             self.reach.pages_elsewhere = pages;
-            self.reach.next_elsewhere_ms = now_ms + self.settings().page_gap_ms() + TELL_EVERY_MS;
+            self.reach.next_elsewhere_ms = now_ms + self.page_gap_ms() + TELL_EVERY_MS;
         }
         let votes = own.trust == Trust::Sound && group.votes(self.setup.me);
         let has_leader = self.is_following() || votes && now_ms < self.reach.next_elsewhere_ms;

@@ -10,12 +10,14 @@ use rand::seq::IteratorRandom;
 use super::parts::Tip;
 use super::state::Node;
 use crate::certified::Certified;
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::log::Entry;
 use crate::membership::{Change, Membership};
 use crate::message::{Body, RaftMessage};
 use crate::position::MAX_COUNTER;
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
+use crate::retention::fewest_kept_pages;
 use crate::store::Store;
 
 /// The wait before another peer is asked for a snapshot's last page.
@@ -40,7 +42,7 @@ impl<S: Store> Node<S> {
                 self.has_come(proposal.round)
                     && named.is_ok_and(|it| {
                         it.activation <= proposal.round
-                            && proposal.fits(&it.settings, self.setup.shard)
+                            && proposal.fits(it, self.setup.shard)
                             && (proposal.is_attested(it, self.setup.shard)
                                 || self.may_predate_committees(proposal, it))
                     })
@@ -111,7 +113,7 @@ impl<S: Store> Node<S> {
         // A repair gives an empty disk a log that does not know what earlier versions have pruned.
         let knows_nothing = self.gate.trust != Trust::Sound && own.applied.term <= 1;
         let kept = match knows_nothing {
-            true => self.shortest_retention_since(0),
+            true => fewest_kept_pages(&self.setup.directories, 0, Round(0)),
             false => self.shortest_retention(),
         };
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
@@ -202,15 +204,13 @@ impl<S: Store> Node<S> {
         !self.is_ahead(round, 2, self.clock.credible_ms(self.now))
     }
 
-    /// Of the versions under which a round may still be published.
+    /// In pages, of the versions under which a round may still be published.
     pub(super) fn shortest_retention(&self) -> u64 {
-        self.shortest_retention_since(self.chain.membership.version)
-    }
-
-    fn shortest_retention_since(&self, version: u32) -> u64 {
-        let retentions = (self.setup.directories.iter())
-            .filter(|directory| directory.version >= version)
-            .filter_map(|directory| directory.settings.retention_rounds);
-        retentions.min().unwrap_or(u64::MAX)
+        let since = self.chain.last_round.unwrap_or_default();
+        fewest_kept_pages(
+            &self.setup.directories,
+            self.chain.membership.version,
+            since,
+        )
     }
 }

@@ -8,10 +8,10 @@ use lantern_protocol::planted::Flaw;
 
 use super::state::Node;
 use super::timing::{MAX_ELECTION_TICKS, TICK_MS};
-use crate::chain::Proposal;
 use crate::membership::majority;
 use crate::message::RaftMessage;
 use crate::position::Position;
+use crate::proposal::Proposal;
 use crate::recovery::{Report, Trust};
 use crate::store::Store;
 
@@ -31,8 +31,11 @@ impl<S: Store> Node<S> {
             return;
         }
         let seen = (self.leader(), self.store.pages().end);
-        let settings = &self.setup.directories.latest().settings;
-        if (self.watch).step(seen, settings, (self.now.steady_ms, TICK_MS)) {
+        let pace = (
+            &self.setup.directories.latest().settings,
+            self.page_gap_ms(),
+        );
+        if (self.watch).step(seen, pace, (self.now.steady_ms, TICK_MS)) {
             let (shard, leader) = (self.setup.shard, seen.0.map(|it| it.0));
             tracing::warn!(%shard, leader, "the leader has published nothing; passing it over");
             self.gate.report_due_ms = 0;

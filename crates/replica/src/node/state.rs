@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Directories, Identity, RelayId, Round, Settings, Shard, SignedDirectory};
+use lantern_protocol::{
+    Directories, Identity, NextTurn, RelayId, Round, Settings, Shard, SignedDirectory,
+};
 use raft::eraftpb::HardState;
 use raft::{RawNode, StateRole};
 use rand::RngExt;
@@ -49,6 +51,8 @@ pub(crate) struct Node<S> {
     pub(super) clock: ShardClock,
     pub(super) gate: Gate,
     pub(super) chain: Chain,
+    /// Stands in for the chain's turn, from a repair until the next page.
+    pub(super) recalled_turn: NextTurn,
     /// Earlier states of `chain`, oldest first, to which the log may be compacted.
     pub(super) checkpoints: VecDeque<Chain>,
     pub(super) certifier: Certifier,
@@ -137,7 +141,8 @@ impl<S: Store> Node<S> {
             .pages()
             .next_back()
             .and_then(|number| store.get(number));
-        Self {
+        let mut node = Self {
+            recalled_turn: NextTurn::default(),
             gate: Gate::new(&promises, setup.me, rng.random(), now),
             may_have_forgotten: promises.trust != Trust::Sound,
             writes: Writes::new(promises),
@@ -172,7 +177,9 @@ impl<S: Store> Node<S> {
             now,
             chain,
             backfill,
-        }
+        };
+        node.recall_turn();
+        node
     }
 
     pub fn store(&self) -> &S {
@@ -223,6 +230,16 @@ impl<S: Store> Node<S> {
     /// Only the parts that no directory version can change may be read from here.
     pub(super) fn settings(&self) -> &Settings {
         &self.setup.directories.latest().settings
+    }
+
+    /// The longer of the gap between pages that is in force, and that of the last page.
+    pub(super) fn page_gap_ms(&self) -> u64 {
+        let directories = &self.setup.directories;
+        let in_force = directories.at_time(self.clock.wall_ms(self.now));
+        let last = directories
+            .version(self.chain.directory)
+            .unwrap_or(in_force);
+        (in_force.settings.page_gap_ms()).max(last.settings.page_gap_ms())
     }
 
     /// The shard's replicas in directory `version` and all later ones.

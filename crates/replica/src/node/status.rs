@@ -53,6 +53,8 @@ impl<S: Store> Node<S> {
             needed: self.reach.needed.iter().copied().collect(),
             outgoing: membership.outgoing.clone(),
             last_round: self.chain.last_round,
+            logged_round: self.logged_round(),
+            next_turn: self.next_turn(),
             voters: membership.voters.clone(),
             caught_up: membership
                 .voters

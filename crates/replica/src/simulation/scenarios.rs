@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use super::checker::Violation;
 use super::faults::Damage;
-use super::world::{DAY_MS, ROUND_MS, World};
+use super::world::{DAY_MS, ROUND_MS, World, proposal};
 use crate::planted::{BUG, Bug};
 use crate::store::Store;
 use crate::{Refusal, Role};
@@ -345,10 +345,18 @@ fn a_leader_refuses_rounds_that_are_stale_far_ahead_or_too_many() {
     ]);
     let leader = world.machines[0].node.as_mut().unwrap();
     assert_eq!(
-        leader.propose(Round(round + 1), vec![body.slice(1..)], None, now),
+        leader.propose(
+            proposal(&world.directories, Round(round + 1), body.slice(1..)),
+            now
+        ),
         Err(Refusal::Malformed)
     );
-    let mut propose = |round| leader.propose(Round(round), vec![body.clone()], None, now);
+    let mut propose = |round| {
+        leader.propose(
+            proposal(&world.directories, Round(round), body.clone()),
+            now,
+        )
+    };
     assert_eq!(propose(round), Err(Refusal::StaleRound));
     assert_eq!(propose(round + 60), Err(Refusal::FutureRound));
     assert_eq!(propose(round + 1), Ok(()));

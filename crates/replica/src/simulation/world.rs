@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Directories, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard, Signature,
-    SignedDirectory,
+    Directories, Places, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard,
+    Signature, SignedDirectory,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,7 +20,7 @@ use crate::memory::disk::{Contents, SharedDisk};
 use crate::message::{Body, Envelope, RaftMessage, SEEN_REQUEST, WitnessRequest};
 use crate::node::{Node, Setup, TICK_MS};
 use crate::store::{Image, Store};
-use crate::{Event, Role, Status, Witness, last_repair};
+use crate::{Event, Placing, Proposal, Role, Status, Witness, last_repair};
 
 pub const ROUND_MS: u64 = 500;
 pub const DAY_MS: i64 = 86_400_000;
@@ -70,6 +70,21 @@ pub struct World {
     /// Where settling puts every clock, and so the time that certified rounds are held to.
     pub settled_error_ms: i64,
     pub local: Local,
+}
+
+/// A rota's round with one column.
+pub fn proposal(directories: &Directories, round: Round, body: Bytes) -> Proposal {
+    let directory = directories.at(round);
+    Proposal {
+        round,
+        directory: directory.version,
+        columns: vec![body],
+        attestation: None,
+        placing: directory.places_pages().then(|| Placing {
+            places: Places::new(0, [false]),
+            is_repeated: false,
+        }),
+    }
 }
 
 impl World {
@@ -388,7 +403,10 @@ impl World {
         let pattern = self.rng.random::<[u8; 8]>().into_iter().cycle();
         let body: Bytes = pattern.take(settings.column_bytes.into()).collect();
         if node
-            .propose(machine.last_round, vec![body.clone()], None, now)
+            .propose(
+                proposal(&machine.directories, machine.last_round, body.clone()),
+                now,
+            )
             .is_ok()
         {
             self.checker.proposed(machine.last_round, body);

@@ -15,10 +15,11 @@ use super::file::header;
 use super::*;
 use crate::Error;
 use crate::certified::Certified;
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::log::Entry;
 use crate::membership::Membership;
 use crate::position::Position;
+use crate::proposal::Proposal;
 use crate::recovery::Trust;
 
 fn federation(seed: u64) -> Directories {
@@ -47,6 +48,7 @@ fn update(after: u64) -> Update {
         directory: 1,
         columns,
         attestation: None,
+        placing: None,
     });
     let promises = Promises {
         term: 2,
@@ -179,7 +181,7 @@ fn only_a_log_that_reaches_its_bookmark_stays_sound() {
 fn files_of_a_later_release_are_refused() {
     for (name, magic) in [("log", b"LNTLOG"), ("0.pages", b"LNTPGS")] {
         let dir = TempDir::new().unwrap();
-        fs::write(dir.path().join(name), header(magic, 4)).unwrap();
+        fs::write(dir.path().join(name), header(magic, 5)).unwrap();
         assert!(matches!(
             open(dir.path(), None),
             Err(Error::UnknownFormat(_))

@@ -1,5 +1,5 @@
 //! Reading what earlier releases stored. Up to 0.2.0 rounds have no attestation, and in 0.3.0 it does
-//! not say whose offers counted.
+//! not say whose offers counted. Up to 0.5.0 nothing is placed, and the log has no turn.
 
 use bytes::Bytes;
 use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
@@ -11,11 +11,12 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::image::{Image, Promises, Update};
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::encoding::encode;
 use crate::log::{Entry, Log};
 use crate::membership::{Change, Membership};
 use crate::position::Position;
+use crate::proposal::Proposal;
 
 /// A field that releases up to 0.2.0 did not write, and so takes no bytes.
 #[derive(Deserialize)]
@@ -37,6 +38,15 @@ struct OldChain {
     next_page: u64,
     last_round: Option<Round>,
     heads: Vec<Hash>,
+}
+
+/// Of releases 0.3.0 to 0.5.0.
+#[derive(Deserialize)]
+struct ChainWithoutTurn {
+    start: OldChain,
+    directory: u32,
+    repaired_by: u32,
+    predates_committees: bool,
 }
 
 #[derive(Deserialize)]
@@ -91,9 +101,32 @@ impl<T> Optional<T> for Missing {
     }
 }
 
-impl<T: DeserializeOwned> Optional<T> for Option<T> {
+impl<T, Old: DeserializeOwned + Into<T>> Optional<T> for Option<Old> {
     fn get(self) -> Option<T> {
-        self
+        self.map(Old::into)
+    }
+}
+
+impl From<OldAttestation> for Attestation {
+    fn from(old: OldAttestation) -> Self {
+        Self {
+            seats: old.seats,
+            offers: old.offers,
+            pads: old.pads,
+            signatures: old.signatures,
+            absent: None,
+        }
+    }
+}
+
+impl From<ChainWithoutTurn> for Chain {
+    fn from(old: ChainWithoutTurn) -> Self {
+        Self {
+            directory: old.directory,
+            repaired_by: old.repaired_by,
+            predates_committees: old.predates_committees,
+            ..old.start.into()
+        }
     }
 }
 
@@ -112,7 +145,7 @@ impl From<OldChain> for Chain {
     }
 }
 
-impl<Base: Into<Chain>, Attested: Optional<OldAttestation>> OldImage<Base, Attested> {
+impl<Base: Into<Chain>, Attested: Optional<Attestation>> OldImage<Base, Attested> {
     fn upgrade(self) -> Image {
         let mut log = Log::starting_at(self.base.into());
         log.replace_after(log.base.applied.index, entries(self.entries));
@@ -129,7 +162,12 @@ pub(super) fn image(version: u8, body: &[u8]) -> Option<(Option<Hash>, Image)> {
     Some(match version {
         1 => (None, read::<OldImage<OldChain, Missing>>(body)?.upgrade()),
         2 => {
-            let (id, old) = read::<(Hash, OldImage<Chain, Option<OldAttestation>>)>(body)?;
+            let (id, old) =
+                read::<(Hash, OldImage<ChainWithoutTurn, Option<OldAttestation>>)>(body)?;
+            (Some(id), old.upgrade())
+        }
+        3 => {
+            let (id, old) = read::<(Hash, OldImage<ChainWithoutTurn, Option<Attestation>>)>(body)?;
             (Some(id), old.upgrade())
         }
         _ => read(body).map(|(id, image)| (Some(id), image))?,
@@ -138,7 +176,7 @@ pub(super) fn image(version: u8, body: &[u8]) -> Option<(Option<Hash>, Image)> {
 
 /// A later frame of a log of this version.
 pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
-    fn upgrade(old: OldUpdate<impl Optional<OldAttestation>>) -> Update {
+    fn upgrade(old: OldUpdate<impl Optional<Attestation>>) -> Update {
         Update {
             promises: old.promises,
             commit: old.commit,
@@ -149,6 +187,7 @@ pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
     match version {
         1 => read::<OldUpdate<Missing>>(body).map(upgrade),
         2 => read::<OldUpdate<Option<OldAttestation>>>(body).map(upgrade),
+        3 => read::<OldUpdate<Option<Attestation>>>(body).map(upgrade),
         _ => read(body),
     }
 }
@@ -185,14 +224,7 @@ pub(super) fn receipt(format: &[u8], old: &[u8]) -> Option<Bytes> {
     }
 }
 
-fn entries(old: Vec<OldEntry<impl Optional<OldAttestation>>>) -> Vec<Entry> {
-    let attestation = |old: OldAttestation| Attestation {
-        seats: old.seats,
-        offers: old.offers,
-        pads: old.pads,
-        signatures: old.signatures,
-        absent: None,
-    };
+fn entries(old: Vec<OldEntry<impl Optional<Attestation>>>) -> Vec<Entry> {
     let entries = old.into_iter().map(|OldEntry { term, command }| {
         let command = match command {
             OldCommand::Nothing => Command::Nothing,
@@ -201,7 +233,8 @@ fn entries(old: Vec<OldEntry<impl Optional<OldAttestation>>>) -> Vec<Entry> {
                     round,
                     directory,
                     columns,
-                    attestation: attested.get().map(attestation).map(Box::new),
+                    attestation: attested.get().map(Box::new),
+                    placing: None,
                 })
             }
             OldCommand::Membership(change) => Command::Membership(change),

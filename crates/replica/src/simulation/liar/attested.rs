@@ -6,7 +6,8 @@ use lantern_protocol::planted::{self, Flaw};
 use lantern_protocol::{CertifiedReceipt, Hash, RelayId, Round, Selection, Settings, Shard};
 
 use super::leader::{Liar, SIZES};
-use crate::chain::{Command, Proposal};
+use crate::chain::Command;
+use crate::proposal::Proposal;
 use crate::simulation::checker::Violation;
 use crate::store::Store;
 

@@ -6,8 +6,9 @@ use rand::RngExt;
 
 use super::leader::Liar;
 use super::stalls::idle;
-use crate::chain::{Command, Proposal};
+use crate::chain::Command;
 use crate::message::{Body, RaftMessage};
+use crate::proposal::Proposal;
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
 use crate::simulation::scenarios::{Outcome, running_among};

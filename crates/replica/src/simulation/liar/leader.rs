@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use lantern_protocol::{Hash, Round};
 
-use crate::chain::{Chain, Command, Proposal};
+use crate::chain::{Chain, Command};
 use crate::log::Entry;
 use crate::message::{Body, Envelope, RaftMessage};
+use crate::proposal::Proposal;
 use crate::recovery::Report;
 use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running_among};
@@ -107,6 +108,7 @@ impl Liar {
             directory,
             columns: vec![columns],
             attestation: None,
+            placing: None,
         }
     }
 
