@@ -10,6 +10,8 @@ use crate::timeline::Timeline;
 use crate::{harm, light_pace, notice, releases, request, uplinks};
 
 pub struct Amendment {
+    /// Signed ahead of the others, so that phones hear of those in time. They change nothing.
+    pub heralds: Vec<Directory>,
     /// The first makes the change. The others are the plans that still follow it.
     pub versions: Vec<Directory>,
     pub doubts: Vec<Doubt>,
@@ -63,10 +65,11 @@ impl Amendment {
             .iter()
             .map(|it| (Some(before.at(it.activation)), it));
         // Relays may be gone whatever she signs, so only these can be refused.
-        if matches!(
+        let is_chosen = matches!(
             change,
             Change::Set(_) | Change::AddOrganizer(_) | Change::ResizeOrganizer(..)
-        ) {
+        );
+        if is_chosen {
             uplinks::check(pairs.clone())?;
         }
         (outline.doubts).extend(uplinks::overfull(pairs));
@@ -76,7 +79,12 @@ impl Amendment {
             outline.remarks.push(Remark::FewLanes);
         }
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
+        let heralds = match is_chosen {
+            true => notice::heralds(survey, &versions),
+            false => Vec::new(),
+        };
         Ok(Self {
+            heralds,
             versions,
             doubts: outline.doubts,
             remarks: outline.remarks,
@@ -88,7 +96,11 @@ impl Amendment {
     pub(crate) fn sign(&self, before: &Directories, by: &Signers) -> Result<Directories, Error> {
         let (first, plans) = self.versions.split_first().expect("there is a change");
         let mut directories = before.clone();
-        let mut next = before.latest().successor_with(first.clone());
+        for herald in &self.heralds {
+            let next = directories.latest().successor_with(herald.clone());
+            add(&mut directories, next, &by.first)?;
+        }
+        let mut next = directories.latest().successor_with(first.clone());
         next.keys = by.keys.or(next.keys);
         add(&mut directories, next, &by.first)?;
         for plan in plans {

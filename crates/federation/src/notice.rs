@@ -1,12 +1,13 @@
 //! Announcing a change of pace, or a new layout, before it takes effect.
 
-use lantern_protocol::{Directory, PaceFor, Round};
+use lantern_protocol::{Directory, Round};
 
+use crate::change::SHORT_DELAY_S;
 use crate::doubt::Doubt;
 use crate::error::Error;
-use crate::light_pace;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
+use crate::{light_pace, plan};
 
 /// Most members look at the app within a week, and a phone reads nothing until its member has decided.
 pub const PACE_S: u32 = 7 * 86_400;
@@ -46,6 +47,35 @@ pub fn lay_out_from(
     Ok(())
 }
 
+/// The versions to sign ahead of `versions`, if those bring another pace or layout. A phone looks for new
+/// versions only when a page names one, so the first changes nothing and takes effect at once. The
+/// others are the plans that it overtakes.
+pub fn heralds(survey: &Survey, versions: &[Directory]) -> Vec<Directory> {
+    let (directories, until) = (&survey.directories, versions[0].activation);
+    // It lets a repair or a step that is about to take effect go first.
+    let imminent = directories.at(survey.round_in(SHORT_DELAY_S).min(until));
+    let from = imminent.activation.max(survey.round()).next();
+    let is_known = |it: &Directory| have_same_pages(it, directories.at(it.activation));
+    if from >= until || versions.iter().all(is_known) {
+        return Vec::new();
+    }
+    let mut heralds =
+        plan::followed_by_plans(directories, directories.at(from).taking_effect(from));
+    heralds.retain(|it| it.activation <= until);
+    heralds
+}
+
+/// Whether a phone reads in the same way under both.
+pub fn have_same_pages(one: &Directory, other: &Directory) -> bool {
+    one.layout == other.layout && one.settings.page_rounds == other.settings.page_rounds
+}
+
+/// Whether going from `was` to `is` makes a phone trust a majority, or read many times more.
+pub fn needs_members(was: &Directory, is: &Directory) -> bool {
+    let (was, is) = (&was.settings, &is.settings);
+    was.pace_for != is.pace_for || was.page_rounds() > 2 * is.page_rounds()
+}
+
 /// The paces and layouts that `after` brings, and `before` has not announced, with under `percent` of
 /// their notice left.
 pub fn too_short(survey: &Survey, before: &Timeline, after: &Timeline, percent: u32) -> Vec<Doubt> {
@@ -55,12 +85,10 @@ pub fn too_short(survey: &Survey, before: &Timeline, after: &Timeline, percent: 
         let (announced, next) = (before.at(round), after.at(round));
         let is_within = |notice_s: u32| round < survey.round_in(notice_s / 100 * percent);
         let known = [last, announced];
-        let pace_for = next.settings.pace_for;
-        let doubt = if known.iter().all(|it| it.settings.pace_for != pace_for) {
+        let doubt = if known.iter().all(|it| needs_members(it, next)) {
             is_within(PACE_S).then_some(Doubt::SuddenPace)
         } else {
-            let is_new =
-                pace_for == PaceFor::Light && known.iter().all(|it| it.layout != next.layout);
+            let is_new = next.layout.is_some() && known.iter().all(|it| it.layout != next.layout);
             (is_new && is_within(LAYOUT_S)).then_some(Doubt::SuddenLayout)
         };
         doubts.extend(doubt.filter(|it| !doubts.contains(it)));

@@ -36,13 +36,24 @@ pub fn make(
     let amendment = session.agree(change, how.delay_s, |doubts| how.confirm.despite(doubts))?;
     sync::print_fetched(&known, &session.survey.directories);
     let directories = session.sign(&amendment)?;
-    print_signed(folder, &session.survey, &directories);
+    print_signed(
+        folder,
+        &session.survey,
+        &directories,
+        amendment.heralds.len() as u32,
+    );
     (amendment.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
     Ok(directories)
 }
 
-fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories) {
-    let first = survey.directories.latest().version + 1;
+fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories, heralds: u32) {
+    let first = survey.directories.latest().version + 1 + heralds;
+    for path in (first - heralds..first).map(|it| folder.path(it)) {
+        println!(
+            "Signed {}, which changes nothing, so that phones hear of what follows.",
+            path.display()
+        );
+    }
     for signed in directories.iter().filter(|it| it.version >= first) {
         let (path, when) = (folder.path(signed.version), describe::when(signed, survey));
         match signed.version == first {

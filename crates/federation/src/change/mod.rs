@@ -61,9 +61,9 @@ impl Change {
     /// Seconds until it takes effect, unless the administrator says otherwise.
     pub fn usual_delay_s(&self, survey: &Survey) -> u32 {
         let soon = survey.directories.at(survey.round_in(ORDINARY_DELAY_S));
-        let (settings, is_light) = (&soon.settings, soon.layout.is_some());
+        let is_light = soon.layout.is_some();
         match self {
-            Self::Set(it) if it.pacing.wanted(settings) != settings.pace_for => notice::PACE_S,
+            Self::Set(it) if it.pacing.needs_members(soon) => notice::PACE_S,
             Self::Set(it) if is_light && it.pacing.is_given() => notice::LAYOUT_S,
             Self::AddOrganizer(_) | Self::ResizeOrganizer(..) if is_light => notice::LAYOUT_S,
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,

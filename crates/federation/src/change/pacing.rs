@@ -3,7 +3,7 @@
 use lantern_protocol::{Directory, PaceFor, Settings};
 
 use crate::error::Error;
-use crate::light_pace;
+use crate::{light_pace, notice};
 
 const USUAL_PAGE_MS: u32 = 4000;
 const LONGEST_PAGE_S: f64 = 60.0;
@@ -46,6 +46,13 @@ impl Pacing {
     /// The pace that these settings would have.
     pub(crate) fn wanted(&self, settings: &Settings) -> PaceFor {
         self.pace_for.map_or(settings.pace_for, PaceFor::from)
+    }
+
+    /// Whether phones would have to ask their members.
+    pub(crate) fn needs_members(&self, was: &Directory) -> bool {
+        let mut next = was.clone();
+        self.wanted(&was.settings) != was.settings.pace_for
+            || self.apply(&mut next).is_ok() && notice::needs_members(was, &next)
     }
 
     /// Naming the light pace draws a layout, even if there is one.

@@ -11,6 +11,7 @@ use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RelayEntry, Round
 use super::Fit;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
+use crate::notice;
 use crate::outline::Outline;
 use crate::timeline::Timeline;
 
@@ -126,8 +127,7 @@ impl Recovery {
 /// Phones have agreed to the pace in force and subscribed to its layout, whoever signed for them. Only
 /// relays that could not keep the light pace private take a federation back to the whole one at once.
 fn keep_pace(next: &mut Directory, current: &Directory, outline: &mut Outline) {
-    let pages = |it: &Directory| (it.layout.clone(), it.settings.page_rounds);
-    if pages(next) != pages(current) && next.fewest_colluders() > 1 {
+    if !notice::have_same_pages(next, current) && next.fewest_colluders() > 1 {
         match current.layout.clone() {
             Some(layout) => {
                 next.set_layout(layout);

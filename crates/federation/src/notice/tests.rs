@@ -42,7 +42,7 @@ impl City {
             self.directories
                 .iter()
                 .rev()
-                .take(amendment.versions.len() + 1),
+                .take(amendment.heralds.len() + amendment.versions.len() + 1),
         );
         let downloads = versions.array_windows().map(|[next, last]| {
             let changes = Changes::between(last, next).unwrap().encode();
@@ -135,4 +135,28 @@ fn a_revoked_organizer_keeps_her_channels_until_a_new_layout_and_then_waits_for_
         [0, LAYOUT_S].map(|it| city.after(it).channels(her)),
         [Some(0), Some(1)]
     );
+}
+
+#[test]
+fn pages_name_a_new_version_as_soon_as_a_notice_starts_and_earlier_plans_stay() {
+    let mut city = City::new();
+    city.pace_for(Reads::Light);
+    assert!(city.after(0).version > 1 && city.after(0).layout.is_none());
+    city.now_s += PACE_S;
+    city.sign(Change::AddOrganizer(request("Bo", 500)));
+    let (known, added) = (
+        city.directories.latest().version,
+        city.after(LAYOUT_S).clone(),
+    );
+    let mut tuning = Tuning::default();
+    tuning.pacing.page_seconds = Some(20.0);
+    city.sign(Change::Set(tuning.clone()));
+    assert!(city.after(0).version > known);
+    assert_eq!(city.directories.at(added.activation).layout, added.layout);
+
+    city.now_s += LAYOUT_S;
+    tuning.pacing.page_seconds = Some(4.0);
+    city.sign(Change::Set(tuning));
+    let gaps = [86_400, PACE_S].map(|it| city.after(it).settings.page_gap_ms());
+    assert_eq!(gaps, [20_000, 4000]);
 }

@@ -186,14 +186,15 @@ impl Administrator {
             !self.cluster().is_old,
             "it signs what the relays cannot read",
         )?;
+        let first = paces::heralded(&amendment, now, &before, &after)?;
         if session.survey.has_relays_time() || offline {
             let waits = !matches!(change, Change::ReplaceOrganizer(..));
             let delay_s = delay_s.unwrap_or(change.usual_delay_s(&session.survey));
             let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000 * u64::from(waits);
-            rules::timed(&change, asked_ms, offline, &before, &after)?;
+            rules::timed(&change, asked_ms, offline, &before, first)?;
             paces::signed(&change, &amendment, now, &before, &after)?;
         }
-        rules::signed(&change, now, &before, &after).map(|()| true)
+        rules::signed(&change, first, now, &before, &after).map(|()| true)
     }
 
     /// Only a mistake of hers may stand in the way of a revocation or a recovery.

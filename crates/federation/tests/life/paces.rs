@@ -57,6 +57,32 @@ pub fn act(life: &mut Administrator) -> Verdict {
     }
 }
 
+/// Judges the versions that were signed only so that phones look for new ones. Returns the next.
+pub fn heralded<'a>(
+    amendment: &Amendment,
+    now: Round,
+    before: &Directories,
+    after: &'a Directories,
+) -> Result<&'a Directory, String> {
+    let versions = after
+        .iter()
+        .take(before.iter().len() + amendment.heralds.len());
+    let heralded = Directories::from_versions(versions.cloned().map(Ok)).unwrap();
+    let until = amendment.versions[0].activation;
+    for round in moments(now, &heralded)
+        .into_iter()
+        .filter(|it| *it <= until)
+    {
+        let [was, is] = [before, &heralded].map(|it| {
+            before
+                .latest()
+                .successor_with(it.at(round).taking_effect(round))
+        });
+        require(was == is, "starting a notice changes something")?;
+    }
+    Ok(after.version(heralded.latest().version + 1).unwrap())
+}
+
 /// Judges the versions that one command has signed in round `now`.
 pub fn signed(
     change: &Change,
@@ -133,7 +159,7 @@ pub fn noticed(
         let notice_s = (round.0 - now.0) * u64::from(is.settings.round_ms) / 1000 * part;
         if [last, was]
             .iter()
-            .all(|it| it.settings.pace_for != is.settings.pace_for)
+            .all(|it| pace(it).0 != pace(is).0 || pace(it).1 > 2 * pace(is).1)
         {
             require(
                 notice_s >= WEEK_S || asked.contains(&Doubt::SuddenPace),

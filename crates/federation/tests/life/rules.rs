@@ -39,8 +39,13 @@ fn said_to_remove(directories: &Directories, version: u32) -> BTreeSet<PublicKey
 }
 
 /// Judges the versions that one command has signed, with no question asked about them.
-pub fn signed(change: &Change, now: Round, before: &Directories, after: &Directories) -> Verdict {
-    let first = after.version(before.latest().version + 1).unwrap();
+pub fn signed(
+    change: &Change,
+    first: &Directory,
+    now: Round,
+    before: &Directories,
+    after: &Directories,
+) -> Verdict {
     let may_return = match change {
         Change::Withdraw(version) => said_to_remove(before, *version),
         // Relays that were only going to leave have done no wrong.
@@ -113,9 +118,8 @@ pub fn timed(
     asked_ms: u64,
     offline: bool,
     before: &Directories,
-    after: &Directories,
+    first: &Directory,
 ) -> Verdict {
-    let first = after.version(before.latest().version + 1).unwrap();
     let asked = first.settings.round_at(asked_ms);
     // Two moves never share a round, and offline a revocation may follow a plan that she takes for past.
     let plans = before.iter().filter(|it| it.activation > asked).count() as u64;
