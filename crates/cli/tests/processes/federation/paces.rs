@@ -129,3 +129,43 @@ fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force
         assert_eq!(world.newest().channels(OrganizerId(1)), Some(1));
     }
 }
+
+#[test]
+fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
+    let mut world = World::founded(4);
+    let hurried = |world: &World, line: &str| {
+        world.ok(&format!("fed {line} --in 4 --yes"));
+        world.refused("fed publish", "notice");
+        world.ok("fed publish --yes");
+        world.wait_for_page_after(world.newest().version - 1);
+    };
+    let all_is_well = |world: &World, columns: u16| {
+        world.wait_for("all to send", || world.run("fed status").status.success());
+        let holder = world.newest().shards[0][0];
+        world.wait_for("the new size", || {
+            let newest = world.pages(holder).pop();
+            newest.is_some_and(|it| it.page.columns().len() == usize::from(columns))
+        });
+    };
+    hurried(&world, &format!("set {LIGHT} --page-seconds 1"));
+    all_is_well(&world, 8);
+
+    world.ok("org --dir bo init --name Bo --roster 100");
+    hurried(&world, "add-organizer bo/request.json");
+    world.ok("org --dir bo request --name Bo --roster 300");
+    hurried(&world, "resize-organizer 1 bo/request.json");
+    world.start_agent("bo");
+    all_is_well(&world, 8 + 5);
+
+    world.ok("fed set --pace-for whole");
+    world.ok("fed publish");
+    let planned = world.newest().activation;
+    world.change("revoke 1");
+    all_is_well(&world, 8 + 5);
+    assert_eq!(world.newest().activation, planned);
+    assert!(world.ok("fed show").contains("gives way to the whole one"));
+
+    world.change(&format!("withdraw {}", world.newest().version));
+    hurried(&world, "set --pace-for whole");
+    all_is_well(&world, world.newest().settings.pace);
+}
