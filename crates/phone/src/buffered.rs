@@ -4,9 +4,10 @@ use std::io::ErrorKind;
 use std::task::{Poll, ready};
 
 use lantern_protocol::CertifiedPage;
+use lantern_subscription::frames::Reply;
 
 use crate::error::Trouble;
-use crate::transport::{Connection, Fed, Piece, Request, read_fed, read_page};
+use crate::transport::{Connection, Fed, Piece, Request, read_fed, read_page, read_reply};
 
 const MAX_EXPLANATION_BYTES: usize = 1024;
 
@@ -87,6 +88,20 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
             }
             false => Err(Trouble::Malformed),
         })
+    }
+
+    /// The next frame of a subscription. `None` at its end.
+    pub fn reply(&mut self, now_ms: u64) -> Poll<Result<Option<Reply>, Trouble>> {
+        self.item(now_ms, read_reply)
+    }
+
+    pub fn send_frames(&mut self, frames: &[u8]) {
+        self.connection.send(Request::Frames(frames));
+    }
+
+    /// What has come of the item that is being read.
+    pub fn begun(&self) -> &[u8] {
+        if self.is_within_item { &self.body } else { &[] }
     }
 
     /// What came with a refusal.

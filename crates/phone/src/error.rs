@@ -83,7 +83,7 @@ pub enum Trouble {
     Altered(#[from] PageError),
     #[error("it served another page than the one asked for")]
     WrongPage,
-    #[error("it, or the replica asked with it, gave a wrong answer to a query")]
+    #[error("it, or a replica asked with it, gave a wrong answer to a query")]
     WrongColumn,
     #[error("it served a certified page that contradicts the page before")]
     Forked,
@@ -95,6 +95,10 @@ pub enum Trouble {
     Void,
     #[error("no replica of another cooperative is left to fetch with it")]
     NoPartner,
+    #[error("it has no signed key that is good at this time")]
+    NoKey,
+    #[error(transparent)]
+    Refused(lantern_subscription::frames::Trouble),
     #[error("it served a bad directory")]
     BadDirectory(#[source] DirectoryError),
     #[error("the federation has moved to record format {0}, which needs a newer release")]

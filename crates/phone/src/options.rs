@@ -48,7 +48,7 @@ pub struct Options {
     pub cache: Option<String>,
 }
 
-/// How a phone gets its bucket's pages.
+/// How a phone gets its bucket's pages. Where it subscribes, all that counts is whether it dozes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Reads {
     /// One long response that carries each page as it is published.
@@ -64,6 +64,19 @@ pub enum Reads {
 }
 
 impl Reads {
+    /// The time between a dozing phone's wake-ups.
+    pub(crate) fn dozes_for(self) -> Option<Duration> {
+        match self {
+            Self::Doze { every }
+            | Self::Light(Light {
+                tick: every,
+                doze: true,
+                ..
+            }) => Some(every),
+            _ => None,
+        }
+    }
+
     /// How long the phone goes without reading on purpose.
     pub(crate) fn pause(self) -> Duration {
         match self {

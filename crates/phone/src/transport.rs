@@ -3,13 +3,14 @@
 //! Nothing here waits. Whoever runs a reader steps it again when one of its connections has news.
 
 use std::fmt;
-use std::io::Read;
+use std::io::{self, Read};
 
 use bytes::Bytes;
 use lantern_protocol::feed::Signal;
 use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::page::{CONTEXT_BYTES, HEADER_BYTES, WITHOUT_CONTEXT};
 use lantern_protocol::{Bucket, CertifiedPage, RelayEntry, RelayId};
+use lantern_subscription::{frames, wire};
 use serde::Deserialize;
 
 use crate::error::Trouble;
@@ -146,6 +147,20 @@ pub(crate) fn read_fed(
     body.read_exact(&mut frame)?;
     let signal = Signal::decode(&frame).ok_or(Trouble::Malformed)?;
     Ok(Some(Fed::Signal(signal)))
+}
+
+/// `None` at the end of the subscription.
+pub(crate) fn read_reply(body: &mut &[u8]) -> Result<Option<frames::Reply>, Trouble> {
+    if body.is_empty() {
+        return Ok(None);
+    }
+    let bytes = wire::framed_bytes(body).unwrap_or(wire::HEAD_BYTES);
+    if bytes > frames::MAX_REPLY_BYTES {
+        return Err(Trouble::Malformed);
+    }
+    let frame = (body.split_off(..bytes)).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
+    let reply = wire::Frame::decode(Bytes::copy_from_slice(frame));
+    reply.map(Some).or(Err(Trouble::Malformed))
 }
 
 /// A refusal is a [`Trouble`].

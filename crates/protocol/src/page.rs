@@ -116,6 +116,16 @@ pub fn column_bytes(page: &[u8]) -> Option<u16> {
         .map(u16::from_be_bytes)
 }
 
+/// The version of the directory that a page names, from the start of its wire form, with or without its context.
+pub fn named_version(start: &[u8]) -> Option<u32> {
+    let rest = match *start.first()? {
+        FORMAT => start.get(CONTEXT_BYTES..)?,
+        WITHOUT_CONTEXT => start,
+        _ => return None,
+    };
+    (rest.get(9..)?.first_chunk().copied()).map(u32::from_be_bytes)
+}
+
 impl Header {
     /// The header on the wire, without its last byte, which counts the signers.
     pub(crate) fn encode(&self, column_bytes: u16, columns: usize) -> Vec<u8> {

@@ -61,7 +61,6 @@ impl VerifiedPage {
 
     /// From the channel and column of each slot, once all her subscriptions have passed their checks
     /// under `head`. An absent column is `None`.
-    #[allow(dead_code)]
     pub(crate) fn of_channels(
         directories: &Directories,
         bucket: Bucket,

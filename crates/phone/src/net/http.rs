@@ -65,7 +65,7 @@ impl Http {
             Request::Subscription(bucket) => {
                 (self.frame, self.is_subscription) = (Some(Vec::new()), true);
                 let target = target(&format!("/v1/buckets/{bucket}/subscription"));
-                let upgrade = "lantern-subscription";
+                let upgrade = lantern_subscription::frames::UPGRADE;
                 format!("GET {target}Connection: upgrade\r\nUpgrade: {upgrade}\r\n\r\n").into()
             }
             Request::Frames(bytes) => match &mut self.frame {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::task::Poll;
+use std::time::Duration;
 
 use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId, Round};
 
@@ -25,6 +26,8 @@ const RACE_MS: u64 = 30_000;
 /// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
 const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
+/// A relay that is only catching up asks for a shorter wait.
+const FULL_RETRY: Duration = Duration::from_secs(5);
 /// How long a relay's former address is still tried, so that a mistyped one strands nobody. Later it may be
 /// a stranger's, and a browser, which pins no key, would tell her its bucket.
 const FORMER_ADDRESS_MS: u64 = 7 * 86_400_000;
@@ -222,7 +225,7 @@ impl Connections {
         }
     }
 
-    fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
+    pub fn note_end(&mut self, source: Source, connection: &BufferedConnection) {
         self.note_dial(connection);
         if connection.heard_ms == 0 {
             *self.unanswered.entry(source).or_default() += 1;
@@ -264,6 +267,18 @@ impl Connections {
         self.note_end(source, &connection);
         self.open.push((source, connection));
         outcome
+    }
+}
+
+/// Whether a connection that has had no answer was turned away by a relay that is out of connections.
+/// One that has no room even to say so takes the connection and closes it.
+pub(super) fn says_full(connection: &BufferedConnection, trouble: &Trouble) -> bool {
+    match trouble {
+        Trouble::Busy(wait) => *wait >= FULL_RETRY,
+        Trouble::Unreachable(error) => {
+            connection.heard_ms > 0 && error.kind() != ErrorKind::TimedOut
+        }
+        _ => false,
     }
 }
 

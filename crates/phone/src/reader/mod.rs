@@ -4,16 +4,25 @@
 //! to bottom, but there is no runtime: [`Reader::step`] polls it once, and it reads its clock and
 //! its connections without waiting. journal/stepped-reader.md says why.
 
+mod backlog;
+mod backoff;
 mod clock;
 mod congestion;
 mod connections;
+mod follow;
+mod held;
 mod light;
 mod opinions;
 mod order;
+mod paces;
 mod pages;
+mod pull;
 mod start;
+mod subscribed;
 mod timetable;
 mod visit;
+mod vouched;
+mod watch;
 mod whole;
 
 use std::pin::Pin;
@@ -22,8 +31,10 @@ use std::task::{Context, Waker};
 
 use lantern_protocol::Directories;
 
+use crate::consent::Way;
 use crate::options::Reads;
 use crate::report::{Report, Start};
+use backlog::Mixed;
 use clock::Clock;
 pub(crate) use visit::Resources;
 use visit::{Reading, Reports};
@@ -83,16 +94,33 @@ impl Reader {
 
 async fn run(mut reading: Box<Reading>) {
     let (mut progress, mut held) = Default::default();
+    let mut mixed = Box::new(Mixed::new(&reading));
     loop {
         reading.take_offered_directories();
-        if reading.follow_repair() {
+        let is_repaired = reading.follow_repair();
+        if is_repaired {
             (progress, held) = Default::default();
+        }
+        if is_repaired || reading.clock.has_new_network.get() {
+            // No sharing, key or doubt outlasts either, or it would link the phone's addresses.
+            *mixed = Mixed::new(&reading);
         }
         reading.follow_network();
         reading.order.forgive(reading.now_ms());
-        match reading.reads {
-            Reads::Light(rate) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,
-            _ => Box::pin(whole::read(&mut reading, &mut held)).await,
+        let is_light = reading
+            .directories
+            .at_time(reading.federation_ms())
+            .layout
+            .is_some();
+        match (reading.way(mixed.paces.of_newest(&reading)), reading.reads) {
+            (_, Reads::Light(_)) if is_light || mixed.paces.is_mixed(&reading, &held) => {
+                reading.give_up_digests(&progress)
+            }
+            (_, Reads::Light(rate)) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,
+            (Some(Way::Whole), _) => {
+                Box::pin(whole::read(&mut reading, &mut held, &mut mixed)).await
+            }
+            _ => Box::pin(follow::read(&mut reading, &mut held, &mut mixed)).await,
         }
     }
 }

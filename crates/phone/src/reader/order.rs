@@ -87,8 +87,14 @@ impl Order {
         Some((best.listed.source, best.rests_until_ms.max(now_ms)))
     }
 
+    /// Whether it has failed lately, and until when it rests.
+    pub fn record(&self, source: Source) -> (bool, u64) {
+        let entry = self.0.iter().find(|it| it.listed.source == source);
+        entry.map_or((false, 0), |it| (it.failed_ms > 0, it.rests_until_ms))
+    }
+
     pub fn rests(&self, source: Source, now_ms: u64) -> bool {
-        (self.0.iter()).any(|it| it.listed.source == source && it.rests_until_ms > now_ms)
+        self.record(source).1 > now_ms
     }
 
     /// One that comes before `source` in the order, to drift back to. Its silence is no reason not

@@ -1,9 +1,11 @@
 //! Asking the source for whole pages, and verifying them.
 
-use lantern_protocol::{CertifiedPage, PageNumber};
+use lantern_protocol::{CertifiedPage, PageNumber, page};
 
 use super::visit::Reading;
+use crate::buffered::BufferedConnection;
 use crate::chain::{Cursor, VerifiedPage};
+use crate::consent::Way;
 use crate::error::Trouble;
 
 impl Reading {
@@ -61,11 +63,40 @@ impl Reading {
         }
     }
 
+    /// How the pages that name this version are read. `None` if they wait for the member's word.
+    pub(super) fn way(&self, version: u32) -> Option<Way> {
+        let way = (self.choices).way(&self.directories, self.directories.version(version)?);
+        // A cache answers no subscription, and she has chosen to read from nothing else.
+        way.filter(|way| *way == Way::Whole || !self.cached)
+    }
+
+    fn admit(&self, version: u32) -> Result<(), Trouble> {
+        match self.way(version) {
+            Some(Way::Whole) => Ok(()),
+            _ => Err(Trouble::NeedsDirectory(version)),
+        }
+    }
+
+    /// Breaks off a page that is not to be read whole, or is so large that it may not be.
+    pub(super) fn admit_begun(&self, connection: &BufferedConnection) -> Result<(), Trouble> {
+        let usual_bytes = CertifiedPage::wire_bytes(self.settings(), self.settings().pace);
+        match page::named_version(connection.begun()) {
+            Some(version)
+                if version <= self.directories.latest().version
+                    || connection.begun().len() > 2 * usual_bytes =>
+            {
+                self.admit(version)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fetches any directories that the page needs. The page is kept meanwhile,
     /// because all phones get here together and the uplinks have no room to repeat it.
     pub(super) async fn verify(&mut self, page: CertifiedPage) -> Result<VerifiedPage, Trouble> {
         self.fetch_directories(page.page.header.directory).await?;
         self.heed_repair()?;
+        self.admit(page.page.header.directory)?;
         self.pool.page(&self.directories, self.bucket, page)
     }
 }

@@ -38,7 +38,7 @@ impl Reading {
     }
 
     /// Starts a new phone early enough to see everything since it was set up. Where its clocks leave
-    /// that in doubt, the first day of its keys decides. A round makes at most one page.
+    /// that in doubt, the first day of its keys decides. An interval has at most one page.
     pub(super) fn place(&mut self) -> Result<(), Trouble> {
         if self.cursor.is_some() || self.opinions.is_some() {
             return Ok(());
@@ -51,8 +51,13 @@ impl Reading {
         let oldest_ms = self.age_ms.end().saturating_add(slow_ms);
         let age_ms = (self.keys_age_ms(newest_ms, slow_ms)).clamp(*self.age_ms.start(), oldest_ms);
         let back_ms = age_ms + (self.now_ms() - self.began_ms);
-        let rounds = back_ms.div_ceil(settings.round_ms.into());
-        let first = PageNumber(newest.number.0.saturating_sub(rounds + 1));
+        let versions = (self.directories).current_and_coming(newest_ms.saturating_sub(back_ms));
+        let page_rounds = versions
+            .map(|it| it.settings.page_rounds())
+            .min()
+            .unwrap_or(1);
+        let pages = back_ms.div_ceil(page_rounds * u64::from(settings.round_ms));
+        let first = PageNumber(newest.number.0.saturating_sub(pages + 1));
         self.cursor = Some(Cursor::starting_at(first));
         self.report(Report::Placed(first));
         Ok(())

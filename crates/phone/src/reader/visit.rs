@@ -24,7 +24,7 @@ use crate::chain::{Cursor, Link};
 use crate::error::Trouble;
 use crate::options::Reads;
 use crate::pool::Pool;
-use crate::report::{Report, Start, Wanted};
+use crate::report::{Choices, Report, Start, Wanted};
 use crate::transport::{Head, Network, Request, Source};
 
 /// The time that a source gets to connect and to show a recent page.
@@ -53,6 +53,7 @@ pub(super) struct Reading {
     pub(super) rng: Box<dyn Rng>,
     pub(super) reads: Reads,
     pub(super) cached: bool,
+    pub(super) choices: Choices,
     pub(super) directories: Directories,
     pub(super) bucket: Bucket,
     pub(super) shard: Shard,
@@ -126,6 +127,7 @@ impl Reading {
             repaired: start.directories.latest().version,
             directories: start.directories,
             bucket: start.bucket,
+            choices: start.choices,
             created_ms: start.created_ms,
             first_day_ms: start.first_day_ms,
             cursor,
@@ -155,6 +157,15 @@ impl Reading {
 
     pub(super) fn now_ms(&self) -> u64 {
         self.clock.now_ms.get()
+    }
+
+    pub(super) fn federation_ms(&self) -> u64 {
+        self.timetable.federation_ms(self.now_ms())
+    }
+
+    /// Changes whenever the reader waits or asks, after which a pass may have missed some news.
+    pub(super) fn activity(&self) -> (u64, u64) {
+        (self.clock.steps.get(), self.connections.requests)
     }
 
     pub(super) fn report(&self, report: Report) {
@@ -203,7 +214,7 @@ impl Reading {
             }];
         }
         let settings = &self.directories.latest().settings;
-        let now_ms = self.timetable.federation_ms(self.now_ms());
+        let now_ms = self.federation_ms();
         let since_ms = match (self.timetable.has_told(), self.anchor) {
             (false, Some(Cursor { round, .. })) if round > Round(0) => {
                 settings.round_start_ms(round)
@@ -216,7 +227,10 @@ impl Reading {
         for version in versions {
             for relay in &version.relays {
                 let is_replica = version.replicas(self.shard).contains(&relay.id);
-                if is_replica || !(relay.joining || relay.retiring) {
+                // At the light pace only replicas hold a bucket.
+                let follows =
+                    version.settings.pace_for.is_whole() && !(relay.joining || relay.retiring);
+                if is_replica || follows {
                     let (source, weight) = (Source::Relay(relay.id), version.weight(relay));
                     let first = Listed {
                         source,
@@ -300,6 +314,10 @@ impl Reading {
             self.directory_failures += 1;
             self.fetch_directory(self.source).await?;
             self.directory_failures = 0;
+            if self.directories.latest().version == up_to {
+                // No page names a change that is only announced, and the member may have to agree to it.
+                self.look_for_directories(self.source).await;
+            }
         }
         Ok(())
     }
@@ -351,25 +369,33 @@ impl Reading {
 
     /// Fetches the version after the newest that the phone has.
     async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
-        let rebuilt = match self.get_next_directory(source, true).await {
-            Ok(answer) => self.pool.next_directory(&self.directories, answer).ok(),
-            // Only the file has the federation's word for that.
-            Err(Trouble::Status(LATER_FORMAT)) => None,
-            Err(trouble) => return Err(trouble),
-        };
-        let directory = match rebuilt {
-            Some(directory) => directory,
-            // A later release may have signed fields that this one would leave out.
-            None => {
-                let file = self.get_next_directory(source, false).await?;
-                let parsed = self.pool.next_directory(&self.directories, file);
-                if let Err(Trouble::TooOld(format)) = parsed {
-                    self.report(Report::LaterFormat(format));
-                }
-                parsed?
+        for as_changes in [true, false] {
+            let answer = self.get_next_directory(source, as_changes).await;
+            if self.take_directory(answer, as_changes)? {
+                break;
             }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the changes will not do, so that the whole file is needed.
+    pub(super) fn take_directory(
+        &mut self,
+        answer: Result<Vec<u8>, Trouble>,
+        as_changes: bool,
+    ) -> Result<bool, Trouble> {
+        let parsed = match answer {
+            // Only the file has the federation's word for that.
+            Err(Trouble::Status(LATER_FORMAT)) if as_changes => return Ok(false),
+            answer => self.pool.next_directory(&self.directories, answer?),
         };
-        self.add_directory(directory)
+        match parsed {
+            // A later release may have signed fields that this one would leave out.
+            Err(_) if as_changes => return Ok(false),
+            Err(Trouble::TooOld(format)) => self.report(Report::LaterFormat(format)),
+            _ => {}
+        }
+        self.add_directory(parsed?).map(|()| true)
     }
 
     fn add_directory(&mut self, directory: SignedDirectory) -> Result<(), Trouble> {

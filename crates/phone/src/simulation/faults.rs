@@ -42,6 +42,12 @@ pub enum Fault {
     ClaimsMorePages,
     /// Says of every fetch that the partner did not answer.
     BlamesPartners,
+    /// Has every page, and no link over which it could be a front or a partner.
+    HasNoPartners,
+    /// Says that every page names this version, which has another layout.
+    NamesVersion(u32),
+    /// Gives out other replicas' sealing keys that have expired.
+    GivesOldKeys,
     /// Sends changes that do not rebuild the signed directory, as they would with a newer setting.
     UnusableChanges,
 }

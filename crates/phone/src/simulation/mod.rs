@@ -8,6 +8,7 @@ mod corrections;
 mod enrolments;
 mod eras;
 mod faults;
+mod fronts;
 mod halves;
 mod interrupted;
 mod late;
@@ -31,6 +32,7 @@ mod schedules;
 mod short_runs;
 mod statuses;
 mod storage;
+mod subscribed;
 mod tokens;
 mod too_old;
 mod upgrade;
@@ -231,11 +233,13 @@ impl Trial {
         let replicas = Replicas {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
+            identities: world.local.relays.clone(),
             later_file: self.later_file.clone(),
             periods: self.periods.clone(),
             rng: StdRng::seed_from_u64(self.rng.random()),
             first: self.first_held,
             prunes: self.link.prunes,
+            notice_ms: self.link.notice_ms,
             made_up: std::mem::take(&mut self.link.made_up),
             until_ms,
             at_ms: 0,

@@ -9,13 +9,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_protocol::light::{Ask, Follow, Introduction, Prepared};
 use lantern_protocol::{RelayEntry, RelayId};
+use lantern_subscription::frames;
+use lantern_subscription::wire::{self, Frame};
 
+use super::fronts::{Front, TLS_RECORD_BYTES};
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
 
 const SYN_ACK_BYTES: usize = 60;
 const HANDSHAKE_BYTES: usize = 1940;
+/// With the request that follows it.
+const HELLO_BYTES: u64 = 1700;
+const SUBSCRIPTION: &str = "/v1/buckets/0/subscription";
 const SEGMENT_BYTES: usize = 1448;
 
 /// The phone's part of the relays' uplinks, which is the same at all of them.
@@ -35,8 +41,13 @@ pub struct Link {
     pub relays_ahead_ms: HashMap<RelayId, i64>,
     /// As in [`Replicas`].
     pub prunes: bool,
+    pub notice_ms: u64,
     pub made_up: Vec<Arc<Prepared>>,
     pub carried_bytes: u64,
+    /// From the phone.
+    pub sent_bytes: u64,
+    /// What it has said about subscriptions, when and to whom.
+    pub frames: Vec<(u64, RelayId, frames::Request)>,
     /// Whole pages that reached the phone.
     pub page_count: usize,
     /// The relay that sent each of those, and when.
@@ -78,6 +89,8 @@ struct Wire {
     /// The request on its way, and when it arrives.
     asked: Option<(u64, String, Option<Ask>)>,
     answer: Answer,
+    front: Front,
+    is_upgraded: bool,
     introduction: Option<Introduction>,
     /// What the relay will push, and when it would have had to be asked for.
     owed: Option<(Follow, u64)>,
@@ -93,11 +106,14 @@ impl Network for Simulated {
         (wires.link.web_addresses).extend(relay.and_then(|it| it.web_address.clone()));
         let relay = relay.map(|it| it.id).or(wires.link.cache).unwrap();
         wires.link.dials.push((wires.now_ms, relay));
+        wires.link.sent_bytes += HELLO_BYTES;
         Box::new(Wire {
             wires: self.clone(),
             relay,
             asked: None,
             answer: Answer::new(),
+            front: Front::new(relay),
+            is_upgraded: false,
             introduction: None,
             owed: None,
             segment_ms: None,
@@ -155,8 +171,22 @@ impl Connection for Wire {
             transport::Request::Get(path) => (path.to_owned(), None),
             transport::Request::Light(_, ask) => (String::new(), Some(ask.clone())),
             transport::Request::Post(..) => panic!("a phone posts nothing"),
-            transport::Request::Subscription(_) | transport::Request::Frames(_) => {
-                panic!("these relays are paced for whole reads")
+            transport::Request::Subscription(_) => (SUBSCRIPTION.to_owned(), None),
+            transport::Request::Frames(mut bytes) => {
+                wires.link.sent_bytes += (bytes.len() + TLS_RECORD_BYTES) as u64;
+                let open_ms = self.asked.as_ref().map_or(0, |it| it.0);
+                let at_ms = open_ms.max(wires.now_ms) + ROUND_TRIP_MS + wires.link.detour_ms;
+                wires.has_come(at_ms);
+                while let Some(length) = wire::framed_bytes(bytes) {
+                    let frame = Bytes::copy_from_slice(bytes.split_off(..length).unwrap());
+                    let request = frames::Request::decode(frame).unwrap();
+                    wires
+                        .link
+                        .frames
+                        .push((wires.now_ms, self.relay, request.clone()));
+                    self.front.requests.push_back((at_ms, request));
+                }
+                return;
             }
             transport::Request::Pushed => panic!("no digests were asked for"),
         };
@@ -178,7 +208,11 @@ impl Connection for Wire {
             ask: ask.clone(),
         });
         let proxy_ms = wires.link.proxy_ms.filter(|_| self.received_bytes == 0);
-        let at_ms = wires.now_ms + ROUND_TRIP_MS + wires.link.detour_ms + proxy_ms.unwrap_or(0);
+        // For TCP, TLS and the upgrade.
+        let round_trips = if path == SUBSCRIPTION { 3 } else { 1 };
+        let at_ms = wires.now_ms
+            + round_trips * (ROUND_TRIP_MS + wires.link.detour_ms)
+            + proxy_ms.unwrap_or(0);
         wires.has_come(at_ms);
         self.asked = Some((at_ms, path, ask));
     }
@@ -191,6 +225,17 @@ impl Connection for Wire {
                 .replicas
                 .answer(self.relay, &path, ask.as_ref(), at_ms);
             self.introduction = wires.replicas.introduction;
+            if path == SUBSCRIPTION
+                && !self
+                    .answer
+                    .iter()
+                    .any(|it| matches!(it.1, Part::Refused(_)))
+            {
+                self.is_upgraded = self
+                    .answer
+                    .pop_back_if(|it| matches!(it.1, Part::End))
+                    .is_some();
+            }
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));
             let ahead_ms = wires.link.relays_ahead_ms.get(&self.relay).unwrap_or(&0);
             let date_ms = at_ms.saturating_add_signed(*ahead_ms) / 1000 * 1000;
@@ -199,6 +244,12 @@ impl Connection for Wire {
                 (self.answer).push_front((at_ms, Part::Overhead(HANDSHAKE_BYTES)));
                 (self.answer).push_front((at_ms, Part::Overhead(SYN_ACK_BYTES)));
             }
+        }
+        if self.is_upgraded {
+            let wake_ms = self
+                .front
+                .go_on(&mut wires.replicas, wires.now_ms, &mut self.answer);
+            wires.has_come(wake_ms);
         }
         while let Some((at_ms, part)) = self.answer.front_mut() {
             if !wires.has_come(*at_ms) {

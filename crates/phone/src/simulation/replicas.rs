@@ -12,7 +12,7 @@ use lantern_protocol::light::{
     Ask, Introduction, Key, Prepared, Query, Refused, Reply, Share, Ticket,
 };
 use lantern_protocol::page::CONTEXT_BYTES;
-use lantern_protocol::{Changes, Directories, RelayId};
+use lantern_protocol::{Changes, Directories, Identity, RelayId};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -28,8 +28,11 @@ const PARTNER_MS: u64 = 1200;
 pub struct Replicas {
     pub pages: Vec<Published>,
     pub directories: Directories,
+    pub identities: Vec<Identity>,
     /// Served in place of version 2, as by relays of a later release.
     pub later_file: Option<bytes::Bytes>,
+    /// How long before it is in force a version is known.
+    pub notice_ms: u64,
     pub periods: Vec<FaultPeriod>,
     pub rng: StdRng,
     /// The oldest page that honest replicas hold.
@@ -96,12 +99,12 @@ impl Replicas {
             .find(|period| period.relay == relay && period.during.contains(&at_ms))
     }
 
-    fn fault(&self, relay: RelayId, at_ms: u64) -> Option<Fault> {
+    pub fn fault(&self, relay: RelayId, at_ms: u64) -> Option<Fault> {
         self.period(relay, at_ms).map(|period| period.fault)
     }
 
     /// When the relay has the page.
-    fn arrival_ms(&self, relay: RelayId, page: u64) -> u64 {
+    pub fn arrival_ms(&self, relay: RelayId, page: u64) -> u64 {
         let Some(saved_ms) = self.pages.get(page as usize).map(|page| page.saved_ms) else {
             return u64::MAX;
         };
@@ -119,7 +122,7 @@ impl Replicas {
         })
     }
 
-    fn held(&self, relay: RelayId) -> Range<u64> {
+    pub fn held(&self, relay: RelayId) -> Range<u64> {
         let period = self.period(relay, self.at_ms);
         let long_ago_ms = period.map_or(self.at_ms, |period| period.during.start);
         let sure = self
@@ -135,12 +138,18 @@ impl Replicas {
         }
     }
 
+    pub fn latest_version(&self) -> u32 {
+        self.directories
+            .at_time(self.at_ms + self.notice_ms)
+            .version
+    }
+
     fn is_replica(&self, relay: RelayId) -> bool {
         self.directories.latest().replicas(SHARD).contains(&relay)
     }
 
     /// As the relay tells it.
-    fn claimed(&self, relay: RelayId) -> Range<u64> {
+    pub fn claimed(&self, relay: RelayId) -> Range<u64> {
         let held = self.held(relay);
         match self.fault(relay, self.at_ms) {
             Some(Fault::ClaimsPruning) => held.end.saturating_sub(1)..held.end,
@@ -260,6 +269,12 @@ impl Replicas {
         let catches_up = self.fault(relay, now_ms) == Some(Fault::CatchesUp);
         let busy = Err(Trouble::Busy(Duration::from_secs(1)));
         match words[..] {
+            ["buckets", _, "subscription"]
+                if self
+                    .directories
+                    .at_time(now_ms)
+                    .replicas(SHARD)
+                    .contains(&relay) => {}
             ["buckets", _, "feed", ..] if catches_up => return busy,
             ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
             ["directory", "2", ref query @ ..] if self.later_file.is_some() => {
@@ -270,6 +285,9 @@ impl Replicas {
                     file.ok_or(Trouble::Status(426))?,
                     Part::Bytes,
                 );
+            }
+            ["directory", version, ..] if number(version) > self.latest_version().into() => {
+                return Err(Trouble::Status(404));
             }
             ["directory", version, "changes", "1", "format", _] => {
                 let (directories, version) = (&self.directories, number(version) as u32);

@@ -273,7 +273,8 @@ fn no_page_is_fetched_twice_for_the_directories_that_a_phone_missed() {
                 .count(),
         )
     };
-    assert_eq!(fetched_with(15), (fetched_with(0).0, 15));
+    // The last is for a version that may have been announced.
+    assert_eq!(fetched_with(15), (fetched_with(0).0, 16));
 }
 
 #[test]

@@ -11,8 +11,8 @@ use lantern_notification::{
 };
 use lantern_protocol::light::Prepared;
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Identity,
-    OrganizerId, Page, PageNumber, RecordFormat, Round, Settings, Shard,
+    Bucket, Certificate, CertifiedPage, ChannelKey, Directories, Directory, Hash, Header, Identity,
+    OrganizerId, PaceFor, Page, PageNumber, Places, RecordFormat, Round, Settings, Shard,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -57,19 +57,42 @@ pub struct Sent {
     pub page: Option<usize>,
 }
 
+pub fn pace_for_light(settings: &mut Settings) {
+    settings.set_columns(RecordFormat::Revised, 204);
+    (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
+}
+
 impl World {
     pub fn new(seed: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
         Self::with_relays(6, seed, adjust)
     }
 
     pub fn with_relays(relays: u16, seed: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::with_organizers(relays, &[1], seed, adjust)
+    }
+
+    /// At the light pace, with a page every 4 s. Each organizer has so many channels.
+    pub fn light(seed: u64, channels: &[u16], adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::with_organizers(6, channels, seed, |settings| {
+            pace_for_light(settings);
+            adjust(settings);
+        })
+    }
+
+    /// Only the first sends alerts, and the member follows no other until [`Self::follow`].
+    pub fn with_organizers(
+        relays: u16,
+        lanes: &[u16],
+        seed: u64,
+        adjust: impl FnOnce(&mut Settings),
+    ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut settings = Settings::sized_for(relays, 1);
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 4);
         settings.set_columns(RecordFormat::Short, 224);
         adjust(&mut settings);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); relays.into()];
-        let local = founding::local(settings.clone(), &addresses, &[1], &mut rng).unwrap();
+        let local = founding::local(settings.clone(), &addresses, lanes, &mut rng).unwrap();
         let key = MemberKey::generate(&mut rng);
         let device = SigningKey::from_bytes(local.organizers[0].seed());
         let pair = Pair::from_shared_secret(
@@ -173,6 +196,19 @@ impl World {
         pair
     }
 
+    pub fn follow(&mut self, organizer: OrganizerId) {
+        let device = SigningKey::from_bytes(self.local.organizers[organizer.0 as usize].seed());
+        let (secret, member) = (self.rng.random(), *self.pair.member());
+        let pair = Pair::from_shared_secret(&secret, member, &device.verifying_key(), BEGINS_MS);
+        self.member.add_contact(organizer, pair);
+    }
+
+    /// The member's, under this version.
+    pub fn channel(&self, directory: &Directory, organizer: OrganizerId) -> Option<u16> {
+        let key = ChannelKey::of(&directory.federation, self.pair.member(), organizer);
+        directory.layout.as_ref()?.channel(organizer, key)
+    }
+
     pub fn send_content(&mut self, content: Content) -> AlertId {
         self.push([0, 0], content)
     }
@@ -221,11 +257,14 @@ impl World {
         (0..pages).for_each(|_| self.publish_altered(|_| {}));
     }
 
-    /// One page, whose opener changes its columns.
+    /// One page, whose opener changes its columns. At the light pace one that she makes zeros is absent.
     pub fn publish_altered(&mut self, alter: impl FnOnce(&mut [u8])) {
         let directory = self.directories.at(self.round).clone();
-        let mut body = self.columns(&directory.settings).to_vec();
+        let mut body = self.columns(&directory).to_vec();
         alter(&mut body);
+        let columns = body.chunks(directory.settings.column_bytes.into());
+        let absent = columns.map(|column| column.iter().all(|byte| *byte == 0));
+        let places = directory.layout.is_some().then(|| Places::new(0, absent));
         let page = Page {
             header: Header {
                 bucket: BUCKET,
@@ -236,11 +275,11 @@ impl World {
             },
             column_bytes: directory.settings.column_bytes,
             body: body.into(),
-            places: None,
+            places,
         };
         let saved_ms = directory.offer_time_ms(SHARD, self.round) + COMMIT_MS;
         self.pages.push(self.certify(page, saved_ms));
-        self.round = self.round.next();
+        self.round.0 += directory.settings.page_rounds();
     }
 
     pub fn certify(&self, page: Page, saved_ms: u64) -> Published {
@@ -269,12 +308,19 @@ impl World {
         self.local.directory.settings.round_start_ms(self.round)
     }
 
-    fn columns(&mut self, settings: &Settings) -> Bytes {
+    fn columns(&mut self, directory: &Directory) -> Bytes {
+        let (settings, channel) = (&directory.settings, self.channel(directory, ORGANIZER));
         let (number, time_ms) = (self.pages.len(), self.now_ms());
         let column_bytes = usize::from(settings.column_bytes);
         let mut body = vec![0; usize::from(settings.pace) * column_bytes];
         self.rng.fill_bytes(&mut body);
-        for column in body.chunks_mut(column_bytes).rev() {
+        let is_hers = |place| directory.layout.is_none() || Some(place) == channel.map(usize::from);
+        for (_, column) in body
+            .chunks_mut(column_bytes)
+            .enumerate()
+            .rev()
+            .filter(|it| is_hers(it.0))
+        {
             let Some(packed) = self.packer.pack(time_ms, &mut self.rng) else {
                 break;
             };

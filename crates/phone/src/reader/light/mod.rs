@@ -23,8 +23,9 @@ use rand::RngExt;
 
 use super::visit::Reading;
 use crate::chain::Cursor;
+use crate::consent::Way;
 use crate::error::Trouble;
-use crate::options::Light;
+use crate::options::{Light, Reads};
 use crate::report::Track;
 use crate::transport::{Head, Source};
 use dialling::{ANSWER_MS, Dialling};
@@ -79,6 +80,17 @@ impl Reading {
         }
     }
 
+    /// Digests exist only at the whole pace. The keeper's cursor is at the first page that a fetch covers.
+    pub(super) fn give_up_digests(&mut self, progress: &Progress) {
+        self.reads = (self.reads.dozes_for()).map_or(Reads::Stream, |every| Reads::Doze { every });
+        if let Some(first) = progress.reach[Track::InOrder as usize].first() {
+            self.cursor = Some(Cursor::starting_at(PageNumber(
+                first.saturating_sub(LOOKBACK_PAGES),
+            )));
+        }
+        self.connections.hang_up(None);
+    }
+
     /// `Ok` means that any failure has been dealt with.
     async fn read_light(&mut self, light: Light, progress: &mut Progress) -> Result<(), Trouble> {
         let head = self.find_start(light, progress).await?;
@@ -110,7 +122,10 @@ impl Reading {
         progress: &mut Progress,
         pairing: &mut Pairing,
     ) -> Result<Vec<(Source, Trouble)>, Trouble> {
-        while self.now_ms() < pairing.ends_ms && !self.clock.has_new_network.get() {
+        while self.now_ms() < pairing.ends_ms
+            && !self.clock.has_new_network.get()
+            && (self.newest).is_none_or(|it| self.way(it.directory) == Some(Way::Whole))
+        {
             let mut plan = self.plan(light, head, progress);
             let (reach, began_ms) = (&mut progress.reach[plan.track as usize], self.now_ms());
             progress.step_pages = (plan.pages / 2).max(MAX_RUN_PAGES);

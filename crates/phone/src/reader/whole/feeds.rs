@@ -9,14 +9,14 @@ use lantern_protocol::Round;
 use lantern_protocol::feed::{self, MAX_NEWEST};
 use rand::RngExt;
 
-use super::backoff::Backoff;
 use super::feed::Feed;
-use super::held::Held;
-use super::timeouts::{Timeouts, says_full};
+use super::timeouts::Timeouts;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::options::Reads;
-use crate::reader::connections::timed_out;
+use crate::reader::backoff::Backoff;
+use crate::reader::connections::{says_full, timed_out};
+use crate::reader::held::Held;
 use crate::reader::order::Listed;
 use crate::reader::visit::Reading;
 use crate::transport::Source;
@@ -56,6 +56,8 @@ pub(super) struct Feeds {
     pub must_move: bool,
     /// Every second dial is to a replica, since only they may be left.
     pub seeks_replica: bool,
+    /// Earlier pages may not be read whole, so a feed is asked for none.
+    pub wants_only_new: bool,
     was_last_a_replica: bool,
     has_had_answer: bool,
     /// Whether a new page has come since the phone woke.
@@ -74,6 +76,7 @@ impl Feeds {
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
             seeks_replica: false,
+            wants_only_new: false,
             was_last_a_replica: false,
             has_had_answer: false,
             has_read: false,
@@ -331,6 +334,13 @@ impl Feeds {
     }
 
     fn request(&self, reading: &Reading, held: &Held) -> feed::Request {
+        if self.wants_only_new {
+            return feed::Request {
+                from: None,
+                newest: 1,
+                back: 0..0,
+            };
+        }
         let (settings, top) = (reading.settings(), held.top(reading));
         let round = (reading.newest.map(|page| page.round.next())).or(reading
             .anchor

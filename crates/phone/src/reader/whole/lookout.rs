@@ -9,10 +9,10 @@ use lantern_protocol::SignedDirectory;
 use rand::seq::IteratorRandom;
 
 use super::LOOKS;
-use super::backoff::Backoff;
 use super::feeds::Feeds;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
+use crate::reader::backoff::Backoff;
 use crate::reader::visit::{LATER_FORMAT, Reading};
 use crate::transport::{Request, Source};
 

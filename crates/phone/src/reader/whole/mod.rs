@@ -5,21 +5,16 @@
 //! | Part | Asks | When |
 //! | --- | --- | --- |
 //! | [`feeds`] | Any relay, for new pages and the recent backlog | Always |
-//! | [`pull`] | A replica, for the rest of the backlog | No feed owes it |
+//! | [`super::pull`] | A replica, for the rest of the backlog | No feed owes it |
 //! | [`search`] | A replica, for pages that an earlier release has read | The phone has every other page |
-//! | [`watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [`vouched`] that there is none |
+//! | [`super::watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [vouched](super::vouched) that there is none |
 //! | [`lookout`] | A relay that answers, whether there is a newer directory | The replicas have not explained that, or it has lasted a minute |
 
-mod backoff;
 mod feed;
 mod feeds;
-mod held;
 mod lookout;
-mod pull;
 mod search;
 mod timeouts;
-mod vouched;
-mod watch;
 
 use std::ops::Range;
 use std::task::Poll;
@@ -28,20 +23,23 @@ use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES, Signal};
 use lantern_protocol::{CertifiedPage, Round};
 use rand::RngExt;
 
+use super::backlog::Mixed;
+use super::backoff::Backoff;
+use super::held::Held;
 use super::opinions::RECHECK_MS;
+use super::paces::Hint;
+use super::pull::{Backlog, Pull};
 use super::visit::Reading;
+use super::vouched::Vouched;
+use super::watch::Watch;
+use crate::consent::Way;
 use crate::error::Trouble;
 use crate::options::Reads;
 use crate::transport::{Fed, Source};
-use backoff::Backoff;
 use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
-pub(super) use held::Held;
 use lookout::Lookout;
-use pull::{Backlog, Pull};
 use search::Search;
-use vouched::Vouched;
-use watch::Watch;
 
 /// What a phone that has just woken gives its first answer. It may be one of a great many.
 const WAKING_MS: u64 = 5000;
@@ -76,6 +74,8 @@ struct Whole<'a> {
     grace_ms: u64,
     /// A source whose answers suggest that the shard was repaired or has moved.
     suggests_directory: Option<Source>,
+    /// The version of a page that came, and is not to be read whole.
+    refused: Option<Hint>,
     looks: Backoff,
     renewals: Backoff,
     /// Drawn from [`WITHHELD_MS`].
@@ -84,8 +84,8 @@ struct Whole<'a> {
     starved_ms: Option<u64>,
 }
 
-/// Returns after a repair, a change of network, or a dozing phone's sleep.
-pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
+/// Returns after a repair, a change of network or a dozing phone's sleep, or when new pages are no longer to be read whole.
+pub(super) async fn read(reading: &mut Reading, held: &mut Held, mixed: &mut Mixed) {
     let mut whole = Whole {
         feeds: Feeds::new(reading),
         held,
@@ -97,6 +97,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
         lookout: Lookout::new(),
         grace_ms: reading.now_ms() + WAKING_MS,
         suggests_directory: None,
+        refused: None,
         looks: LOOKS,
         renewals: RENEWALS,
         withheld_ms: reading.rng.random_range(WITHHELD_MS),
@@ -104,11 +105,20 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
     };
     reading.list_sources();
     while reading.heed_repair().is_ok() && !reading.clock.has_new_network.get() {
-        // A pass that has waited or asked may have missed some news.
-        let activity =
-            |reading: &Reading| (reading.clock.steps.get(), reading.connections.requests);
-        let before = activity(reading);
+        let before = reading.activity();
         whole.take_pages(reading).await;
+        if let Some(hint) = whole.refused.take()
+            && !mixed.paces.hint_newest(reading, hint)
+        {
+            reading.blame(hint.source, Trouble::Stale);
+        }
+        let is_mixed = mixed.paces.is_mixed(reading, whole.held);
+        if is_mixed {
+            Box::pin(mixed.listen(reading, whole.held)).await;
+            if reading.way(mixed.paces.of_newest(reading)) != Some(Way::Whole) {
+                return;
+            }
+        }
         if reading.opinions.is_some() && Box::pin(reading.hear_opinions()).await {
             reading.announce(whole.held.top(reading));
             // It has seen the page that it asked about.
@@ -122,15 +132,20 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held) {
             && let Reads::Doze { every } = reading.reads
         {
             drop(whole);
+            mixed.hang_up();
             reading.connections.hang_up(None);
             return reading.await_push((every.as_millis() as u64).max(1)).await;
         }
         whole.look_for_directory(reading).await;
+        whole.feeds.wants_only_new = is_mixed;
         whole.seek_new_pages(reading);
-        whole.seek_backlog(reading);
-        whole.seek_at_cursor(reading);
+        if !is_mixed {
+            whole.seek_backlog(reading);
+            whole.seek_at_cursor(reading);
+        }
+        mixed.stand_by(reading, whole.held, is_mixed);
         reading.connections.close_old_spares();
-        if activity(reading) == before {
+        if reading.activity() == before {
             reading.clock.next_step().await;
         }
     }
@@ -244,7 +259,12 @@ impl Whole<'_> {
             };
             match outcome {
                 Ok(()) => {}
-                Err(Trouble::NeedsDirectory(_)) => return None,
+                Err(Trouble::NeedsDirectory(version)) => {
+                    reading.source = feed.source;
+                    drop(feed);
+                    Box::pin(self.note_refusal(reading, version)).await;
+                    return None;
+                }
                 Err(trouble) => {
                     if matches!(trouble, Trouble::Status(400 | 404) | Trouble::Forked) {
                         self.suggests_directory = Some(feed.source);
@@ -255,6 +275,16 @@ impl Whole<'_> {
             }
         }
         Some(feed)
+    }
+
+    /// For a page that was broken off, or whose version has repaired the shard.
+    async fn note_refusal(&mut self, reading: &mut Reading, version: u32) {
+        let source = reading.source;
+        match reading.fetch_directories(version).await {
+            Ok(()) if reading.way(version) == Some(Way::Whole) => {}
+            Ok(()) => self.refused = Some(Hint { version, source }),
+            Err(trouble) => reading.blame(source, trouble),
+        }
     }
 
     async fn take_page(

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use lantern_protocol::Header;
 
-use super::backoff::Backoff;
-use super::held::Batch;
-use super::pull::{Backlog, Pull};
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
+use crate::reader::backoff::Backoff;
+use crate::reader::held::Batch;
+use crate::reader::pull::{Backlog, Pull};
 use crate::reader::visit::Reading;
 use crate::report::Report;
 use crate::transport::Source;

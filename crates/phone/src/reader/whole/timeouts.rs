@@ -4,16 +4,8 @@
 //! own link is, phones that keep changing add that to the load and gain nothing. One slow relay looks
 //! the same either way, so the phone takes it for the network only at the third in a row.
 
-use std::io::ErrorKind;
-use std::time::Duration;
-
 use lantern_protocol::Settings;
 
-use crate::buffered::BufferedConnection;
-use crate::error::Trouble;
-
-/// A relay that is only catching up asks for a shorter wait.
-const FULL_RETRY: Duration = Duration::from_secs(5);
 const SUSPECTS: u32 = 2;
 /// How long after a page was due the phone acts, whatever the ticks say. One lost round is less.
 const LATE_MS: u64 = 4000;
@@ -106,17 +98,5 @@ impl Timeouts {
             true => MORE_SILENCE_MS,
             false => self.lag_ms.min(MORE_SILENCE_MS),
         }
-    }
-}
-
-/// Whether a connection that has had no answer was turned away by a relay that is out of connections.
-/// One that has no room even to say so takes the connection and closes it.
-pub(super) fn says_full(connection: &BufferedConnection, trouble: &Trouble) -> bool {
-    match trouble {
-        Trouble::Busy(wait) => *wait >= FULL_RETRY,
-        Trouble::Unreachable(error) => {
-            connection.heard_ms > 0 && error.kind() != ErrorKind::TimedOut
-        }
-        _ => false,
     }
 }

@@ -11,11 +11,10 @@ use rand::RngExt;
 use serde::Deserialize;
 
 use super::backoff::Backoff;
-use super::timeouts::says_full;
+use super::connections::{says_full, timed_out};
+use super::visit::Reading;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::reader::connections::timed_out;
-use crate::reader::visit::Reading;
 use crate::transport::{Head, Source};
 
 const ASK_EVERY_MS: Range<u64> = 1500..2500;
@@ -131,17 +130,18 @@ impl Watch {
         }
     }
 
+    /// Whether a replica says that it has page `top`.
+    pub fn is_ahead(&self, reading: &Reading, top: u64) -> bool {
+        self.witnesses.iter().any(|it| it.is_ahead(reading, top))
+    }
+
     /// A replica that says it has page `top`, with its idle connection.
     pub fn take_ahead(
         &mut self,
         reading: &Reading,
         top: u64,
     ) -> Option<(Source, BufferedConnection)> {
-        let is_ahead = |it: &Witness| {
-            it.ask_ms.is_some()
-                && it.said.is_some_and(|said| said.next > top)
-                && reading.clock.has_come(it.heeded_ms)
-        };
+        let is_ahead = |it: &Witness| it.ask_ms.is_some() && it.is_ahead(reading, top);
         let witness = self
             .witnesses
             .remove(self.witnesses.iter().position(is_ahead)?);
@@ -195,6 +195,10 @@ impl Witness {
         }
         self.ask_ms = Some(now_ms + reading.rng.random_range(ASK_EVERY_MS));
         Ok(())
+    }
+
+    fn is_ahead(&self, reading: &Reading, top: u64) -> bool {
+        self.said.is_some_and(|said| said.next > top) && reading.clock.has_come(self.heeded_ms)
     }
 
     fn counts(&self, reading: &Reading) -> bool {

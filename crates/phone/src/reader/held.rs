@@ -6,9 +6,9 @@ use std::ops::Range;
 use lantern_protocol::Header;
 
 use super::pull::Backlog;
+use super::visit::Reading;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
-use crate::reader::visit::Reading;
 use crate::report::Report;
 use crate::transport::Source;
 
@@ -20,33 +20,42 @@ const BATCH_EVERY_MS: u64 = 100;
 /// At the default pace, as many as a relay puts in one answer.
 pub(super) const BATCH_PAGES: u64 = 56;
 
+/// A page that came by subscription has few columns, so this many count as one.
+const PARTS_OF_A_PAGE: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct Batch {
     ends_ms: u64,
-    pages: u64,
+    parts: u64,
 }
 
 impl Batch {
     /// Whether the present batch has room for one more frame.
     pub fn has_room(&mut self, reading: &Reading) -> bool {
         if reading.now_ms() >= self.ends_ms {
-            (self.ends_ms, self.pages) = (reading.now_ms() + BATCH_EVERY_MS, 0);
+            (self.ends_ms, self.parts) = (reading.now_ms() + BATCH_EVERY_MS, 0);
         }
-        self.pages < BATCH_PAGES || reading.clock.has_come(self.ends_ms)
+        self.parts < BATCH_PAGES * PARTS_OF_A_PAGE || reading.clock.has_come(self.ends_ms)
     }
 
     pub fn count_frame(&mut self) {
-        self.pages += 1;
+        self.parts += PARTS_OF_A_PAGE;
+    }
+
+    pub fn count(&mut self, page: &VerifiedPage) {
+        self.parts += page.whole().map_or(1, |_| PARTS_OF_A_PAGE);
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Held {
+pub(super) struct Held {
     /// Past the cursor. The keeper has previewed them, and gets them again in order.
     pages: BTreeMap<u64, (Source, VerifiedPage)>,
     pub(super) batch: Batch,
     /// A certified page did not extend the cursor. Until one does, pages are read only in order.
     pub(super) is_contradicted: bool,
+    /// The version that the page before the cursor names.
+    pub(super) passed: Option<u32>,
 }
 
 impl Held {
@@ -67,6 +76,16 @@ impl Held {
         gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
+    /// The nearest that it has before `page`.
+    pub(super) fn before(&self, page: u64) -> Option<Header> {
+        Some(*self.pages.range(..page).next_back()?.1.1.header())
+    }
+
+    /// The nearest that it has from `page` on.
+    pub(super) fn from(&self, page: u64) -> Option<Header> {
+        Some(*self.pages.range(page..).next()?.1.1.header())
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }
@@ -78,7 +97,7 @@ impl Held {
             && self.batch.has_room(reading)
             && let Some((_, (source, page))) = self.pages.pop_first()
         {
-            self.batch.count_frame();
+            self.batch.count(&page);
             (self.add(reading, source, page)).map_err(|trouble| (source, trouble))?;
         }
         Ok(())
@@ -92,7 +111,7 @@ impl Held {
         self.is_contradicted = extended.is_err();
         match extended {
             Ok(()) => {
-                reading.cursor = Some(cursor);
+                (reading.cursor, self.passed) = (Some(cursor), Some(page.header().directory));
                 if page.header().number.0 >= reading.needed_from {
                     reading.report(Report::Pages(vec![page]));
                 }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use lantern_protocol::Word;
 
-use crate::reader::visit::Reading;
+use super::visit::Reading;
 
 /// Two ticks' worth from the largest shard.
 const MAX_WORDS: usize = 14;

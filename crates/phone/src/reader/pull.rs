@@ -9,12 +9,12 @@ use std::task::Poll;
 use lantern_protocol::Header;
 use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 
+use super::connections::timed_out;
 use super::held::{BATCH_PAGES, Batch};
+use super::visit::Reading;
 use crate::buffered::BufferedConnection;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
-use crate::reader::connections::timed_out;
-use crate::reader::visit::Reading;
 use crate::transport::{Head, Source};
 
 /// For a first sign of life, which never waits for the uplink.
@@ -100,6 +100,18 @@ impl Pull {
 
     pub fn is_idle(&self) -> bool {
         (self.open.as_ref()).is_none_or(|open| matches!(open.asked, Asked::Nothing))
+    }
+
+    /// The page that it waits for.
+    pub fn next_page(&self) -> Option<u64> {
+        match self.open.as_ref()?.asked {
+            Asked::Pages {
+                next,
+                is_edge: false,
+                ..
+            } => Some(next),
+            _ => None,
+        }
     }
 
     pub fn hang_up(&mut self) {
@@ -195,6 +207,15 @@ impl Pull {
         let recent = top.saturating_sub(RECENT_PAGES);
         // Every relay keeps the recent pages, but may have been started since.
         let needs_replica = all.start < recent + FIRST_RUN_PAGES && recent > 0;
+        self.ask_best(reading, all, needs_replica);
+    }
+
+    /// Asks a replica for the first of `pages`.
+    pub fn ask_replica(&mut self, reading: &mut Reading, pages: Range<u64>) {
+        self.ask_best(reading, run_from(reading, pages), true);
+    }
+
+    fn ask_best(&mut self, reading: &mut Reading, all: Range<u64>, needs_replica: bool) {
         let replicas = reading.replicas();
         let kept = (self.open.take()).filter(|it| !needs_replica || replicas.contains(&it.source));
         let best = (reading.order).best(reading.now_ms(), |it| it.is_replica || !needs_replica);
@@ -240,7 +261,10 @@ impl Pull {
                 return Ok(());
             }
             let page = match open.connection.page(now_ms)? {
-                Poll::Pending => return self.check_time(open, reading),
+                Poll::Pending => {
+                    reading.admit_begun(&open.connection)?;
+                    return self.check_time(open, reading);
+                }
                 Poll::Ready(Some(page))
                     if page.page.header.number.0 == *next && *next < all.end =>
                 {

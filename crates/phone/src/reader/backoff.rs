@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use crate::reader::visit::Reading;
+use super::visit::Reading;
 
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {

@@ -1,0 +1,125 @@
+//! Which version of the directory a page names, and so how it is read, before the phone has it.
+//!
+//! Verified pages and the clock give a guess, and a relay that is asked in the wrong way corrects it.
+//! Its word is never more than a hint: a page counts only once it is verified under the version that it names.
+
+use std::collections::BTreeMap;
+
+use lantern_protocol::feed::RECENT_PAGES;
+use lantern_protocol::{Header, LayoutId, Round};
+
+use super::held::Held;
+use super::visit::Reading;
+use crate::consent::Way;
+use crate::transport::Source;
+
+/// The pages that a run reads before its cursor are seldom older than this.
+const LOOKBACK_MS: u64 = 86_400_000;
+/// What a clock that is trusted may be slow by.
+const EARLY_MS: u64 = 5000;
+
+/// A relay's word that a page names this version.
+#[derive(Clone, Copy)]
+pub(super) struct Hint {
+    pub version: u32,
+    pub source: Source,
+}
+
+pub(super) struct Paces {
+    /// The oldest that a page from the cursor on is thought to name, until one has passed.
+    oldest: u32,
+    /// About the newest page, with the newest that had been verified by then.
+    newest: Option<(Hint, Option<Header>)>,
+    /// About pages of the backlog.
+    hints: BTreeMap<u64, Hint>,
+}
+
+impl Paces {
+    pub fn new(reading: &Reading) -> Self {
+        let since_ms = began_ms(reading).saturating_sub(LOOKBACK_MS);
+        Self {
+            oldest: reading.directories.at_time(since_ms).version,
+            newest: None,
+            hints: BTreeMap::new(),
+        }
+    }
+
+    /// That of the next new page.
+    pub fn of_newest(&self, reading: &Reading) -> u32 {
+        let hint = (self.newest)
+            .filter(|(it, then)| *then == reading.newest && may_be_newest(reading, it.version));
+        let named = (hint.map(|(it, _)| it.version)).or(reading.newest.map(|it| it.directory));
+        let by_clock = reading.directories.at_time(reading.federation_ms()).version;
+        match named {
+            Some(version) if reading.way(version).is_some() => version,
+            // A phone that reads nothing has no pages to tell it of the next change.
+            _ => by_clock.max(named.unwrap_or(0)),
+        }
+    }
+
+    /// Returns false for a hint that cannot be true, and for a source's second with no page between.
+    pub fn hint_newest(&mut self, reading: &Reading, hint: Hint) -> bool {
+        let is_second = (self.newest).is_some_and(|(it, then)| {
+            it.source == hint.source && then == reading.newest && it.version != hint.version
+        });
+        let is_taken = !is_second && may_be_newest(reading, hint.version);
+        self.newest = is_taken.then_some((hint, reading.newest));
+        is_taken && self.of_newest(reading) == hint.version
+    }
+
+    /// That of a page which the phone lacks.
+    pub fn of_page(&self, reading: &Reading, held: &Held, page: u64) -> u32 {
+        let hint = self
+            .hints
+            .range(reading.next().min(page)..=page)
+            .next_back();
+        let hint = hint.map(|(page, it)| (*page, it.version));
+        let before = held.before(page).map(|it| (it.number.0, it.directory));
+        match (hint.max(before), held.from(page)) {
+            (Some((number, version)), _) if number == page => version,
+            (_, Some(after))
+                if page + RECENT_PAGES >= held.top(reading) && page > reading.next() =>
+            {
+                after.directory
+            }
+            (Some((_, version)), _) => version,
+            (None, _) => (held.passed)
+                .unwrap_or_else(|| reading.directories.at_time(began_ms(reading)).version),
+        }
+    }
+
+    /// An earlier hint about that page led here. Returns its source if they disagree, since one has lied.
+    pub fn hint_page(&mut self, reading: &Reading, page: u64, hint: Hint) -> Option<Source> {
+        self.hints.retain(|page, _| *page >= reading.next());
+        self.oldest = self.oldest.min(hint.version);
+        let earlier = self.hints.insert(page, hint)?;
+        (layout(reading, earlier.version) != layout(reading, hint.version))
+            .then_some(earlier.source)
+    }
+
+    /// Whether some page from the cursor up to the newest may be one that is not read whole.
+    pub fn is_mixed(&self, reading: &Reading, held: &Held) -> bool {
+        (held.passed.unwrap_or(self.oldest)..=self.of_newest(reading))
+            .any(|version| reading.way(version) != Some(Way::Whole))
+    }
+}
+
+pub(super) fn layout(reading: &Reading, version: u32) -> Option<LayoutId> {
+    reading.directories.version(version)?.layout_id()
+}
+
+fn may_be_newest(reading: &Reading, version: u32) -> bool {
+    let has_begun =
+        |round| reading.settings().round_start_ms(round) <= reading.federation_ms() + EARLY_MS;
+    reading.newest.is_none_or(|it| it.directory <= version)
+        && (reading.directories.version(version))
+            .is_some_and(|it| !reading.trusts_clock || has_begun(it.activation))
+}
+
+/// About when the page at the run's first cursor was published.
+fn began_ms(reading: &Reading) -> u64 {
+    match reading.anchor.filter(|it| it.round > Round(0)) {
+        Some(cursor) => reading.settings().round_start_ms(cursor.round),
+        None => reading.created_ms,
+    }
+}

@@ -1,0 +1,322 @@
+//! One sharing in use: checking its answers, and judging whether it still serves.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lantern_protocol::SignedDirectory;
+use lantern_subscription::frames::{self, MAX_RUN_PAGES, Reply, Run, SILENT_WITHIN_MS};
+
+use super::asking::Asking;
+use super::doubts::Plan;
+use super::leg::{Following, Leg, Sum, Wants};
+use super::relays::{Claim, Claimant, Draw, Relays};
+use super::sums::Sums;
+use crate::error::Trouble;
+use crate::reader::connections::timed_out;
+use crate::reader::paces::Hint;
+use crate::reader::visit::Reading;
+use crate::report::Report;
+
+/// An honest front may say nothing for this long after a page, while it waits for a partner.
+const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
+/// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
+/// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
+const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 8000, 30_000, 120_000];
+/// Before the phone asks again for what stopped short.
+const AGAIN_MS: u64 = 400;
+
+/// What an attempt is for.
+pub(super) struct Purpose {
+    /// Among the phone's subscriptions.
+    pub index: usize,
+    /// A version with its layout.
+    pub layout: SignedDirectory,
+    pub wants: Wants,
+    pub draw: Draw,
+    /// Sharings in a row that were too slow with new pages, and with the backlog.
+    pub strikes: [usize; 2],
+}
+
+pub(super) struct Attempt {
+    pub plan: Plan,
+    pub asking: Asking,
+    /// One to the front, or one to each replica.
+    pub legs: Vec<Leg>,
+    /// The phone no longer counts on it, but takes its answers until another has given one.
+    pub is_spent: bool,
+    /// Nothing more is asked or checked under it.
+    pub is_over: bool,
+    sums: Sums,
+    /// The page after the last that it pushed, while it goes on from there.
+    pushes: Option<u64>,
+    /// Since when it has owed new pages, and the backlog.
+    owed_ms: [Option<u64>; 2],
+    /// Pages of the backlog since that wait last began afresh.
+    fetched: usize,
+}
+
+impl Attempt {
+    pub fn new(plan: Plan, asking: Asking, legs: Vec<Leg>) -> Self {
+        Self {
+            plan,
+            asking,
+            legs,
+            is_spent: false,
+            is_over: false,
+            sums: Sums::default(),
+            pushes: None,
+            owed_ms: [None; 2],
+            fetched: 0,
+        }
+    }
+
+    pub fn end(self, relays: &mut Relays) {
+        for leg in self.legs {
+            (relays.lines.open.get_mut(&leg.line).into_iter())
+                .for_each(|line| line.end_sharing(leg.sharing));
+        }
+    }
+
+    /// Asks for what is wanted, and gives up on what has taken too long.
+    pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, purpose: &mut Purpose) {
+        let (wants, now_ms) = (&purpose.wants, reading.now_ms());
+        let (mut owes_new, mut silent) = (false, Vec::new());
+        for leg in &mut self.legs {
+            let Some(line) = relays.lines.open.get_mut(&leg.line) else {
+                self.is_over = true;
+                return;
+            };
+            leg.ask(reading, line, wants);
+            owes_new |=
+                wants.follows && (leg.following != Following::Yes || line.next > wants.next);
+            let silent_ms =
+                line.connection.heard_ms + purpose.layout.settings.page_gap_ms() + SILENCE_MS;
+            if !self.is_spent
+                && leg.following == Following::Yes
+                && reading.clock.has_come(silent_ms)
+            {
+                silent.push(leg.line.source());
+            }
+        }
+        self.pushes.take_if(|_| !wants.follows);
+        self.is_spent |= !silent.is_empty() || self.asking.is_due_for_renewal(reading);
+        (silent.into_iter()).for_each(|source| reading.blame(source, timed_out()));
+        for (kind, owes) in [owes_new, !wants.fetches.is_empty()]
+            .into_iter()
+            .enumerate()
+        {
+            self.owed_ms[kind] = owes.then(|| self.owed_ms[kind].unwrap_or(now_ms));
+            let patience_ms = patience_ms(purpose.strikes[kind]);
+            if !self.is_spent
+                && self.owed_ms[kind].is_some_and(|ms| reading.clock.has_come(ms + patience_ms))
+            {
+                purpose.strikes[kind] += 1;
+                self.give_up(reading);
+            }
+        }
+    }
+
+    /// For when another replica says that it has a page which this one owes.
+    pub fn lags(&mut self, reading: &mut Reading, purpose: &mut Purpose) {
+        if !self.is_spent
+            && (reading.clock).has_come(self.asking.began_ms + patience_ms(purpose.strikes[0]))
+        {
+            purpose.strikes[0] += 1;
+            self.give_up(reading);
+        }
+    }
+
+    fn give_up(&mut self, reading: &mut Reading) {
+        self.is_spent = true;
+        let lacking = (self.legs.iter().enumerate()).filter(|(leg, _)| self.sums.lacks(*leg));
+        lacking.for_each(|(_, leg)| reading.blame(leg.line.source(), Trouble::Stale));
+    }
+
+    /// Returns whether a page has passed the check. An error is the line's.
+    pub fn hear(
+        &mut self,
+        (reading, relays, purpose): (&mut Reading, &mut Relays, &mut Purpose),
+        leg: usize,
+        reply: Reply,
+    ) -> Result<bool, Trouble> {
+        let own = &mut self.legs[leg];
+        match reply {
+            Reply::Run(run) => return self.take_run((reading, relays, purpose), leg, run),
+            Reply::Next { answer, .. } => {
+                let run = own.run_of(answer)?;
+                return self.take_run((reading, relays, purpose), leg, run);
+            }
+            Reply::Following { .. } if own.following == Following::Asked => {
+                own.following = Following::Yes
+            }
+            Reply::Fetched { answered, .. } => {
+                let ended = own.fetches.extract_if(.., |it| it.start == answered.start);
+                if ended.last().is_some_and(|asked| asked != answered) {
+                    own.fetch_ms = own.fetch_ms.max(reading.now_ms() + AGAIN_MS);
+                }
+            }
+            Reply::Trouble {
+                relay,
+                fetch,
+                trouble,
+                ..
+            } => {
+                let claimant = Claimant {
+                    front: own.line.0,
+                    relay,
+                };
+                if relay != claimant.front
+                    && !(self.plan.front.is_some() && self.asking.has_given_share(relay))
+                {
+                    return Err(Trouble::Malformed);
+                }
+                self.meet((reading, relays, purpose), (leg, claimant), fetch, trouble);
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn take_run(
+        &mut self,
+        (reading, relays, purpose): (&mut Reading, &mut Relays, &mut Purpose),
+        leg: usize,
+        run: Run,
+    ) -> Result<bool, Trouble> {
+        let (source, mut has_passed) = (self.legs[leg].line.source(), false);
+        for sum in self.legs[leg].sums(reading, &purpose.layout, run)? {
+            let checked = match self.sums.add((leg, self.legs.len()), sum, reading.now_ms()) {
+                Ok(None) => continue,
+                Ok(Some(sum)) => self.asking.open(&sum).map(|part| (sum, part)),
+                Err(_) => None,
+            };
+            let Some((sum, part)) = checked else {
+                // Each verdict tests a guess at the check's secret, so there is no second.
+                self.is_over = true;
+                relays
+                    .doubts
+                    .failed_check(self.plan.team.clone(), reading.now_ms());
+                reading.report(Report::Left(source, Trouble::WrongColumn));
+                return Ok(false);
+            };
+            self.note_page(reading, purpose, &sum);
+            relays.parts.push((purpose.index, source, part));
+            has_passed = true;
+        }
+        Ok(has_passed)
+    }
+
+    fn note_page(&mut self, reading: &mut Reading, purpose: &mut Purpose, sum: &Sum) {
+        let (wants, number) = (&mut purpose.wants, sum.header.number.0);
+        if sum.is_pushed {
+            // A front that skips new pages has made backlog of them, for which it gets longer.
+            if !self.is_spent
+                && self
+                    .pushes
+                    .is_some_and(|next| number > next.max(wants.next))
+            {
+                self.give_up(reading);
+            }
+            if self.pushes <= Some(number) {
+                (self.pushes, self.owed_ms[0]) = (Some(number + 1), None);
+            }
+            wants.next = wants.next.max(number + 1);
+        }
+        if let Some(pages) = wants.fetches.iter_mut().find(|it| it.start == number) {
+            (pages.start, self.fetched) = (number + 1, self.fetched + 1);
+            // One page now and then must not hold the phone.
+            if pages.is_empty() || self.fetched >= MAX_RUN_PAGES {
+                (self.fetched, self.owed_ms[1]) = (0, None);
+                wants.fetches.retain(|it| !it.is_empty());
+            }
+        }
+    }
+
+    fn meet(
+        &mut self,
+        (reading, relays, purpose): (&mut Reading, &mut Relays, &mut Purpose),
+        (leg, claimant): (usize, Claimant),
+        fetch: Option<u64>,
+        trouble: frames::Trouble,
+    ) {
+        use frames::Trouble::{Expired, Full, OtherLayout, Pruned};
+        let (leg, wants, now_ms) = (&mut self.legs[leg], &mut purpose.wants, reading.now_ms());
+        let (source, is_own) = (leg.line.source(), claimant.relay == claimant.front);
+        let asked =
+            (leg.fetches.iter().find(|it| Some(it.start) == fetch)).map_or(0..0, Clone::clone);
+        let hint = |version| Hint { version, source };
+        let was_pushing = fetch.is_none() && self.pushes.take().is_some();
+        if fetch.is_none() {
+            (leg.following, leg.follow_ms) = (Following::No, now_ms + AGAIN_MS);
+        }
+        match trouble {
+            OtherLayout { page, directory } if is_own && asked.contains(&page) => {
+                wants.fetches.retain(|it| !it.contains(&page));
+                relays.claims.push(Claim::Page(page, hint(directory)));
+            }
+            Pruned { first } if fetch.is_some() && first > asked.start => {
+                wants.fetches.retain(|it| it.start >= first);
+                relays.claims.push(Claim::Pruned(first, claimant));
+            }
+            // That may be one of the pages before the newest, which the backlog then brings.
+            OtherLayout { .. } if is_own && fetch.is_none() && !was_pushing && leg.newest > 1 => {
+                (leg.newest, leg.follow_ms) = (1, 0)
+            }
+            OtherLayout { directory, .. } if is_own && fetch.is_none() => {
+                relays
+                    .claims
+                    .extend(wants.follows.then_some(Claim::Newest(hint(directory))));
+            }
+            _ if !is_own => self.replace(reading, relays, purpose, claimant),
+            Full { wait_ms } if fetch.is_some() => leg.fetch_ms = now_ms + u64::from(wait_ms),
+            _ if !trouble.ends_sharing(fetch.is_none()) => {}
+            _ => {
+                self.is_over = true;
+                relays.doubts_clock |= trouble == Expired;
+                match trouble {
+                    Full { wait_ms } => {
+                        reading.blame(source, Trouble::Busy(Duration::from_millis(wait_ms.into())))
+                    }
+                    // A sharing that has served is ended for good reasons too, as when the replicas change.
+                    _ if was_pushing && now_ms > self.asking.began_ms + PATIENCE_MS[3] => {}
+                    _ => reading.blame(source, Trouble::Refused(trouble)),
+                }
+            }
+        }
+    }
+
+    /// Seals a partner's seed to another, if one is left whose cooperative has had no share.
+    fn replace(
+        &mut self,
+        reading: &mut Reading,
+        relays: &mut Relays,
+        purpose: &Purpose,
+        claimant: Claimant,
+    ) {
+        let (Claimant { front, relay: old }, now_ms) = (claimant, reading.now_ms());
+        if !self.plan.team.contains(&old) {
+            return;
+        }
+        relays.doubts.not_heard(front, old, now_ms);
+        let replicas = relays.candidates(reading, purpose.index, purpose.draw);
+        let (stand_ins, leg) = (
+            relays.doubts.stand_ins(&replicas, front, now_ms),
+            &mut self.legs[0],
+        );
+        let line = relays.lines.open.get_mut(&leg.line);
+        match line.and_then(|line| {
+            self.asking
+                .replace(reading, (line, leg.sharing), old, &stand_ins)
+        }) {
+            Some(new) => {
+                self.plan.team = &self.plan.team ^ &BTreeSet::from([old, new]);
+                (leg.follow_ms, self.owed_ms) = (0, [None; 2]);
+            }
+            None => self.is_spent = true,
+        }
+    }
+}
+
+fn patience_ms(strikes: usize) -> u64 {
+    PATIENCE_MS[strikes.min(PATIENCE_MS.len() - 1)]
+}

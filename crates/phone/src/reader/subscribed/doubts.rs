@@ -1,0 +1,214 @@
+//! What has gone wrong with which replicas, and so whom to ask next.
+//!
+//! Little of it names a culprit. A failed check says that one of those who answered has lied, and a
+//! front's word that a partner is silent says that one of the two is at fault, or the link between them.
+//! So the phone ranks every choice of front and partners by how well it avoids all of that.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use lantern_protocol::RelayId;
+
+/// How long a failed check counts against those who answered.
+const WRONG_MS: u64 = 3_600_000;
+/// How long a partner that some front did not hear comes after the others.
+const DOUBTED_MS: u64 = 180_000;
+/// How long that front is not given it at all. This grows while no front serves the phone.
+const BARRED_MS: [u64; 2] = [20_000, 600_000];
+
+/// The replicas that hold the shares of one sharing.
+pub(super) type Team = BTreeSet<RelayId>;
+
+/// A replica, as the phone finds it now.
+pub(super) struct Candidate {
+    pub id: RelayId,
+    pub cooperative: String,
+    /// When it may be asked again, if that is still to come, and else 0.
+    pub rests_until_ms: u64,
+    /// A dial to it is taking long.
+    pub is_slow: bool,
+    /// It has failed the phone lately.
+    pub has_failed: bool,
+    /// How many of the phone's other subscriptions have it as their front.
+    pub load: usize,
+    /// Decides among partners that are otherwise alike.
+    pub draw: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Plan {
+    /// `None` if each is asked directly.
+    pub front: Option<RelayId>,
+    pub team: Team,
+    /// Not before this.
+    pub at_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// Oldest first.
+    wrong: Vec<(Team, u64)>,
+    /// By front and partner: when the one did not hear the other, and when it may be tried again.
+    unheard: BTreeMap<(RelayId, RelayId), (u64, u64)>,
+    /// When a front first lacked a partner, since one last brought a page.
+    troubled_ms: Option<u64>,
+}
+
+impl Doubts {
+    pub fn failed_check(&mut self, team: Team, now_ms: u64) {
+        self.wrong.retain(|(it, _)| *it != team);
+        self.wrong.push((team, now_ms));
+    }
+
+    pub fn not_heard(&mut self, front: RelayId, partner: RelayId, now_ms: u64) {
+        let troubled_ms = now_ms - *self.troubled_ms.get_or_insert(now_ms);
+        let until_ms = now_ms + troubled_ms.clamp(BARRED_MS[0], BARRED_MS[1]);
+        self.unheard.insert((front, partner), (now_ms, until_ms));
+    }
+
+    pub fn front_served(&mut self) {
+        self.troubled_ms = None;
+    }
+
+    pub fn forget_old(&mut self, now_ms: u64) {
+        self.wrong.retain(|(_, at_ms)| now_ms < at_ms + WRONG_MS);
+        (self.unheard).retain(|_, (at_ms, until_ms)| now_ms < (*at_ms + DOUBTED_MS).max(*until_ms));
+    }
+
+    pub fn is_barred(&self, front: RelayId, partner: RelayId, now_ms: u64) -> bool {
+        (self.unheard.get(&(front, partner))).is_some_and(|(_, until_ms)| now_ms < *until_ms)
+    }
+
+    /// A front that accuses many is more likely at fault than any of them.
+    fn doubt(&self, it: &Candidate) -> usize {
+        let quarrels = self
+            .unheard
+            .keys()
+            .filter(|(front, partner)| [*front, *partner].contains(&it.id));
+        2 * usize::from(it.has_failed || it.is_slow) + quarrels.count()
+    }
+
+    /// Those of whom one alone could have made the latest checks fail, and who are in all `others`.
+    pub fn suspects(&self, others: &[Plan]) -> Team {
+        let mut teams = self.wrong.iter().rev().map(|(team, _)| team);
+        let latest = teams.next().cloned().unwrap_or_default();
+        let narrow = |so_far: Team, team: &Team| match so_far.is_disjoint(team) {
+            true => so_far,
+            false => &so_far & team,
+        };
+        (others.iter()).fold(teams.fold(latest, narrow), |so_far, plan| {
+            &so_far & &plan.team
+        })
+    }
+
+    fn wrong_ms(&self, team: &Team) -> u64 {
+        let wrong = self.wrong.iter().find(|(it, _)| it == team);
+        wrong.map_or(0, |(_, at_ms)| *at_ms)
+    }
+
+    /// The fronts that have said that they lack partners.
+    pub fn stranded(&self, replicas: &[Candidate], shares: usize, now_ms: u64) -> usize {
+        let teams = teams(replicas, shares);
+        let is_stranded =
+            |front: &&Candidate| !teams.iter().any(|team| self.serves(front.id, team, now_ms));
+        replicas.iter().filter(is_stranded).count()
+    }
+
+    fn serves(&self, front: RelayId, team: &Team, now_ms: u64) -> bool {
+        team.contains(&front) && !team.iter().any(|it| self.is_barred(front, *it, now_ms))
+    }
+
+    /// The best way to ask, beside the sharings that are `trying`. `replicas` are in the phone's order.
+    pub fn plan(
+        &self,
+        replicas: &[Candidate],
+        shares: usize,
+        trying: &[Plan],
+        now_ms: u64,
+    ) -> Option<Plan> {
+        let teams = teams(replicas, shares);
+        let suspects = self.suspects(trying);
+        let members = |team| {
+            replicas
+                .iter()
+                .filter(move |it| Team::contains(team, &it.id))
+        };
+        let risk = |team| {
+            let doubted = members(team).map(|it| self.doubt(it)).sum::<usize>();
+            (doubted, Reverse(suspects.difference(team).count()))
+        };
+        let luck = |team| members(team).map(|it| u64::from(it.draw)).sum::<u64>();
+        let fronts = replicas.iter().enumerate();
+        let choices = fronts.flat_map(|front| teams.iter().map(move |team| (front, team)));
+        let choices = choices.filter(|((_, front), team)| self.serves(front.id, team, now_ms));
+        // Asking directly shows her address to all, so it takes more than one front's word.
+        let has_front = choices
+            .clone()
+            .any(|((_, it), _)| !it.has_failed && !it.is_slow);
+        if !has_front && self.stranded(replicas, shares, now_ms) > 1 {
+            let rest_ms = |team| members(team).map(|it| it.rests_until_ms).max().unwrap_or(0);
+            let team = teams.iter().min_by_key(|team| {
+                let slow = members(team).filter(|it| it.is_slow).count();
+                let failed = members(team).filter(|it| it.has_failed).count();
+                (
+                    self.wrong_ms(team),
+                    slow,
+                    rest_ms(team),
+                    failed,
+                    risk(team).1,
+                    luck(team),
+                )
+            })?;
+            let (team, at_ms) = (team.clone(), rest_ms(team));
+            return Some(Plan {
+                front: None,
+                team,
+                at_ms,
+            });
+        }
+        let ((_, front), team) = choices.min_by_key(|((place, front), team)| {
+            let is_tried = trying.iter().any(|it| it.front == Some(front.id));
+            let reach = (front.is_slow, front.rests_until_ms);
+            (
+                self.wrong_ms(team),
+                reach,
+                is_tried,
+                risk(team),
+                front.load,
+                *place,
+                luck(team),
+            )
+        })?;
+        Some(Plan {
+            front: Some(front.id),
+            team: team.clone(),
+            at_ms: front.rests_until_ms,
+        })
+    }
+
+    /// Those who could take a partner's place at this front, best first.
+    pub fn stand_ins(&self, replicas: &[Candidate], front: RelayId, now_ms: u64) -> Vec<RelayId> {
+        let suspects = self.suspects(&[]);
+        let mut open = Vec::from_iter(
+            replicas
+                .iter()
+                .filter(|it| !self.is_barred(front, it.id, now_ms)),
+        );
+        open.sort_by_key(|it| (self.doubt(it), suspects.contains(&it.id), it.draw));
+        open.into_iter().map(|it| it.id).collect()
+    }
+}
+
+/// Every choice of so many replicas of different cooperatives. A shard has at most seven.
+fn teams(replicas: &[Candidate], shares: usize) -> Vec<Team> {
+    let team = |bits: u32| {
+        let chosen = || {
+            (replicas.iter().enumerate())
+                .filter_map(move |(place, it)| (bits >> place & 1 == 1).then_some(it))
+        };
+        let cooperatives = BTreeSet::from_iter(chosen().map(|it| &it.cooperative));
+        (cooperatives.len() == shares).then(|| chosen().map(|it| it.id).collect())
+    };
+    let all = (0..1u32 << replicas.len()).filter(|bits| bits.count_ones() as usize == shares);
+    all.filter_map(team).collect()
+}

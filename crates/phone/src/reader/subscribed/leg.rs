@@ -1,0 +1,153 @@
+//! One sharing on one line: what has been asked there, and which page each answer is for.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lantern_protocol::{Hash, Header, Round, SignedDirectory};
+use lantern_subscription::frames::{Answer, MAX_FETCHES, MAX_NEWEST, Request, Run, SharingNumber};
+
+use super::line::{Line, LineId};
+use crate::error::Trouble;
+use crate::reader::visit::Reading;
+
+/// The pages that a subscription is to bring.
+#[derive(Default)]
+pub(super) struct Wants {
+    pub follows: bool,
+    /// The next new page.
+    pub next: u64,
+    /// What is left of each part of the backlog.
+    pub fetches: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Following {
+    No,
+    Asked,
+    Yes,
+}
+
+pub(super) struct Leg {
+    pub line: LineId,
+    pub sharing: SharingNumber,
+    pub following: Following,
+    /// How many published pages it starts with.
+    pub newest: u8,
+    /// As they were asked for.
+    pub fetches: Vec<Range<u64>>,
+    /// What has stopped short is not asked for again before these.
+    pub follow_ms: u64,
+    pub fetch_ms: u64,
+    /// The last page that was pushed.
+    pushed: Option<(Header, Hash)>,
+}
+
+/// An answer, and the page that its sender says it is for.
+pub(super) struct Sum {
+    pub header: Header,
+    pub head: Hash,
+    pub is_pushed: bool,
+    pub bytes: Bytes,
+}
+
+impl Leg {
+    pub fn new(line: LineId, sharing: SharingNumber) -> Self {
+        Self {
+            line,
+            sharing,
+            following: Following::No,
+            newest: MAX_NEWEST,
+            fetches: Vec::new(),
+            follow_ms: 0,
+            fetch_ms: 0,
+            pushed: None,
+        }
+    }
+
+    pub fn ask(&mut self, reading: &Reading, line: &mut Line, wants: &Wants) {
+        let (sharing, from, newest) = (self.sharing, wants.next, self.newest);
+        match (wants.follows, self.following == Following::No) {
+            (true, true) if reading.clock.has_come(self.follow_ms) => {
+                line.send(&Request::Follow {
+                    sharing,
+                    from,
+                    newest,
+                });
+                self.following = Following::Asked;
+            }
+            (false, false) => {
+                line.send(&Request::Pause { sharing });
+                self.following = Following::No;
+            }
+            _ => {}
+        }
+        for pages in wants.fetches.iter().cloned() {
+            let is_asked =
+                (self.fetches.iter()).any(|it| it.start < pages.end && pages.start < it.end);
+            if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(self.fetch_ms) {
+                line.fetches += 1;
+                self.fetches.push(pages.clone());
+                line.send(&Request::Fetch { sharing, pages });
+            }
+        }
+    }
+
+    /// A pushed answer in its short form, as a run of one page.
+    pub fn run_of(&self, answer: Answer) -> Result<Run, Trouble> {
+        let (before, head) = self.pushed.ok_or(Trouble::Malformed)?;
+        Ok(Run {
+            sharing: self.sharing,
+            is_pushed: true,
+            header: after(&before, head, answer.rounds)?,
+            answers: vec![answer],
+        })
+    }
+
+    /// Works out each page's head. `layout` is a version with the sharing's layout.
+    pub fn sums(
+        &mut self,
+        reading: &Reading,
+        layout: &SignedDirectory,
+        run: Run,
+    ) -> Result<Vec<Sum>, Trouble> {
+        let directory = (reading.directories.version(run.header.directory))
+            .filter(|it| it.version == layout.version || it.layout_id() == layout.layout_id());
+        let is_asked = run.is_pushed
+            || self
+                .fetches
+                .iter()
+                .any(|it| it.contains(&run.header.number.0));
+        let directory = directory.filter(|_| is_asked).ok_or(Trouble::WrongPage)?;
+        let mut sums = Vec::<Sum>::with_capacity(run.answers.len());
+        for answer in run.answers {
+            let header = match sums.last() {
+                Some(before) => after(&before.header, before.head, answer.rounds)?,
+                None => run.header,
+            };
+            sums.push(Sum {
+                header,
+                head: header.placed_head(
+                    directory,
+                    directory.settings.pace.into(),
+                    &answer.body_hash,
+                ),
+                is_pushed: run.is_pushed,
+                bytes: answer.sum,
+            });
+        }
+        if let Some(last) = sums.last().filter(|it| it.is_pushed) {
+            self.pushed = Some((last.header, last.head));
+        }
+        Ok(sums)
+    }
+}
+
+fn after(before: &Header, head: Hash, rounds: u8) -> Result<Header, Trouble> {
+    let round = (before.round.0.checked_add(rounds.into())).filter(|_| before.number.0 < u64::MAX);
+    Ok(Header {
+        round: Round(round.ok_or(Trouble::Malformed)?),
+        number: before.number.next(),
+        previous: head,
+        ..*before
+    })
+}

@@ -1,0 +1,293 @@
+//! Two slots under one layout, and when to share them afresh.
+//!
+//! A sharing is never given up for a guess. One that is silent or late is kept while others are
+//! tried, and the first of those to pass the check takes over.
+
+use lantern_protocol::{LayoutId, RelayId, SignedDirectory};
+use lantern_subscription::frames::{Reply, SharingNumber};
+use lantern_subscription::shares;
+
+use super::asking::{Asking, Lack};
+use super::attempt::{Attempt, Purpose};
+use super::doubts::Plan;
+use super::leg::{Following, Wants};
+use super::line::LineId;
+use super::relays::{Draw, Relays};
+use crate::error::Trouble;
+use crate::reader::backoff::Backoff;
+use crate::reader::visit::Reading;
+use crate::transport::Source;
+
+/// Once one front has too few partners, the next gets this long before all the others are tried
+/// too. One after another would take too long to show that none has enough.
+const HEAD_START_MS: u64 = 1000;
+const MAX_SPENT: usize = 2;
+/// For sharings since a page last came on time. The first can try every four of six replicas.
+const RETRIES: Backoff = Backoff::new(15, 1000, 5000);
+/// For those that only look for a page which nobody says exists. The shard may be stalled.
+const TOUR: Backoff = Backoff::new(1, 10_000, 80_000);
+/// For going back to the front that the phone would have chosen. Each time costs a sharing.
+const REVIEWS: Backoff = Backoff::new(0, 120_000, 7_200_000);
+
+pub(super) struct Subscription {
+    pub purpose: Purpose,
+    pub layout: Option<LayoutId>,
+    /// When it shares though nothing is wanted yet, since its layout is about to begin.
+    pub ahead_ms: Option<u64>,
+    /// When it last had a use.
+    pub used_ms: u64,
+    /// Some replica says that it has the next new page.
+    pub is_behind: bool,
+    /// Oldest first.
+    pub attempts: Vec<Attempt>,
+    retries: Backoff,
+    tour: Backoff,
+    reviews: Backoff,
+}
+
+impl Subscription {
+    pub fn new(reading: &mut Reading, index: usize, layout: SignedDirectory) -> Self {
+        let mut reviews = REVIEWS;
+        reviews.note_try(reading);
+        Self {
+            layout: layout.layout_id(),
+            purpose: Purpose {
+                index,
+                layout,
+                wants: Wants::default(),
+                draw: Draw::new(reading),
+                strikes: [0; 2],
+            },
+            ahead_ms: None,
+            used_ms: reading.now_ms(),
+            is_behind: false,
+            attempts: Vec::new(),
+            retries: RETRIES,
+            tour: TOUR,
+            reviews,
+        }
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.purpose.wants.follows || !self.purpose.wants.fetches.is_empty()
+    }
+
+    /// Whether it has all the pages that its front has said exist.
+    pub fn is_level(&self, relays: &Relays) -> bool {
+        let is_reached = |line| {
+            (relays.lines.open.get(line)).is_some_and(|it| it.next <= self.purpose.wants.next)
+        };
+        (self.attempts.iter()).any(|it| {
+            (it.legs.iter()).all(|leg| leg.following == Following::Yes && is_reached(&leg.line))
+        })
+    }
+
+    pub fn saw_timely_page(&mut self) {
+        self.purpose.strikes[0] = 0;
+        self.retries.reset();
+        self.tour.reset();
+    }
+
+    /// The attempt and the leg that a reply is for.
+    pub fn find(&self, line: LineId, sharing: SharingNumber) -> Option<(usize, usize)> {
+        self.attempts
+            .iter()
+            .enumerate()
+            .find_map(|(place, attempt)| {
+                let leg =
+                    (attempt.legs.iter()).position(|it| (it.line, it.sharing) == (line, sharing));
+                Some((place, leg?))
+            })
+    }
+
+    pub fn hear(
+        &mut self,
+        reading: &mut Reading,
+        relays: &mut Relays,
+        (place, leg): (usize, usize),
+        reply: Reply,
+    ) -> Result<(), Trouble> {
+        let attempt = &mut self.attempts[place];
+        if attempt.hear((reading, relays, &mut self.purpose), leg, reply)? && !attempt.is_spent {
+            if attempt.plan.front.is_some() {
+                relays.doubts.front_served();
+            }
+            (self.attempts.iter_mut().enumerate())
+                .for_each(|(other, it)| it.is_over |= other != place);
+        }
+        self.sweep(relays);
+        Ok(())
+    }
+
+    /// `may_share` is false while something is on its way that could make a sharing useless.
+    pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, may_share: bool) {
+        let is_idle = !self.is_wanted();
+        let mut spent = self.attempts.iter().filter(|it| it.is_spent).count();
+        for attempt in &mut self.attempts {
+            if self.is_behind {
+                attempt.lags(reading, &mut self.purpose);
+            }
+            attempt.go_on(reading, relays, &mut self.purpose);
+            attempt.is_over |= attempt
+                .asking
+                .has_lapsed(reading, relays.directory(reading));
+            if attempt.is_spent && (is_idle || spent > MAX_SPENT) {
+                (attempt.is_over, spent) = (true, spent.saturating_sub(1));
+            }
+        }
+        self.sweep(relays);
+        if !is_idle
+            || self
+                .ahead_ms
+                .is_some_and(|at_ms| reading.clock.has_come(at_ms))
+        {
+            self.review(reading, relays);
+            self.share(reading, relays, may_share);
+        }
+    }
+
+    fn sweep(&mut self, relays: &mut Relays) {
+        (self.attempts.extract_if(.., |it| it.is_over)).for_each(|it| it.end(relays));
+    }
+
+    fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
+        relays.doubts.forget_old(reading.now_ms());
+        let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
+        let shares = shares(relays.directory(reading), reading.shard)?;
+        relays
+            .doubts
+            .plan(&replicas, shares, trying, reading.now_ms())
+    }
+
+    /// Moves to a better front, once that has answered. Otherwise a relay that was restarted would
+    /// stay idle for hours, and a phone that asks directly would go on paying for that.
+    fn review(&mut self, reading: &mut Reading, relays: &mut Relays) {
+        if !matches!(&self.attempts[..], [only] if !only.is_spent)
+            || !reading.clock.has_come(self.reviews.at_ms)
+        {
+            return;
+        }
+        reading.list_sources();
+        reading.order.forgive(reading.now_ms());
+        let plan = self.plan(reading, relays, &[]).filter(|it| it.at_ms == 0);
+        let (order, suspects) = (reading.replicas(), relays.doubts.suspects(&[]));
+        let place = |id| order.iter().position(|it| *it == Source::Relay(id));
+        let is_better = |new: &RelayId| {
+            (self.attempts[0].plan.front)
+                .is_none_or(|old| place(*new) < place(old) && !suspects.contains(new))
+        };
+        match plan.and_then(|it| it.front).filter(is_better) {
+            Some(better) if relays.lines.prepare(reading, better).is_none() => return,
+            better => self.attempts[0].is_spent = better.is_some(),
+        }
+        self.reviews.note_try(reading);
+    }
+
+    /// Keeps one sharing that it counts on, or several while it does not know which will serve.
+    fn share(&mut self, reading: &mut Reading, relays: &mut Relays, may_share: bool) {
+        let hopes = || self.attempts.iter().filter(|it| !it.is_spent);
+        if hopes().any(|it| it.asking.has_passed || !self.is_wanted()) {
+            return;
+        }
+        let mut trying = Vec::from_iter(hopes().map(|it| it.plan.clone()));
+        let is_stranded = self.has_stranded_front(reading, relays);
+        let tries_all = is_stranded
+            && hopes().any(|it| reading.clock.has_come(it.asking.began_ms + HEAD_START_MS));
+        let is_touring = trying.is_empty()
+            && !self.attempts.is_empty()
+            && !is_stranded
+            && !self.lacks_pages(relays);
+        let tour_ms = if is_touring { self.tour.at_ms } else { 0 };
+        let mut new = Vec::new();
+        while reading.clock.has_come(self.retries.at_ms.max(tour_ms))
+            && let Some(plan) = self.plan(reading, relays, &trying)
+            && (trying.is_empty()
+                // After a failed check, each suspect must be left out of one.
+                || !relays.doubts.suspects(&trying).is_subset(&plan.team)
+                || (tries_all && trying.iter().all(|it| it.front != plan.front)))
+            && reading.clock.has_come(plan.at_ms)
+        {
+            relays
+                .fronts
+                .extend(plan.front.map(|it| (self.purpose.index, it)));
+            let asked = plan
+                .front
+                .map_or(Vec::from_iter(plan.team.clone()), |it| vec![it]);
+            let lines = Vec::from_iter(
+                asked
+                    .into_iter()
+                    .map(|it| relays.lines.prepare(reading, it)),
+            );
+            new.push(Option::<Vec<_>>::from_iter(lines).map(|lines| (plan.clone(), lines)));
+            trying.push(plan);
+        }
+        // They go together, but for those whose dial is slow.
+        let is_awaited = |plan: &Plan| {
+            plan.front
+                .is_some_and(|it| !relays.lines.is_slow(reading, it))
+        };
+        let planned = &trying[trying.len() - new.len()..];
+        if !may_share
+            || new
+                .iter()
+                .zip(planned)
+                .any(|(ready, plan)| ready.is_none() && is_awaited(plan))
+        {
+            return;
+        }
+        for (plan, lines) in new.into_iter().flatten() {
+            if !self.begin(reading, relays, &plan, &lines) {
+                return self.share(reading, relays, may_share);
+            } else if is_touring {
+                self.tour.note_try(reading);
+            }
+        }
+    }
+
+    /// Returns false if a key is lacking, which rules the plan out.
+    fn begin(
+        &mut self,
+        reading: &mut Reading,
+        relays: &mut Relays,
+        plan: &Plan,
+        lines: &[LineId],
+    ) -> bool {
+        match Asking::begin(
+            reading,
+            relays,
+            (self.purpose.index, &self.purpose.layout),
+            plan,
+            lines,
+        ) {
+            Ok((asking, legs)) => {
+                let attempt = self
+                    .attempts
+                    .push_mut(Attempt::new(plan.clone(), asking, legs));
+                attempt.go_on(reading, relays, &mut self.purpose);
+                self.purpose.draw = Draw::new(reading);
+                self.retries.note_try(reading);
+                return true;
+            }
+            Err(Lack { line, relay }) if relay == line.0 => {
+                relays.lines.fail(reading, line, Trouble::NoKey);
+                relays.doubts_clock = true;
+            }
+            Err(Lack { line, relay }) => relays.doubts.not_heard(line.0, relay, reading.now_ms()),
+        }
+        false
+    }
+
+    /// Whether anyone says that a page which it wants exists.
+    fn lacks_pages(&self, relays: &Relays) -> bool {
+        let wants = &self.purpose.wants;
+        self.is_behind
+            || !wants.fetches.is_empty()
+            || relays.lines.open.values().any(|it| it.next > wants.next)
+    }
+
+    fn has_stranded_front(&self, reading: &Reading, relays: &Relays) -> bool {
+        let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
+        shares(relays.directory(reading), reading.shard)
+            .is_some_and(|shares| relays.doubts.stranded(&replicas, shares, reading.now_ms()) > 0)
+    }
+}

@@ -1,0 +1,162 @@
+//! What time it is, by the replicas' clocks.
+//!
+//! A subscription needs the time before it has any page, to tell which keys are good. So the phone
+//! takes it from the dates of small answers, once more replicas agree than may be faulty. The keeper
+//! is told only when a verified page has come on time by that reckoning.
+
+use std::task::Poll;
+
+use lantern_protocol::Header;
+
+use crate::buffered::{BufferedConnection, Lead};
+use crate::reader::backoff::Backoff;
+use crate::reader::visit::Reading;
+use crate::report::Report;
+use crate::transport::{Head, Source};
+
+/// What a replica gets before another is asked too.
+const ANSWER_MS: u64 = 1000;
+const GIVE_UP_MS: u64 = 6000;
+/// Dates are in whole seconds, and take a while to come.
+const AGREE_WITHIN_MS: i64 = 3000;
+/// While the time is not known.
+const RETRIES: Backoff = Backoff::new(0, 2000, 5000);
+/// Once it is, late pages and old keys are more likely the relays' fault.
+const RECHECKS: Backoff = Backoff::new(0, 60_000, 3_600_000);
+
+pub(in crate::reader) struct Time {
+    question: Option<Question>,
+    is_known: bool,
+    retries: Backoff,
+    rechecks: Backoff,
+}
+
+struct Question {
+    asked: Vec<(Source, BufferedConnection)>,
+    /// The next is last.
+    unasked: Vec<Source>,
+    /// Of the phone's clock over each replica's, in rising order.
+    errors_ms: Vec<i64>,
+    needed: usize,
+}
+
+impl Time {
+    pub fn new(reading: &Reading) -> Self {
+        Self {
+            question: None,
+            is_known: reading.cached || (reading.trusts_clock && !reading.timetable.is_in_doubt()),
+            retries: RETRIES,
+            rechecks: RECHECKS,
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.is_known && self.question.is_none()
+    }
+
+    pub fn is_asking(&self) -> bool {
+        self.question.is_some()
+    }
+
+    /// For when something does not fit the clock.
+    pub fn doubt(&mut self, reading: &mut Reading) {
+        if self.is_known() && !reading.cached && reading.now_ms() >= self.rechecks.at_ms {
+            self.rechecks.note_try(reading);
+            self.question = Some(Question::new(reading));
+        }
+    }
+
+    pub fn go_on(&mut self, reading: &mut Reading) {
+        if !self.is_known && self.question.is_none() && reading.clock.has_come(self.retries.at_ms) {
+            self.question = Some(Question::new(reading));
+        }
+        if let Some(Poll::Ready(error_ms)) = self.question.as_mut().map(|it| it.listen(reading)) {
+            self.question = None;
+            self.retries.note_try(reading);
+            if let Some(error_ms) = error_ms {
+                let by_page_ms =
+                    (reading.newest).map(|it| reading.schedule(&it).age_ms(reading.now_ms()));
+                reading
+                    .timetable
+                    .set_error(error_ms.min(by_page_ms.unwrap_or(i64::MAX)));
+                (self.is_known, reading.trusts_clock) = (true, true);
+                self.tell(reading);
+            }
+        }
+    }
+
+    /// Notes a verified page that is newer than any before. Returns whether it came on time.
+    pub fn saw(&mut self, reading: &mut Reading, header: &Header) -> bool {
+        (reading.newest, reading.connections.reached) = (Some(*header), header.round);
+        let (schedule, now_ms) = (reading.schedule(header), reading.now_ms());
+        let is_on_time = reading.timetable.saw_page(schedule, now_ms);
+        self.tell(reading);
+        is_on_time
+    }
+
+    fn tell(&self, reading: &mut Reading) {
+        let now_ms = reading.now_ms();
+        if self.is_known() && !reading.is_overdue() && reading.timetable.tell(now_ms, true) {
+            let federation_ms = reading.federation_ms();
+            reading.report(Report::Time { federation_ms });
+        }
+    }
+}
+
+impl Question {
+    fn new(reading: &Reading) -> Self {
+        let replicas = reading.replicas();
+        Self {
+            asked: Vec::new(),
+            errors_ms: Vec::new(),
+            needed: usize::from(reading.settings().replicas).div_ceil(2),
+            unasked: replicas.into_iter().rev().collect(),
+        }
+    }
+
+    /// The clock's error, or `None` if too few replicas agree on it.
+    fn listen(&mut self, reading: &mut Reading) -> Poll<Option<i64>> {
+        for (source, mut connection) in std::mem::take(&mut self.asked) {
+            let answer = connection.body(Head::MAX_BYTES, reading.now_ms());
+            let over_ms = connection.asked_ms.max(connection.excused_ms) + GIVE_UP_MS;
+            if answer.is_pending() && (connection.is_excused() || !reading.clock.has_come(over_ms))
+            {
+                self.asked.push((source, connection));
+                continue;
+            } else if let Poll::Ready(Ok(_)) = answer {
+                self.errors_ms.push(connection.lead.map_or(0, error_ms));
+                self.errors_ms.sort_unstable();
+            }
+            reading.connections.note_end(source, &connection);
+        }
+        let near = |first: usize| {
+            let later = &self.errors_ms[first..];
+            &later[..later.partition_point(|it| *it <= later[0] + AGREE_WITHIN_MS)]
+        };
+        let agreed = (0..self.errors_ms.len())
+            .map(near)
+            .max_by_key(|it| it.len())
+            .unwrap_or_default();
+        if agreed.len() >= self.needed {
+            return Poll::Ready(Some(agreed[(agreed.len() - 1) / 2]));
+        }
+        let is_hope =
+            |it: &&(_, BufferedConnection)| !reading.clock.has_come(it.1.asked_ms + ANSWER_MS);
+        for _ in agreed.len() + self.asked.iter().filter(is_hope).count()..self.needed {
+            let next = self.unasked.pop();
+            (self.asked).extend(next.map(|source| (source, reading.get_on(None, source, "head"))));
+        }
+        match self.asked.is_empty() {
+            true => Poll::Ready(None),
+            false => Poll::Pending,
+        }
+    }
+}
+
+/// A clock is right unless the date shows that it is not.
+fn error_ms(lead: Lead) -> i64 {
+    match (lead.least_ms..=lead.most_ms).contains(&0) {
+        true => 0,
+        false => lead.most_ms,
+    }
+}

@@ -1,0 +1,125 @@
+//! Fetching newer directories while subscriptions read on, so that no relay can hold them up by naming one.
+
+use std::task::Poll;
+
+use lantern_protocol::SignedDirectory;
+use rand::seq::IndexedRandom;
+
+use crate::buffered::BufferedConnection;
+use crate::error::Trouble;
+use crate::reader::connections::timed_out;
+use crate::reader::visit::Reading;
+use crate::transport::{Request, Source};
+
+/// Every phone asks at once, so an answer may have to queue.
+const SILENCE_MS: u64 = 10_000;
+const GIVE_UP_MS: u64 = 120_000;
+const LOOK_EVERY_MS: u64 = 12 * 3_600_000;
+
+#[derive(Default)]
+pub(in crate::reader) struct Versions {
+    asked: Vec<Asked>,
+    /// When any relay is next asked, in case one has hidden an announced change.
+    look_ms: Option<u64>,
+}
+
+struct Asked {
+    source: Source,
+    connection: BufferedConnection,
+    version: u32,
+    as_changes: bool,
+}
+
+impl Versions {
+    fn is_asking(&self, source: Source) -> bool {
+        self.asked.iter().any(|it| it.source == source)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.asked.is_empty()
+    }
+
+    pub fn ask_any(&mut self, reading: &mut Reading) {
+        let relay = reading.directories.latest().relays.choose(&mut reading.rng);
+        let source = relay
+            .filter(|_| !reading.cached)
+            .map_or(Source::Cache, |it| Source::Relay(it.id));
+        self.ask(reading, source);
+    }
+
+    /// For all that the phone lacks, one after another.
+    pub fn ask(&mut self, reading: &mut Reading, source: Source) {
+        if !self.is_asking(source) {
+            self.request(reading, (source, None), true);
+        }
+    }
+
+    fn request(
+        &mut self,
+        reading: &mut Reading,
+        (source, kept): (Source, Option<BufferedConnection>),
+        as_changes: bool,
+    ) {
+        let version = reading.directories.latest().version + 1;
+        let path = reading.next_directory_path(as_changes);
+        let connection =
+            (reading.connections).send_on(kept, &reading.directories, source, Request::Get(&path));
+        self.asked.push(Asked {
+            source,
+            connection,
+            version,
+            as_changes,
+        });
+    }
+
+    /// Takes what has come, and returns the sources that have failed or have no more.
+    pub fn listen(&mut self, reading: &mut Reading) -> Vec<(Source, Trouble)> {
+        // A change that is planned may have been withdrawn since the last run.
+        let is_planned = || {
+            reading
+                .directories
+                .current_and_coming(reading.federation_ms())
+                .count()
+                > 1
+        };
+        let is_due = self
+            .look_ms
+            .map_or_else(is_planned, |at_ms| at_ms <= reading.now_ms());
+        if is_due {
+            self.ask_any(reading);
+        }
+        if is_due || self.look_ms.is_none() {
+            self.look_ms = Some(reading.now_ms() + LOOK_EVERY_MS);
+        }
+        let mut failed = Vec::new();
+        for mut asked in std::mem::take(&mut self.asked) {
+            let Poll::Ready(answer) = asked.listen(reading) else {
+                self.asked.push(asked);
+                continue;
+            };
+            let is_taken = match asked.version > reading.directories.latest().version {
+                true => reading.take_directory(answer, asked.as_changes),
+                false => Ok(true),
+            };
+            match is_taken {
+                Ok(is_taken) => {
+                    self.request(reading, (asked.source, Some(asked.connection)), is_taken)
+                }
+                Err(trouble) => failed.push((asked.source, trouble)),
+            }
+        }
+        failed
+    }
+}
+
+impl Asked {
+    fn listen(&mut self, reading: &Reading) -> Poll<Result<Vec<u8>, Trouble>> {
+        let connection = &mut self.connection;
+        let answer = connection.body(SignedDirectory::MAX_BYTES, reading.now_ms());
+        let over_ms = (connection.active_ms() + SILENCE_MS).min(connection.asked_ms + GIVE_UP_MS);
+        match answer.is_pending() && reading.clock.has_come(over_ms) {
+            true => Poll::Ready(Err(timed_out())),
+            false => answer,
+        }
+    }
+}

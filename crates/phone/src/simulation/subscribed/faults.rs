@@ -1,0 +1,256 @@
+//! Replicas that fail or lie, against the promised 10 s.
+//!
+//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone subscribed::faults` runs more of them.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::*;
+use crate::Reads;
+
+const SILENCES: [Fault; 6] = [
+    Fault::Dead,
+    Fault::Paused,
+    Fault::Frozen,
+    Fault::Busy,
+    Fault::OutOfTouch,
+    Fault::HasNoPartners,
+];
+const LIES: [Fault; 16] = [
+    Fault::FlipsABit,
+    Fault::Stale,
+    Fault::Late { ms: 2500 },
+    Fault::Late { ms: 5000 },
+    Fault::Late { ms: 20_000 },
+    Fault::Trickles,
+    Fault::Creeps,
+    Fault::SkipsAPage,
+    Fault::ClaimsPruning,
+    Fault::ClaimsMorePages,
+    Fault::BlamesPartners,
+    Fault::WithholdsBacklog,
+    Fault::GivesOldKeys,
+    Fault::NamesVersion(0),
+    Fault::NamesVersion(1),
+    Fault::NamesVersion(9),
+];
+const FAILS_MS: u64 = BEGINS_MS + 20_000;
+
+fn suffering(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
+    let mut trial = Trial::new(world, seed);
+    let from_ms = FAILS_MS + seed * 997 % 4000;
+    (faults.iter()).for_each(|(relay, fault)| trial.suffer(*relay, *fault, from_ms..u64::MAX));
+    trial.run_through(world);
+    trial
+}
+
+#[track_caller]
+fn assert_in_time(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
+    let trial = suffering(world, seed, faults);
+    let wait_ms = trial.longest_wait_ms(world, 0..u64::MAX);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "{wait_ms} ms with seed {seed} and {faults:?}"
+    );
+    trial.assert_has_all_once(world);
+    trial
+}
+
+#[test]
+fn the_front_and_any_other_replica_may_fall_silent() {
+    for world in [with_pages(1, 20), with_pages(25, 20)] {
+        for (seed, fault) in seeds(2).flat_map(|seed| SILENCES.map(|it| (seed, it))) {
+            let (front, _) = first_team(&world, seed);
+            for other in (0..6).map(RelayId) {
+                let trial = assert_in_time(&world, seed, &[(front, fault), (other, fault)]);
+                assert!(
+                    trial.sharings().iter().all(|it| it.team.len() == 4),
+                    "{seed} {fault:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn any_replica_may_lie_or_dawdle_at_either_interval() {
+    for page_rounds in [2, 6] {
+        let mut world = World::light(1, &[3], |settings| settings.page_rounds = Some(page_rounds));
+        publish(&mut world, 30);
+        for (seed, fault) in seeds(4).flat_map(|seed| LIES.map(|it| (seed, it))) {
+            let (front, partners) = first_team(&world, seed);
+            for liar in [front, partners[0]] {
+                let trial = assert_in_time(&world, seed, &[(liar, fault)]);
+                let sharings = trial.sharings();
+                assert!(
+                    sharings.len() <= 4 && sharings.iter().all(|it| !it.is_direct),
+                    "{seed} {fault:?} {sharings:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_dead_partners_seed_goes_to_another_with_no_new_sharing() {
+    let world = with_pages(1, 20);
+    let (_, partners) = first_team(&world, 0);
+    let trial = assert_in_time(
+        &world,
+        0,
+        &[(partners[0], Fault::Paused), (partners[1], Fault::Dead)],
+    );
+    let replaced = trial
+        .link
+        .frames
+        .iter()
+        .filter(|it| matches!(it.2, Request::Replace { .. }));
+    assert_eq!((trial.sharings().len(), replaced.count()), (1, 2));
+}
+
+#[test]
+fn a_failed_check_is_followed_by_two_sharings_that_leave_out_disjoint_pairs() {
+    let world = with_pages(1, 20);
+    for seed in seeds(8) {
+        let (front, _) = first_team(&world, seed);
+        let sharings = assert_in_time(&world, seed, &[(front, Fault::FlipsABit)]).sharings();
+        let [failed, one, other] = &sharings[..] else {
+            panic!("{sharings:?}");
+        };
+        let left_out = [one, other].map(|it| &failed.team - &it.team);
+        assert_eq!(&left_out[0] | &left_out[1], failed.team, "{sharings:?}");
+        assert_eq!(one.at_ms, other.at_ms);
+    }
+}
+
+#[test]
+fn with_one_replica_silent_every_four_that_remain_are_tried() {
+    let world = with_pages(1, 20);
+    for seed in seeds(2) {
+        for (liar, silent) in (0..36).map(|it| (RelayId(it / 6), RelayId(it % 6))) {
+            assert_in_time(
+                &world,
+                seed,
+                &[(liar, Fault::FlipsABit), (silent, Fault::Paused)],
+            );
+        }
+    }
+}
+
+#[test]
+fn two_liars_are_left_out_too() {
+    let world = with_pages(1, 20);
+    for pair in (0..36).map(|it| [it / 6, it % 6]) {
+        assert_in_time(&world, 0, &pair.map(|it| (RelayId(it), Fault::FlipsABit)));
+    }
+}
+
+#[test]
+fn a_majority_is_asked_directly_while_no_front_has_partners() {
+    for (organizers, dead) in [(1, 0), (1, 2), (25, 0), (40, 0)] {
+        let world = with_pages(organizers, 100);
+        for seed in seeds(2) {
+            let mut trial = Trial::new(&world, seed);
+            (0..dead).for_each(|id| trial.suffer(RelayId(id), Fault::Dead, BEGINS_MS..u64::MAX));
+            (0..6).for_each(|id| {
+                trial.suffer(
+                    RelayId(id),
+                    Fault::HasNoPartners,
+                    FAILS_MS..FAILS_MS + 60_000,
+                )
+            });
+            trial.run_to_the_last_page(&world);
+            trial.assert_has_all_once(&world);
+            let (sharings, wait_ms) =
+                (trial.sharings(), trial.longest_wait_ms(&world, 0..u64::MAX));
+            assert!(
+                wait_ms <= PROMISED_MS,
+                "{wait_ms} ms for {organizers}, {dead}, {seed}"
+            );
+            assert!(sharings.iter().any(|it| it.is_direct));
+            assert!(
+                !sharings.last().unwrap().is_direct,
+                "it goes back to a front"
+            );
+        }
+    }
+}
+
+#[test]
+fn without_a_majority_a_phone_says_so_asks_for_nothing_less_and_is_back_in_time() {
+    let world = with_pages(1, 100);
+    for (seed, fault) in seeds(4).flat_map(|seed| [Fault::Dead, Fault::Paused].map(|it| (seed, it)))
+    {
+        let (mut trial, back_ms) = (Trial::new(&world, seed), FAILS_MS + 300_000 + 700 * seed);
+        trial.suffer(RelayId(0), fault, FAILS_MS..back_ms);
+        (1..3).for_each(|id| trial.suffer(RelayId(id), fault, FAILS_MS..u64::MAX));
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        assert!(!trial.seemed_current(FAILS_MS + 15_000) && !trial.seemed_current(back_ms));
+        assert!(
+            trial
+                .read_ms
+                .values()
+                .all(|ms| !(FAILS_MS..back_ms).contains(ms))
+        );
+        assert!(
+            trial.seemed_current(back_ms + PROMISED_MS),
+            "{seed} {fault:?}"
+        );
+        assert!(trial.sharings().len() < 20, "{:?}", trial.sharings());
+        assert_eq!(trial.link.page_count, 0);
+    }
+}
+
+#[test]
+fn a_majoritys_words_keep_a_phone_from_dialling_while_its_shard_is_stalled() {
+    let mut world = with_pages(1, 10);
+    world.round.0 += 100;
+    publish(&mut world, 10);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    trial.run_to_the_last_page(&world);
+    trial.assert_has_all_once(&world);
+    assert_eq!((trial.link.dials.len(), trial.sharings().len()), (1, 1));
+}
+
+#[test]
+fn random_faults_restarts_and_clocks_lose_nothing() {
+    let worlds = [with_pages(1, 100), with_pages(5, 100), paces::changing()];
+    let faults = [&SILENCES[..], &LIES].concat();
+    for seed in seeds(60) {
+        let world = &worlds[seed as usize % worlds.len()];
+        let (mut trial, mut at_ms) = (paces::agreeing(world, seed), BEGINS_MS);
+        while at_ms < world.now_ms() {
+            let during = at_ms..at_ms + trial.rng.random_range(1000..40_000);
+            at_ms = during.end;
+            for _ in 0..*[1, 2, 2, 5].choose(&mut trial.rng).unwrap() {
+                let (relay, fault) = (
+                    trial.rng.random_range(0..6),
+                    *faults.choose(&mut trial.rng).unwrap(),
+                );
+                trial.suffer(RelayId(relay), fault, during.clone());
+            }
+        }
+        trial.phone_ahead_ms = *[0, 0, 5000, -5000, 86_400_000, -86_400_000]
+            .choose(&mut trial.rng)
+            .unwrap();
+        trial.reads = *[Reads::Stream, Reads::Poll, costs::DOZING]
+            .choose(&mut trial.rng)
+            .unwrap();
+        trial.link.proxy_ms = *[None, None, Some(2000)].choose(&mut trial.rng).unwrap();
+        at_ms = BEGINS_MS;
+        while at_ms < world.now_ms() {
+            at_ms += trial.rng.random_range(0..2) * trial.rng.random_range(0..120_000);
+            let until_ms = at_ms + trial.rng.random_range(100..120_000);
+            let until_ms = until_ms + 180_000 * u64::from(until_ms >= world.now_ms());
+            trial.run(
+                world,
+                std::mem::replace(&mut at_ms, until_ms)..until_ms,
+                300,
+            );
+        }
+        println!("seed {seed}");
+        trial.assert_has_all_once(world);
+        privacy::assert_no_second_share(&trial);
+    }
+}

@@ -1,0 +1,160 @@
+//! What relays can see of a subscriber.
+
+use std::collections::{BTreeMap, HashSet};
+
+use lantern_subscription::wire::Frame;
+
+use super::*;
+
+pub fn assert_no_second_share(trial: &Trial) {
+    let (mut holders, mut seals) = (BTreeMap::new(), HashSet::new());
+    for (_, to, request) in &trial.link.frames {
+        match request {
+            Request::Subscribe {
+                sharing,
+                own,
+                partners,
+                ..
+            } => {
+                let team = [*to].into_iter().chain(partners.iter().map(|it| it.0));
+                let shares = BTreeMap::from_iter(team.zip(0..));
+                assert_eq!(shares.len(), partners.len() + 1);
+                assert!(seals.insert(own.encapsulated));
+                holders.insert((to, sharing), shares);
+            }
+            Request::Replace {
+                sharing, old, new, ..
+            } => {
+                let shares = holders.get_mut(&(to, sharing)).unwrap();
+                let share = shares[old];
+                assert_eq!(*shares.entry(*new).or_insert(share), share);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// All but the contents of the front's share, which is sealed and uniformly random.
+fn visible(trial: &Trial) -> impl PartialEq + use<'_> {
+    let frames = trial
+        .link
+        .frames
+        .iter()
+        .cloned()
+        .map(|(at_ms, to, mut request)| {
+            if let Request::Subscribe { own, .. } = &mut request {
+                own.ciphertext = vec![0; own.ciphertext.len()].into();
+            }
+            (at_ms, to, request.encode())
+        });
+    (
+        Vec::from_iter(frames),
+        &trial.link.dials,
+        &trial.requests,
+        trial.link.carried_bytes,
+    )
+}
+
+#[test]
+fn twins_do_the_same_whatever_their_columns_hold_and_whomever_they_follow() {
+    let altered = |alter: fn(&mut [u8])| {
+        let mut world = following(2);
+        (0..60).for_each(|_| world.publish_altered(alter));
+        world
+    };
+    let mut one_slot = World::light(1, &[3, 3, 3], |_| {});
+    one_slot.publish(60);
+    let worlds = [
+        with_pages(2, 60),
+        altered(|_| {}),
+        altered(|it| it.fill(0)),
+        altered(|it| it.fill(7)),
+        one_slot,
+    ];
+    for seed in seeds(6) {
+        let trials = worlds.each_ref().map(|world| {
+            let mut trial = Trial::new(world, seed);
+            trial.reads = [trial.reads, costs::DOZING][seed as usize % 2];
+            for (id, fault) in
+                (0..).zip([Fault::FlipsABit, Fault::Paused, Fault::BlamesPartners].repeat(2))
+            {
+                let from_ms = BEGINS_MS + 60_000 + 25_000 * u64::from(id);
+                trial.suffer(RelayId(id), fault, from_ms..from_ms + 40_000);
+            }
+            trial.run(world, BEGINS_MS + 50_000..world.now_ms() + 60_000, 0);
+            trial.assert_has_all_once(world);
+            trial
+        });
+        assert!(
+            trials.iter().all(|it| visible(it) == visible(&trials[0])),
+            "{seed}"
+        );
+    }
+}
+
+#[test]
+fn a_slot_stays_when_its_organizer_leaves_the_layout() {
+    let [hers, anothers] = [2, 3].map(|delisted| {
+        let mut world = with_pages(3, 20);
+        world.amend(|directory| {
+            directory.organizers.remove(delisted);
+            directory
+                .lay_out(2, lantern_protocol::CHANNEL_MEMBERS)
+                .unwrap();
+        });
+        publish(&mut world, 20);
+        let mut trial = Trial::new(&world, 0);
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        assert_eq!(trial.sharings().len(), 4);
+        Vec::from_iter(
+            (trial.link.frames.iter()).map(|(at_ms, to, it)| (*at_ms, *to, it.encode().len())),
+        )
+    });
+    assert_eq!(hers, anothers);
+}
+
+#[test]
+fn a_front_that_calls_every_partner_dead_gets_no_second_share_and_no_direct_question() {
+    let world = with_pages(1, 30);
+    for seed in seeds(6) {
+        let mut trial = Trial::new(&world, seed);
+        trial.suffer(
+            first_team(&world, seed).0,
+            Fault::BlamesPartners,
+            BEGINS_MS + 9000..u64::MAX,
+        );
+        trial.run_to_the_last_page(&world);
+        assert_no_second_share(&trial);
+        assert!(
+            trial
+                .link
+                .frames
+                .iter()
+                .any(|it| matches!(it.2, Request::Replace { .. }))
+        );
+        assert!(trial.sharings().iter().all(|it| !it.is_direct));
+    }
+}
+
+#[test]
+fn a_new_network_gets_new_keys_and_a_new_sharing_at_a_front_drawn_afresh() {
+    let (world, mut same_front) = (with_pages(1, 20), 0);
+    for seed in 0..30 {
+        let mut trial = Trial::with_trusted_clock(&world, seed);
+        trial.moves_ms = Some(BEGINS_MS + 30_000);
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        assert_no_second_share(&trial);
+        let (sharings, keys) = (
+            trial.sharings(),
+            trial.link.frames.iter().filter(|it| it.2 == Request::Keys),
+        );
+        assert_eq!(
+            (trial.link.dials.len(), sharings.len(), keys.count()),
+            (2, 2, 2)
+        );
+        same_front += usize::from(sharings[0].to == sharings[1].to);
+    }
+    assert!(same_front < 12, "{same_front}");
+}
