@@ -15,6 +15,7 @@ pub struct Finding {
 pub enum Concern {
     NeedsReview,
     NotListed,
+    NoChannel,
     WrongEntry,
     /// Programs know it by the name that it got for record format 1.
     #[serde(rename = "long_records")]
@@ -31,6 +32,7 @@ pub enum Concern {
     HeldKeys,
     Store,
     ThinLink,
+    Outgrown,
     Handover,
     Held,
     NoRecipients,

@@ -59,6 +59,7 @@ pub enum Sending {
 pub struct Organizer {
     pub id: OrganizerId,
     pub name: String,
+    /// The most columns that she has in a page. At the light pace those are her channels.
     pub lanes: u16,
     /// What those lanes take of her internet connection, in words.
     pub needs: String,

@@ -17,7 +17,7 @@ use crate::outbox::waits::Basis;
 
 /// More than a receipt's age when it arrives, together with the error that a clock may have.
 const SLACK_MS: u64 = 20_000;
-/// How long a receipt's time runs on by this machine's uptime.
+/// How long a receipt's time runs on by this machine's uptime, unless pages are further apart.
 const RUNS_ON_MS: u64 = 60_000;
 /// Uptime that passes while the process's own clock stands still, beyond this, is a suspension.
 const SUSPENDED_MS: u64 = 1_000;
@@ -42,6 +42,7 @@ pub struct Clock {
     newest: Option<Heard>,
     /// The latest time that any receipt gives for this machine's start.
     booted_ms: Option<u64>,
+    runs_on_ms: u64,
 }
 
 /// The start of a receipt's round, and when the receipt came.
@@ -90,6 +91,7 @@ impl Clock {
             instant: Instant::now(),
             newest: None,
             booted_ms: None,
+            runs_on_ms: RUNS_ON_MS,
         };
         #[cfg(test)]
         let clock = clock.skipped();
@@ -106,6 +108,7 @@ impl Clock {
         *self = Self {
             newest: self.newest,
             booted_ms: self.booted_ms,
+            runs_on_ms: self.runs_on_ms,
             ..Self::new()
         };
     }
@@ -129,6 +132,10 @@ impl Clock {
     pub fn suspend(&mut self, ms: u64) {
         self.now.unix_ms += ms;
         self.now.steady_ms += ms;
+    }
+
+    pub fn expect_receipts_every(&mut self, gap_ms: u64) {
+        self.runs_on_ms = RUNS_ON_MS.max(gap_ms + SLACK_MS);
     }
 
     pub fn handle_receipt(&mut self, round_ms: u64) {
@@ -161,7 +168,7 @@ impl Clock {
         self.newest.filter(|it| {
             let age_ms = self.now.steady_ms.saturating_sub(it.steady_ms);
             let awake = self.instant.saturating_duration_since(it.instant);
-            age_ms <= RUNS_ON_MS.min(awake.as_millis() as u64 + SUSPENDED_MS)
+            age_ms <= self.runs_on_ms.min(awake.as_millis() as u64 + SUSPENDED_MS)
         })
     }
 

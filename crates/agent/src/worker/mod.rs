@@ -23,6 +23,7 @@ mod regroup;
 mod reload;
 mod repair;
 mod restarts;
+mod room;
 mod schedule;
 mod standing;
 mod status;
@@ -168,6 +169,8 @@ impl Worker {
             }
             Notice::Receipt(receipt) => {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
+                self.clock
+                    .expect_receipts_every(self.settings().page_gap_ms());
                 self.clock.handle_receipt(certified_ms);
                 self.listing.handle_receipt(receipt.directory);
                 self.outbox.doubts.handle_receipt();

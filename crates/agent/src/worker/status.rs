@@ -39,8 +39,8 @@ impl Worker {
             .map(|entry| Organizer {
                 id: entry.id,
                 name: entry.name.clone(),
-                lanes: directory.counted_lanes(entry.lanes),
-                needs: AgentTraffic::of(directory, entry.lanes).to_string(),
+                lanes: self.dispatch.sender.columns() as u16,
+                needs: AgentTraffic::of_listed(directory, entry).to_string(),
             });
         let counts = self.outbox.counts;
         let problems = self.problems(&traffic);
@@ -130,6 +130,11 @@ impl Worker {
         }
         if let Some(unused) = self.unused_device_key() {
             of_links = vec![unused];
+        }
+        if let Some(finding) = self.no_channel().filter(|_| !traffic.clock_is_off) {
+            // No relay invites her, and none is at fault for that.
+            of_links.retain(|it| matches!(it.kind, Concern::NoRelays | Concern::SecondCopy));
+            problems.push(finding);
         }
         if self.knows_route() || traffic.relays > 0 {
             problems.extend(of_links);
@@ -240,12 +245,7 @@ impl Worker {
         let relays_fail = link_problems(traffic, self.clock.wall_ms())
             .iter()
             .any(is_theirs);
-        let thin = traffic.lanes_in_use.filter(|_| !relays_fail).map(|lanes| {
-            let text = format!(
-                "Offers reach the relays late: this computer's link is too slow, or its processor too busy. Lanes in use: {lanes}. Large alerts take longer."
-            );
-            Finding::new(Concern::ThinLink, text)
-        });
+        let thin = traffic.lanes_in_use.filter(|_| !relays_fail);
         let overdue = self.dispatch.sender.overdue(self.clock.wall_ms()).len();
         let overdue = (overdue > 0).then(|| {
             let advice = match self.dispatch.sender.directory().selection() {
@@ -266,7 +266,8 @@ impl Worker {
             self.expired(),
             overdue,
             held_keys,
-            thin,
+            thin.map(|it| self.thin_link(it)),
+            self.outgrown(),
             handover,
             self.undecided(),
             held,

@@ -157,7 +157,10 @@ impl Worker {
             .sender
             .forecast(status.alert, self.clock.wall_ms());
         if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
-            (status.expected_ms, status.slowed) = (Some(forecast.offered_ms), forecast.is_slowed);
+            let expected_ms = self
+                .wait_for_channel_ms()
+                .map(|it| forecast.offered_ms + it);
+            (status.expected_ms, status.slowed) = (expected_ms, forecast.is_slowed);
         }
     }
 

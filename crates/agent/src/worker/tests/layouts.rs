@@ -4,7 +4,7 @@ use super::channels::lay_out;
 use super::room::{is_saved, noise, wait_ms};
 use super::steps::correction;
 use super::*;
-use crate::AlertId;
+use crate::{AlertId, Concern};
 
 const PEOPLE: usize = 200;
 /// Her channels before and after. `None` is the whole pace.
@@ -230,4 +230,59 @@ fn a_repair_at_the_light_pace_has_void_alerts_and_keys_sent_again_in_each_channe
     assert_eq!(bench.phones_with("Meeting"), PEOPLE);
     bench.settle_keys();
     assert_eq!(bench.shown_at_once(to_all("Another")), PEOPLE);
+}
+
+impl Bench {
+    /// Gives her so many channels from an hour on, and returns when that is.
+    fn announce_layout(&mut self, channels: u16) -> u64 {
+        let (latest, round) = (&self.local.directory, Round(self.round.0 + 1800));
+        let (mut next, start_ms) = (
+            latest.successor(round),
+            latest.settings.round_start_ms(round),
+        );
+        lay_out(&mut next, Some(channels));
+        self.publish_directory(next);
+        start_ms
+    }
+
+    /// The time that the problem or warning of this kind gives, if her status has one.
+    fn finding(&mut self, kind: Concern) -> Option<Option<u64>> {
+        let status = self.status();
+        let mut all = status.problems.iter().chain(&status.warnings);
+        all.find(|it| it.kind == kind).map(|it| it.at_ms)
+    }
+}
+
+#[test]
+fn an_organizer_whom_the_layout_lacks_waits_and_is_told_until_when() {
+    let mut bench = Bench::arranged(Some(0));
+    let id = bench.sent(to_all("Meeting"));
+    assert_eq!(bench.finding(Concern::NoChannel), Some(None));
+    let start_ms = bench.announce_layout(2);
+    assert_eq!(bench.finding(Concern::NoChannel), Some(Some(start_ms)));
+    assert_eq!(bench.status().sending, crate::Sending::None);
+    assert!(bench.alert(id).expected_ms >= Some(start_ms));
+    let preview = bench.preview(to_all("Another")).unwrap();
+    assert_eq!(
+        (preview.estimated_ms, preview.delayed),
+        (None, PEOPLE as u64)
+    );
+
+    clock::SKIPPED_MS.set(start_ms - now_ms());
+    bench.local.directory = bench.worker().listing.directories.latest().clone();
+    bench.round = bench.local.directory.activation;
+    bench.drain();
+    assert_eq!(bench.phones_with("Meeting"), PEOPLE);
+    assert_eq!(bench.finding(Concern::NoChannel), None);
+}
+
+#[test]
+fn she_is_told_when_her_roster_has_outgrown_her_channels_and_when_she_gets_more() {
+    let mut bench = Bench::arranged(Some(2));
+    assert_eq!(bench.finding(Concern::Outgrown), None);
+    assert_eq!(bench.status().organizer.unwrap().lanes, 2);
+    bench.change_layout(Some(1));
+    assert_eq!(bench.finding(Concern::Outgrown), Some(None));
+    let start_ms = bench.announce_layout(2);
+    assert_eq!(bench.finding(Concern::Outgrown), Some(Some(start_ms)));
 }
