@@ -137,17 +137,14 @@ impl Follower {
         &mut self,
         number: PageNumber,
         from: RelayId,
-        directories: &Directories,
+        settings: &Settings,
         now_ms: u64,
     ) {
         let mut watched = self.sources.iter_mut().skip(FOLLOWED + 1);
         let Some(source) = watched.find(|it| it.relay == Some(from)) else {
             return;
         };
-        let (settings, next) = (
-            &directories.latest().settings,
-            self.next.unwrap_or_default(),
-        );
+        let next = self.next.unwrap_or_default();
         self.reached.insert(from, number);
         if number.0.saturating_add(1) >= next.0 {
             source.expires_ms = now_ms + silence_ms(settings);

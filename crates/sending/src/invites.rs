@@ -58,6 +58,7 @@ pub struct Invites {
     /// When each of those is due, if it has been confirmed.
     due: BTreeSet<(u64, Shard, Round)>,
     swept_ms: u64,
+    is_early: bool,
     /// The relays that have named rounds far from her clock since she last answered one.
     untimely: BTreeSet<RelayId>,
 }
@@ -119,8 +120,14 @@ impl Invites {
             pending: BTreeMap::new(),
             due: BTreeSet::new(),
             swept_ms: 0,
+            is_early: false,
             untimely: BTreeSet::new(),
         }
+    }
+
+    /// On a thin link an offer takes long to pass, so she starts it half a round early.
+    pub(crate) fn set_early(&mut self, is_early: bool) {
+        self.is_early = is_early;
     }
 
     pub fn last_answered(&self) -> Round {
@@ -200,9 +207,10 @@ impl Invites {
         if known.is_none() {
             check_task(directory, &task, &self.key)?;
         }
-        let making_ms = Assignment::MAKING.as_millis() as u64;
+        let lead_ms =
+            Assignment::MAKING.as_millis() as u64 + u64::from(self.is_early) * round_ms / 2;
         let start = |arrival_ms: u64, trip_ms: u64| {
-            arrival_ms.saturating_sub(making_ms + trip_ms.min(round_ms / 2))
+            arrival_ms.saturating_sub(lead_ms + trip_ms.min(round_ms / 2))
         };
         let rivals = self.pending.entry((shard, round)).or_default();
         due_ms(rivals).map(|it| self.due.remove(&(it, shard, round)));

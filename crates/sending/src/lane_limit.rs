@@ -20,6 +20,8 @@ const KEPT_WINDOWS: u64 = 4;
 /// A try ends once the links hold this fraction of a round's offers more than before it. Relays complain
 /// only seconds later, and the queue then takes as long again to drain.
 const QUEUED_DIVISOR: usize = 8;
+/// The links are swamped if they are given this many times what they deliver. A few dead relays hold up less.
+const SWAMPED_FACTOR: usize = 3;
 /// Windows without trouble before more lanes are tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
@@ -68,6 +70,12 @@ pub struct LaneLimit {
     is_draining: bool,
     /// The last window halved the lanes, so what is overdue from it has been answered.
     was_thin: bool,
+    /// The limit before the links were swamped, and the bytes that did it, while that may prove an outage.
+    swamped: Option<(Option<u16>, usize)>,
+    /// It has been taken for one since the last calm window, and will not be again.
+    was_excused: bool,
+    /// No try has failed since a long queue drained, so each doubles the lanes.
+    doubles: bool,
 }
 
 impl LaneLimit {
@@ -153,11 +161,32 @@ impl LaneLimit {
         self.limit.is_some() || self.is_trying
     }
 
-    /// The bytes that each link has yet to deliver, when an offer takes `offer_bytes` in all. The
-    /// fullest link is left out, since its relay may be dead or lying.
+    /// The bytes that each link has yet to deliver, when an offer takes `offer_bytes` in all.
     pub fn handle_queues(&mut self, queues: impl Iterator<Item = usize>, offer_bytes: usize) {
-        let (all, most) = queues.fold((0, 0), |(all, most), it| (all + it, it.max(most)));
-        self.queued = self.queued.max((all - most) / offer_bytes.max(1));
+        self.queued = self.queued.max(backlog(queues) / offer_bytes.max(1));
+    }
+
+    /// In about a round, the links have `delivered` so many bytes and been given so many, with `lanes` in use.
+    ///
+    /// Halving takes too long on a link that is far too thin, and the queue that it leaves makes every offer
+    /// late for minutes. So she goes straight to a quarter of what it carries, and stays there while the queue drains.
+    /// A short outage looks the same until its queue goes all at once, and she then takes her lanes back.
+    pub fn handle_flow(&mut self, delivered: usize, given: usize, lanes: u16) {
+        if let Some((limit, _)) = self
+            .swamped
+            .take_if(|it| delivered * SWAMPED_FACTOR >= it.1)
+        {
+            (self.limit, self.fallback, self.was_excused) = (limit, limit, true);
+        } else if delivered * SWAMPED_FACTOR < given {
+            self.swamped = self
+                .swamped
+                .or((!self.was_excused).then_some((self.limit, given)));
+            self.fall_to((usize::from(lanes) * delivered / given / (SWAMPED_FACTOR + 1)) as u16);
+            (self.is_trying, self.is_draining, self.doubles) = (false, true, true);
+        }
+        if self.limit.is_some() && delivered > given * SWAMPED_FACTOR {
+            (self.is_draining, self.doubles) = (true, self.doubles || self.was_thin);
+        }
     }
 
     /// She has no link to any relay.
@@ -179,7 +208,7 @@ impl LaneLimit {
     fn end_try(&mut self) {
         self.fall_to(self.untried);
         self.failed_tries += 1;
-        (self.is_trying, self.is_draining) = (false, true);
+        (self.is_trying, self.is_draining, self.doubles) = (false, true, false);
     }
 
     fn fall_to(&mut self, lanes: u16) {
@@ -214,6 +243,7 @@ impl LaneLimit {
             return;
         }
         let was_trying = std::mem::take(&mut self.is_trying);
+        (self.swamped, self.was_excused) = (None, false);
         self.calm_windows += 1;
         if self.limit.is_none() && self.calm_windows >= FORGETTING_WINDOWS && !was_trying {
             self.fallback = None;
@@ -224,10 +254,21 @@ impl LaneLimit {
         let wait = FIRST_WAIT_WINDOWS.saturating_mul(2u32.saturating_pow(self.failed_tries));
         if self.limit.is_some() && self.calm_windows >= wait.min(MOST_WAIT_WINDOWS) {
             (self.is_trying, self.untried) = (true, lanes);
-            let more = lanes.saturating_add((lanes / TRY_DIVISOR).max(1));
+            let step = if self.doubles {
+                lanes
+            } else {
+                lanes / TRY_DIVISOR
+            };
+            let more = lanes.saturating_add(step.max(1));
             self.limit = Some(more).filter(|more| *more < listed);
         }
     }
+}
+
+/// The sum of the links' queues. The fullest is left out, since its relay may be dead or lying.
+pub(crate) fn backlog(queues: impl Iterator<Item = usize>) -> usize {
+    let (all, most) = queues.fold((0, 0), |(all, most), it| (all + it, it.max(most)));
+    all - most
 }
 
 #[cfg(test)]

@@ -211,7 +211,8 @@ impl Links {
             ToAgent::Receipt(receipt) => self.handle_receipt(relay, receipt, now),
             ToAgent::Published { shard, number } => {
                 if let Some(follower) = self.followers.of(shard) {
-                    follower.handle_published(number, relay, &self.directories, now.steady_ms);
+                    let settings = &self.directories.at_time(now.unix_ms).settings;
+                    follower.handle_published(number, relay, settings, now.steady_ms);
                 }
                 self.restore_credit(shard);
             }
@@ -365,6 +366,7 @@ impl Links {
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
         let portion = self.ration.portion(&assignment, &self.key);
         self.shared.handoff.set_ration(self.ration.parts());
+        self.invites.set_early(self.ration.parts().is_some());
         let frames = assignment.offers(portion, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
@@ -391,8 +393,12 @@ impl Links {
         self.first_lease = self.first_lease.min(round);
         (self.ration.limit).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
         let size = |(_, it): &(RelayId, ToRelay)| serialized_size(it).expect("sized parts");
+        // Queues are measured in offers, and one for a very thin link may be empty.
+        let settings = &directory.settings;
+        let least = settings.buckets_of(shard).len() * usize::from(settings.column_bytes);
         let (bytes, largest) = (frames.iter().map(size))
             .fold((0, 0), |(sum, largest), it| (sum + it, it.max(largest)));
+        let queues = (directory.relays.iter()).map(|it| transport.state(it.id).queued_bytes);
         for (relay, frame) in frames {
             if let ToRelay::Offer { offer, .. } = &frame
                 && let Some(turn) = Turn::of((relay, offer), (&directory, shard), &self.key)
@@ -400,16 +406,18 @@ impl Links {
                 self.invites.handle_turn((shard, round), turn);
             }
             match transport.state(relay).queued_bytes {
-                queued if queued > QUEUED_OFFERS * largest => {
+                queued if queued > QUEUED_OFFERS * largest.max(least) => {
                     self.ration.limit.handle_late(relay, shard, round);
                 }
-                _ => self.outputs.push_back(Output::Offer(relay, frame)),
+                _ => {
+                    let time = (settings.round_ms.into(), now.steady_ms);
+                    self.ration.handle_bytes(largest, queues.clone(), time);
+                    self.outputs.push_back(Output::Offer(relay, frame));
+                }
             }
         }
         if self.ration.limit.wants_queues() {
-            let all = self.directories.at(round).relays.iter();
-            let queues = all.map(|relay| transport.state(relay.id).queued_bytes);
-            self.ration.limit.handle_queues(queues, bytes);
+            self.ration.limit.handle_queues(queues, bytes.max(least));
         }
         if let Some(follower) = self.followers.of(shard) {
             follower.handle_offer(round);

@@ -2,6 +2,7 @@
 
 use lantern_protocol::{PublicKey, Settings, Shard, Share};
 
+use crate::lane_limit::backlog;
 use crate::traffic::outage_ms;
 use crate::{Arrangement, Assignment, LaneLimit};
 
@@ -26,6 +27,15 @@ pub(crate) struct Ration {
     arrangement: Arrangement,
     /// For each shard.
     rotations: Vec<Rotation>,
+    flow: Flow,
+}
+
+/// What her links have been given since their queues were last measured.
+#[derive(Default)]
+struct Flow {
+    since_ms: u64,
+    queued: usize,
+    given: usize,
 }
 
 /// Whose turn it is among her channels in one shard, on a link that is too thin for them all.
@@ -80,6 +90,7 @@ impl Ration {
             limit: LaneLimit::default(),
             arrangement: Arrangement::Whole,
             rotations: settings.all_shards().map(Rotation::new).collect(),
+            flow: Flow::default(),
         }
     }
 
@@ -101,6 +112,34 @@ impl Ration {
         let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
         let lanes = self.limit.lanes(task.round(), listed);
         Portion::all(arrangement, lanes.min(assignment.lanes))
+    }
+
+    /// An offer of so many bytes is about to go. `queues` has the bytes that each link has yet to deliver,
+    /// and is read once in `round_ms`.
+    pub fn handle_bytes(
+        &mut self,
+        bytes: usize,
+        queues: impl Iterator<Item = usize>,
+        (round_ms, now_ms): (u64, u64),
+    ) {
+        if self.arrangement == Arrangement::Whole {
+            return;
+        }
+        if now_ms >= self.flow.since_ms + round_ms || self.flow.given == 0 {
+            let (queued, given) = (backlog(queues), self.flow.given);
+            let parts = self.parts().unwrap_or(all_parts(self.arrangement));
+            (self.limit).handle_flow(
+                (self.flow.queued + given).saturating_sub(queued),
+                given,
+                parts,
+            );
+            self.flow = Flow {
+                since_ms: now_ms,
+                queued,
+                given: 0,
+            };
+        }
+        self.flow.given += bytes;
     }
 
     /// `Some` at the light pace while the link is too thin.

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lantern_protocol::{
-    Directories, Directory, PublicKey, Receipt, RelayId, Round, Settings, Shard,
+    Directories, Directory, LayoutId, PublicKey, Receipt, RelayId, Round, Settings, Shard,
 };
 use serde::{Deserialize, Serialize};
 
 /// A gap in the offers that is longer than this, and than a few of the usual gaps, is an outage.
 const OUTAGE_MS: u64 = 10_000;
+const SPARE_PAGES: u64 = 2;
 /// A shard's offers count as refused, or its pages as leaving her out, when this many of the last
 /// few were. One relay can bring about a single such page, and so can a lost packet.
 const RUN: usize = 3;
@@ -71,6 +72,8 @@ pub struct Traffic {
     /// On a rota her turn is not overdue before so many pages, however long they take.
     #[serde(skip)]
     turn_pages: u64,
+    #[serde(skip)]
+    layout: Option<LayoutId>,
     /// Receipts that come closer together count as one of those: they are what she slept through.
     #[serde(skip)]
     least_page_gap_ms: u64,
@@ -160,7 +163,15 @@ impl Traffic {
 
     pub(crate) fn follow(&mut self, directory: &Directory) {
         self.longest_gap_ms = outage_ms(directory);
-        self.turn_pages = turn_pages(directory);
+        self.turn_pages =
+            turn_pages(directory) + SPARE_PAGES * u64::from(directory.layout.is_some());
+        // Under another layout she may have had fewer turns, or none.
+        let layout = directory.layout_id();
+        if std::mem::replace(&mut self.layout, layout) != layout {
+            self.shards
+                .iter_mut()
+                .for_each(|it| it.pages_since_offer = 0);
+        }
         self.least_page_gap_ms = u64::from(directory.settings.round_ms / 2);
         self.longest_page_gap_ms = gap_ms(&directory.settings, 1);
     }
@@ -302,12 +313,15 @@ pub fn outage_ms(directory: &Directory) -> u64 {
 
 /// A new leader may take up a rota just past her turn, when she had almost waited out a cycle.
 fn turn_pages(directory: &Directory) -> u64 {
-    2 * directory.cycle_pages() - 1
+    match directory.layout {
+        Some(_) => 1,
+        None => 2 * directory.cycle_pages() - 1,
+    }
 }
 
 /// The longest that so many pages may take without an outage.
 fn gap_ms(settings: &Settings, pages: u64) -> u64 {
-    OUTAGE_MS.max((pages + 2) * settings.page_gap_ms())
+    OUTAGE_MS.max((pages + SPARE_PAGES) * settings.page_gap_ms())
 }
 
 /// Whether the receipt says that the offer of the device with this key did not count.

@@ -91,12 +91,7 @@ fn play(conditions: Conditions) -> Outcome {
         for (&(relay, shard), (is_followed, next)) in &mut feeds {
             let follower = followers.of(shard).unwrap();
             if conditions.liar == Some(relay) {
-                follower.handle_published(
-                    PageNumber(newest(shard) + 1),
-                    relay,
-                    &directories,
-                    now_ms,
-                );
+                follower.handle_published(PageNumber(newest(shard) + 1), relay, &settings, now_ms);
                 continue;
             }
             while *next <= newest(shard) && (*is_followed || passes) {
@@ -105,7 +100,7 @@ fn play(conditions: Conditions) -> Outcome {
                     outcome.sent_receipts += 1;
                 } else {
                     follower.handle_offer(Round(*next + 1));
-                    follower.handle_published(PageNumber(*next), relay, &directories, now_ms);
+                    follower.handle_published(PageNumber(*next), relay, &settings, now_ms);
                 }
                 *next += 1;
             }

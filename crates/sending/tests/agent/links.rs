@@ -228,12 +228,12 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
         panic!("three replicas are asked");
     };
     follower.handle_offer(Round(3));
-    follower.handle_published(PageNumber(2), second, &relays.directories, 0);
+    follower.handle_published(PageNumber(2), second, &relays.keys.directory.settings, 0);
     assert!(follower.handle_receipt(&relays.receipt(2, 4), first, &relays.directories, 100));
-    follower.handle_published(PageNumber(9), first, &relays.directories, 100);
+    follower.handle_published(PageNumber(9), first, &relays.keys.directory.settings, 100);
     assert_eq!(relays.asked(follower, 1000), []);
 
-    follower.handle_published(PageNumber(3), second, &relays.directories, 2000);
+    follower.handle_published(PageNumber(3), second, &relays.keys.directory.settings, 2000);
     assert_eq!(relays.asked(follower, 2199), []);
     assert_eq!(
         relays.asked(follower, 2200),
@@ -241,7 +241,12 @@ fn a_receipt_that_does_not_follow_its_number_is_asked_of_the_other_replica() {
     );
 
     // A lie takes the place back, and skips nothing.
-    follower.handle_published(PageNumber(u64::MAX), first, &relays.directories, 2200);
+    follower.handle_published(
+        PageNumber(u64::MAX),
+        first,
+        &relays.keys.directory.settings,
+        2200,
+    );
     assert!(follower.handle_receipt(&relays.receipt(3, 4), second, &relays.directories, 2300));
     assert_eq!(relays.asked(follower, 2499), [], "a receipt has just come");
     assert_eq!(

@@ -1,7 +1,9 @@
 //! Receipts of empty pages.
 
 use lantern_local_federation::founding::Local;
-use lantern_protocol::{Certificate, CertifiedReceipt, PageNumber, Receipt, RelayId, Round, Shard};
+use lantern_protocol::{
+    Certificate, CertifiedReceipt, Offers, PageNumber, Receipt, RelayId, Round, Shard,
+};
 
 pub fn receipt(keys: &Local, shard: Shard, number: u64, signers: usize) -> CertifiedReceipt {
     let receipt = Receipt {
@@ -15,9 +17,17 @@ pub fn receipt(keys: &Local, shard: Shard, number: u64, signers: usize) -> Certi
         seats: None,
         absent: Default::default(),
     };
+    certify(keys, (receipt, None), signers)
+}
+
+pub fn certify(
+    keys: &Local,
+    (receipt, offers): (Receipt, Option<Offers>),
+    signers: usize,
+) -> CertifiedReceipt {
     let (hash, mut signers) = (
-        receipt.hash(&keys.directory),
-        keys.directory.replicas(shard)[..signers].to_vec(),
+        receipt.hash_with(&keys.directory, offers.as_ref()),
+        keys.directory.replicas(receipt.shard)[..signers].to_vec(),
     );
     signers.sort();
     let sign = |it: RelayId| {
@@ -30,6 +40,6 @@ pub fn receipt(keys: &Local, shard: Shard, number: u64, signers: usize) -> Certi
     CertifiedReceipt {
         receipt,
         certificate,
-        offers: None,
+        offers,
     }
 }

@@ -1,0 +1,309 @@
+//! The links at the light pace, against leaders who are played by the test.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lantern_local_federation::founding::{self, Local};
+use lantern_protocol::{
+    Columns, Directories, Offers, OrganizerId, OwnOffer, PaceFor, PageNumber, Receipt, RelayId,
+    Round, Settings, Shard,
+};
+use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
+use lantern_sending::{LinkState, Links, Notice, Now, Output, Published, Transport};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::receipts::certify;
+
+const START_MS: u64 = 2_000_000;
+const STEP_MS: u64 = 20;
+const PAGE_MS: u64 = 4000;
+/// Before and after the offer time.
+const INVITE_MS: u64 = 1500;
+const CLOSE_MS: u64 = 250;
+
+/// One queue that all her links share.
+#[derive(Default)]
+struct Uplink {
+    /// `None` if it takes no time.
+    kbit: Option<u64>,
+    /// Each offer, with its bytes that have yet to pass.
+    queue: VecDeque<(RelayId, (Shard, Round), Columns, u64)>,
+}
+
+impl Transport for Uplink {
+    fn is_linked(&self, _: RelayId) -> bool {
+        true
+    }
+
+    fn state(&self, relay: RelayId) -> LinkState {
+        let queued = self.queue.iter().filter(|it| it.0 == relay).map(|it| it.3);
+        LinkState {
+            round_trip_ms: 2 * STEP_MS,
+            // A stamp or two are always on their way.
+            queued_bytes: 100 + queued.sum::<u64>() as usize,
+        }
+    }
+
+    fn counts(&self) -> (usize, usize) {
+        (1, 1)
+    }
+}
+
+struct World {
+    keys: Local,
+    links: Links,
+    uplink: Uplink,
+    now_ms: u64,
+    /// What a leader does to an offer before it publishes that.
+    alter: fn(&mut Columns),
+    /// The open rounds, with what has come for each.
+    open: BTreeMap<(Shard, Round), Columns>,
+    followed: BTreeMap<Shard, RelayId>,
+    /// When each of her channels in each shard had a column published.
+    published: BTreeMap<(Shard, u16), Vec<u64>>,
+    /// The bytes of hers that the sender was told were published.
+    reported: usize,
+    rng: StdRng,
+}
+
+impl World {
+    fn new(relays: u16, channels: u16, lease: Round) -> Self {
+        let mut settings = Settings::sized_for(relays, 600_000);
+        (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
+        let mut rng = StdRng::seed_from_u64(1);
+        let addresses = (0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2")));
+        let keys = founding::local(settings, &Vec::from_iter(addresses), &[channels], &mut rng);
+        let keys = keys.unwrap();
+        let directories = Directories::new(keys.directory.clone()).unwrap();
+        let key = keys.organizers[0].public_key();
+        Self {
+            links: Links::new(key, directories, (lease, None), now(START_MS)),
+            uplink: Uplink::default(),
+            now_ms: START_MS,
+            alter: |_| {},
+            open: BTreeMap::new(),
+            followed: BTreeMap::new(),
+            published: BTreeMap::new(),
+            reported: 0,
+            keys,
+            rng,
+        }
+    }
+
+    fn run(&mut self, ms: u64) {
+        for _ in 0..ms / STEP_MS {
+            for shard in self.keys.directory.settings.all_shards() {
+                if let Some(round) = self.falls_due(shard, self.now_ms + INVITE_MS) {
+                    self.invite(0, (shard, round));
+                }
+                if let Some(round) = self.falls_due(shard, self.now_ms - CLOSE_MS) {
+                    self.publish(shard, round);
+                }
+            }
+            self.step();
+        }
+    }
+
+    /// The shard's page whose offer time is in the step that begins then.
+    fn falls_due(&self, shard: Shard, ms: u64) -> Option<Round> {
+        let next = |ms| self.keys.directory.next_page_round(shard, ms);
+        Some(next(ms)).filter(|it| *it != next(ms + STEP_MS))
+    }
+
+    fn hear(&mut self, relay: RelayId, frame: ToAgent) {
+        (self.links).handle_frame(relay, frame, &self.uplink, now(self.now_ms));
+    }
+
+    fn invite(&mut self, replica: usize, (shard, round): (Shard, Round)) {
+        let directory = &self.keys.directory;
+        let task = Task::Rota {
+            shard,
+            round,
+            directory: 1,
+            lanes: directory.settings.pace,
+        };
+        let wait_ms = (directory.offer_time_ms(shard, round) - self.now_ms) as u16;
+        self.open.insert((shard, round), Columns::default());
+        self.hear(
+            directory.replicas(shard)[replica],
+            ToAgent::Invite(Invite { task, wait_ms }),
+        );
+    }
+
+    fn step(&mut self) {
+        self.now_ms += STEP_MS;
+        let mut room = self.uplink.kbit.map_or(u64::MAX, |it| it * STEP_MS / 8);
+        while let Some((relay, at, columns, bytes)) =
+            self.uplink.queue.pop_front_if(|it| it.3 <= room)
+        {
+            room -= bytes;
+            let ((shard, round), refusal) = (at, Refusal::Late);
+            match self.open.get_mut(&at) {
+                Some(offer) => *offer = columns,
+                None => self.hear(
+                    relay,
+                    ToAgent::Refused {
+                        shard,
+                        round,
+                        refusal,
+                    },
+                ),
+            }
+        }
+        (self.uplink.queue.front_mut().into_iter()).for_each(|it| it.3 -= room);
+        while (self.links).poll(&self.uplink, now(self.now_ms), &mut self.rng) {}
+        while let Some(output) = self.links.next_output() {
+            match output {
+                Output::Frame(relay, ToRelay::Follow { shard, .. }) => {
+                    _ = self.followed.insert(shard, relay)
+                }
+                Output::Offer(
+                    relay,
+                    ToRelay::Offer {
+                        shard,
+                        round,
+                        offer: Offer::Channels(it),
+                    },
+                ) => {
+                    let bytes = 100 + it.bytes.len() as u64;
+                    self.uplink
+                        .queue
+                        .push_back((relay, (shard, round), it, bytes));
+                }
+                Output::Notice(Notice::Receipt(outcome)) => {
+                    let Published::Columns(buckets) = outcome.published else {
+                        panic!("there is no committee");
+                    };
+                    self.reported += buckets.concat().len();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn publish(&mut self, shard: Shard, round: Round) {
+        let mut columns = self.open.remove(&(shard, round)).unwrap_or_default();
+        if !columns.places.is_empty() {
+            (self.alter)(&mut columns);
+        }
+        for place in &columns.places {
+            self.published
+                .entry((shard, *place))
+                .or_default()
+                .push(self.now_ms);
+        }
+        let receipt = Receipt {
+            shard,
+            number: PageNumber(round.0 / 2),
+            round,
+            previous_round: Round(round.0 - 2),
+            directory: 1,
+            buckets: Vec::new(),
+            key: None,
+            seats: None,
+            absent: None,
+        };
+        let hash = columns.hash(&self.keys.directory, shard, OrganizerId(0));
+        let offers = Offers {
+            root: hash,
+            own: Some(Box::new(OwnOffer {
+                hash,
+                path: Vec::new(),
+            })),
+        };
+        if let Some(&relay) = self.followed.get(&shard) {
+            self.hear(
+                relay,
+                ToAgent::Receipt(certify(&self.keys, (receipt, Some(offers)), 4)),
+            );
+        }
+    }
+
+    /// The fewest and the most columns that any of her channels has published in the time to come.
+    fn columns_in(&mut self, ms: u64) -> [usize; 2] {
+        self.published.clear();
+        self.run(ms);
+        let settings = &self.keys.directory.settings;
+        let channels = settings
+            .all_shards()
+            .flat_map(|it| (0..settings.pace).map(move |nth| (it, nth)));
+        let counts = Vec::from_iter(channels.map(|it| self.published.get(&it).map_or(0, Vec::len)));
+        [counts.iter().min(), counts.iter().max()].map(|it| *it.unwrap())
+    }
+}
+
+fn now(ms: u64) -> Now {
+    Now {
+        unix_ms: ms,
+        steady_ms: ms,
+    }
+}
+
+#[test]
+fn columns_count_only_if_the_pages_have_each_in_its_own_channel_and_bucket() {
+    let alterations: [fn(&mut Columns); 4] = [
+        |_| {},
+        |it| it.places.swap(0, 1),
+        |it| it.bytes = [&it.bytes[2 * 204..], &it.bytes[..2 * 204]].concat().into(),
+        |it| *it = Columns::default(),
+    ];
+    let reported = alterations.map(|alter| {
+        let mut world = World::new(6, 2, Round(0));
+        world.alter = alter;
+        world.run(3 * PAGE_MS);
+        world.reported > 0
+    });
+    assert_eq!(reported, [true, false, false, false]);
+}
+
+#[test]
+fn after_a_crash_she_answers_a_rotas_first_invite_whatever_her_lease_says() {
+    let mut world = World::new(6, 2, Round(START_MS / 2000 + 10));
+    world.run(INVITE_MS + CLOSE_MS + STEP_MS);
+    assert_eq!(world.columns_in(PAGE_MS), [1, 1]);
+}
+
+#[test]
+fn a_leader_that_takes_over_during_a_round_gets_its_offer() {
+    for link_ends in [false, true] {
+        let mut world = World::new(6, 1, Round(0));
+        let replicas = world.keys.directory.replicas(Shard(0)).to_vec();
+        world.uplink.kbit = Some(0);
+        for replica in if link_ends { [1, 0] } else { [0, 1] } {
+            world.invite(replica, (Shard(0), Round(START_MS / 2000 + 1)));
+        }
+        if link_ends {
+            world.links.handle_unlinked(replicas[0]);
+        }
+        (0..200).for_each(|_| world.step());
+        assert!(world.uplink.queue.iter().map(|it| it.0).eq([replicas[1]]));
+    }
+}
+
+#[test]
+fn a_thin_link_is_shared_evenly_among_all_her_channels_and_mostly_used() {
+    for (channels, kbit) in [(74, 1000), (3, 200), (1, 64)] {
+        let mut world = World::new(48, channels, Round(0));
+        world.uplink.kbit = Some(kbit);
+        world.run(60_000);
+        let [fewest, most] = world.columns_in(120_000);
+        let room = (kbit * 120_000 / 8 / 204 / 256 / u64::from(channels)) as usize;
+        assert!(
+            fewest >= room / 2 && most <= room + 1,
+            "{fewest} to {most} of {room}"
+        );
+    }
+}
+
+#[test]
+fn a_short_outage_is_not_taken_for_a_thin_link() {
+    for (channels, outage_ms) in [(74, 3000), (1, 3000), (1, 30_000)] {
+        let mut world = World::new(48, channels, Round(0));
+        world.run(9000);
+        world.uplink.kbit = Some(0);
+        world.run(outage_ms);
+        world.uplink.kbit = Some(20_000);
+        world.run(PAGE_MS);
+        assert_eq!(world.columns_in(2 * PAGE_MS), [2, 2]);
+    }
+}
