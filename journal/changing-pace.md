@@ -36,7 +36,7 @@ The questions about notice compare timelines and not commands. So `publish` also
 An exact size would show a small organizer's every gain and loss. Two significant figures are exact below 100. Powers of two would give up to twice the channels, and so the disk.
 Sizes are rounded up to 8 members for each bucket, which is 2,048 in a city. That divides a channel, so it costs none, and lanes already tell the size to about 10 for each bucket. `members` grows by the rounded size, or two versions would give the exact one away. At founding it is still the exact total.
 
-An organizer of an earlier release has only lanes. She gets the largest roster that a rota gives those lanes for, or her lanes' part of all members if that is more, as it is when a committee capped them. Refusing the light pace until 300 organizers had sent new requests was the other option.
+An organizer of an earlier release has only lanes. She gets the largest roster that a rota gives those lanes for, or her lanes' part of all members if that is more, as it is when a committee capped them. For rosters of 100, 5,000 and 60,000 that need 1, 3 and 29 channels, a rota of release 0.5.0 gives 1, 3 and 30. A committee gives 6, 11 and 16, so its large rosters should be resized during the notice. Refusing the light pace until 300 organizers had sent new requests was the other option.
 
 ## What remains
 

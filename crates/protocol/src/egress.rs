@@ -2,7 +2,8 @@
 
 use crate::lanes::most_lanes;
 use crate::{
-    CertifiedPage, Directory, OrganizerEntry, PageHashes, RelayEntry, Selection, Settings, costs,
+    CertifiedPage, Directory, Hash, OrganizerEntry, PageHashes, RelayEntry, Selection, Settings,
+    costs,
 };
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
@@ -90,45 +91,56 @@ impl AgentTraffic {
     /// For an organizer who is listed so, at the full pace.
     pub fn of_listed(directory: &Directory, entry: &OrganizerEntry) -> Self {
         match directory.channels(entry.id) {
-            Some(channels) => Self::offering(&directory.settings, Selection::Rota, channels.into()),
+            Some(count) => Self::placing(
+                &directory.settings,
+                count.into(),
+                directory.organizers.len(),
+            ),
             None => Self::of(directory, entry.lanes),
         }
     }
 
     /// For one with these lanes, at the whole pace.
     pub fn of(directory: &Directory, lanes: u16) -> Self {
-        let settings = &directory.settings;
+        let (settings, organizers) = (&directory.settings, directory.organizers.len());
         match directory.selection() {
             Selection::Committee => Self::with_committee(settings, lanes),
-            Selection::Rota => Self::on_a_rota(settings, lanes, directory.total_lanes()),
+            Selection::Rota => {
+                Self::on_a_rota(settings, lanes, directory.total_lanes(), organizers)
+            }
         }
     }
 
-    /// While the agents of `all_lanes` are linked. Those that are not leave her more turns.
-    pub fn on_a_rota(settings: &Settings, lanes: u16, all_lanes: usize) -> Self {
+    /// Where so many organizers take turns with `all_lanes`.
+    pub fn on_a_rota(settings: &Settings, lanes: u16, all_lanes: usize, organizers: usize) -> Self {
         let invited = (f64::from(settings.pace) / all_lanes as f64).min(1.0);
-        Self::offering(settings, Selection::Rota, f64::from(lanes) * invited)
+        Self::placing(settings, f64::from(lanes) * invited, organizers)
+    }
+
+    /// For one of so many organizers, who has `columns` of the mean page.
+    pub fn placing(settings: &Settings, columns: f64, organizers: usize) -> Self {
+        // Each shard's receipt has her offer's hash, its path and the root.
+        let hashes = organizers.next_power_of_two().ilog2() as usize + 2;
+        let hash_bytes = usize::from(settings.shards) * hashes * size_of::<Hash>();
+        Self::offering(settings, ROTA_ROUND, columns, hash_bytes)
     }
 
     fn with_committee(settings: &Settings, lanes: u16) -> Self {
         let lanes = f64::from(lanes.min(most_lanes(settings.pace)));
+        let page = PageHashes::wire_bytes(settings, Selection::Committee, settings.pace);
         // Each of three helpers gets a piece that is half as long as her columns.
-        Self::offering(settings, Selection::Committee, 1.5 * lanes)
+        Self::offering(
+            settings,
+            COMMITTEE_ROUND,
+            1.5 * lanes,
+            usize::from(settings.buckets) * page,
+        )
     }
 
-    /// `columns` is how many columns' bytes she sends for each bucket in a round.
-    fn offering(settings: &Settings, selection: Selection, columns: f64) -> Self {
-        let (buckets, shards) = (f64::from(settings.buckets), f64::from(settings.shards));
-        let round = match selection {
-            Selection::Committee => COMMITTEE_ROUND,
-            Selection::Rota => ROTA_ROUND,
-        };
-        let offered = columns * buckets * f64::from(settings.column_bytes);
-        let hashes = match settings.pace_for.is_whole() {
-            true => buckets * PageHashes::wire_bytes(settings, selection, settings.pace) as f64,
-            // The path from her own offer to the receipt's root.
-            false => shards * f64::from(settings.pace).log2() * size_of::<crate::Hash>() as f64,
-        };
+    /// For each page she sends `columns` columns' bytes for each bucket, and gets `hash_bytes` in all.
+    fn offering(settings: &Settings, round: Self, columns: f64, hash_bytes: usize) -> Self {
+        let (shards, hashes) = (f64::from(settings.shards), hash_bytes as f64);
+        let offered = columns * f64::from(settings.buckets) * f64::from(settings.column_bytes);
         let (pages_per_s, rounds_per_s) = (
             costs::pages_per_s(settings),
             1000.0 / f64::from(settings.round_ms),

@@ -32,12 +32,7 @@ pub struct Sharing {
 /// So many cooperatives must act together to learn her channels. `None` if it has too few.
 pub fn shares(directory: &Directory, shard: Shard) -> Option<usize> {
     let shares = directory.settings.majority().max(2);
-    let replicas = directory
-        .replicas(shard)
-        .iter()
-        .filter_map(|id| directory.relay(*id));
-    let cooperatives = BTreeSet::from_iter(replicas.map(|it| &it.cooperative));
-    (cooperatives.len() >= shares).then_some(shares)
+    (directory.colluders(shard) >= shares).then_some(shares)
 }
 
 impl Sharing {

@@ -9,7 +9,7 @@ use lantern_agent::http::Client;
 use lantern_agent::{Agent, Lock, save_file};
 use lantern_protocol::egress::AgentTraffic;
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{DirectoryStore, Identity, Settings, files, fresh, sizing};
+use lantern_protocol::{CHANNEL_MEMBERS, DirectoryStore, Identity, Settings, files, fresh, sizing};
 use rand::RngExt;
 use serde::de::IgnoredAny;
 
@@ -19,7 +19,8 @@ use crate::terminal::plain;
 
 const CITY_RELAYS: u16 = 48;
 const CITY_PEAK: u32 = 600_000;
-/// About what 300 organizers of 2,000,000 members have.
+const CITY_ORGANIZERS: usize = 300;
+/// About what those have, with 2,000,000 members.
 const CITY_LANES: usize = 1100;
 
 #[derive(clap::Subcommand)]
@@ -113,9 +114,22 @@ fn request(dir: &Path, identity: &Identity, role: Role) -> Result<()> {
 /// She has no directory yet, so this is for the largest federation that the defaults make.
 fn print_needs(roster: u32) {
     let city = Settings::sized_for(CITY_RELAYS, CITY_PEAK);
+    let light = Settings {
+        page_rounds: Some(2),
+        ..city.clone()
+    };
+    let channels = roster
+        .max(1)
+        .div_ceil(CHANNEL_MEMBERS * u32::from(city.buckets));
     println!(
-        "Lantern uses your connection day and night. In a whole city's federation, this roster takes {}. A smaller federation takes less, and the console's Settings will say how much.",
-        AgentTraffic::on_a_rota(&city, sizing::lanes(&city, roster), CITY_LANES)
+        "Lantern uses your connection day and night. In a whole city's federation, this roster takes {}. At the light pace it takes {}. A smaller federation takes less, and the console's Settings will say how much.",
+        AgentTraffic::on_a_rota(
+            &city,
+            sizing::lanes(&city, roster),
+            CITY_LANES,
+            CITY_ORGANIZERS
+        ),
+        AgentTraffic::placing(&light, channels.into(), CITY_ORGANIZERS)
     );
 }
 
