@@ -75,6 +75,11 @@ pub enum Doubt {
     )]
     Overfull { percent: u64 },
     #[error(
+        "relay {0}'s uplink cannot carry a shard's pages to the other replicas in half a second, so shards \
+         that it leads would lose rounds; it needs a faster link, or to retire"
+    )]
+    SlowLeader(RelayId),
+    #[error(
         "shards {} would stop, for lack of a majority or of helpers{}", ids(.shards),
         if .silent.is_empty() { String::new() } else { format!(", while relays {} are down", ids(.silent)) }
     )]

@@ -8,7 +8,7 @@ use lantern_protocol::founding::RequestError;
 use lantern_protocol::founding::address::AddressError;
 use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Release, Shard};
 
-use crate::doubt::ids;
+use crate::doubt::{Doubt, ids};
 use crate::network::Unheard;
 
 #[derive(Debug, thiserror::Error)]
@@ -128,6 +128,8 @@ pub enum Error {
          more relays, or the light pace with a longer --page-seconds"
     )]
     Uplinks { percent: u64 },
+    #[error("{}", Doubt::SlowLeader(*.0))]
+    SlowLeader(RelayId),
     #[error("version {0} is planned, and changes the pace after this would; withdraw it first")]
     PacePlanned(u32),
     #[error("--epsilon is 0, or from 0.001 to 100")]

@@ -1,6 +1,6 @@
 //! The phone's side: splitting her question, and checking the sum of the answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;

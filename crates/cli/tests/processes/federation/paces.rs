@@ -113,6 +113,7 @@ fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force
                 "add-organizer vast/request.json --yes",
                 "channels that a page",
             ),
+            ("set --uplink 3=1 --yes", "relay 3's uplink cannot carry"),
             ("retire-relay 2 3 4 5 --yes", "two shares"),
             ("retire-relay 4 5", "would go from 3 to 2"),
         ] {
