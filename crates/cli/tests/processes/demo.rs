@@ -18,9 +18,9 @@ impl Drop for Demo {
     }
 }
 
-fn start(scratch: &Path) -> Demo {
+fn start(scratch: &Path, options: &[&str]) -> Demo {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
-    command.arg("demo").env("TMPDIR", scratch);
+    command.arg("demo").args(options).env("TMPDIR", scratch);
     Demo(command.stdout(Stdio::piped()).spawn().unwrap())
 }
 
@@ -54,8 +54,18 @@ fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 
 #[test]
 fn the_demo_shows_an_alert_takes_another_and_leaves_nothing_after_ctrl_c() {
+    play(&[]);
+}
+
+#[test]
+fn so_does_it_at_the_light_pace() {
+    let lines = play(&["--pace-for", "light"]);
+    assert!(lines.iter().any(|line| line.contains("in 4 shares")));
+}
+
+fn play(options: &[&str]) -> Vec<String> {
     let scratch = crate::support::folder();
-    let mut demo = start(scratch.path());
+    let mut demo = start(scratch.path(), options);
     let lines = read_until(&mut demo, "member inbox");
     let count = |text| lines.iter().filter(|line| line.contains(text)).count();
     assert_eq!(count("14 Alder Street"), 2);
@@ -73,12 +83,13 @@ fn the_demo_shows_an_alert_takes_another_and_leaves_nothing_after_ctrl_c() {
     assert!(demo.0.wait().unwrap().success());
     eventually("all processes end", || processes_in(scratch.path()) == 0);
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+    lines
 }
 
 #[test]
 fn killing_the_demo_kills_its_relays() {
     let scratch = crate::support::folder();
-    let mut demo = start(scratch.path());
+    let mut demo = start(scratch.path(), &[]);
     read_until(&mut demo, "Enrolling");
     assert!(processes_in(scratch.path()) >= 7);
     drop(demo);

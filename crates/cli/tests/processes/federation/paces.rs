@@ -113,7 +113,7 @@ fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force
                 "add-organizer vast/request.json --yes",
                 "channels that a page",
             ),
-            ("set --uplink 3=1 --yes", "relay 3's uplink cannot carry"),
+            ("set --uplink 3=0.5 --yes", "relay 3's uplink cannot carry"),
             ("retire-relay 2 3 4 5 --yes", "two shares"),
             ("retire-relay 4 5", "would go from 3 to 2"),
         ] {
@@ -150,6 +150,8 @@ fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
     };
     hurried(&world, &format!("set {LIGHT} --page-seconds 1"));
     all_is_well(&world, 8);
+    agree(&world, "light-reads");
+    world.deliver("ana", "light");
 
     world.ok("org --dir bo init --name Bo --roster 100");
     hurried(&world, "add-organizer bo/request.json");
@@ -157,6 +159,7 @@ fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
     hurried(&world, "resize-organizer 1 bo/request.json");
     world.start_agent("bo");
     all_is_well(&world, 8 + 5);
+    world.deliver("ana", "resized");
 
     world.ok("fed set --pace-for whole");
     world.ok("fed publish");
@@ -169,4 +172,16 @@ fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
     world.change(&format!("withdraw {}", world.newest().version));
     hurried(&world, "set --pace-for whole");
     all_is_well(&world, world.newest().settings.pace);
+    agree(&world, "whole-pace");
+    world.deliver("ana", "whole");
+    assert_eq!(world.inbox(), ["light", "resized", "whole"]);
+}
+
+/// The member answers, once her phone has asked.
+fn agree(world: &World, way: &str) {
+    world.wait_for("the question", || {
+        let status = world.run("member --dir phone status").stdout;
+        String::from_utf8_lossy(&status).contains(&format!("agree {way}"))
+    });
+    world.ok(&format!("member --dir phone agree {way}"));
 }
