@@ -71,32 +71,34 @@ impl Archive {
 
     /// Adds a page to every bucket, and returns its number.
     pub fn grow(&self) -> PageNumber {
+        let buckets = (0..self.local.directory.settings.buckets).map(Bucket);
+        buckets.fold(PageNumber(0), |_, bucket| self.grow_bucket(bucket))
+    }
+
+    pub fn grow_bucket(&self, bucket: Bucket) -> PageNumber {
         let (directory, mut buckets) = (self.directories().latest().clone(), self.pages.write());
-        let (number, column_bytes, columns) = (
-            buckets[0].len(),
+        let pages = &mut buckets[usize::from(bucket.0)];
+        let (column_bytes, columns) = (
             directory.settings.column_bytes,
             usize::from(directory.settings.pace),
         );
-        let body_bytes = columns * usize::from(column_bytes);
-        for (bucket, pages) in (0..).zip(buckets.iter_mut()) {
-            let start =
-                (7919 * number + 104_729 * usize::from(bucket)) % (NOISE_BYTES - body_bytes);
-            let page = Page {
-                header: Header {
-                    bucket: Bucket(bucket),
-                    number: PageNumber(number as u64),
-                    // Every hundredth page comes after more rounds than an answer can count.
-                    round: Round((1000 + 2 * number + number / 100 * 300) as u64),
-                    directory: directory.version,
-                    previous: pages.last().map_or(Hash::default(), |(_, head)| *head),
-                },
-                column_bytes,
-                body: self.noise.slice(start..start + body_bytes),
-                places: Some(Places::new(0, vec![false; columns])),
-            };
-            let head = page.head(&directory);
-            pages.push((page, head));
-        }
+        let (number, body_bytes) = (pages.len(), columns * usize::from(column_bytes));
+        let start = (7919 * number + 104_729 * usize::from(bucket.0)) % (NOISE_BYTES - body_bytes);
+        let page = Page {
+            header: Header {
+                bucket,
+                number: PageNumber(number as u64),
+                // Every hundredth page comes after more rounds than an answer can count.
+                round: Round((1000 + 2 * number + number / 100 * 300) as u64),
+                directory: directory.version,
+                previous: pages.last().map_or(Hash::default(), |(_, head)| *head),
+            },
+            column_bytes,
+            body: self.noise.slice(start..start + body_bytes),
+            places: Some(Places::new(0, vec![false; columns])),
+        };
+        let head = page.head(&directory);
+        pages.push((page, head));
         PageNumber(number as u64)
     }
 
