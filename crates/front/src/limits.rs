@@ -1,7 +1,7 @@
 //! What strangers, and other replicas, can make a relay hold and do. docs/http.md states these.
 
-use lantern_protocol::{Bucket, egress};
-use lantern_subscription::frames::{MAX_NEWEST, Request, Trouble};
+use lantern_protocol::egress;
+use lantern_subscription::frames::Trouble;
 use lantern_subscription::{Sealed, answer_bytes};
 
 use crate::Replica;
@@ -15,9 +15,10 @@ pub const RECENT_PAGES: u64 = 40;
 pub const UPLINK_PART: f64 = 0.9;
 /// What a sealed share takes of a front's time for requests: about what opening it takes of a processor.
 pub(crate) const OPEN_US: u64 = 40;
-pub(crate) const REQUEST_US: u64 = 10;
 /// For a published page that a following starts with, however fast the uplink is.
 const LEAST_PAGE_US: u64 = 20;
+/// How far from a partner's next page a following may start.
+pub(crate) const FOLLOW_WITHIN: u64 = 16;
 pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
 
 /// Whether one more fits. The last quarter of `limit` is kept for those who hold fewer than `few`, so a
@@ -56,21 +57,9 @@ pub(crate) fn newest_page_us(replica: &impl Replica) -> u64 {
     LEAST_PAGE_US.max(2 * most_shares(replica) as u64 * answer_ns(replica) / 1000)
 }
 
-/// A front takes requests no faster than these times add up, from one network after another.
-pub fn request_us(request: &Request, bucket: Bucket, replica: &impl Replica) -> u64 {
-    REQUEST_US
-        + match request {
-            Request::Subscribe { partners, .. } => OPEN_US * (1 + partners.len() as u64),
-            Request::Replace { .. } => OPEN_US + newest_page_us(replica),
-            Request::Follow { from, newest, .. } => {
-                let back = replica
-                    .pages(bucket)
-                    .map_or(0, |held| held.end.saturating_sub(*from));
-                back.min(MAX_NEWEST.min(*newest).into()) * newest_page_us(replica)
-            }
-            Request::Keys => newest_page_us(replica) / 2,
-            Request::Pause { .. } | Request::Fetch { .. } | Request::End { .. } => 0,
-        }
+/// What any request takes, for its reply and the frames to partners.
+pub(crate) fn least_request_us(replica: &impl Replica) -> u64 {
+    newest_page_us(replica) / 2
 }
 
 /// No honest request is longer: a long share under the widest layout, and a seed for each partner.

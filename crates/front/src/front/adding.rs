@@ -6,7 +6,8 @@ use std::sync::Arc;
 use lantern_protocol::{BodyHash, Header, RelayId, Round};
 use lantern_subscription::frames::{Answer, MAX_RUN_PAGES, Reply, Run, SharingNumber};
 
-pub(super) type Facts = Arc<(Header, BodyHash)>;
+/// From the front's own answer, with the time at which that came.
+pub(super) type Facts = Arc<(Header, BodyHash, u64)>;
 
 pub(super) struct Adding {
     /// The first page that the phone has not been sent.
@@ -40,9 +41,9 @@ impl Adding {
         (self.replicas.iter()).filter_map(move |(relay, page)| (*page == least).then_some(*relay))
     }
 
-    /// Whether the front's own answer waits for a partner's.
-    pub fn waits_for_partner(&self) -> bool {
-        self.replicas[0].1 > self.next
+    /// When the front itself answered page `next`, if it has.
+    pub fn answered_at_ms(&self) -> Option<u64> {
+        Some(self.sums.front()?.1.as_ref()?.2)
     }
 
     /// Adds the answer for the page that is [`Self::owed_by`] the relay.
@@ -77,7 +78,7 @@ impl Adding {
         while self.next < self.whole_to()
             && let Some((sum, Some(facts))) = self.sums.pop_front()
         {
-            let (header, body_hash) = *facts;
+            let (header, body_hash, _) = *facts;
             let before = self.last.replace((header.round, header.directory));
             let rounds = (before.filter(|(_, version)| *version == header.directory))
                 .and_then(|(round, _)| u8::try_from(header.round.0.checked_sub(round.0)?).ok());

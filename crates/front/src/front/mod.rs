@@ -45,6 +45,8 @@ pub enum Output {
 pub struct Counts {
     /// Held now.
     pub subscriptions: u64,
+    /// Other relays that are linked now.
+    pub partners: u64,
     /// Since the start, for being at a limit.
     pub refusals: u64,
     /// Since the start, the times that a phone was told of a silent replica.
@@ -219,6 +221,7 @@ impl Front {
     pub fn counts(&self) -> Counts {
         Counts {
             subscriptions: self.subscriptions.len() as u64,
+            partners: self.links.keys().filter(|it| **it != self.me).count() as u64,
             ..self.counts
         }
     }

@@ -75,7 +75,9 @@ impl Front {
                 answers,
             }) => {
                 link.answered_at_ms = link.heard_at_ms;
-                let facts = facts.filter(|_| partner == self.me).map(Arc::new);
+                let facts = facts
+                    .filter(|_| partner == self.me)
+                    .map(|(header, body_hash)| Arc::new((header, body_hash, link.heard_at_ms)));
                 let each = answers.len().checked_div(tickets.len()).unwrap_or(0).max(1);
                 for (ticket, answer) in tickets.into_iter().zip(answers.chunks(each)) {
                     if let Err(causes) =
@@ -136,9 +138,7 @@ impl Front {
                 (reading.since_ms, reading.named) = (None, Vec::new());
                 self.outputs.push(Output::Phone(reading.phone, replies));
             }
-            if reading.adding.waits_for_partner() {
-                reading.since_ms.get_or_insert(replica.now().ms);
-            }
+            reading.since_ms = reading.since_ms.or(reading.adding.answered_at_ms());
         }
         let whole_to = reading.adding.whole_to();
         match (&reading.fetch, reading.stops) {
@@ -196,6 +196,9 @@ impl Front {
         else {
             return;
         };
+        // It may be word of an earlier seed, and the partner may hold the one that replaced it.
+        self.outputs
+            .push(Output::Partner(partner, ToPartner::Close { share }));
         holder.is_sent = false;
         holder.refusal = Some(trouble).filter(|it| !matches!(it, Trouble::Full { .. }));
         let (asker, following, fetches) = ((*phone, *sharing), *following, fetches.clone());

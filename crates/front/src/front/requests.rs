@@ -11,7 +11,7 @@ use lantern_subscription::partner_frames::{ShareId, ToPartner};
 use lantern_subscription::{Sealed, Terms, answer_bytes};
 
 use super::{Following, Front, Holder, Output, Phone, PhoneId, Subscription};
-use crate::limits::{self, FULL};
+use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US};
 use crate::replica::{Replica, holds};
 
 /// The last quarter of the subscriptions is kept for networks with fewer than this.
@@ -55,7 +55,41 @@ impl Front {
         }
     }
 
-    /// Pass requests on no faster than [`limits::request_us`] says.
+    /// Pass requests on no faster than these times add up, from one network after another.
+    pub fn request_us(&self, phone: PhoneId, request: &Request, replica: &impl Replica) -> u64 {
+        let Some(Phone { bucket, .. }) = self.phones.get(&phone) else {
+            return 0;
+        };
+        let (least_us, page_us) = (
+            limits::least_request_us(replica),
+            limits::newest_page_us(replica),
+        );
+        let back = |from| {
+            replica
+                .pages(*bucket)
+                .map_or(0, |held| held.end.saturating_sub(from))
+        };
+        let more_us = match request {
+            Request::Subscribe { partners, .. } => OPEN_US * (1 + partners.len() as u64),
+            Request::Follow { from, newest, .. } => {
+                page_us * back(*from).min(MAX_NEWEST.min(*newest).into())
+            }
+            Request::Replace { sharing, .. } if let Ok(share) = self.share_of(phone, *sharing) => {
+                let Subscription {
+                    following, fetches, ..
+                } = &self.subscriptions[&share];
+                let pages = match following {
+                    Following::No => 0,
+                    Following::Yes(ticket) => back(self.readings[ticket].adding.next),
+                    Following::Stopped(next) => back(*next),
+                };
+                OPEN_US + page_us * pages.min(FOLLOW_WITHIN) + least_us * fetches.len() as u64
+            }
+            _ => 0,
+        };
+        least_us + more_us
+    }
+
     pub fn handle_request(&mut self, phone: PhoneId, request: Request, replica: &impl Replica) {
         if !self.phones.contains_key(&phone) {
             return;

@@ -21,6 +21,8 @@ pub(super) struct Client {
     pub unopened: VecDeque<Unopened>,
     /// Fetches that are at a spot, in order of arrival. Some may have ended since.
     pub fetches: BTreeMap<Lane, VecDeque<Ticket>>,
+    /// Of each lane.
+    pub used: [u64; Lane::ALL.len()],
 }
 
 pub(super) struct Held {
@@ -53,6 +55,7 @@ impl Client {
             readings: BTreeMap::new(),
             unopened: VecDeque::new(),
             fetches: BTreeMap::new(),
+            used: Default::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use lantern_subscription::{Sealed, SealingKey, Share, Table, Terms};
 /// A front's link, under a number that the next link from that front does not have.
 pub(super) type LinkId = u64;
 
-/// A kind of work. The kinds may run at once, but each only one job at a time, or answers would pass each other.
+/// A kind of work. The kinds may run at once. Each that answers runs one job at a time, so that pages stay in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// New pages, for those who follow.

@@ -6,33 +6,32 @@
 mod client;
 mod job;
 mod keys;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
 use lantern_protocol::{Bucket, Identity, RelayId};
 use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Trouble};
 use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, ToFront, ToPartner};
-use lantern_subscription::{Sealed, Share, Terms};
+use lantern_subscription::{Sealed, Terms};
 use rand::CryptoRng;
 
-use crate::limits::{self, FULL, OPEN_US, RECENT_PAGES};
+use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
 use crate::replica::{Layouts, Replica, holds};
 use client::{Client, Held, Reading, Spot};
 pub use job::{Done, Job, Lane, Prepared};
-use job::{LinkId, Outcome, Reader, Sums, Unopened, Work};
+use job::{LinkId, Outcome, Reader, Sums, Unopened};
 use keys::Keyring;
 
 const HERE_EVERY_MS: u64 = 500;
 const SWEEP_EVERY_MS: u64 = 10_000;
 /// A fetch waits this long for a page that its front had first.
 const PAGE_WAIT_MS: u64 = 1000;
-/// How far from this relay's next page a following may start.
-const FOLLOW_WITHIN: u64 = 16;
-/// How far a front may run ahead of the time that its requests take. An honest one takes them no faster.
+/// How far a front may run ahead of twice the speed at which an honest one takes requests.
 const AT_ONCE_US: u64 = 20_000_000;
-const OPENS_IN_A_JOB: usize = 32;
+/// Fetches that one front may have here, beyond a reading for each subscription that it may have.
+const FETCHES: usize = 32_768;
 
 pub struct Partner {
     me: RelayId,
@@ -51,8 +50,9 @@ pub struct Partner {
     due: VecDeque<Spot>,
     /// Fetches of pages that are not all here, each with the time at which it gives up.
     early: Vec<(Reader, u64)>,
-    /// The link that each lane served last.
-    served: [LinkId; Lane::ALL.len()],
+    /// For each lane, what the front that it served last had used before that.
+    turn: [u64; Lane::ALL.len()],
+    scans_taken: u64,
     here_at_ms: u64,
     sweep_at_ms: u64,
     refusals: u64,
@@ -75,7 +75,8 @@ impl Partner {
             spots: BTreeMap::new(),
             due: VecDeque::new(),
             early: Vec::new(),
-            served: Default::default(),
+            turn: Default::default(),
+            scans_taken: 0,
             here_at_ms: 0,
             sweep_at_ms: 0,
             refusals: 0,
@@ -177,35 +178,6 @@ impl Partner {
         if has_erased_key || now.ms >= self.sweep_at_ms {
             self.sweep_at_ms = now.ms + SWEEP_EVERY_MS;
             self.sweep();
-        }
-    }
-
-    /// A quick look. If it is false, [`Self::take_job`] has none.
-    pub fn may_have_job(&self, lane: Lane) -> bool {
-        match lane {
-            Lane::New => !self.due.is_empty(),
-            Lane::Opening => self.clients.values().any(|it| !it.unopened.is_empty()),
-            _ => (self.spots.range((lane, Bucket(0), 0)..).next())
-                .is_some_and(|(it, _)| it.0 == lane),
-        }
-    }
-
-    /// Give its result to [`Self::handle_done`] before taking the lane's next.
-    pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
-        loop {
-            let spot = match lane {
-                Lane::Opening => return self.take_sealed(),
-                Lane::New => self.due.pop_front()?,
-                Lane::Recent | Lane::Old => self.in_turn(lane).into_iter().find_map(|link| {
-                    self.served[lane as usize] = link;
-                    let client = self.clients.get_mut(&link)?;
-                    client.first_fetch(lane, |spot| self.spots.contains_key(spot))
-                })?,
-            };
-            let readers = self.take_readers(spot);
-            if !readers.is_empty() {
-                return Some(Job(Work::Sum(spot.1, spot.2, readers)));
-            }
         }
     }
 
@@ -343,10 +315,17 @@ impl Partner {
         let (lane, time_us) = match follows {
             true if pages.start.abs_diff(end) > FOLLOW_WITHIN => return Err(Trouble::Lacking),
             true => (Lane::New, back * limits::newest_page_us(replica)),
+            false if client.readings.len() >= self.most_subscriptions + FETCHES => {
+                return Err(FULL);
+            }
             false if back <= RECENT_PAGES => (Lane::Recent, 0),
             false => (Lane::Old, 0),
         };
-        self.charge(client.front, limits::REQUEST_US + time_us, now_ms)?;
+        self.charge(
+            client.front,
+            limits::least_request_us(replica) + time_us,
+            now_ms,
+        )?;
         let client = self.client(link);
         client.readings.insert(
             ticket,
@@ -370,7 +349,7 @@ impl Partner {
         if *paid_at_us > now_us + AT_ONCE_US {
             return Err(FULL);
         }
-        *paid_at_us = now_us.max(*paid_at_us) + time_us;
+        *paid_at_us = now_us.max(*paid_at_us) + time_us / 2;
         Ok(())
     }
 
@@ -397,49 +376,6 @@ impl Partner {
         }
         self.spots.entry(spot).or_default().push(reader);
         (lane == Lane::New).then(|| self.handle_page(bucket, replica))
-    }
-
-    /// All links, starting after the one that the lane served last.
-    fn in_turn(&self, lane: Lane) -> Vec<LinkId> {
-        let next = self.served[lane as usize] + 1;
-        let clients = self.clients.range(next..).chain(self.clients.range(..next));
-        clients.map(|(link, _)| *link).collect()
-    }
-
-    fn take_sealed(&mut self) -> Option<Job> {
-        let mut links = self.in_turn(Lane::Opening).into_iter();
-        let link = links.find(|link| !self.clients[link].unopened.is_empty())?;
-        self.served[Lane::Opening as usize] = link;
-        let Client {
-            shares, unopened, ..
-        } = self.client(link);
-        let first = unopened.drain(..OPENS_IN_A_JOB.min(unopened.len()));
-        Some(Job(Work::Open(
-            link,
-            first.filter(|it| shares.contains_key(&it.id)).collect(),
-        )))
-    }
-
-    fn take_readers(&mut self, spot @ (lane, bucket, page): Spot) -> Vec<(Reader, Arc<Share>)> {
-        let mut waiting = self.spots.remove(&spot).unwrap_or_default();
-        waiting.sort();
-        let mut readers = Vec::with_capacity(waiting.len());
-        waiting.retain(|reader @ (link, ticket)| {
-            let client = self.clients.get_mut(link);
-            client
-                .and_then(|it| it.advance(*ticket, spot))
-                .is_some_and(|(share, goes_on)| {
-                    readers.push((*reader, share));
-                    goes_on
-                })
-        });
-        if !waiting.is_empty() {
-            self.spots
-                .entry((lane, bucket, page + 1))
-                .or_default()
-                .append(&mut waiting);
-        }
-        readers
     }
 
     fn send(

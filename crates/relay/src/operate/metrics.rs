@@ -151,6 +151,7 @@ fn register_uplink(registry: &mut Registry, phones: Stats) {
 fn register_subscriptions(registry: &mut Registry, counts: SubscriptionCounts) {
     let gauges = [
         ("subscriptions", "Subscriptions as a front", counts.as_front),
+        ("partners", "Replicas linked as partners", counts.partners),
         (
             "partner_shares",
             "Subscriptions as a partner",

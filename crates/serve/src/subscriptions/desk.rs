@@ -130,6 +130,7 @@ impl Desk {
         SubscriptionCounts {
             as_front: front.subscriptions,
             as_partner: partner.shares() as u64,
+            partners: front.partners,
             refusals: front.refusals + partner.refusals(),
             silences: front.silences,
             phone_bytes,

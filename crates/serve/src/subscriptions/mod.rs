@@ -34,11 +34,13 @@ use desk::Desk;
 const TIME_EVERY: Duration = Duration::from_millis(100);
 const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
 
-/// None depends on what is real, or on what a share selects. All but the first two are since the start.
+/// None depends on what is real, or on what a share selects. All but the first three are since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubscriptionCounts {
     pub as_front: u64,
     pub as_partner: u64,
+    /// The other replicas that have reached this one as its partners.
+    pub partners: u64,
     /// For being at a limit.
     pub refusals: u64,
     /// The times that a phone was told of a silent replica.

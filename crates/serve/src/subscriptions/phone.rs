@@ -74,13 +74,13 @@ async fn converse(
     tokio::select! {
         biased;
         _ = outbox.write_to(writing, taken) => {}
-        _ = listen(desk, (phone, bucket, network), reading) => {}
+        _ = listen(desk, (phone, network), reading) => {}
     }
 }
 
 async fn listen(
     desk: &Desk,
-    (phone, bucket, network): (PhoneId, Bucket, Network),
+    (phone, network): (PhoneId, Network),
     mut stream: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
     loop {
@@ -92,7 +92,9 @@ async fn listen(
         // In a box, so that a phone that only listens takes less memory.
         Box::pin(async {
             let request = timeout(IDLE_LIMIT, read_frame(&mut stream, kind, most_bytes)).await??;
-            let cost = Duration::from_micros(limits::request_us(&request, bucket, &desk.moment()));
+            let cost = Duration::from_micros(
+                desk.front(|front, now| front.request_us(phone, &request, now)),
+            );
             desk.gate.pass(network, cost).await;
             desk.front(|front, now| front.handle_request(phone, request, now));
             io::Result::Ok(())

@@ -1,4 +1,4 @@
-//! The threads that run the partner's jobs, one for each lane, and the pacer's.
+//! The threads that run the partner's jobs, and the pacer's. All have a higher priority than whole reads.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,8 +26,14 @@ struct Tables {
 
 pub(super) fn start(desk: &Arc<Desk>) -> io::Result<()> {
     let tables = Arc::new(Mutex::default());
-    let lanes = [("sums", 0), ("unseal", 5), ("recent", 5), ("scans", 10)];
-    for (lane, (name, niceness)) in Lane::ALL.into_iter().zip(lanes) {
+    let threads = [
+        (Lane::New, "sums", 0),
+        (Lane::Opening, "unseal", 2),
+        (Lane::Opening, "unseal", 2),
+        (Lane::Recent, "recent", 2),
+        (Lane::Old, "scans", 4),
+    ];
+    for (lane, name, niceness) in threads {
         let (desk, tables) = (desk.clone(), tables.clone());
         Builder::new().name(name.into()).spawn(move || {
             lower_priority(niceness);

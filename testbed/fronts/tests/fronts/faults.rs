@@ -230,3 +230,18 @@ fn a_partner_that_answers_pages_to_come_is_named_itself() {
     }
     assert_eq!(member.hear(shard), (vec![1], vec![(3, Trouble::Invalid)]));
 }
+
+#[test]
+fn a_partner_that_falls_behind_little_by_little_is_named_for_each_late_page() {
+    let shard = &mut shard(0, 100);
+    let mut member = Member::following(shard);
+    (0..5).for_each(|_| shard.publish(&[3]));
+    for end in 1..=3 {
+        shard.wait(SILENT_WITHIN_MS / 3);
+        shard.catch_up(3, end);
+    }
+    assert_eq!(
+        member.hear(shard),
+        (vec![0, 1, 2], vec![(3, Trouble::Silent); 2])
+    );
+}

@@ -1,6 +1,7 @@
 //! What strangers and a lying front can take.
 
-use lantern_subscription::frames::{MAX_FETCHES, MAX_SHARINGS, Trouble};
+use lantern_subscription::Sealed;
+use lantern_subscription::frames::{MAX_FETCHES, MAX_SHARINGS, Request, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToFront, ToPartner};
 
 use crate::scene::{Member, key, pages, shard, trouble};
@@ -85,7 +86,7 @@ fn a_lying_front_is_refused_past_its_part_and_other_fronts_are_served() {
         (50, 51)
     );
     let ticket = Ticket(1);
-    for _ in 0..100_000 {
+    for _ in 0..200_000 {
         shard.tell_partner(5, 1, &ToPartner::Cancel { ticket });
         shard.tell_partner(
             5,
@@ -107,4 +108,83 @@ fn a_lying_front_is_refused_past_its_part_and_other_fronts_are_served() {
     let mut member = Member::following(shard);
     shard.publish(&[]);
     assert_eq!(member.hear(shard), pages([20]));
+}
+
+#[test]
+fn a_seed_that_replaces_rubbish_at_once_still_ends_with_its_subscription() {
+    let shard = &mut shard(1, 100);
+    let (mut member, key) = (Member::following(shard), key(shard, 0, 1));
+    let good = member
+        .subscriber
+        .seal(&shard.archive, 1, &key, &mut shard.rng);
+    for sealed in [
+        Sealed {
+            key: [0; 4],
+            ..good.clone()
+        },
+        good,
+    ] {
+        shard.send(
+            member.phone,
+            Request::Replace {
+                sharing: member.subscriber.number,
+                old: key.relay,
+                new: key.relay,
+                sealed,
+            },
+        );
+    }
+    shard.settle();
+    shard.fronts[0].handle_hang_up(member.phone.1);
+    shard.settle();
+    assert_eq!(shard.partners[1].shares(), 0);
+}
+
+#[test]
+fn a_front_that_floods_a_partner_with_scans_waits_behind_one_that_asks_little() {
+    let shard = &mut shard(200, 100);
+    let (mut liar, key) = (
+        Member::subscribe(shard, [5, 1, 2, 3], 0).subscriber,
+        key(shard, 5, 1),
+    );
+    let (terms, sealed) = (
+        liar.sharing.terms(),
+        liar.seal(&shard.archive, 1, &key, &mut shard.rng),
+    );
+    let mut member = Member::subscribe(shard, [0, 1, 2, 3], 0);
+    for number in 1600..3104 {
+        let (ticket, share) = (Ticket(number), ShareId(number / 16));
+        if number % 16 == 0 {
+            shard.tell_partner(
+                5,
+                1,
+                &ToPartner::Open {
+                    share,
+                    terms,
+                    sealed: sealed.clone(),
+                },
+            );
+        }
+        shard.tell_partner(
+            5,
+            1,
+            &ToPartner::Read {
+                ticket,
+                share,
+                pages: 0..100,
+            },
+        );
+    }
+    member.fetch(shard, 0..100);
+    assert_eq!(member.hear(shard), pages(0..100));
+    let batches = shard.said.iter().filter_map(|said| match said {
+        (1, front, ToFront::Batch(batch)) => Some((*front, batch)),
+        _ => None,
+    });
+    let before_her_last = batches.take_while(|(front, batch)| (*front, batch.page) != (0, 99));
+    let answers: usize = before_her_last.map(|(_, batch)| batch.tickets.len()).sum();
+    assert!(
+        answers < 90_000,
+        "{answers} of the flood's 150,400 went first"
+    );
 }
