@@ -33,7 +33,7 @@ const UNSEARCHED: Key = (10, 0);
 pub(crate) const ERASURE: Key = (11, 2);
 const NEEDED_FORMAT: Key = (11, 1);
 /// Without it, she has agreed to the whole pace alone.
-const CONSENT: Key = (12, 0);
+pub(crate) const CONSENT: Key = (12, 0);
 const WATCHED: Key = (12, 1);
 const ABSENCES: Key = (12, 2);
 

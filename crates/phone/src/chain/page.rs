@@ -105,9 +105,10 @@ impl VerifiedPage {
         }
     }
 
-    /// Takes what [`Self::encoded`] gave from the start of `bytes`. Channels are taken on trust, so
+    /// Takes one stored page from the start of `bytes`. Channels are taken on trust, so
     /// never pass it anything from the network.
-    pub(crate) fn decode_own(
+    #[doc(hidden)]
+    pub fn decode_own(
         directories: &Directories,
         bucket: Bucket,
         bytes: &mut &[u8],

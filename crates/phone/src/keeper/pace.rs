@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_protocol::{OrganizerId, PaceFor, SignedDirectory, costs};
+use lantern_subscription::SLOTS;
 use serde::Serialize;
 
 use super::event::Event;
@@ -11,8 +12,6 @@ use crate::clock::Moment;
 use crate::consent::{self, Choice, Way};
 use crate::error::Error;
 use crate::report::Choices;
-
-const SLOTS: usize = 2;
 
 /// How the phone reads, and what the member has yet to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -73,7 +72,13 @@ impl State {
     }
 
     pub fn is_undecided(&self, now: Moment) -> bool {
-        (self.unanswered(now)).is_some_and(|it| self.pace_begins_ms(it) <= self.time_ms(now))
+        self.decided_for_ms(now) == 0
+    }
+
+    /// Until a pace begins that she has not agreed to.
+    pub(super) fn decided_for_ms(&self, now: Moment) -> u64 {
+        let begins_ms = self.unanswered(now).map(|it| self.pace_begins_ms(it));
+        begins_ms.map_or(u64::MAX, |ms| ms.saturating_sub(self.time_ms(now)))
     }
 
     /// Each run asks, and asks again when the change comes into force.

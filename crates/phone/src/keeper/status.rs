@@ -146,14 +146,17 @@ impl State {
         let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
-        if self.is_too_old() || self.is_undecided(now) {
+        if self.is_too_old() {
             return 0;
         }
         let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
         let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
         let promised_ms = self.promised_for_ms(reached_ms, now).unwrap_or(u64::MAX);
-        allowed_ms.saturating_sub(age_ms).min(promised_ms)
+        allowed_ms
+            .saturating_sub(age_ms)
+            .min(promised_ms)
+            .min(self.decided_for_ms(now))
     }
 
     /// Until the page after the one of `page_ms` may be late. That leaves no room for a clock that is

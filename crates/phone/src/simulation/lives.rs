@@ -10,7 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::people::{Household, SOMEONE_ELSE, alert, correction, notice, same_as};
-use super::world::BEGINS_MS;
+use super::world::{BEGINS_MS, World};
 use super::{at, seeds};
 use crate::store::Store;
 use crate::{EnrolmentState, EnrolmentStatus, Error, Event};
@@ -222,6 +222,15 @@ impl Life {
 
 #[test]
 fn in_any_life_the_phone_says_what_the_organizer_last_said_of_each_person() {
+    live(Household::new);
+}
+
+#[test]
+fn so_does_a_subscriber() {
+    live(|| Household::of(World::light(1, &[3, 2], |_| {})));
+}
+
+fn live(household: fn() -> Household) {
     for seed in seeds(40) {
         println!("seed {seed}");
         let listed = |id| Listed {
@@ -231,7 +240,7 @@ fn in_any_life_the_phone_says_what_the_organizer_last_said_of_each_person() {
         };
         let roster = Vec::from_iter((0..HUMANS as u8).map(listed));
         let mut life = Life {
-            phone: Household::new(),
+            phone: household(),
             rng: StdRng::seed_from_u64(seed),
             backup: roster.clone(),
             roster,

@@ -2,6 +2,7 @@
 //!
 //! `LANTERN_SEEDS=A..B cargo test -p lantern-phone schedules` runs those fault schedules.
 
+mod channels;
 mod clocks;
 mod congestion;
 mod corrections;
@@ -61,6 +62,9 @@ use network::{Link, Request, Simulated, Wires};
 use replicas::Replicas;
 use world::{BEGINS_MS, World};
 
+/// Something that the member does, through another handle on the phone's folder.
+type Act = Box<dyn FnOnce(&mut State)>;
+
 /// One phone, and the conditions that it meets.
 struct Trial {
     rng: StdRng,
@@ -79,6 +83,8 @@ struct Trial {
     repaired: Option<(u64, World)>,
     /// When the keeper's queue is full.
     held_up_ms: Vec<Range<u64>>,
+    /// In order, each with its time.
+    acts: Vec<(u64, Act)>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
@@ -128,6 +134,7 @@ impl Trial {
             updated_ms: None,
             repaired: None,
             held_up_ms: Vec::new(),
+            acts: Vec::new(),
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
@@ -169,7 +176,17 @@ impl Trial {
                 self.state
                     .apply(Report::Dropped, now, &mut Vec::new())
                     .unwrap();
-                let start = self.state.go_back(now).unwrap();
+            }
+            for (_, act) in self.acts.extract_if(.., |it| it.0 <= true_ms) {
+                let store = self.store.as_mut().unwrap();
+                let (mut other, mut state) = Store::open(store.folder()).unwrap();
+                act(&mut state);
+                state.unsaved = true;
+                other.update(&mut state, false, |_| Ok(())).unwrap();
+                store.update(&mut self.state, true, |_| Ok(())).unwrap();
+                self.state.heed_choices();
+            }
+            if let Some(start) = self.state.go_back(now) {
                 reader = self.reader(start, &wires, true_ms);
                 self.state
                     .apply(Report::WentBack, now, &mut Vec::new())

@@ -6,6 +6,7 @@ use lantern_notification::{
     Content, Invitation, InvitationSecret, Notice, Pair, PersonId, Serial, Standing,
 };
 
+use super::channels::town::subscribed;
 use super::scenarios::verified;
 use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at};
@@ -63,7 +64,11 @@ pub(super) fn correction(id: u64, of: u64) -> Content {
 
 impl Household {
     pub fn new() -> Self {
-        let mut world = World::new(1, |_| {});
+        Self::of(World::new(1, |_| {}))
+    }
+
+    /// At the light pace it subscribes.
+    pub fn of(mut world: World) -> Self {
         let key = lantern_notification::MemberKey::generate(&mut world.rng);
         world.member = crate::Member::new(key);
         let state = Trial::new(&world, 0).state;
@@ -107,7 +112,9 @@ impl Household {
         world.send_content(content);
         world.publish(1);
         let page = world.pages.last().unwrap();
-        let report = Report::Pages(vec![verified(world, &page.bytes)]);
+        let whole = verified(world, &page.bytes);
+        let own = (whole.directory().layout.as_ref()).map(|_| subscribed(world, &whole, &[0, 1]));
+        let report = Report::Pages(vec![own.unwrap_or(whole)]);
         (self.state.apply(report, at(page.saved_ms), &mut events)).unwrap();
         events.retain(|it| !matches!(it, Event::Page(_)));
         events

@@ -3,6 +3,8 @@
 //! What a phone shows must depend only on which pages it has read. `LANTERN_SEEDS=A..B` plays other lives.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -158,27 +160,30 @@ impl History {
     }
 }
 
+/// One run from what is stored, which may end in a crash.
+pub(super) fn run_stored(trial: &mut Trial, world: &World, folder: &Path, online: Range<u64>) {
+    let (store, mut state) = Store::open(folder).unwrap();
+    if trial.rng.random_bool(0.3) {
+        state.window = store.lookback(&state).unwrap_or_default();
+    }
+    (trial.store, trial.state) = (Some(store), state);
+    let crashes = trial.rng.random_bool(0.25);
+    trial.run(world, online, 0);
+    let mut store = trial.store.take().unwrap();
+    if !crashes {
+        if trial.state.has_lookback() {
+            store.save_lookback(&trial.state.window);
+        }
+        trial.state.end_run();
+        store.update(&mut trial.state, true, |_| Ok(())).unwrap();
+    }
+}
+
 /// Runs of up to so many seconds in any of these ways, and at last one with whole reads.
 fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
     let world = &history.world;
     let (folder, mut trial) = (stored_phone(world), Trial::new(world, seed));
-    let run = |trial: &mut Trial, online| {
-        let (store, mut state) = Store::open(folder.path()).unwrap();
-        if trial.rng.random_bool(0.3) {
-            state.window = store.lookback(&state).unwrap_or_default();
-        }
-        (trial.store, trial.state) = (Some(store), state);
-        let crashes = trial.rng.random_bool(0.25);
-        trial.run(world, online, 0);
-        let mut store = trial.store.take().unwrap();
-        if !crashes {
-            if trial.state.has_lookback() {
-                store.save_lookback(&trial.state.window);
-            }
-            trial.state.end_run();
-            store.update(&mut trial.state, true, |_| Ok(())).unwrap();
-        }
-    };
+    let run = |trial: &mut Trial, online| run_stored(trial, world, folder.path(), online);
     let mut now_ms = BEGINS_MS;
     while now_ms < world.now_ms() {
         trial.reads = *ways.choose(&mut trial.rng).unwrap();

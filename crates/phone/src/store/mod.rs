@@ -101,6 +101,11 @@ impl Store {
         RunLock::take(&self.folder).inspect(|_| files::sweep(&self.folder))
     }
 
+    #[cfg(test)]
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub fn bookmark(&self) -> Bookmark {
         Bookmark::open(&self.folder)
     }

@@ -1,0 +1,159 @@
+//! When a member is asked about the pace, and what the phone says until she answers.
+
+use lantern_protocol::{Directory, OrganizerId, PaceFor, Round};
+
+use super::town::{Town, lay_out};
+use crate::Choice::{self, LightReads, WholePace, WholeReads};
+use crate::keeper::{Record, State};
+use crate::report::Report;
+use crate::rows::Rows;
+use crate::simulation::at;
+use crate::verdict::Verdict;
+use crate::{Error, Event};
+
+struct Asked {
+    town: Town,
+    state: State,
+}
+
+impl Asked {
+    fn new(pace_for: PaceFor) -> Self {
+        let town = Town::new(1, pace_for, &[1; 5]);
+        let state = town.phone();
+        Self { town, state }
+    }
+
+    /// Lets ten rounds pass, and then signs a version that begins in so many more.
+    fn announce(&mut self, rounds: u64, change: impl FnOnce(&mut Directory)) {
+        self.town.world.round.0 += 10;
+        self.town.world.amend(|it| {
+            it.activation = Round(it.activation.0 + rounds);
+            change(it);
+        });
+        (self.state.add_directories(&self.town.world.directories)).unwrap();
+    }
+
+    /// Whether she is asked about the light pace or the whole, and how she reads now.
+    fn standing(&self) -> (Option<PaceFor>, Option<Choice>) {
+        let stored = Rows::of(&self.state, 0).state().unwrap();
+        let pace = stored.status(at(self.town.world.now_ms())).pace;
+        let about = |it: crate::Pace| it.light.map_or(PaceFor::Whole, |_| PaceFor::Light);
+        (pace.question.map(about), pace.now.choice)
+    }
+}
+
+#[test]
+fn she_is_asked_during_the_notice_and_is_cut_off_from_the_moment_that_it_ends() {
+    let (mut it, mut verdict) = (Asked::new(PaceFor::Whole), Verdict::default());
+    it.announce(2, lay_out(2));
+    it.town.publish(2);
+    let Asked { town, mut state } = it;
+    town.read(&mut state, None);
+    let [before, then] = [1, 0].map(|ms| at(town.world.now_ms() - ms));
+    state.apply(Report::Level, before, &mut Vec::new()).unwrap();
+    let Some(Event::PaceQuestion(pace)) = state.pace_question(before) else {
+        panic!("she is not asked");
+    };
+    let light = pace.light.unwrap();
+    assert_eq!((pace.from_ms, pace.has_begun), (then.wall_ms, false));
+    assert_eq!((light.colluders, light.replicas, light.relays), (4, 6, 6));
+    assert!((9_000_000..10_500_000).contains(&light.bytes_a_day));
+    assert!(state.pace_question(before).is_none());
+    assert!(matches!(
+        verdict.review(&state, before),
+        (Some(Event::Current), 1)
+    ));
+
+    assert!(matches!(
+        verdict.review(&state, then).0,
+        Some(Event::CutOff)
+    ));
+    assert!(matches!(state.pace_question(then), Some(Event::PaceQuestion(it)) if it.has_begun));
+    assert!(state.status(then).cut_off && state.status(then).pace.is_undecided());
+    state.agree(LightReads).unwrap();
+    state.heed_choices();
+    assert!(state.go_back(then).is_some() && state.pace_question(then).is_none());
+}
+
+#[test]
+fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
+    for (choice, asks_on_return) in [(LightReads, Some(PaceFor::Whole)), (WholeReads, None)] {
+        let mut it = Asked::new(PaceFor::Whole);
+        assert!(matches!(it.state.agree(LightReads), Err(Error::NoSuchPace)));
+        for _ in 0..2 {
+            it.announce(0, lay_out(2));
+            it.state.agree(WholePace).unwrap();
+            assert_eq!(it.standing(), (Some(PaceFor::Light), None));
+            it.state.agree(choice).unwrap();
+            it.announce(0, |it| {
+                it.organizers[0].roster = Some(100);
+                lay_out(2)(it);
+            });
+            assert_eq!(it.standing(), (None, Some(choice)));
+            it.announce(5, Directory::pace_for_whole);
+            assert_eq!(it.standing(), (asks_on_return, Some(choice)));
+            it.state.agree(WholePace).unwrap();
+            assert_eq!(it.standing(), (None, Some(choice)));
+        }
+    }
+}
+
+#[test]
+fn so_do_pages_that_come_over_twice_as_often_as_she_agreed_to() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(0, lay_out(6));
+    it.state.agree(LightReads).unwrap();
+    it.announce(0, lay_out(3));
+    assert_eq!(it.standing(), (None, Some(LightReads)));
+    it.announce(5, lay_out(2));
+    assert_eq!(it.standing(), (Some(PaceFor::Light), Some(LightReads)));
+    assert!(!it.state.is_undecided(at(it.town.world.now_ms())));
+    it.state.agree(LightReads).unwrap();
+    assert_eq!(it.standing(), (None, Some(LightReads)));
+}
+
+#[test]
+fn a_plan_that_is_withdrawn_needs_no_answer_and_one_that_is_signed_again_no_second() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(100, lay_out(2));
+    it.announce(0, Directory::pace_for_whole);
+    assert_eq!(it.standing(), (None, Some(WholePace)));
+    it.announce(100, lay_out(2));
+    it.state.agree(LightReads).unwrap();
+    it.announce(0, Directory::pace_for_whole);
+    it.announce(80, lay_out(2));
+    assert_eq!(it.standing(), (None, Some(WholePace)));
+}
+
+#[test]
+fn joining_is_her_word_for_what_she_is_told_and_a_lost_row_is_not() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(100, lay_out(2));
+    (1..5).for_each(|id| _ = it.town.enrol(OrganizerId(id)));
+    let (world, now) = (&it.town.world, at(it.town.world.now_ms()));
+    let bytes = |state: &State| {
+        state
+            .status(now)
+            .pace
+            .next
+            .unwrap()
+            .light
+            .unwrap()
+            .bytes_a_day
+    };
+    let joined = State::new(
+        world.directories.clone(),
+        world.member.clone(),
+        Record::default(),
+    );
+    let pace = joined.status(now).pace;
+    assert_eq!(
+        (pace.question, pace.next.unwrap().choice),
+        (None, Some(LightReads))
+    );
+    assert_eq!(bytes(&joined), 3 * bytes(&it.state));
+    let mut rows = Rows::of(&joined, 0);
+    rows.0.remove(&crate::rows::CONSENT);
+    it.state = rows.state().unwrap();
+    assert_eq!(it.standing(), (Some(PaceFor::Light), Some(WholePace)));
+}
