@@ -74,7 +74,7 @@ pub struct LaneLimit {
     swamped: Option<(Option<u16>, usize)>,
     /// It has been taken for one since the last calm window, and will not be again.
     was_excused: bool,
-    /// No try has failed since a long queue drained, so each doubles the lanes.
+    /// No try has failed since the links were swamped, so each doubles the lanes.
     doubles: bool,
 }
 
@@ -184,9 +184,7 @@ impl LaneLimit {
             self.fall_to((usize::from(lanes) * delivered / given / (SWAMPED_FACTOR + 1)) as u16);
             (self.is_trying, self.is_draining, self.doubles) = (false, true, true);
         }
-        if self.limit.is_some() && delivered > given * SWAMPED_FACTOR {
-            (self.is_draining, self.doubles) = (true, self.doubles || self.was_thin);
-        }
+        self.is_draining |= self.limit.is_some() && delivered > given * SWAMPED_FACTOR;
     }
 
     /// She has no link to any relay.
