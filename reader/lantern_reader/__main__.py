@@ -5,6 +5,7 @@ import json
 import os
 import sys
 from dataclasses import asdict
+from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 
@@ -20,7 +21,7 @@ def readable(page: Page, pair: Pair) -> member.Readable:
     time_ms = page.round * settings["round_ms"]
     record_format = settings.get("record_format", 1)
     channel = page.directory.channel(pair.organizer, pair.member)
-    columns = page.columns if channel is None else page.columns[channel : channel + 1]
+    columns = [column for place, column in page.columns.items() if channel in (None, place)]
     return member.Readable(columns, time_ms, record_format, device, page.era)
 
 
@@ -33,14 +34,15 @@ def join(state: Path, invitation: str) -> None:
     print(reply)
 
 
-def read(state: Path, directory_file: Path) -> None:
+def read(state: Path, directory_file: Path, is_light: bool) -> None:
     saved = json.loads(state.read_text())
     pair, _ = accept(saved["invitation"], *map(bytes.fromhex, saved["secrets"]))
     directory = Directory(directory_file.read_bytes(), pair.federation)
     bucket = directory.bucket(pair.member)
-    for relay in directory.replicas(bucket).values():
+    channel = partial(Directory.channel, organizer=pair.organizer, member=pair.member)
+    for relay_id, relay in directory.replicas(bucket).items():
         try:
-            log = pull(relay, directory, bucket)
+            log = pull(relay_id, directory, bucket, channel if is_light else None)
         except (Invalid, OSError, HTTPException, ValueError, KeyError, TypeError) as error:
             print(f"{relay.address!r}: {error}", file=sys.stderr)
             continue
@@ -56,10 +58,15 @@ def main() -> None:
     action = parser.add_mutually_exclusive_group(required=True)
     action.add_argument("--join", metavar="INVITATION", help="create it, and print the reply")
     action.add_argument("--read", metavar="DIRECTORY_FILE", type=Path, help="print the alerts")
+    parser.add_argument(
+        "--light",
+        action="store_true",
+        help="at the light pace, subscribe, which trusts a majority of replicas not to collude",
+    )
     arguments = parser.parse_args()
     try:
         if arguments.read:
-            read(arguments.state, arguments.read)
+            read(arguments.state, arguments.read, arguments.light)
         else:
             join(arguments.state, arguments.join)
     except (Invalid, OSError, ValueError) as error:

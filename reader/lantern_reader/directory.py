@@ -26,6 +26,7 @@ def verify(key: bytes, purpose: str, message: bytes, signature: bytes) -> None:
 class Relay:
     key: bytes
     address: str
+    cooperative: str
 
 
 class Directory:
@@ -58,7 +59,11 @@ class Directory:
         self.shards: list[list[int]] = signed["shards"]
         self.layout: dict[int, int] | None = dict(signed["layout"]) if "layout" in signed else None
         self.relays: dict[int, Relay] = {
-            relay["id"]: Relay(bytes.fromhex(relay["card"]["signing"]), relay["public_address"])
+            relay["id"]: Relay(
+                bytes.fromhex(relay["card"]["signing"]),
+                relay["public_address"],
+                relay["cooperative"],
+            )
             for relay in signed["relays"]
         }
         self.devices: dict[int, bytes] = {
@@ -68,6 +73,14 @@ class Directory:
     def bucket(self, member: bytes) -> int:
         digest = hashlib.sha256(b"lantern bucket\0" + member).digest()
         return int.from_bytes(digest[:8]) % self.settings["buckets"]
+
+    def layout_id(self) -> bytes:
+        """Empty at the whole pace."""
+        if self.layout is None:
+            return b""
+        counts = (id_.to_bytes(4) + count.to_bytes(2) for id_, count in self.layout.items())
+        named = self.federation + self.settings["column_bytes"].to_bytes(2) + b"".join(counts)
+        return hashlib.sha256(b"lantern layout\0" + named).digest()[:16]
 
     def channel(self, organizer: int, member: bytes) -> int | None:
         """The column in which the organizer writes to the member, if a layout gives her any."""

@@ -11,12 +11,12 @@ from .primitives import Fields
 PLACED = 64
 
 
-@dataclass(frozen=True)
+@dataclass
 class Page:
     number: int
     round: int
     head: bytes
-    columns: list[bytes]
+    columns: dict[int, bytes]
     directory: Directory
     era: Era
 
@@ -34,18 +34,25 @@ def root(columns: list[bytes], previous: bytes) -> bytes:
     return level[0]
 
 
-def take(body: Fields, versions: list[Directory], bucket: int, before: Page | None) -> Page:
-    """Takes the page that must follow `before`, or page 0, off the front of `body`."""
-    signed = body.take(60)
+def named(versions: list[Directory], version: int) -> Directory:
+    if not 1 <= version <= len(versions):
+        raise Invalid("the page names an unknown directory")
+    return versions[version - 1]
+
+
+def placed_head(directory: Directory, signed: bytes, body_hash: bytes) -> bytes:
+    return sha256(b"lantern placed page\0" + directory.federation + signed + body_hash)
+
+
+def admit(signed: bytes, versions: list[Directory], bucket: int, before: Page | None) -> Page:
+    """The page with this header, which must follow `before`. It has no head or columns yet."""
     header = Fields(signed)
     place = (header.number(1), header.number(2), header.number(8))
     width, previous, zero = header.number(2), header.take(32), header.number(1)
-    round_, version, count = header.number(8), header.number(4), header.number(2)
+    round_, version = header.number(8), header.number(4)
     if place != (2, bucket, before.number + 1 if before else 0) or zero:
         raise Invalid("this is not the page that was asked for")
-    if not 1 <= version <= len(versions):
-        raise Invalid("the page names an unknown directory")
-    directory = versions[version - 1]
+    directory = named(versions, version)
     if round_ < directory.activation or width != directory.settings["column_bytes"]:
         raise Invalid("the page does not fit its directory")
     in_force = next(it for it in reversed(versions) if it.activation <= round_)
@@ -54,20 +61,28 @@ def take(body: Fields, versions: list[Directory], bucket: int, before: Page | No
     repairs = (repair for later in versions[version:] for repair in later.repairs)
     if any(it["shard"] == directory.shard(bucket) and it["page"] <= place[2] for it in repairs):
         raise Invalid("a repair has made the page void")
-    signers = body.number(1)
-    columns = [body.take(width) for _ in range(count)]
-    if signers & PLACED:
-        places = body.take(4 + (count + 7) // 8)
-        body_hash = sha256(b"lantern body\0" + previous + places + b"".join(columns))[:20]
-        head = sha256(b"lantern placed page\0" + directory.federation + signed + body_hash)
-    else:
-        starts = b"".join(column[: directory.settings["digest_bytes"]] for column in columns)
-        head = sha256(
-            b"lantern page\0" + directory.federation + signed + root(columns, previous) + starts
-        )
-    certificate.take(body, signers & ~PLACED, directory.replicas(bucket), head)
     if previous != (before.head if before else bytes(32)):
         raise Invalid("the page forks the log")
     return Page(
-        place[2], round_, head, columns, directory, era(versions[:version], directory.shard(bucket))
+        place[2], round_, b"", {}, directory, era(versions[:version], directory.shard(bucket))
     )
+
+
+def take(body: Fields, versions: list[Directory], bucket: int, before: Page | None) -> Page:
+    """Takes the page that must follow `before`, or page 0, off the front of `body`."""
+    signed = body.take(60)
+    page, previous, count = admit(signed, versions, bucket, before), signed[13:45], signed[58:]
+    directory, settings, signers = page.directory, page.directory.settings, body.number(1)
+    columns = [body.take(settings["column_bytes"]) for _ in range(int.from_bytes(count))]
+    if signers & PLACED:
+        places = body.take(4 + (len(columns) + 7) // 8)
+        body_hash = sha256(b"lantern body\0" + previous + places + b"".join(columns))[:20]
+        page.head = placed_head(directory, signed, body_hash)
+    else:
+        starts = b"".join(column[: settings["digest_bytes"]] for column in columns)
+        page.head = sha256(
+            b"lantern page\0" + directory.federation + signed + root(columns, previous) + starts
+        )
+    certificate.take(body, signers & ~PLACED, directory.replicas(bucket), page.head)
+    page.columns = dict(enumerate(columns))
+    return page

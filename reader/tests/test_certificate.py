@@ -15,7 +15,7 @@ VECTOR = Path(__file__).parents[2] / "crates/protocol/tests/aggregated-certifica
 def test_it_verifies_and_no_altered_byte_does() -> None:
     vector = json.loads(VECTOR.read_text())
     keys = vector["keys"].items()
-    replicas = {int(relay): Relay(address="", key=bytes.fromhex(key)) for relay, key in keys}
+    replicas = {int(relay): Relay(bytes.fromhex(key), "", "") for relay, key in keys}
     head, wire = bytes.fromhex(vector["head"]), bytes.fromhex(vector["certificate"])
     certificate.take(Fields(wire), 0x83, replicas, head)
     for at in range(len(wire)):

@@ -15,6 +15,7 @@ import pytest
 from lantern_reader import Invalid, pages, pull
 from lantern_reader.directory import Directory, Relay
 from lantern_reader.primitives import Fields
+from lantern_reader.subscription import RUN, Subscriber
 
 LANTERN = os.environ.get("LANTERN", str(Path(__file__).parents[2] / "target/debug/lantern"))
 TEXTS = [
@@ -29,10 +30,17 @@ def run(*command: str | Path) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
-@pytest.fixture(scope="module")
-def demo() -> Iterator[Path]:
+def founded(demo: Path) -> Directory:
+    file = (demo / "directories/1.directory").read_bytes()
+    return Directory(file, bytes.fromhex(json.loads(file.partition(b"\n")[2])["federation"]))
+
+
+@pytest.fixture(scope="module", params=["whole", "light"])
+def demo(request: pytest.FixtureRequest) -> Iterator[Path]:
     """The demo's folder, which it names once it is ready for a user's own commands."""
-    with subprocess.Popen([LANTERN, "demo"], stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(
+        [LANTERN, "demo", "--pace-for", request.param], stdout=subprocess.PIPE, text=True
+    ) as process:
         assert process.stdout
         try:
             hints = (re.search(r"org send --dir (\S+)/organizer", line) for line in process.stdout)
@@ -58,14 +66,33 @@ def test_it_enrols_and_reads_exactly_its_own_alerts(demo: Path, tmp_path: Path) 
     deadline = time.monotonic() + 90
     while len(shown) < len(expected) and time.monotonic() < deadline:
         time.sleep(1)
-        lines = reader("--read", demo / "directories/1.directory").splitlines()
+        lines = reader("--light", "--read", demo / "directories/1.directory").splitlines()
         shown = [(it["notice"], it["text"]) for it in map(json.loads, lines)]
     assert len(shown) == len(expected) and set(shown) == expected
+    assert reader("--read", demo / "directories/1.directory").splitlines() == lines
+
+
+def test_it_refuses_an_altered_answer(demo: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def altered(subscriber: Subscriber) -> tuple[int, Fields]:
+        kind, body = receive(subscriber)
+        data = bytes(body.rest)
+        return kind, Fields(
+            data[:-20] + bytes([data[-20] ^ 1]) + data[-19:]
+        ) if kind == RUN else body
+
+    directory, receive = founded(demo), Subscriber.receive
+    if directory.layout is None:
+        pytest.skip("the whole pace has no subscriptions")
+    front = next(iter(directory.replicas(0)))
+    whole, light = (pull.pull(front, directory, 0, it)[0] for it in (None, lambda _: 0))
+    assert (light.head, light.columns) == (whole.head, {0: whole.columns[0]})
+    monkeypatch.setattr(Subscriber, "receive", altered)
+    with pytest.raises(Invalid, match="fails its check"):
+        pull.pull(front, directory, 0, lambda _: 0)
 
 
 def test_it_refuses_an_altered_page_and_another_relay(demo: Path) -> None:
-    file = (demo / "directories/1.directory").read_bytes()
-    directory = Directory(file, bytes.fromhex(json.loads(file.partition(b"\n")[2])["federation"]))
+    directory = founded(demo)
     relay, other, *_ = directory.replicas(0).values()
     page = pull.get(pull.connect(relay), "buckets/0/pages/0")
     assert pages.take(Fields(page), [directory], 0, None).number == 0
@@ -75,4 +102,4 @@ def test_it_refuses_an_altered_page_and_another_relay(demo: Path) -> None:
                 Fields(page[:i] + bytes([page[i] ^ 1]) + page[i + 1 :]), [directory], 0, None
             )
     with pytest.raises(Invalid):
-        pull.connect(Relay(other.key, relay.address))
+        pull.connect(Relay(other.key, relay.address, relay.cooperative))

@@ -92,9 +92,9 @@ impl SealingKey {
             &OpModeR::Base,
             &self.secret,
             &Deserializable::from_bytes(&sealed.encapsulated).ok()?,
-            &self.signed.message(&directory.federation),
+            &[self.signed.message(&directory.federation), terms.encode()].concat(),
             &sealed.ciphertext,
-            &terms.encode(),
+            &[],
         );
         let plain = Zeroizing::new(plain.ok()?);
         let (seed, vector) = plain.split_first_chunk()?;
@@ -145,9 +145,9 @@ impl SignedKey {
         let (encapsulated, ciphertext) = hpke::single_shot_seal_with_rng::<Aead, Kdf, X25519>(
             &OpModeS::Base,
             &Deserializable::from_bytes(&self.key).ok()?,
-            &self.message(federation),
+            &[self.message(federation), terms.encode()].concat(),
             &Zeroizing::new([&share.seed[..], vector].concat()),
-            &terms.encode(),
+            &[],
             rng,
         )
         .ok()?;
