@@ -101,7 +101,7 @@ impl AgentTraffic {
     }
 
     /// For one with these lanes, at the whole pace.
-    pub fn of(directory: &Directory, lanes: u16) -> Self {
+    fn of(directory: &Directory, lanes: u16) -> Self {
         let (settings, organizers) = (&directory.settings, directory.organizers.len());
         match directory.selection() {
             Selection::Committee => Self::with_committee(settings, lanes),

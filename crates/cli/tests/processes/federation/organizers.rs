@@ -177,7 +177,8 @@ fn resizing_gives_notice_can_be_withdrawn_and_never_changes_a_device() {
         "resize-organizer 0",
     );
 
-    world.ok("fed resize-organizer 0 copy/request.json");
+    world.refused("fed resize-organizer 0 copy/request.json", "would fill");
+    world.ok("fed resize-organizer 0 copy/request.json --yes");
     let planned = world.newest();
     let (entry, starts_ms) = (
         &planned.organizers[0],
