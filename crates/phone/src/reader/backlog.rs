@@ -12,7 +12,7 @@ use super::backoff::Backoff;
 use super::held::Held;
 use super::paces::{Hint, Paces};
 use super::pull::Pull;
-use super::subscribed::{Claim, Claimant, Subscriber};
+use super::subscribed::{Claim, Claimant, Subscriber, URGENT_PAGES};
 use super::visit::Reading;
 use crate::consent::Way;
 use crate::error::Trouble;
@@ -165,7 +165,9 @@ impl Mixed {
             gaps.push(top..(top + 1).next_multiple_of(MAX_FETCH_PAGES));
         }
         let first = self.edge.map_or(reading.next(), |(first, _)| first);
-        let recent = cut(&gaps, top.saturating_sub(RECENT_PAGES).max(first)..top);
+        let [recent, urgent] =
+            [RECENT_PAGES, URGENT_PAGES].map(|pages| top.saturating_sub(pages).max(first));
+        let recent = [cut(&gaps, recent..urgent), cut(&gaps, urgent..top)].concat();
         let end = (first + WINDOW_PAGES) / MAX_FETCH_PAGES * MAX_FETCH_PAGES;
         (recent.into_iter().rev().collect(), cut(&gaps, first..end))
     }

@@ -8,6 +8,7 @@ use lantern_protocol::SignedDirectory;
 use super::backlog::Mixed;
 use super::backoff::Backoff;
 use super::held::Held;
+use super::search::Search;
 use super::visit::Reading;
 use super::watch::Watch;
 use crate::consent::Way;
@@ -23,6 +24,7 @@ const LONGEST_IDLE_MS: u64 = 900_000;
 
 struct Follower {
     watch: Watch,
+    search: Option<Box<Search>>,
     /// No page counts as late before this.
     grace_ms: u64,
     looks: Backoff,
@@ -55,7 +57,12 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held, mixed: &mut Mix
             && held.is_empty()
             && !held.is_contradicted
             && mixed.subscriber.is_level();
+        let is_searching = reading.unsearched.is_some() && {
+            let search = follower.search.get_or_insert_with(|| Search::new().into());
+            Box::pin(search.go_on(reading, is_level, !held.is_empty())).await
+        };
         if is_level
+            && !is_searching
             && reading.report_if_level()
             && let Some(every) = reading.reads.dozes_for()
         {
@@ -86,6 +93,7 @@ impl Follower {
     fn new(reading: &Reading) -> Self {
         Self {
             watch: Watch::new(),
+            search: None,
             grace_ms: reading.now_ms() + WAKING_MS,
             looks: LOOKS,
             idle_looks: IDLE_LOOKS,
@@ -122,6 +130,10 @@ impl Follower {
     /// A later version may go back to a pace that the member has agreed to.
     fn wait(&mut self, reading: &mut Reading, mixed: &mut Mixed) {
         self.watch.end(reading);
+        // To a fast clock a change has begun that is only announced.
+        if !reading.timetable.has_told() && self.idle_looks.at_ms == 0 {
+            mixed.subscriber.time.doubt(reading);
+        }
         if reading.clock.has_come(self.idle_looks.at_ms) {
             self.idle_looks.note_try(reading);
             mixed.subscriber.versions.ask_any(reading);

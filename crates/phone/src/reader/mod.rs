@@ -17,6 +17,7 @@ mod order;
 mod paces;
 mod pages;
 mod pull;
+mod search;
 mod start;
 mod subscribed;
 mod timetable;

@@ -46,8 +46,7 @@ impl Paces {
 
     /// That of the next new page.
     pub fn of_newest(&self, reading: &Reading) -> u32 {
-        let hint = (self.newest)
-            .filter(|(it, then)| *then == reading.newest && may_be_newest(reading, it.version));
+        let hint = (self.newest).filter(|(it, _)| may_be_newest(reading, it.version));
         let named = (hint.map(|(it, _)| it.version)).or(reading.newest.map(|it| it.directory));
         let by_clock = reading.directories.at_time(reading.federation_ms()).version;
         match named {

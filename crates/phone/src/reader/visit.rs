@@ -455,8 +455,12 @@ impl Reading {
         (self.connections).send_on(kept, &self.directories, source, Request::Get(&path))
     }
 
+    /// Those in force. The latest version may only be announced.
     pub(super) fn settings(&self) -> &Settings {
-        &self.directories.latest().settings
+        match self.newest {
+            Some(page) => &self.directories.at(page.round).settings,
+            None => &self.directories.at_time(self.federation_ms()).settings,
+        }
     }
 
     /// Makes the first replica that can be reached the source.

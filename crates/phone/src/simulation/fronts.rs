@@ -373,7 +373,13 @@ impl Front {
             let (mut answered, mut replies, mut last) =
                 (pages.start..pages.start, Vec::new(), None);
             for number in pages.start..pages.end.min(replicas.held(self.relay).end) {
-                let (header, answer) = match replicas.sum(self.relay, served, number, asked_ms) {
+                let refuses =
+                    |it: &RelayId| replicas.fault(*it, replicas.at_ms) == Some(Fault::RefusesScans);
+                let sum = match served.shares.iter().map(|it| it.0).find(refuses) {
+                    Some(relay) => Err(Lack::Trouble(relay, Trouble::Full { wait_ms: 5000 })),
+                    None => replicas.sum(self.relay, served, number, asked_ms),
+                };
+                let (header, answer) = match sum {
                     Ok(sum) => sum,
                     Err(Lack::Until(at_ms)) => return at_ms,
                     Err(Lack::Trouble(relay, trouble)) => {

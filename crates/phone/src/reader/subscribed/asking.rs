@@ -102,7 +102,10 @@ impl Asking {
         keys: &[SignedKey],
         rng: &mut StdRng,
     ) -> Option<Sealed> {
-        let key = keys.iter().find(|it| it.relay == relay)?;
+        let latest_ms = reading.federation_ms() + KEY_LIFE_MS + LEAST_LIFE_MS;
+        let key = keys
+            .iter()
+            .find(|it| it.relay == relay && it.expires_ms <= latest_ms)?;
         let needed_ms = reading.federation_ms() + LEAST_LIFE_MS;
         let sealed = self
             .sharing

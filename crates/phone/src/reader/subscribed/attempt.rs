@@ -8,7 +8,7 @@ use lantern_subscription::frames::{self, MAX_RUN_PAGES, Reply, Run, SILENT_WITHI
 
 use super::asking::Asking;
 use super::doubts::Plan;
-use super::leg::{Following, Leg, Sum, Wants};
+use super::leg::{AGAIN_MS, Following, Leg, Sum, Wants};
 use super::relays::{Claim, Claimant, Draw, Relays};
 use super::sums::Sums;
 use crate::error::Trouble;
@@ -21,9 +21,9 @@ use crate::report::Report;
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
 /// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
 /// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
-const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 8000, 30_000, 120_000];
-/// Before the phone asks again for what stopped short.
-const AGAIN_MS: u64 = 400;
+const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 12_000, 30_000, 120_000];
+/// A scan starts at this place among those.
+const SCAN_STRIKES: usize = 2;
 
 /// What an attempt is for.
 pub(super) struct Purpose {
@@ -101,12 +101,14 @@ impl Attempt {
         self.pushes.take_if(|_| !wants.follows);
         self.is_spent |= !silent.is_empty() || self.asking.is_due_for_renewal(reading);
         (silent.into_iter()).for_each(|source| reading.blame(source, timed_out()));
+        let is_scan = (wants.fetches.iter()).all(|it| wants.is_scan(it));
+        let head_starts = [0, SCAN_STRIKES * usize::from(is_scan)];
         for (kind, owes) in [owes_new, !wants.fetches.is_empty()]
             .into_iter()
             .enumerate()
         {
             self.owed_ms[kind] = owes.then(|| self.owed_ms[kind].unwrap_or(now_ms));
-            let patience_ms = patience_ms(purpose.strikes[kind]);
+            let patience_ms = patience_ms(purpose.strikes[kind] + head_starts[kind]);
             if !self.is_spent
                 && self.owed_ms[kind].is_some_and(|ms| reading.clock.has_come(ms + patience_ms))
             {
@@ -149,12 +151,7 @@ impl Attempt {
             Reply::Following { .. } if own.following == Following::Asked => {
                 own.following = Following::Yes
             }
-            Reply::Fetched { answered, .. } => {
-                let ended = own.fetches.extract_if(.., |it| it.start == answered.start);
-                if ended.last().is_some_and(|asked| asked != answered) {
-                    own.fetch_ms = own.fetch_ms.max(reading.now_ms() + AGAIN_MS);
-                }
-            }
+            Reply::Fetched { answered, .. } => own.end_fetch(&answered, reading.now_ms()),
             Reply::Trouble {
                 relay,
                 fetch,
@@ -250,6 +247,10 @@ impl Attempt {
             (leg.following, leg.follow_ms) = (Following::No, now_ms + AGAIN_MS);
         }
         match trouble {
+            // Following will meet it again.
+            _ if fetch.map(Following::Waking) == Some(leg.following) => {
+                leg.following = Following::No
+            }
             OtherLayout { page, directory } if is_own && asked.contains(&page) => {
                 wants.fetches.retain(|it| !it.contains(&page));
                 relays.claims.push(Claim::Page(page, hint(directory)));
@@ -267,8 +268,14 @@ impl Attempt {
                     .claims
                     .extend(wants.follows.then_some(Claim::Newest(hint(directory))));
             }
+            // When many phones return together, any other partner is as busy.
+            Full { wait_ms } if fetch.is_some() && (is_own || wants.is_scan(&asked)) => {
+                leg.fetch_ms = now_ms + u64::from(wait_ms);
+                relays
+                    .doubts
+                    .was_busy(claimant.front, claimant.relay, now_ms);
+            }
             _ if !is_own => self.replace(reading, relays, purpose, claimant),
-            Full { wait_ms } if fetch.is_some() => leg.fetch_ms = now_ms + u64::from(wait_ms),
             _ if !trouble.ends_sharing(fetch.is_none()) => {}
             _ => {
                 self.is_over = true;

@@ -66,6 +66,11 @@ impl Doubts {
         self.unheard.insert((front, partner), (now_ms, until_ms));
     }
 
+    /// It comes after the others, and that front may still be given it.
+    pub fn was_busy(&mut self, front: RelayId, partner: RelayId, now_ms: u64) {
+        self.unheard.entry((front, partner)).or_default().0 = now_ms;
+    }
+
     pub fn front_served(&mut self) {
         self.troubled_ms = None;
     }

@@ -10,6 +10,11 @@ use super::line::{Line, LineId};
 use crate::error::Trouble;
 use crate::reader::visit::Reading;
 
+/// Before the phone asks again for what stopped short.
+pub(super) const AGAIN_MS: u64 = 400;
+/// Replicas keep so many of the newest pages in memory. Older ones may have to wait for a scan.
+pub(in crate::reader) const URGENT_PAGES: u64 = 32;
+
 /// The pages that a subscription is to bring.
 #[derive(Default)]
 pub(super) struct Wants {
@@ -25,6 +30,12 @@ pub(super) enum Following {
     No,
     Asked,
     Yes,
+    /// It has stopped on purpose. It starts again with one fetch, which is all that a wake-up usually needs.
+    Paused,
+    /// That fetch is out, from this page.
+    Waking(u64),
+    /// It has brought all the pages that there were.
+    Woken,
 }
 
 pub(super) struct Leg {
@@ -46,8 +57,15 @@ pub(super) struct Leg {
 pub(super) struct Sum {
     pub header: Header,
     pub head: Hash,
+    /// It is a new page, and no part of the backlog.
     pub is_pushed: bool,
     pub bytes: Bytes,
+}
+
+impl Wants {
+    pub fn is_scan(&self, pages: &Range<u64>) -> bool {
+        !self.follows || pages.end + URGENT_PAGES <= self.next
+    }
 }
 
 impl Leg {
@@ -66,8 +84,14 @@ impl Leg {
 
     pub fn ask(&mut self, reading: &Reading, line: &mut Line, wants: &Wants) {
         let (sharing, from, newest) = (self.sharing, wants.next, self.newest);
-        match (wants.follows, self.following == Following::No) {
-            (true, true) if reading.clock.has_come(self.follow_ms) => {
+        match (wants.follows, self.following) {
+            (true, Following::Paused) if line.fetches < MAX_FETCHES && self.fetches.is_empty() => {
+                self.fetch(line, from..from + URGENT_PAGES);
+                self.following = Following::Waking(from);
+            }
+            (true, Following::No | Following::Paused | Following::Woken)
+                if reading.clock.has_come(self.follow_ms) =>
+            {
                 line.send(&Request::Follow {
                     sharing,
                     from,
@@ -75,20 +99,42 @@ impl Leg {
                 });
                 self.following = Following::Asked;
             }
-            (false, false) => {
+            (false, Following::Asked | Following::Yes) => {
                 line.send(&Request::Pause { sharing });
-                self.following = Following::No;
+                self.following = Following::Paused;
             }
+            (false, Following::Woken) => self.following = Following::Paused,
             _ => {}
         }
         for pages in wants.fetches.iter().cloned() {
             let is_asked =
                 (self.fetches.iter()).any(|it| it.start < pages.end && pages.start < it.end);
             if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(self.fetch_ms) {
-                line.fetches += 1;
-                self.fetches.push(pages.clone());
-                line.send(&Request::Fetch { sharing, pages });
+                self.fetch(line, pages);
             }
+        }
+    }
+
+    fn fetch(&mut self, line: &mut Line, pages: Range<u64>) {
+        line.fetches += 1;
+        self.fetches.push(pages.clone());
+        let sharing = self.sharing;
+        line.send(&Request::Fetch { sharing, pages });
+    }
+
+    pub fn end_fetch(&mut self, answered: &Range<u64>, now_ms: u64) {
+        let ended = self.fetches.extract_if(.., |it| it.start == answered.start);
+        let is_short = ended.last().is_some_and(|asked| asked != *answered);
+        match (
+            self.following == Following::Waking(answered.start),
+            is_short,
+        ) {
+            (true, true) => {
+                (self.following, self.follow_ms) = (Following::Woken, now_ms + AGAIN_MS)
+            }
+            (true, false) => self.following = Following::No,
+            (false, true) => self.fetch_ms = self.fetch_ms.max(now_ms + AGAIN_MS),
+            (false, false) => {}
         }
     }
 
@@ -131,7 +177,8 @@ impl Leg {
                     directory.settings.pace.into(),
                     &answer.body_hash,
                 ),
-                is_pushed: run.is_pushed,
+                is_pushed: run.is_pushed
+                    || matches!(self.following, Following::Waking(from) if from <= header.number.0),
                 bytes: answer.sum,
             });
         }

@@ -32,6 +32,7 @@ use lantern_subscription::frames::{self, Reply};
 use rand::RngExt;
 
 use super::held::Held;
+use super::paces::Hint;
 use super::pull::Backlog;
 use super::visit::Reading;
 use super::vouched::Vouched;
@@ -39,6 +40,7 @@ use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::transport::Source;
+pub(super) use leg::URGENT_PAGES;
 use line::LineId;
 use parts::Parts;
 use relays::Relays;
@@ -305,6 +307,27 @@ impl Subscriber {
         let mut is_late = false;
         for (index, source, part) in std::mem::take(&mut self.relays.parts) {
             let (header, head) = (part.header, part.head);
+            // A later version may keep the layout, and change the pace by more than she has agreed to.
+            if reading.way(header.directory) != Some(Way::Subscription) {
+                let hint = Hint {
+                    version: header.directory,
+                    source,
+                };
+                let is_new = header.number.0 >= held.top(reading)
+                    && self.subscriptions.iter().any(|it| it.purpose.wants.follows);
+                self.relays.claims.push(Claim::Page(header.number.0, hint));
+                self.relays
+                    .claims
+                    .extend(is_new.then_some(Claim::Newest(hint)));
+                for subscription in &mut self.subscriptions {
+                    let fetches = &mut subscription.purpose.wants.fetches;
+                    fetches.retain(|it| {
+                        !(it.start.saturating_sub(frames::MAX_RUN_PAGES as u64)..it.end)
+                            .contains(&header.number.0)
+                    });
+                }
+                continue;
+            }
             let Some(parts) =
                 (self.parts.add(index, count(reading), part)).or(Err(Trouble::Forked))?
             else {

@@ -78,12 +78,15 @@ impl Subscription {
             (relays.lines.open.get(line)).is_some_and(|it| it.next <= self.purpose.wants.next)
         };
         (self.attempts.iter()).any(|it| {
-            (it.legs.iter()).all(|leg| leg.following == Following::Yes && is_reached(&leg.line))
+            (it.legs.iter()).all(|leg| {
+                matches!(leg.following, Following::Yes | Following::Woken) && is_reached(&leg.line)
+            })
         })
     }
 
     pub fn saw_timely_page(&mut self) {
-        self.purpose.strikes[0] = 0;
+        let has_backlog = !self.purpose.wants.fetches.is_empty();
+        self.purpose.strikes = [0, self.purpose.strikes[1] * usize::from(has_backlog)];
         self.retries.reset();
         self.tour.reset();
     }
@@ -179,6 +182,10 @@ impl Subscription {
         match plan.and_then(|it| it.front).filter(is_better) {
             Some(better) if relays.lines.prepare(reading, better).is_none() => return,
             better => self.attempts[0].is_spent = better.is_some(),
+        }
+        let is_calm = !order.iter().any(|it| reading.order.record(*it).0);
+        if is_calm && !self.attempts[0].is_spent && self.attempts[0].plan.front.is_some() {
+            self.reviews.reset();
         }
         self.reviews.note_try(reading);
     }

@@ -6,14 +6,13 @@
 //! | --- | --- | --- |
 //! | [`feeds`] | Any relay, for new pages and the recent backlog | Always |
 //! | [`super::pull`] | A replica, for the rest of the backlog | No feed owes it |
-//! | [`search`] | A replica, for pages that an earlier release has read | The phone has every other page |
+//! | [`super::search`] | A replica, for pages that an earlier release has read | The phone has every other page |
 //! | [`super::watch`] | A majority of the replicas, whether there is a newer page | One is 4 s overdue, and they have not [vouched](super::vouched) that there is none |
 //! | [`lookout`] | A relay that answers, whether there is a newer directory | The replicas have not explained that, or it has lasted a minute |
 
 mod feed;
 mod feeds;
 mod lookout;
-mod search;
 mod timeouts;
 
 use std::ops::Range;
@@ -29,6 +28,7 @@ use super::held::Held;
 use super::opinions::RECHECK_MS;
 use super::paces::Hint;
 use super::pull::{Backlog, Pull};
+use super::search::Search;
 use super::visit::Reading;
 use super::vouched::Vouched;
 use super::watch::Watch;
@@ -39,7 +39,6 @@ use crate::transport::{Fed, Source};
 use feed::{Feed, NEW_FEED_MS};
 use feeds::Feeds;
 use lookout::Lookout;
-use search::Search;
 
 /// What a phone that has just woken gives its first answer. It may be one of a great many.
 const WAKING_MS: u64 = 5000;

@@ -53,9 +53,9 @@ fn days_bytes(page_rounds: u16, reads: &[Reads]) -> Vec<u64> {
 }
 
 #[test]
-fn a_day_with_pages_every_4_s_takes_at_most_10_5_mb() {
+fn a_day_with_pages_every_4_s_takes_at_most_10_5_mb_live_or_dozing() {
     assert!(
-        days_bytes(2, &[Reads::Stream])
+        days_bytes(2, &[Reads::Stream, DOZING])
             .iter()
             .all(|it| *it <= 10_500_000)
     );

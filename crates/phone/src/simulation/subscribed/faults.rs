@@ -16,7 +16,8 @@ const SILENCES: [Fault; 6] = [
     Fault::OutOfTouch,
     Fault::HasNoPartners,
 ];
-const LIES: [Fault; 16] = [
+const LIES: [Fault; 17] = [
+    Fault::RefusesScans,
     Fault::FlipsABit,
     Fault::Stale,
     Fault::Late { ms: 2500 },
@@ -252,5 +253,58 @@ fn random_faults_restarts_and_clocks_lose_nothing() {
         println!("seed {seed}");
         trial.assert_has_all_once(world);
         privacy::assert_no_second_share(&trial);
+    }
+}
+
+#[test]
+fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
+    let mut world = with_pages(1, 200);
+    let back_ms = world.now_ms();
+    world.publish(10);
+    for (seed, fault) in
+        seeds(2).flat_map(|seed| LIES.iter().chain(&SILENCES).map(move |it| (seed, *it)))
+    {
+        for liar in (0..6).map(RelayId) {
+            let mut trial = Trial::new(&world, seed);
+            trial.suffer(liar, fault, back_ms - 9000..u64::MAX);
+            trial.run(&world, back_ms..world.now_ms() + PROMISED_MS, 0);
+            let waits_ms = [199, 190, 0]
+                .map(|page| trial.read_ms.get(&page).map_or(u64::MAX, |ms| ms - back_ms));
+            assert!(
+                waits_ms[0].max(waits_ms[1]) <= PROMISED_MS && waits_ms[2] <= 2 * PROMISED_MS,
+                "{waits_ms:?} {seed} {liar} {fault:?}"
+            );
+            trial.assert_has_all_once(&world);
+        }
+    }
+}
+
+#[test]
+fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
+    let world = with_pages(1, 100);
+    for (detour_ms, proxy_ms, bytes_per_s) in [
+        (600, None, None),
+        (1500, None, Some(4000)),
+        (500, Some(6000), None),
+    ] {
+        for seed in seeds(4) {
+            let mut trial = Trial::new(&world, seed);
+            (
+                trial.link.detour_ms,
+                trial.link.proxy_ms,
+                trial.link.bytes_per_s,
+            ) = (detour_ms, proxy_ms, bytes_per_s);
+            trial.run_to_the_last_page(&world);
+            trial.assert_has_all_once(&world);
+            assert!(trial.longest_wait_ms(&world, BEGINS_MS + 30_000..u64::MAX) < 1000);
+            assert!(
+                trial.sharings().len() <= 2
+                    && trial.link.dials.iter().all(|it| it.0 < BEGINS_MS + 30_000),
+                "{detour_ms} {:?} {:?}",
+                trial.sharings(),
+                trial.link.dials
+            );
+            assert!(trial.seemed_current(BEGINS_MS + 40_000), "{detour_ms}");
+        }
     }
 }

@@ -233,3 +233,27 @@ fn a_phone_hears_of_an_announced_change_with_the_version_before_it() {
         );
     }
 }
+
+#[test]
+fn far_more_frequent_pages_wait_for_her_word_though_the_layout_stays() {
+    let mut world = World::light(1, &[3], |settings| settings.page_rounds = Some(6));
+    publish(&mut world, 10);
+    world.amend(|directory| directory.settings.page_rounds = Some(1));
+    publish(&mut world, 400);
+    for from_ms in [BEGINS_MS, world.pages[20].saved_ms] {
+        let (mut trial, decides_ms) = (Trial::new(&world, 0), world.pages[390].saved_ms);
+        trial.run(&world, from_ms..decides_ms, 0);
+        assert_eq!(
+            (trial.cursor(), trial.read_ms.len(), trial.sharings().len()),
+            (10, 10, 1)
+        );
+        assert!(
+            trial.link.carried_bytes < 60_000,
+            "{}",
+            trial.link.carried_bytes
+        );
+        trial.state.agree(Choice::LightReads).unwrap();
+        trial.run(&world, decides_ms..world.now_ms(), 0);
+        trial.assert_has_all_once(&world);
+    }
+}

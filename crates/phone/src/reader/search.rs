@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use lantern_protocol::Header;
 
+use super::backoff::Backoff;
+use super::held::Batch;
+use super::pull::{Backlog, Pull};
+use super::visit::Reading;
 use crate::chain::VerifiedPage;
+use crate::consent::Way;
 use crate::error::Trouble;
-use crate::reader::backoff::Backoff;
-use crate::reader::held::Batch;
-use crate::reader::pull::{Backlog, Pull};
-use crate::reader::visit::Reading;
 use crate::report::Report;
 use crate::transport::Source;
 
@@ -57,7 +58,11 @@ impl Search {
         let before = left(reading).start;
         let outcome = self.pull.read(reading, &mut self.pages).await;
         let left = left(reading);
-        if left.is_empty() {
+        // No record from before the upgrade has its text at the light pace.
+        let is_light = |version| reading.way(version) == Some(Way::Subscription);
+        if left.is_empty()
+            || matches!(outcome, Err((_, Trouble::NeedsDirectory(it))) if is_light(it))
+        {
             reading.unsearched = None;
             reading.report(Report::SearchEnded);
             return false;
