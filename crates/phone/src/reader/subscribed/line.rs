@@ -144,6 +144,10 @@ impl Lines {
             .is_some_and(|(_, line)| line.is_slow(reading))
     }
 
+    pub fn are_keys_awaited(&self) -> bool {
+        self.open.values().any(|it| it.keys_ms.is_none())
+    }
+
     /// A line to `relay` that has room and fresh keys. If there is none, it sets about getting one.
     pub fn prepare(&mut self, reading: &mut Reading, relay: RelayId) -> Option<LineId> {
         let now_ms = reading.now_ms();

@@ -181,6 +181,8 @@ impl Subscription {
         };
         match plan.and_then(|it| it.front).filter(is_better) {
             Some(better) if relays.lines.prepare(reading, better).is_none() => return,
+            // On a slow path every dial seems slow, and the next review would dial again.
+            None if relays.lines.are_keys_awaited() => return,
             better => self.attempts[0].is_spent = better.is_some(),
         }
         let is_calm = !order.iter().any(|it| reading.order.record(*it).0);
