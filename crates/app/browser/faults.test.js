@@ -87,7 +87,7 @@ step(
 );
 
 step("a dead relay costs no alert", async () => {
-  const feeding = await until("a feed", () => fronts.find((it) => it.counts.feeds > 0));
+  const feeding = await until("a feed", () => fronts.find((it) => it.counts.feeds + it.counts.sockets > 0));
   feeding.become("dead");
   await send("Past a dead relay.");
   await card(page, "Past a dead relay").waitFor();

@@ -9,6 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 export const PASSPHRASE = "lantern demo passphrase";
+/** A file whose name ends in `-light` runs another's tests at that pace. */
+export const PACE = process.env.PACE ?? "whole";
 export const TIMEOUT_MS = 90_000;
 export const REPOSITORY = resolve(import.meta.dirname, "../../..");
 const LANTERN = process.env.LANTERN ?? join(REPOSITORY, "target/debug/lantern");
@@ -25,7 +27,11 @@ export async function until(what, look) {
 /** @param {Record<string, string>} variables for every process of it */
 export async function startFederation(variables = {}) {
   const env = { ...process.env, LANTERN_PASSPHRASE: PASSPHRASE, ...variables };
-  const demo = spawn(LANTERN, ["demo"], { cwd: REPOSITORY, env, stdio: ["ignore", "pipe", "inherit"] });
+  const demo = spawn(LANTERN, ["demo", "--pace-for", PACE], {
+    cwd: REPOSITORY,
+    env,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
   let printed = "";
   for await (const line of createInterface(demo.stdout)) {
     printed += `${line}\n`;
@@ -68,6 +74,11 @@ export async function startFederation(variables = {}) {
         "the new addresses",
         async () => !(await lantern("fed", "show", "--dir", ".")).includes("Planned"),
       );
+    },
+    /** The id of the agent's process. */
+    async agent() {
+      const children = await promisify(execFile)("ps", ["-o", "pid,args", "--ppid", String(demo.pid)]);
+      return Number(/^ *(\d+) .* org run/m.exec(children.stdout)?.[1]);
     },
     stop: () => demo.kill("SIGINT") && once(demo, "exit"),
   };

@@ -10,7 +10,7 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
-import { REPOSITORY, startFederation, until } from "./federation.js";
+import { PACE, REPOSITORY, startFederation, until } from "./federation.js";
 import { card, enrol, newPhone, startBrowser, status, step } from "./member.js";
 
 const folder = mkdtempSync(join(tmpdir(), "lantern-nginx-"));
@@ -67,24 +67,6 @@ async function startNginx() {
   return started.exitCode === null ? ports.map((port) => `https://127.0.0.1:${port}`) : undefined;
 }
 
-/** Asks for a ticket, which is the shortest exchange of light frames. @param {string} relay */
-async function meet(relay) {
-  // The app's own page may connect nowhere.
-  const other = await phone.newPage();
-  await other.goto(`${app}/icon.svg`);
-  const [length, kind, ...rest] = await other.evaluate((address) => {
-    const socket = new WebSocket(`${address.replace("https", "wss")}/v1/buckets/0/light`);
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => socket.send(Uint8Array.of(1, 3));
-    return new Promise((resolve, reject) => {
-      socket.onmessage = ({ data }) => resolve([...new Uint8Array(data)]);
-      socket.onerror = reject;
-    });
-  }, relay);
-  await other.close();
-  return kind === 4 && length === 1 + rest.length;
-}
-
 /** @param {string} id @param {string} app */
 const linkTo = (id, app) =>
   until("the agent to hear of the app", async () => {
@@ -102,12 +84,18 @@ step("she joins and reads through nginx, although its copy of the directory is o
     "--app-address",
     app,
   );
-  const feed = phone.waitForEvent("response", (it) => it.url().includes("/feed"));
+  const source =
+    PACE === "light"
+      ? page
+          .waitForEvent("websocket", (it) => it.url().startsWith(front.replace("https", "wss")))
+          .then((it) => it.waitForEvent("framereceived"))
+      : phone
+          .waitForEvent("response", (it) => it.url().includes("/feed"))
+          .then((it) => assert.match(it.headers().server, /nginx/));
   await enrol(page, await linkTo("you", app), org);
-  assert.match((await feed).headers().server, /nginx/);
+  await source;
   await federation.send("you", "Through nginx.");
   await card(page, "Through nginx").waitFor();
-  assert.ok(await meet(`${front}/${relays[0].id}`));
 });
 
 step("`lantern member join` takes the same kind of link, with nothing else", async () => {
@@ -147,5 +135,4 @@ step("a running app follows the directory to relays that show their own certific
   await card(page, "Without nginx").waitFor();
   await page.reload();
   await status(page, "Up to date");
-  assert.ok(await meet(`https://${relays[0].public_address}`));
 });

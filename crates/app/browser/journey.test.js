@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { after } from "node:test";
 import { gzipSync } from "node:zlib";
 import jsqr from "jsqr";
-import { PASSPHRASE, REPOSITORY, startFederation, until } from "./federation.js";
+import { PACE, PASSPHRASE, REPOSITORY, startFederation, until } from "./federation.js";
 import {
   card,
   confirm,
@@ -32,6 +32,7 @@ const app = new URL(".", federation.link).href;
 /** @type {string[]} */
 const requests = [];
 phone.on("request", (it) => requests.push(it.url()));
+page.on("websocket", (it) => requests.push(it.url().replace("ws", "http")));
 let link = "";
 
 /** @param {string} text */
@@ -78,8 +79,10 @@ step("a browser that has not joined shows no inbox, and refuses a broken link", 
 step("she joins from the link by keyboard, and is enrolled once her reply is accepted", async () => {
   await page.goto(link);
   await page.locator("h2:focus", { hasText: "Get alerts from" }).waitFor();
+  await see(page, PACE === "light" ? /If \d of those act together/ : /Download everything: about \d/);
   await inspect(page, "offer");
   await page.keyboard.press("Tab");
+  if (PACE === "light") await page.keyboard.press("Tab");
   await page.keyboard.press("Enter");
   await page.locator("h2:focus", { hasText: "One more step" }).waitFor();
   assert.equal(page.url(), app);
@@ -227,7 +230,8 @@ step("erasing leaves nothing, and nothing was ever asked of anyone but the feder
   await status(page, "This browser gets no alerts");
   await until("the notifications to go", async () => !(await isNotified("at nine")));
   const own = [app, ...federation.relays.map((it) => `${it.web_address}/v1/`)];
-  assert.ok(requests.some((it) => it.includes("/feed")));
+  const asked = ["/feed", "/subscription"].map((path) => requests.some((it) => it.includes(path)));
+  assert.deepEqual(asked, [PACE === "whole", PACE === "light"]);
   assert.deepEqual(
     requests.filter((it) => !own.some((start) => it.startsWith(start))),
     [],

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after } from "node:test";
-import { startFederation, until } from "./federation.js";
+import { PACE, startFederation, until } from "./federation.js";
 import { listFronts, startFront } from "./fronts.js";
 import { card, confirm, enrol, newPhone, press, startBrowser, status, step, texts } from "./member.js";
 
@@ -16,13 +16,26 @@ const app = new URL(".", federation.link).href;
 /** @type {BrowserContext[]} */
 const twins = [];
 
-/** Returns the tab, and where its reading began. @param {BrowserContext} twin */
+const [SUBSCRIBE, FETCH] = [2, 6];
+
+/** @param {BrowserContext} twin */
 async function open(twin) {
   const page = await twin.newPage();
-  const feed = twin.waitForEvent("request", (it) => it.url().includes("/feed"));
   await page.goto(app);
-  const { pathname, search } = new URL((await feed).url());
-  return { page, start: pathname + search };
+  return page;
+}
+
+/** Opens the app, and returns what relays see of where its reading begins. @param {BrowserContext} twin */
+async function start(twin) {
+  const feed = PACE === "whole" && twin.waitForEvent("request", (it) => it.url().includes("/feed"));
+  const page = await open(twin);
+  if (feed) return (await feed).url().replace(/.*\/v1/, "");
+  await page.locator("#status", { hasText: /Up to date|Alerts may not reach you/ }).waitFor();
+  const name = await page.evaluate(() => navigator.userAgent);
+  const frames = fronts.flatMap((it) => it.frames).flatMap((it) => (it.from === name ? [it.frame] : []));
+  const sizes = new Set(frames.filter((it) => it[0] === SUBSCRIBE).map((it) => it.length));
+  const firsts = frames.filter((it) => it[0] === FETCH).map((it) => Number(it.readBigUInt64BE(5)));
+  return `shares of ${[...sizes]} bytes, from=${Math.min(...firsts)}`;
 }
 
 /** @param {Page} page */
@@ -30,12 +43,15 @@ const asOf = (page) => page.locator("#as-of time").getAttribute("datetime");
 
 step("her twin is a copy that has left the organizer", async () => {
   await listFronts(fronts, federation.setWebAddresses);
-  const alerted = await newPhone(browser, { permissions: ["notifications"] });
+  const alerted = await newPhone(browser, { permissions: ["notifications"], userAgent: "alerted" });
   const first = await alerted.newPage();
   await enrol(first, federation.link, federation.org);
   await first.close();
-  const quiet = await newPhone(browser, { storageState: await alerted.storageState({ indexedDB: true }) });
-  const { page } = await open(quiet);
+  const quiet = await newPhone(browser, {
+    userAgent: "quiet",
+    storageState: await alerted.storageState({ indexedDB: true }),
+  });
+  const page = await open(quiet);
   await press(page, /^Leave: /);
   await confirm(page, "Leave");
   await status(page, "You have blocked or left every organizer");
@@ -48,7 +64,7 @@ step("twins that are closed just after an alert begin again at the same page", a
   // One may have got a page more than the other before the relays went, which relays know.
   await until("twins that stopped at one page", async () => {
     for (const front of fronts) front.become("sound");
-    const [alerted, quiet] = (await Promise.all(twins.map(open))).map((it) => it.page);
+    const [alerted, quiet] = await Promise.all(twins.map(open));
     await status(quiet, "Alerts may not reach you");
     await federation.send("you", `Alert ${++sent}. ${"It is long. ".repeat(50)}`, "--urgent");
     await card(alerted, `Alert ${sent}.`).waitFor();
@@ -60,7 +76,8 @@ step("twins that are closed just after an alert begin again at the same page", a
     return isLevel;
   });
   for (const front of fronts) front.become("sound");
-  const [alerted, quiet] = await Promise.all(twins.map(open));
-  assert.match(alerted.start, /from=\d/);
-  assert.equal(alerted.start, quiet.start);
+  for (const front of fronts) front.frames.length = 0;
+  const [alerted, quiet] = await Promise.all(twins.map(start));
+  assert.match(alerted, /from=\d/);
+  assert.equal(alerted, quiet);
 });

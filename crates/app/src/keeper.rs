@@ -140,6 +140,10 @@ impl Keeper {
     pub fn step(&mut self) -> Result<String, JsError> {
         let events = self.phone.as_mut().map(KeeperHalf::step);
         let events = events.transpose().map_err(fault)?.into_iter().flatten();
+        // Her connection is not at fault then, and the question has its own notification.
+        let is_undecided =
+            || (self.phone.as_ref()).is_some_and(|it| it.status().pace.is_undecided());
+        let events = events.filter(|it| !(matches!(it, Event::CutOff) && is_undecided()));
         Ok(Value::from_iter(events.filter_map(news)).to_string())
     }
 

@@ -45,7 +45,8 @@ async function join(text, sameAs) {
 function reading(asked, pace) {
   if (!pace) return [];
   const title = pace.has_begun ? "" : `${words.fromThen(time(pace.from_ms))} `;
-  if (!pace.light) return [make("p", {}, title + terms(pace, "whole_pace"))];
+  if (!pace.light || (!pace.has_begun && asked.offer?.pace.now.light))
+    return choicesAt(pace).map((it) => make("p", {}, title + terms(pace, it)));
   /** @param {Choice} choice */
   const option = (choice) => {
     const checked = choice === (asked.choice ?? pace.choice);

@@ -10,7 +10,18 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lantern_ffi import Control, Event, Kind, Listener, Phone, PhoneError, Reads, Standing, Who
+from lantern_ffi import (
+    Choice,
+    Control,
+    Event,
+    Kind,
+    Listener,
+    Phone,
+    PhoneError,
+    Reads,
+    Standing,
+    Who,
+)
 
 LANTERN = os.environ["LANTERN"]
 TIMEOUT_S = 90
@@ -32,10 +43,10 @@ class Events(Listener):
 
 
 class PhoneTest(unittest.TestCase):
-    def setUp(self) -> None:
+    def start_demo(self, pace: str) -> None:
         self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
         demo = subprocess.Popen(
-            [LANTERN, "demo"],
+            [LANTERN, "demo", "--pace-for", pace],
             env={**os.environ, "TMPDIR": str(self.scratch)},
             stdout=subprocess.DEVNULL,
         )
@@ -67,6 +78,7 @@ class PhoneTest(unittest.TestCase):
         self.assertGreater(control.wire_bytes(), 0)
 
     def test_a_member_joins_and_reads_verified_alerts(self) -> None:
+        self.start_demo("whole")
         folder = str(self.scratch / "pia")
         with self.assertRaises(PhoneError.NoPhone):
             Phone.open(folder)
@@ -107,6 +119,24 @@ class PhoneTest(unittest.TestCase):
         self.assertEqual(phone.status().organizers[0].enrolments[1].same_as, 2)
         phone.identify(alerts[0].organizer, 3, Who.SOMEONE_ELSE())
         self.assertIsNone(phone.status().organizers[0].enrolments[1].same_as)
+
+    def test_a_member_is_told_what_the_light_pace_trusts_and_may_read_whole(self) -> None:
+        self.start_demo("light")
+        directory = (self.demo / "directories" / "1.directory").read_bytes()
+        phone = Phone.create(str(self.scratch / "pia"), [directory])
+        self.organizer("accept", phone.join(self.organizer("invite", "pia")))
+        pace = phone.status().pace.now
+        self.assertEqual((pace.choice, pace.light.colluders), (Choice.LIGHT_READS, 4))
+        self.receive(phone, Reads.WHOLE(), TEXT)
+
+        with self.assertRaises(PhoneError.Refused):
+            phone.agree(Choice.WHOLE_PACE)
+        phone.agree(Choice.WHOLE_READS)
+        phone.set_watched(0, True)
+        self.receive(phone, Reads.WHOLE(), "Read whole.")
+        status = phone.status()
+        self.assertEqual(status.pace.now.choice, Choice.WHOLE_READS)
+        self.assertTrue(status.organizers[0].watched)
 
 
 if __name__ == "__main__":

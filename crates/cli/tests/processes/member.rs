@@ -1,5 +1,6 @@
 //! A member's phone on a cluster of real processes, through the command line.
 
+mod pace;
 mod people;
 
 use std::fs;
@@ -35,8 +36,12 @@ struct Running {
 
 impl World {
     fn new(organizers: usize) -> Self {
-        let root = crate::support::folder();
-        let mut cluster = Cluster::found(LANTERN, root.path(), Plan::small(organizers)).unwrap();
+        Self::of(Plan::small(organizers))
+    }
+
+    fn of(plan: Plan) -> Self {
+        let (root, organizers) = (crate::support::folder(), plan.lanes.len());
+        let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
         cluster.start_all().unwrap();
         let mut world = Self {
             cluster,

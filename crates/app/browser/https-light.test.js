@@ -1,0 +1,2 @@
+process.env.PACE = "light";
+await import("./https.test.js");
