@@ -109,17 +109,20 @@ impl Consent {
 }
 
 /// The round since which that setting has been as it is in `version`.
-pub(crate) fn start<'a, T: PartialEq>(
-    directories: &'a Directories,
-    mut version: &'a Directory,
+pub(crate) fn start<T: PartialEq>(
+    directories: &Directories,
+    version: &Directory,
     setting: impl Fn(&Settings) -> T,
 ) -> Round {
-    while version.version > 1 {
-        let before = directories.at(Round(version.activation.0 - 1));
-        if setting(&before.settings) != setting(&version.settings) {
-            break;
+    let mut start = version.activation;
+    for before in directories.iter().take(version.version as usize).rev() {
+        // Any other was withdrawn.
+        if before.activation < start {
+            if setting(&before.settings) != setting(&version.settings) {
+                break;
+            }
+            start = before.activation;
         }
-        version = before;
     }
-    version.activation
+    start
 }

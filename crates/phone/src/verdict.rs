@@ -28,7 +28,6 @@ impl Verdict {
     pub fn review(&mut self, state: &State, now: Moment) -> (Option<Event>, u64) {
         self.has_caught_up |= state.has_caught_up();
         let left_ms = match self.has_caught_up {
-            _ if state.is_undecided(now) => 0,
             true => state.current_for_ms(now),
             false => Self::stalls_ms(state).saturating_sub(now.uptime_ms),
         };

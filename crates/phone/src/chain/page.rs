@@ -139,11 +139,6 @@ impl VerifiedPage {
         }
     }
 
-    /// For a phone that reads whole pages.
-    pub fn certified(&self) -> &CertifiedPage {
-        self.whole().expect("the page was read whole")
-    }
-
     pub fn header(&self) -> &Header {
         &self.0.link.header
     }

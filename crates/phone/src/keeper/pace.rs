@@ -71,10 +71,6 @@ impl State {
         }
     }
 
-    pub fn is_undecided(&self, now: Moment) -> bool {
-        self.decided_for_ms(now) == 0
-    }
-
     /// Until a pace begins that she has not agreed to.
     pub(super) fn decided_for_ms(&self, now: Moment) -> u64 {
         let begins_ms = self.unanswered(now).map(|it| self.pace_begins_ms(it));

@@ -7,7 +7,7 @@ use crate::Choice::{self, LightReads, WholePace, WholeReads};
 use crate::keeper::{Record, State};
 use crate::report::Report;
 use crate::rows::Rows;
-use crate::simulation::at;
+use crate::simulation::{Trial, at};
 use crate::verdict::Verdict;
 use crate::{Error, Event};
 
@@ -76,6 +76,22 @@ fn she_is_asked_during_the_notice_and_is_cut_off_from_the_moment_that_it_ends() 
 }
 
 #[test]
+fn a_short_run_that_begins_undecided_still_reads_up_to_the_change() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.town.send(OrganizerId(0), 0, 10);
+    it.town.publish(20);
+    it.announce(0, lay_out(2));
+    it.town.publish(20);
+    let (world, mut trial) = (&it.town.world, Trial::new(&it.town.world, 1));
+    trial.state = it.state;
+    trial.run(world, world.now_ms()..world.now_ms() + 60_000, 0);
+    let [(said_ms, Event::CutOff)] = trial.verdicts[..] else {
+        panic!("{:?}", trial.verdicts);
+    };
+    assert!(matches!(trial.shown()[..], [(shown_ms, _)] if shown_ms < said_ms));
+}
+
+#[test]
 fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
     for (choice, asks_on_return) in [(LightReads, Some(PaceFor::Whole)), (WholeReads, None)] {
         let mut it = Asked::new(PaceFor::Whole);
@@ -107,7 +123,12 @@ fn so_do_pages_that_come_over_twice_as_often_as_she_agreed_to() {
     assert_eq!(it.standing(), (None, Some(LightReads)));
     it.announce(5, lay_out(2));
     assert_eq!(it.standing(), (Some(PaceFor::Light), Some(LightReads)));
-    assert!(!it.state.is_undecided(at(it.town.world.now_ms())));
+    assert!(
+        !it.state
+            .status(at(it.town.world.now_ms()))
+            .pace
+            .is_undecided()
+    );
     it.state.agree(LightReads).unwrap();
     assert_eq!(it.standing(), (None, Some(LightReads)));
 }
