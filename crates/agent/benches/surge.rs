@@ -19,7 +19,7 @@ use lantern_agent::{
 };
 use lantern_cluster::{Cluster, Plan, Usage};
 use lantern_notification::Pair;
-use lantern_protocol::{Directories, Settings, sizing};
+use lantern_protocol::{CHANNEL_MEMBERS, Directories, PaceFor, Settings, sizing};
 use rand::RngExt;
 use serde_json::Value;
 
@@ -42,6 +42,9 @@ struct Args {
     /// Multiplies the default pace, to find the agent's own limit.
     #[arg(long, default_value_t = 1)]
     pace_factor: u16,
+    /// Runs at the light pace, with a page every 4 s.
+    #[arg(long, conflicts_with = "pace_factor")]
+    light: bool,
     /// The cores that the agent may use, as `taskset` takes them.
     #[arg(long, default_value = "0-3")]
     cores: String,
@@ -65,7 +68,13 @@ fn main() -> Result<()> {
     let (args, root) = (Args::parse(), tempfile::tempdir()?);
     let mut settings = Settings::sized_for(6, 600_000);
     settings.pace *= args.pace_factor;
-    let lanes = vec![sizing::lanes(&settings, 600_000)];
+    let mut lanes = vec![sizing::lanes(&settings, 600_000)];
+    if args.light {
+        (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
+        let each = CHANNEL_MEMBERS as usize * usize::from(settings.buckets);
+        settings.pace = args.people.div_ceil(each).try_into()?;
+        lanes[0] = settings.pace;
+    }
     println!("pace {}, lanes {}", settings.pace, lanes[0]);
     let plan = Plan {
         settings,
@@ -104,7 +113,15 @@ fn main() -> Result<()> {
     let mut lone = Vec::new();
     while status()?.queued > 0 {
         sleep(Duration::from_millis(rand::random_range(0..2000)));
-        lone.push(lone_alert(&client)?);
+        lone.push(lone_alert(&client, args.people)?);
+        let Status {
+            queued, traffic, ..
+        } = status()?;
+        println!(
+            "{:.1?}: {queued} unsaved, rationed to {:?} lanes",
+            started.elapsed(),
+            traffic.lanes_in_use
+        );
     }
     let cpu_s = (Usage::of(pid).cpu_ms - cpu_ms) as f64 / 1000.0;
     println!(
@@ -234,13 +251,13 @@ fn submit(client: &Client, load: Load, people: usize) -> Result<usize> {
     }
 }
 
-fn lone_alert(client: &Client) -> Result<Duration> {
+fn lone_alert(client: &Client, people: usize) -> Result<Duration> {
     let started = Instant::now();
     let accepted: Accepted = client.post(
         "alerts",
         &Draft {
             urgent: true,
-            ..personal(0)
+            ..personal(rand::random_range(0..people))
         },
     )?;
     let path = format!("alerts/{}", accepted.alert);
