@@ -1,0 +1,31 @@
+# A thin link at the light pace
+
+## The problem
+
+An organizer of 600,000 must upload 8 Mbit/s, and may have one. At the whole pace she offers fewer lanes. Here each column is some members' only channel, so they must take turns, by a rule that ignores what is in them.
+
+Each shard has a cursor that goes round her channels. It counts quarters of a channel, since most organizers have one, and could otherwise upload no less than 0.1 Mbit/s. [The rule for lanes](thin-links.md) says how many quarters.
+
+## What was tried
+
+The figures are from the model in `crates/sending/tests/agent/channels.rs`: the real links' code, 48 shards, one queue for her uplink, and rounds that close 250 ms after the offer time.
+Each is the kbit/s of columns published, in successive spans of 20 s from her start. None was run on a shaped link.
+
+| 74 channels on 1,000 kbit/s | |
+| --- | --- |
+| Halve when offers are late, and try a quarter more when calm | 0, 0, 0, 0, 0, 0, 0, 20, 45, 109, 176, 270, 456, 738, 826 |
+| Also measure what the links deliver, fall to half of that, and then double | 0, 0, 604, 671, 678, 788, 835 |
+| Chosen: fall to a quarter, count only offers that went, and start offers half a round early | 0, 285, 589, 679, 708, 913, 835 |
+
+Halving finds the rate, but by then her links hold two minutes of stale offers, and each new one is late behind them. Falling to half failed on 300 kbit/s, where nothing was published in 280 s.
+The chosen rule starts there after 60 s. With six shards, one channel and 100 kbit/s, nothing was published until offers started early, since one did not pass in 250 ms.
+
+An outage of a few seconds looks like a link that carries nothing. So if the queue then goes at once she takes her channels back. After outages of 1.5, 3 and 30 s the second page was whole again.
+After one of 9 s, 74 channels ran at half to three quarters for five pages.
+
+Doubling after every drained queue was tried too. It overshot a link of 64 kbit/s again and again, which then carried 26 where it had carried 52.
+
+## What is left
+
+- A link with half the room that she needs escapes the measurement. On 4,000 kbit/s she published almost nothing for 60 s, and 3,400 after two minutes.
+- She learns the rate afresh at each start.
