@@ -71,6 +71,32 @@ fn a_phone_that_returns_between_the_pieces_of_an_alert_shows_it() {
     assert!(within(Duration::from_secs(60), shows).is_some());
 }
 
+#[test]
+fn an_alert_in_several_channels_is_shown_once_on_each_phone_across_a_crash() {
+    let mut rota = Rota::light();
+    let phones = ["a", "b", "c", "d"];
+    for phone in phones {
+        let invitation = rota.run(&format!("org --dir o0 invite {phone}"));
+        let join = format!("member join --dir {phone} --federation directories {invitation}");
+        rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
+    }
+    let letters = StdRng::seed_from_u64(1).sample_iter(Alphanumeric).take(900);
+    let text = String::from_iter(letters.map(char::from));
+    let before = offers(&rota.status());
+    rota.json(&format!("send --all {text}"));
+    rota.wait("two pages", |it| offers(it) >= before + 2);
+    rota.crash_agent();
+    rota.wait("the last piece", |it| it.queued == 0);
+    for phone in phones {
+        let shown = || {
+            rota.run(&format!("member run --once --dir {phone}"));
+            let inbox = rota.run(&format!("member inbox --dir {phone}"));
+            Some(inbox.matches(&text).count()).filter(|it| *it > 0)
+        };
+        assert_eq!(within(Duration::from_secs(60), shown), Some(1));
+    }
+}
+
 /// Each lease has run out before it is on the disk. The status waits for the disk too, so the relays
 /// are stopped before it is asked.
 fn offers_go_on_while_the_disk_stalls(selection: Selection) {

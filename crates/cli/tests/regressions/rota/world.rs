@@ -22,7 +22,7 @@ pub struct Rota {
     pub client: Client,
     /// Her agent's.
     pub shim: Shim,
-    _agents: Vec<Child>,
+    agents: Vec<Child>,
     root: TempDir,
 }
 
@@ -33,16 +33,29 @@ impl Rota {
     }
 
     pub fn with_selection(others: u16, run: bool, selection: Selection) -> Self {
-        let root = crate::support::folder();
         let mut plan = Plan::small(0);
         let settings = &mut plan.settings;
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 1);
         (settings.round_ms, settings.selection) = (ROUND_MS as u32, Some(selection));
         plan.lanes = vec![1; 1 + usize::from(others)];
+        Self::start(plan, if run { others.into() } else { 0 })
+    }
+
+    /// At the light pace, where she has three channels and a page comes in every second round.
+    pub fn light() -> Self {
+        let mut plan = Plan::small(0).light();
+        let settings = &mut plan.settings;
+        (settings.buckets, settings.shards) = (1, 1);
+        (settings.round_ms, settings.page_rounds) = (ROUND_MS as u32, Some(2));
+        plan.lanes = vec![3];
+        Self::start(plan, 0)
+    }
+
+    fn start(plan: Plan, running: usize) -> Self {
+        let root = crate::support::folder();
         let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
         cluster.start_all().unwrap();
         let shim = Shim::new(&root.path().join("shim"), 1, 0).unwrap();
-        let running = if run { others.into() } else { 0 };
         let agents = Vec::from_iter((0..=running).map(|n| {
             create_agent(&cluster, n, &root.path().join(format!("o{n}")));
             let mut run = command(&root, &format!("org run --listen 127.0.0.1:0 --dir o{n}"));
@@ -61,7 +74,7 @@ impl Rota {
             cluster,
             client: clients.swap_remove(0),
             shim,
-            _agents: agents,
+            agents,
             root,
         };
         let invitation = rota.run("org --dir o0 invite m");
@@ -69,6 +82,18 @@ impl Rota {
         rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
         rota.wait("her first turn", |it| it.problems.is_empty());
         rota
+    }
+
+    /// Kills her agent, and starts it with no lease, which rules out the most rounds.
+    pub fn crash_agent(&mut self) {
+        self.agents[0].kill().unwrap();
+        self.agents[0].wait().unwrap();
+        let dir = self.root.path().join("o0");
+        std::fs::remove_file(dir.join("offers.lease")).unwrap();
+        let mut run = command(&self.root, "org run --listen 127.0.0.1:0 --dir o0");
+        self.agents[0] = self.cluster.spawn(run.stdout(Stdio::null())).unwrap();
+        let answers = |it: &Client| it.get::<Status>("status", &()).is_ok();
+        self.client = within(LIMIT, || Client::open(&dir).ok().filter(answers)).unwrap();
     }
 
     #[track_caller]
