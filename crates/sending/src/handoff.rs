@@ -24,8 +24,12 @@ pub struct RealColumn {
     pub bytes: Bytes,
 }
 
+/// One channel's columns in a plan, best first. Plans that follow each other share them.
+#[derive(Clone, Default)]
+pub struct Lanes(pub(crate) Arc<[RealColumn]>);
+
 /// One shard's offer in one round.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Plan {
     /// Which [`Sender`](crate::Sender) made it. Its packed columns mean nothing to any other.
     pub(crate) generation: u64,
@@ -33,8 +37,8 @@ pub struct Plan {
     pub(crate) arrangement: Arrangement,
     /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.
     pub(crate) round: Option<Round>,
-    /// For each channel of each bucket, best first.
-    pub channels: Vec<Vec<RealColumn>>,
+    /// For each channel of each bucket.
+    pub channels: Vec<Lanes>,
 }
 
 /// A portion of a plan has been offered.
@@ -61,6 +65,23 @@ pub struct Handoff {
     steady_since_ms: AtomicU64,
     /// The most [parts](crate::portion) that the links now offer in a page at the light pace.
     ration: AtomicU16,
+}
+
+impl std::ops::Deref for Lanes {
+    type Target = [RealColumn];
+
+    fn deref(&self) -> &[RealColumn] {
+        &self.0
+    }
+}
+
+impl<'a> IntoIterator for &'a Lanes {
+    type Item = &'a RealColumn;
+    type IntoIter = std::slice::Iter<'a, RealColumn>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.iter()
+    }
 }
 
 impl Taken {

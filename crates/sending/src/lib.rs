@@ -33,7 +33,7 @@ pub use channel::{Arrangement, Channel};
 pub use downlink::Downlink;
 pub use follow::Follower;
 pub use followers::Followers;
-pub use handoff::{Handoff, Plan, RealColumn};
+pub use handoff::{Handoff, Lanes, Plan, RealColumn};
 pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
 pub use lane_limit::LaneLimit;
 pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};

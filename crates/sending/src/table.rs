@@ -11,7 +11,7 @@ use rand::CryptoRng;
 
 use crate::Published;
 use crate::column::{Column, Offer, Salted, State};
-use crate::handoff::RealColumn;
+use crate::handoff::{Lanes, RealColumn};
 use crate::queue::{Coming, Notification, Outlook, Place, Queue, Source, Spent};
 use crate::timetable::Rank;
 
@@ -51,7 +51,10 @@ impl Table {
     }
 
     /// What to offer in the coming round, or so many rounds after it, best first.
-    pub fn lanes(&self, coming: Coming, ahead: usize) -> Vec<RealColumn> {
+    pub fn lanes(&self, coming: Coming, ahead: usize) -> Lanes {
+        if self.columns.is_empty() {
+            return Lanes::default();
+        }
         let waiting = self
             .waiting(coming)
             .map(|it| (it, self.is_spare(it, coming)));
@@ -66,7 +69,7 @@ impl Table {
         };
         let mut classes = Vec::from_iter(waiting.iter().filter(|it| !it.1).map(|it| class(it.0)));
         classes.sort_unstable_by(|a, b| b.cmp(a));
-        Vec::from_iter(waiting.into_iter().filter_map(|(it, is_spare)| {
+        let lanes = waiting.into_iter().filter_map(|(it, is_spare)| {
             let copy = it.ready()?;
             Some(RealColumn {
                 class: match is_spare {
@@ -76,7 +79,8 @@ impl Table {
                 packed: copy.id,
                 bytes: copy.bytes.clone(),
             })
-        }))
+        });
+        Lanes(lanes.collect())
     }
 
     pub fn handle_offer(

@@ -10,9 +10,9 @@ use super::alert::State;
 use super::merge::Template;
 use super::table::{Outbox, encode};
 use crate::error::Error;
-use crate::roster::Roster;
 use crate::roster::person::Person;
 use crate::roster::rows;
+use crate::roster::{Roster, TooSoon};
 use crate::store::{Store, unless_damaged};
 
 /// The most recipients that go to a packer at once. Each costs ten times the memory there.
@@ -30,6 +30,7 @@ pub struct Source<'a> {
     rows: Mutex<(&'a mut Store, &'a mut Outbox)>,
     roster: &'a Roster,
     layout: Layout,
+    too_soon: Option<TooSoon>,
 }
 
 impl lantern_sending::Source for Source<'_> {
@@ -100,11 +101,13 @@ impl<'a> Source<'a> {
         roster: &'a Roster,
         layout: Layout,
     ) -> Self {
+        let too_soon = outbox.too_soon;
         let rows = Mutex::new((store, outbox));
         Self {
             rows,
             roster,
             layout,
+            too_soon,
         }
     }
 
@@ -120,9 +123,13 @@ impl<'a> Source<'a> {
         run: &[Notification],
         read: impl Fn(&Store, u32) -> Result<T, Error>,
     ) -> Result<Vec<(Notification, T)>, Error> {
+        // Signers that took the lock for each row would spend more time waking each other than reading.
+        let lock = self.rows.lock();
+        let rows = run.iter().map(|it| unless_damaged(read(lock.0, it.person)));
+        let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+        drop(lock);
         let mut found = Vec::with_capacity(run.len());
-        for &each in run {
-            let row = unless_damaged(read(self.rows.lock().0, each.person))?;
+        for (&each, row) in run.iter().zip(rows) {
             match row {
                 Some(row) => found.push((each, row)),
                 None => self.hold(each),
@@ -132,8 +139,7 @@ impl<'a> Source<'a> {
     }
 
     fn hold_if_stranded(&self, notification: Notification, pair: &Pair) -> bool {
-        let too_soon = self.rows.lock().1.too_soon;
-        let is_stranded = too_soon.is_some_and(|it| it.strands(pair));
+        let is_stranded = self.too_soon.is_some_and(|it| it.strands(pair));
         if is_stranded {
             self.hold(notification);
         }

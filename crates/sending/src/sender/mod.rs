@@ -13,7 +13,7 @@ use lantern_notification::{AlertId, Era, Layout, Packer, Priority, Spacing};
 use lantern_protocol::{Directories, PublicKey, Round, Selection, Shard, Share, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
-use crate::handoff::Handoff;
+use crate::handoff::{Handoff, Plan};
 use crate::portion::channel_share;
 use crate::queue::{Backlog, KeyDelivery, Notification, Queue, Recipients};
 use crate::table::{Page, Table};
@@ -58,6 +58,8 @@ struct ShardState {
     overdue_ms: Option<u64>,
     /// If it has unsaved work, the round that its plans begin with.
     planned: Option<Round>,
+    /// On a rota, the last plan that was made.
+    plan: Option<Arc<Plan>>,
     /// The last offer, and when it was heard of by the steady clock.
     offer: Option<(Round, u64)>,
     /// On a rota, how far her offers had gone past the last receipt's round when that came.
@@ -95,6 +97,7 @@ impl Sender {
                 needs: BTreeSet::new(),
                 overdue_ms: None,
                 planned: None,
+                plan: None,
                 offer: None,
                 lag_rounds: 0,
             });
@@ -252,7 +255,7 @@ impl Sender {
 
     fn cancel_in(&mut self, alert: AlertId, channels: &BTreeSet<Channel>, now_ms: u64) {
         (channels.iter()).for_each(|it| self.table_mut(*it).cancel(alert));
-        self.plan_shards_of(channels.iter().copied(), now_ms);
+        self.plan_channels(channels.iter().copied(), now_ms);
     }
 
     /// Cancels the alert in these channels so that it can be enqueued afresh. What has been offered

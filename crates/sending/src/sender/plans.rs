@@ -1,6 +1,5 @@
 //! From tables to the handoff: which to sign first, and the plan for each shard's next offer.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lantern_notification::Priority;
@@ -68,7 +67,7 @@ impl Sender {
         for &(channel, coming) in &chosen {
             withdrawn.extend(self.table_mut(channel).withdraw(coming).then_some(channel));
         }
-        self.plan_shards_of(withdrawn, now_ms);
+        self.plan_channels(withdrawn, now_ms);
         let (mut tables, mut passed) = (self.tables.iter_mut(), 0);
         let refills = chosen.iter().map(|&(channel, coming)| {
             let index = self.arrangement.index(channel);
@@ -80,7 +79,7 @@ impl Sender {
             }
         });
         let outcome = sign(refills.collect(), priority);
-        self.plan_shards_of(chosen.into_iter().map(|it| it.0), now_ms);
+        self.plan_channels(chosen.into_iter().map(|it| it.0), now_ms);
         outcome
     }
 
@@ -101,12 +100,53 @@ impl Sender {
         (self.directory.settings.all_shards()).for_each(|shard| self.plan(shard, now_ms));
     }
 
-    pub(super) fn plan_shards_of(
+    /// After a change to these channels alone, which are in order.
+    pub(super) fn plan_channels(
         &mut self,
         channels: impl IntoIterator<Item = Channel>,
         now_ms: u64,
     ) {
-        for shard in BTreeSet::from_iter(channels.into_iter().map(|it| self.shard_of(it))) {
+        let channels = Vec::from_iter(channels.into_iter().map(|it| (self.shard_of(it), it)));
+        for run in channels.chunk_by(|a, b| a.0 == b.0) {
+            self.amend(run[0].0, run.iter().map(|it| it.1), now_ms);
+        }
+    }
+
+    /// A shard may have thousands of her channels, of which a few are signed at a time.
+    fn amend(&mut self, shard: Shard, channels: impl Iterator<Item = Channel>, now_ms: u64) {
+        let (coming, first) = (self.coming(shard, now_ms), self.tables_of(shard).start);
+        let round = self.coming_round(shard, now_ms);
+        let state = &mut self.shards[usize::from(shard.0)];
+        let Some(mut plan) = state
+            .plan
+            .take()
+            .filter(|_| self.directory.selection() == Selection::Rota)
+        else {
+            return self.plan(shard, now_ms);
+        };
+        let planned = &mut Arc::make_mut(&mut plan).channels;
+        for channel in channels {
+            let index = self.arrangement.index(channel);
+            let table = &mut self.tables[index];
+            planned[index - first] = table.lanes(coming, 0);
+            state.overdue_ms = (state
+                .overdue_ms
+                .into_iter()
+                .chain(table.next_overdue_ms(now_ms)))
+            .min();
+            for priority in [Priority::Express, Priority::Urgent, Priority::Bulk] {
+                state.needs.remove(&(priority, channel));
+            }
+            state
+                .needs
+                .extend(need((channel, table), coming, &mut self.unsure));
+        }
+        state.planned.get_or_insert(round);
+        if let Some(taken) = self
+            .handoff
+            .leave(shard, with_columns(vec![state.plan.insert(plan).clone()]))
+        {
+            self.handle_taken(shard, &taken, now_ms);
             self.plan(shard, now_ms);
         }
     }
@@ -116,7 +156,13 @@ impl Sender {
         let (coming, tables) = (self.coming(shard, now_ms), self.tables_of(shard));
         (self.tables[tables.clone()].iter_mut()).for_each(|it| it.queue.handle_round(coming.round));
         let round = self.coming_round(shard, now_ms);
-        while let Some(taken) = self.handoff.leave(shard, self.plans(shard, round, coming)) {
+        loop {
+            let plans = self.plans(shard, round, coming);
+            self.shards[usize::from(shard.0)].plan =
+                plans.iter().find(|it| it.round.is_none()).cloned();
+            let Some(taken) = self.handoff.leave(shard, with_columns(plans)) else {
+                break;
+            };
             self.handle_taken(shard, &taken, now_ms);
         }
         let channels = self.channels_of(shard);
@@ -132,11 +178,9 @@ impl Sender {
             .iter()
             .filter_map(|it| it.next_overdue_ms(now_ms))
             .min();
-        let needs = channels.zip(tables).filter_map(|(channel, table)| {
-            let unsure = table.queue.packer.take_unsure().into_iter();
-            self.unsure.extend(unsure.map(|it| (channel, it.into())));
-            Some((table.need(coming)?, channel))
-        });
+        let needs = channels
+            .zip(tables)
+            .filter_map(|it| need(it, coming, &mut self.unsure));
         state.needs = needs.collect();
     }
 
@@ -165,7 +209,6 @@ impl Sender {
             round: (!is_rota).then_some(Round(round.0 + ahead as u64)),
             channels: Vec::from_iter(tables.iter().map(|it| it.lanes(coming, ahead))),
         });
-        let plans = plans.filter(|it| it.channels.iter().any(|lanes| !lanes.is_empty()));
         plans.map(Arc::new).collect()
     }
 
@@ -198,4 +241,20 @@ impl Sender {
             receipts_lag: self.shards[usize::from(shard.0)].lag_rounds > 0,
         }
     }
+}
+
+fn with_columns(mut plans: Vec<Arc<Plan>>) -> Vec<Arc<Plan>> {
+    plans.retain(|it| it.channels.iter().any(|lanes| !lanes.is_empty()));
+    plans
+}
+
+/// The table's most pressing need. Those whom it has become unsure of are added to `unsure`.
+fn need(
+    (channel, table): (Channel, &mut Table),
+    coming: Coming,
+    unsure: &mut Vec<Exposure>,
+) -> Option<(Priority, Channel)> {
+    let tokens = table.queue.packer.take_unsure().into_iter();
+    unsure.extend(tokens.map(|it| (channel, it.into())));
+    Some((table.need(coming)?, channel))
 }
