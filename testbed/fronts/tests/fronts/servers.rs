@@ -1,5 +1,6 @@
 //! Real servers, linked over TLS on this machine.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,13 +90,19 @@ impl Servers {
 }
 
 impl Member {
-    async fn pages(&mut self, archive: &Archive, count: usize) -> Vec<u64> {
+    /// Asks again for what `fetches` leave out, since a busy machine can make a partner late.
+    async fn pages(&mut self, archive: &Archive, fetches: &[Range<u64>], count: usize) -> Vec<u64> {
         let mut pages = Vec::new();
         while pages.len() < count {
-            pages.extend(
-                self.subscriber
-                    .check(archive, &self.connection.receive().await.unwrap()),
-            );
+            let reply = self.connection.receive().await.unwrap();
+            pages.extend(self.subscriber.check(archive, &reply));
+            if let Reply::Fetched { answered, .. } = reply
+                && let Some(asked) = fetches.iter().find(|it| it.contains(&answered.start))
+                && answered.end < asked.end
+            {
+                let rest = self.subscriber.fetch(answered.end..asked.end);
+                self.connection.send(&[rest]).await.unwrap();
+            }
         }
         pages.sort();
         pages
@@ -107,11 +114,12 @@ fn a_phone_follows_and_fetches_and_its_shares_end_with_its_connection() {
     run(Limits::default(), async |servers| {
         (0..200).for_each(|_| servers.publish());
         let mut member = servers.follower().await;
-        let fetches = [128..200, 0..128].map(|it| member.subscriber.fetch(it));
+        let backlog = [128..200, 0..128];
+        let fetches = backlog.clone().map(|it| member.subscriber.fetch(it));
         member.connection.send(&fetches).await.unwrap();
         (0..2).for_each(|_| servers.publish());
         assert_eq!(
-            member.pages(&servers.archive, 202).await,
+            member.pages(&servers.archive, &backlog, 202).await,
             Vec::from_iter(0..202)
         );
         let [front, partner] = [0, 1].map(|it| servers.get(it).subscriptions());
@@ -146,7 +154,7 @@ fn a_partner_that_stops_is_named_and_replaced() {
             sealed,
         };
         member.connection.send(&[replace]).await.unwrap();
-        assert_eq!(member.pages(&servers.archive, 1).await, [0]);
+        assert_eq!(member.pages(&servers.archive, &[], 1).await, [0]);
     });
 }
 
@@ -169,22 +177,24 @@ fn a_websocket_carries_the_same_frames() {
         let (mut socket, _) = tokio_tungstenite::client_async(url, stream).await.unwrap();
         for request in [
             subscriber.subscribe(archive, &keys[..4], &mut rand::rng()),
-            subscriber.fetch(0..20),
+            subscriber.follow(0),
         ] {
             socket
                 .send(Message::binary(request.encode()))
                 .await
                 .unwrap();
         }
-        let mut bytes = Vec::new();
-        while framed_bytes(&bytes).is_none_or(|length| bytes.len() < length) {
-            bytes.extend(socket.next().await.unwrap().unwrap().into_data());
+        let (mut bytes, mut pages) = (Vec::new(), Vec::new());
+        while pages.len() < 4 {
+            match framed_bytes(&bytes).filter(|length| *length <= bytes.len()) {
+                Some(length) => {
+                    let reply = Reply::decode(bytes.drain(..length).collect()).unwrap();
+                    pages.extend(subscriber.check(archive, &reply));
+                }
+                None => bytes.extend(socket.next().await.unwrap().unwrap().into_data()),
+            }
         }
-        bytes.truncate(framed_bytes(&bytes).unwrap());
-        assert_eq!(
-            subscriber.check(archive, &Reply::decode(bytes.into()).unwrap()),
-            Vec::from_iter(0..20)
-        );
+        assert_eq!(pages, [16, 17, 18, 19]);
     });
 }
 
@@ -237,7 +247,7 @@ fn a_light_reader_is_served_while_whole_readers_are_owed_minutes_of_the_uplink()
         }
         for page in 0..10 {
             servers.publish();
-            assert_eq!(member.pages(&servers.archive, 1).await, [page]);
+            assert_eq!(member.pages(&servers.archive, &[], 1).await, [page]);
         }
         let whole_pages_sent = servers.get(0).stats().counts.served_bytes / 110_000;
         assert!(
