@@ -29,6 +29,19 @@ These were found by reading the packer with one lane in mind. They have tests in
 | If receipts always come after the next offer, each column that can be copied was | The copy waits as much longer as the last receipt trailed, up to two pages |
 | A leader that loses every other page would get a head in each lost page, and its follower in each good one, for ever | An overdue column is copied if the next one depends on it |
 
+## Waits on a slice
+
+These are replays of 8 buckets with their full load and rosters that overlap, on 8 relays with pages every 4 s. Each is one run of a debug build, with every answer right.
+
+| p99 of all, and the longest lone wait, in seconds | With 13 lone alerts | With 400 |
+| --- | --- | --- |
+| Standing groups | 4.6; 6.0 | 8.5; 10.3 |
+| Lists from all | 9.1; 6.1 | 10.8; 10.2 |
+| One sender's list | 20.2; 7.5 | 28.0; 10.6 |
+
+The runs with 400 came first, and missed the targets for groups, for one sender and for a lone alert. But 400 is the whole city's number, and a slice's part of it is 13.
+Each lone alert takes a page or two from everyone else in its channel.
+
 ## One sender of 600,000
 
 `surge --light` sends 280 random letters to all through six relays, so a shard has 3,182 of her channels. By the count of columns, the fullest channel needs about eight pages, or 32 s.

@@ -176,6 +176,7 @@ fn cohorts_that_are_split_are_made_anew_and_the_others_go_on_serving() {
         bench.worker().options.key_delay = Some(Duration::ZERO);
         bench.settle_keys();
         bench.worker().options.key_delay = None;
+        let cohorts = bench.status().audience_keys.cohorts;
         let next = bench.sign_version(|it| lay_out(it, *after));
         let worker = bench.worker();
         worker.hear(Notice::Directory(next));
@@ -186,6 +187,7 @@ fn cohorts_that_are_split_are_made_anew_and_the_others_go_on_serving() {
         }
         bench.round(|_| true);
         let is_split = after.unwrap_or(1) > 1;
+        assert_eq!(bench.status().audience_keys.cohorts < cohorts, is_split);
         assert_eq!(bench.shown_at_once(to_all("first")) < PEOPLE, is_split);
         assert_eq!(bench.phones_with("first"), PEOPLE);
         bench.worker().options.key_delay = Some(Duration::ZERO);
