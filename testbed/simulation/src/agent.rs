@@ -185,7 +185,8 @@ impl Agent {
         let (layout, spacing) = (Layout::of(&directory.settings), self.sender.spacing());
         let columns = |shown, following| alert.spaced_columns((shown, following), layout, spacing);
         let unsaved = self.unsaved(number);
-        let needs = (unsaved.iter()).flat_map(|(bucket, it)| it.needs(*bucket, priority, columns));
+        let needs =
+            (unsaved.iter()).flat_map(|(channel, it)| it.needs(channel.bucket, priority, columns));
         let timetables =
             self.disk
                 .bookings
@@ -406,14 +407,19 @@ impl Agent {
         }
     }
 
-    fn unsaved(&self, alert: u32) -> BTreeMap<Bucket, Recipients> {
+    fn unsaved(&self, alert: u32) -> BTreeMap<Channel, Recipients> {
         let to = |person| Notification { alert, person };
-        let mut buckets = BTreeMap::<_, Recipients>::new();
+        let mut channels = BTreeMap::<_, Recipients>::new();
         for (it, _) in (self.fates.range(to(0)..to(u32::MAX))).filter(|it| it.1.1.is_none()) {
-            let bucket = self.members[it.person as usize].bucket;
-            buckets.entry(bucket).or_default().others.push_back(*it);
+            let Member { bucket, pair, .. } = &self.members[it.person as usize];
+            let settings = &self.sender.directory().settings;
+            let channel = Channel {
+                bucket: *bucket,
+                ..self.sender.arrangement().channel(settings, pair.member())
+            };
+            channels.entry(channel).or_default().others.push_back(*it);
         }
-        buckets
+        channels
     }
 
     fn enqueue(&mut self, number: u32) {
@@ -421,13 +427,8 @@ impl Agent {
             return;
         }
         let (alert, priority, timetables) = &self.disk.alerts[number as usize];
-        for (bucket, recipients) in self.unsaved(number) {
-            (self.sender).enqueue(
-                (alert.id(), *priority),
-                Channel::first(bucket),
-                [recipients],
-                timetables,
-            );
+        for (channel, recipients) in self.unsaved(number) {
+            (self.sender).enqueue((alert.id(), *priority), channel, [recipients], timetables);
         }
     }
 

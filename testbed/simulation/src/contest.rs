@@ -228,7 +228,7 @@ impl Contest {
         let (start_ms, layout) = (settings.round_start_ms(duty.round), Layout::of(settings));
         let page = Columns::new(number, start_ms, layout, columns.concat().into());
         for member in self.agents.iter_mut().flat_map(|it| &mut it.members) {
-            member.read(&page, &self.pages, self.now_ms + LAG_MS);
+            member.read(page.clone(), self.now_ms + LAG_MS);
         }
         self.pages.push(page);
         self.rounds.push(Some(columns.len()));

@@ -1,8 +1,9 @@
 //! One organizer's members, who read their buckets with the phone's own code.
 
+use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use lantern_notification::{AlertId, Columns, Contact, InvitationSecret, MemberKey, Pair};
-use lantern_protocol::{Bucket, Directory, OrganizerId};
+use lantern_protocol::{Bucket, ChannelKey, Directory, OrganizerId};
 use rand::rngs::StdRng;
 
 pub(crate) struct Member {
@@ -11,6 +12,9 @@ pub(crate) struct Member {
     pub pair: Pair,
     /// Each alert that she has been shown, and when. Repeats are kept.
     pub shown: Vec<(AlertId, u64)>,
+    /// What she has read of each page.
+    pub pages: Vec<Columns>,
+    organizer: OrganizerId,
     key: MemberKey,
     device: VerifyingKey,
     contact: Contact,
@@ -34,6 +38,8 @@ impl Member {
             bucket,
             pair: secret.accept(&reply, device).expect("its own reply"),
             shown: Vec::new(),
+            pages: Vec::new(),
+            organizer,
             key,
             device: device.verifying_key(),
             contact: Contact::new(pair),
@@ -55,9 +61,23 @@ impl Member {
         })
     }
 
-    pub fn read(&mut self, page: &Columns, earlier: &[Columns], now_ms: u64) {
-        let found = self.contact.scan(&self.key, &self.device, page, earlier);
+    /// At the light pace she sees only her own channel of a page.
+    pub fn part_of(&self, body: &Bytes, directory: &Directory) -> Bytes {
+        let Some(layout) = &directory.layout else {
+            return body.clone();
+        };
+        let key = ChannelKey::of(&directory.federation, self.pair.member(), self.organizer);
+        let mut columns = body.chunks(directory.settings.column_bytes.into());
+        let column = (layout.channel(self.organizer, key)).and_then(|it| columns.nth(it.into()));
+        body.slice_ref(column.unwrap_or_default())
+    }
+
+    pub fn read(&mut self, page: Columns, now_ms: u64) {
+        let found = self
+            .contact
+            .scan(&self.key, &self.device, &page, &self.pages);
         self.shown
             .extend(found.iter().map(|it| (it.content().id, now_ms)));
+        self.pages.push(page);
     }
 }

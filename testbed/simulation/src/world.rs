@@ -8,8 +8,8 @@ use lantern_fake_network::{Conditions, Network};
 use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{Columns, Era, Layout};
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Directory, Page, PageNumber, RelayId, Repair, Round,
-    Selection, Settings, Shard,
+    Bucket, CertifiedPage, Directories, Directory, PaceFor, Page, PageNumber, RelayId, Repair,
+    Round, Selection, Settings, Shard,
 };
 use lantern_relay_core::Input;
 use lantern_round::ToAgent;
@@ -34,7 +34,9 @@ pub struct Plan {
     pub buckets: u16,
     pub pace: u16,
     pub selection: Selection,
-    /// For each organizer.
+    /// `Some` at the light pace.
+    pub page_rounds: Option<u16>,
+    /// For each organizer. At the light pace they are her channels.
     pub lanes: Vec<u16>,
     /// Of each organizer.
     pub members: usize,
@@ -53,7 +55,6 @@ pub struct World {
     pub void: Vec<Page>,
     directories: Arc<Directories>,
     prober: Option<Prober>,
-    readable: BTreeMap<Bucket, Vec<Columns>>,
     relays: Vec<Relay>,
     network: Network<Party, Frame>,
     /// Until when each party is stopped, and whether it then starts afresh.
@@ -71,6 +72,7 @@ impl Default for Plan {
             buckets: 3,
             pace: 6,
             selection: Selection::Committee,
+            page_rounds: None,
             lanes: vec![2, 2, 3, 2],
             members: 24,
             conditions: Conditions::LOSSY,
@@ -89,6 +91,8 @@ impl World {
             buckets: plan.buckets,
             pace: plan.pace,
             selection: Some(plan.selection),
+            pace_for: plan.page_rounds.map_or(PaceFor::Whole, |_| PaceFor::Light),
+            page_rounds: plan.page_rounds,
             ..usual
         };
         let addresses =
@@ -120,7 +124,6 @@ impl World {
             void: Vec::new(),
             directories,
             prober: None,
-            readable: BTreeMap::new(),
             relays,
             network: Network::new(plan.conditions, StdRng::from_rng(rng)),
             stopped: BTreeMap::new(),
@@ -176,7 +179,8 @@ impl World {
             let log = self.logs.get_mut(&bucket).expect("a shard with pages");
             let kept = log.len().saturating_sub(pages).max(1);
             self.void.extend(log.drain(kept..));
-            self.readable.entry(bucket).or_default().truncate(kept);
+            let members = self.agents.iter_mut().flat_map(|it| &mut it.members);
+            (members.filter(|it| it.bucket == bucket)).for_each(|it| it.pages.truncate(kept));
             let last = &log[kept - 1];
             (repair.page, repair.last_round) = (PageNumber(kept as u64), Some(last.header.round));
             repair.heads.push(last.head(latest));
@@ -184,6 +188,15 @@ impl World {
         let mut next = latest.successor(self.next_round(shard).next());
         next.repairs = vec![repair];
         self.amend(next);
+    }
+
+    /// A copy to edit into the next version, which takes effect in so many rounds.
+    pub fn successor(&self, rounds: u64) -> Directory {
+        (self.directories.latest()).successor(Round(self.next_round(Shard(0)).0 + rounds))
+    }
+
+    pub fn directories(&self) -> &Directories {
+        &self.directories
     }
 
     /// Everyone hears of the directory's next version at once.
@@ -218,7 +231,7 @@ impl World {
     pub fn opens(&self, (agent, person): (usize, usize), round: Round, page: &Bytes) -> bool {
         let member = &self.agents[agent].members[person];
         let era = self.era(member.bucket, self.directories.at(round).version);
-        member.opens(&self.columns(0, round, page).in_era(era))
+        member.opens(&columns(&self.keys.directory.settings, 0, round, page).in_era(era))
     }
 
     pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
@@ -362,8 +375,7 @@ impl World {
     /// Judges a page that some replica serves, and has the members read it if it is new.
     fn publish(&mut self, certified: CertifiedPage) {
         let header = certified.page.header;
-        let page = self.columns(header.number.0, header.round, &certified.page.body);
-        let page = page.in_era(self.era(header.bucket, header.directory));
+        let era = self.era(header.bucket, header.directory);
         let log = self.logs.entry(header.bucket).or_default();
         if let Some(known) = log.get(header.number.0 as usize) {
             return assert_eq!(*known, certified.page, "two histories");
@@ -374,13 +386,13 @@ impl World {
             .version(header.directory)
             .expect("a signed version");
         certified.verify(directory).expect("an uncertified page");
-        log.push(certified.page);
-        let earlier = self.readable.entry(header.bucket).or_default();
         let members = self.agents.iter_mut().flat_map(|agent| &mut agent.members);
         for member in members.filter(|member| member.bucket == header.bucket) {
-            member.read(&page, earlier, self.now_ms);
+            let body = member.part_of(&certified.page.body, directory);
+            let page = columns(&directory.settings, header.number.0, header.round, &body);
+            member.read(page.in_era(era), self.now_ms);
         }
-        earlier.push(page);
+        log.push(certified.page);
     }
 
     fn era(&self, bucket: Bucket, version: u32) -> Era {
@@ -389,16 +401,6 @@ impl World {
             &self.directories,
             version,
             shard.expect("a bucket of this federation"),
-        )
-    }
-
-    fn columns(&self, number: u64, round: Round, page: &Bytes) -> Columns {
-        let settings = &self.keys.directory.settings;
-        Columns::new(
-            number,
-            settings.round_start_ms(round),
-            Layout::of(settings),
-            page.clone(),
         )
     }
 
@@ -416,4 +418,9 @@ impl World {
             }
         }
     }
+}
+
+fn columns(settings: &Settings, number: u64, round: Round, page: &Bytes) -> Columns {
+    let start_ms = settings.round_start_ms(round);
+    Columns::new(number, start_ms, Layout::of(settings), page.clone())
 }

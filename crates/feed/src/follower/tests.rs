@@ -334,3 +334,30 @@ fn a_relay_cannot_make_a_replica_send_much() {
     world.run(1000);
     assert_eq!(world.pages_received as u64, WANTED_AT_ONCE);
 }
+
+#[test]
+fn at_the_light_pace_a_relay_hears_only_the_numbers_and_afterwards_follows_again() {
+    let mut world = World::new(1);
+    let amend = |world: &mut World, change: fn(&mut Directory)| {
+        let mut next = world
+            .directories
+            .latest()
+            .successor(Round(world.now_ms / ROUND_MS));
+        change(&mut next);
+        let signed = next.sign(&world.local.federation).unwrap();
+        Arc::make_mut(&mut world.directories).add(signed).unwrap();
+        (world.relays.iter_mut()).for_each(|it| it.handle_directories(world.directories.clone()));
+    };
+    world.run_rounds(5);
+    world.assert_serves(0..5);
+    amend(&mut world, |it| it.lay_out(1, 32).unwrap());
+    world.pages_received = 0;
+    world.run_rounds(20);
+    assert_eq!(world.pages_received, 0);
+    assert!(world.served.held().is_empty() && !world.is_current());
+    assert_eq!(world.follower().next_page(SHARD), Some(25));
+    amend(&mut world, Directory::pace_for_whole);
+    world.run_rounds(5);
+    world.assert_serves(25..30);
+    assert!(world.is_current());
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 
-use lantern_protocol::{CertifiedPage, Directory, PageHashes, RelayId};
+use lantern_protocol::{Certificate, CertifiedPage, Directory, PageHashes, RelayId};
 use lantern_round::Schedule;
 use rustix::fs::statvfs;
 use rustix::process::{Resource, getrlimit};
@@ -141,10 +141,18 @@ fn disks(home: &Home, directory: &Directory, me: RelayId) -> BTreeMap<Option<u64
 
 fn disk_days(directory: &Directory, disk: &Disk, pages_held: u64) -> Option<u64> {
     let settings = &directory.settings;
-    let receipt_bytes = PageHashes::wire_bytes(settings, directory.selection(), settings.pace);
+    let receipt_bytes = match directory.places_pages() {
+        true => Certificate::wire_bytes(settings),
+        false => PageHashes::wire_bytes(settings, directory.selection(), settings.pace),
+    };
     let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace) + receipt_bytes;
-    let rounds = (disk.free_bytes.unwrap_or(0)).checked_div((disk.buckets * page_bytes) as u64)?;
-    let fits = |kept: u64| kept.saturating_sub(pages_held) < rounds;
+    let pages = (disk.free_bytes.unwrap_or(0)).checked_div((disk.buckets * page_bytes) as u64)?;
+    let fits = |kept: u64| {
+        kept.div_ceil(settings.page_rounds())
+            .saturating_sub(pages_held)
+            < pages
+    };
     let grows = !settings.retention_rounds.is_some_and(fits);
-    grows.then_some(rounds.saturating_mul(settings.round_ms.into()) / DAY_MS)
+    let page_ms = settings.page_rounds() * u64::from(settings.round_ms);
+    grows.then_some(pages.saturating_mul(page_ms) / DAY_MS)
 }

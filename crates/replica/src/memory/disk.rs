@@ -30,6 +30,7 @@ pub struct Disk {
     /// Time spent in syncs since the world last looked.
     pub busy_ms: u64,
     pub syncs: u64,
+    pub rewritten_rounds: usize,
     /// The newest page has not been synced.
     has_hidden: bool,
 }
@@ -59,6 +60,7 @@ impl SharedDisk {
             sync_ms: 2,
             busy_ms: 0,
             syncs: 0,
+            rewritten_rounds: 0,
             has_hidden: false,
         };
         Self(Rc::new(RefCell::new(disk)))
@@ -90,6 +92,7 @@ impl Store for SharedDisk {
     }
 
     fn rewrite(&mut self, image: &Image) -> Result<(), StoreError> {
+        self.0.borrow_mut().rewritten_rounds += image.log.proposals_after(0).count();
         self.write(3, |contents| {
             contents.unsynced.clear();
             (contents.previous, contents.image) = (image.clone(), image.clone());

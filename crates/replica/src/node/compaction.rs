@@ -44,6 +44,11 @@ impl<S: Store> Node<S> {
         }
     }
 
+    #[cfg(test)]
+    pub fn logged_bytes(&self) -> usize {
+        self.log().after(0).iter().map(bytes).sum()
+    }
+
     /// Shards take turns, so that a relay's compactions do not all sync at once.
     fn is_rewritten_at(&self, checkpoint: &Chain) -> bool {
         let shifted = checkpoint.applied.index + u64::from(self.setup.shard.0);

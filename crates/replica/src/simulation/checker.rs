@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{
-    CertifiedPage, CertifiedReceipt, Directories, Hash, PageHashes, PageNumber, RelayId, Repair,
-    Round, Shard,
+    CertifiedPage, CertifiedReceipt, Columns, Directories, Hash, PageHashes, PageNumber, RelayId,
+    Repair, Round, Shard,
 };
 
 use crate::{Certified, Status};
@@ -148,8 +148,16 @@ impl Checker {
         let head = page.verify(directory).or(Err("page not certified"))?;
         signed.verify(directory).or(Err("receipt not certified"))?;
         let columns = PageHashes::of(receipt.key, page.page.columns());
-        if (receipt.number, receipt.round, &receipt.buckets[0])
-            != (header.number, header.round, &columns)
+        let is_covered = match &signed.offers {
+            None => receipt.buckets == [columns] && !directory.places_pages(),
+            // The one organizer's leaf is the root.
+            Some(offers) => {
+                let offer = Columns::first(page.page.body.clone(), &directory.settings, Shard(0));
+                offers.root == offer.hash(directory, Shard(0), directory.organizers[0].id)
+            }
+        };
+        if (receipt.number, receipt.round) != (header.number, header.round)
+            || !is_covered
             || header.number != certified.number
         {
             return Err("the receipt is for another page");

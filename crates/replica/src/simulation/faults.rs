@@ -162,7 +162,11 @@ pub fn run(seed: u64, clocks: Clocks) -> Result<World, Violation> {
 
 pub fn run_among(replicas: u8, seed: u64, clocks: Clocks) -> Result<World, Violation> {
     let retention_rounds = seed.is_multiple_of(5).then_some(12);
-    let mut world = World::new(seed, replicas, retention_rounds);
+    run_in(World::new(seed, replicas, retention_rounds), clocks)
+}
+
+pub fn run_in(mut world: World, clocks: Clocks) -> Result<World, Violation> {
+    let replicas = world.listed().len();
     if clocks == Clocks::Any {
         world.settled_error_ms = DAY_MS;
     }
@@ -170,7 +174,7 @@ pub fn run_among(replicas: u8, seed: u64, clocks: Clocks) -> Result<World, Viola
         world,
         damaged: BTreeMap::new(),
         bad_clocks: BTreeSet::new(),
-        replicas: replicas.into(),
+        replicas,
     };
     // Some schedules are a storm, and some leave time to recover between faults.
     let longest_gap_ms = [150, 600, 2_500][schedule.world.rng.random_range(0..3)];

@@ -11,6 +11,7 @@ mod even;
 mod faults;
 mod forgotten_swaps;
 mod liar;
+mod light;
 mod liveness;
 mod network;
 mod scenarios;

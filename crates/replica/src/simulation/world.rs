@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Directories, Places, RecordFormat, RelayId, Repair, Round, Selection, Settings, Shard,
-    Signature, SignedDirectory,
+    Directories, Directory, Places, RecordFormat, RelayId, Repair, Round, Selection, Settings,
+    Shard, Signature, SignedDirectory,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -72,16 +72,17 @@ pub struct World {
     pub local: Local,
 }
 
-/// A rota's round with one column.
+/// A rota's round in which every column came.
 pub fn proposal(directories: &Directories, round: Round, body: Bytes) -> Proposal {
     let directory = directories.at(round);
+    let columns = body.len().div_ceil(directory.settings.column_bytes.into());
     Proposal {
         round,
         directory: directory.version,
         columns: vec![body],
         attestation: None,
         placing: directory.places_pages().then(|| Placing {
-            places: Places::new(0, [false]),
+            places: Places::new(0, vec![false; columns]),
             is_repeated: false,
         }),
     }
@@ -90,6 +91,15 @@ pub fn proposal(directories: &Directories, round: Round, body: Bytes) -> Proposa
 impl World {
     /// Founds and starts a shard whose replicas are machines `0..replicas`.
     pub fn new(seed: u64, replicas: u8, retention_rounds: Option<u64>) -> Self {
+        Self::founded_with(seed, replicas, retention_rounds, |_| {})
+    }
+
+    pub fn founded_with(
+        seed: u64,
+        replicas: u8,
+        retention_rounds: Option<u64>,
+        edit: impl FnOnce(&mut Directory),
+    ) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut settings = Settings {
             buckets: 1,
@@ -107,6 +117,7 @@ impl World {
         let local = founding::local(settings, &addresses, &[1], &mut rng).unwrap();
         let mut first = (*local.directory).clone();
         first.shards = vec![(0..replicas.into()).map(RelayId).collect()];
+        edit(&mut first);
         let directories = Directories::new(first.sign(&local.federation).unwrap()).unwrap();
         let machine = |index: usize| {
             let founder = index < replicas.into();
@@ -354,12 +365,9 @@ impl World {
     /// The first page below `end` that a machine should hold and does not.
     pub fn hole(&self, index: usize, end: u64) -> Option<u64> {
         let contents = &self.machines[index].disk.0.borrow().contents;
-        let kept = self
-            .directories
-            .latest()
-            .settings
-            .retention_rounds
-            .unwrap_or(u64::MAX);
+        let settings = &self.directories.latest().settings;
+        let kept =
+            (settings.retention_rounds).map_or(u64::MAX, |it| it.div_ceil(settings.page_rounds()));
         let first = contents
             .first
             .min(self.checker.pages().saturating_add(4).saturating_sub(kept));
@@ -401,7 +409,11 @@ impl World {
         let settings = &self.directories.latest().settings;
         machine.last_round = settings.round_at(now.wall_ms);
         let pattern = self.rng.random::<[u8; 8]>().into_iter().cycle();
-        let body: Bytes = pattern.take(settings.column_bytes.into()).collect();
+        let layout = machine.directories.at(machine.last_round).layout.as_ref();
+        let columns = usize::from(layout.map_or(1, |it| it.channels()));
+        let body: Bytes = pattern
+            .take(columns * usize::from(settings.column_bytes))
+            .collect();
         if node
             .propose(
                 proposal(&machine.directories, machine.last_round, body.clone()),

@@ -6,6 +6,7 @@ mod exclusion;
 mod fates;
 mod faults;
 mod insiders;
+mod light;
 mod review;
 mod rota;
 mod slow;
@@ -13,6 +14,7 @@ mod stalls;
 mod strain;
 mod timetables;
 mod timing;
+mod turns;
 mod twins;
 mod unreported;
 

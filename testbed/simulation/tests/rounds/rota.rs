@@ -170,7 +170,6 @@ fn one_relays_word_that_her_offers_are_late_takes_none_of_her_lanes() {
     }
 }
 
-/// Each new leader takes up the turns where it would be if every round had run.
 #[test]
 fn a_change_of_leader_that_puts_off_her_turn_is_no_stall() {
     let plan = Plan {
@@ -183,7 +182,6 @@ fn a_change_of_leader_that_puts_off_her_turn_is_no_stall() {
         ..Plan::default()
     };
     let mut world = running(&plan, 1);
-    // The others' turns then come a little sooner than the next leader expects.
     (0..7).for_each(|relay| world.sever(11, RelayId(relay)));
     for rounds in [40, 60, 80] {
         for _ in 0..rounds {

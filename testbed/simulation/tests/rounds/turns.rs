@@ -1,0 +1,98 @@
+//! The rota's place is in the log, so no fault of the relays costs an organizer her turn.
+
+use std::collections::BTreeMap;
+
+use lantern_protocol::OrganizerId;
+use lantern_relay_core::Output;
+
+use super::altered::Deciding;
+use super::*;
+
+const ORGANIZERS: usize = 20;
+/// In pages.
+const CYCLE: u64 = 10;
+
+fn rota(seed: u64) -> World {
+    let plan = Plan {
+        selection: Selection::Rota,
+        relays: 4,
+        shards: 1,
+        buckets: 1,
+        pace: 2,
+        lanes: vec![1; ORGANIZERS],
+        members: 1,
+        ..Plan::default()
+    };
+    let mut world = running(&plan, seed);
+    world.run(CYCLE * ROUND_MS);
+    world
+}
+
+/// For each organizer, the pages from each of her columns that came to the next.
+fn gaps(world: &World) -> BTreeMap<OrganizerId, Vec<u64>> {
+    let (mut last, mut gaps) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for page in world.logs.values().flatten() {
+        let directory = world.directories().version(page.header.directory).unwrap();
+        let (places, number) = (page.places.as_ref().unwrap(), page.header.number.0);
+        for column in (0..page.columns().len()).filter(|it| !places.is_absent(*it)) {
+            let owner = directory.owner(places.turn, column).unwrap();
+            let before = last.insert(owner, number);
+            gaps.entry(owner)
+                .or_default()
+                .extend(before.map(|it| number - it));
+        }
+    }
+    gaps
+}
+
+/// A fault may add a page that is out of turn and one that is repeated. A lost turn adds a cycle.
+#[test]
+fn no_fault_of_the_relays_costs_an_organizer_her_turn() {
+    for_each_seed("0..4", |seed| {
+        let (mut world, rng) = (rota(seed), &mut StdRng::seed_from_u64(seed));
+        for fault in 0..8 {
+            world.run(rng.random_range(0..ROUND_MS));
+            let (leader, for_ms) = (world.leader(Shard(0)).unwrap(), rng.random_range(100..9000));
+            match fault {
+                0 | 7 => world.crash(leader.into(), for_ms),
+                1 => world.pause(leader.into(), for_ms),
+                2 => (0..4).for_each(|it| world.crash(Party::Relay(it), for_ms)),
+                3 => world.repair(Shard(0), rng.random_range(0..5)),
+                4 => {
+                    let mut is_due = true;
+                    let losing = move |output| match output {
+                        Output::Propose { .. } if std::mem::take(&mut is_due) => vec![],
+                        output => vec![output],
+                    };
+                    world.alter(leader, Deciding(losing));
+                }
+                _ => {
+                    let mut next = world.successor(rng.random_range(0..2));
+                    next.organizers.remove(rng.random_range(0..4));
+                    world.amend(next);
+                }
+            }
+            world.run(2 * CYCLE * ROUND_MS);
+            let longest = gaps(&world).into_values().flatten().max().unwrap();
+            assert!(longest <= CYCLE + 2, "{longest} pages after fault {fault}");
+        }
+        assert!(gaps(&world).values().all(|it| it.len() > 8));
+        assert_eq!(gaps(&world).len(), ORGANIZERS);
+        assert!(!world.has_repeated_a_column());
+    });
+}
+
+#[test]
+fn organizers_who_are_off_or_silent_neither_hold_the_rota_nor_hurry_it() {
+    let mut world = rota(1);
+    for agent in 2..ORGANIZERS {
+        match agent % 2 {
+            0 => world.crash(Party::Agent(agent), 1000 * ROUND_MS),
+            _ => (0..4).for_each(|relay| world.sever(agent, RelayId(relay))),
+        }
+    }
+    world.run(4 * CYCLE * ROUND_MS);
+    for id in [0, 1].map(OrganizerId) {
+        assert!(gaps(&world)[&id].ends_with(&[CYCLE; 4]));
+    }
+}
