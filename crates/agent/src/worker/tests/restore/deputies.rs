@@ -139,6 +139,61 @@ fn a_new_device_needs_no_other_key_for_deputies_of_the_old_one() {
     assert_eq!(bench.warning(Concern::Deputies), None);
 }
 
+/// She has what a phone has of its pair and its cohorts, but no member's own key.
+#[test]
+fn her_copy_reads_the_pages_until_the_device_has_its_new_key_and_none_after() {
+    for mut bench in [Bench::new(40), Bench::light(40, 2)] {
+        bench.options.key_delay = Some(Duration::ZERO);
+        bench.restart();
+        bench.add_deputy("Bo");
+        bench.settle_keys();
+        let contacts = bench
+            .phones
+            .values()
+            .map(|it| postcard::to_stdvec(&it.contact).unwrap());
+        let kept = Vec::from_iter(contacts);
+        let old = bench.worker().listing.device.verifying_key();
+        let stranger = MemberKey::generate(&mut bench.rng);
+        // For how many members she reads the next alert. She may check its proof against either key.
+        let overheard = |bench: &mut Bench, text: &str| {
+            let (first, new) = (bench.pages, bench.worker().listing.device.verifying_key());
+            bench.send(to_all(text)).unwrap();
+            bench.drain();
+            assert_eq!(bench.phones_with(text), 40);
+            let reads = |(phone, kept): &(&Phone, &Vec<u8>)| {
+                [old, new].iter().any(|device| {
+                    let at = kept
+                        .windows(32)
+                        .position(|it| it == old.as_bytes())
+                        .unwrap();
+                    let relabelled = [&kept[..at], device.as_bytes(), &kept[at + 32..]].concat();
+                    let mut contact: Contact = postcard::from_bytes(&relabelled).unwrap();
+                    (first..phone.read.len()).any(|nth| {
+                        let (page, earlier) = (&phone.read[nth], &phone.read[..nth]);
+                        !contact.scan(&stranger, device, page, earlier).is_empty()
+                    })
+                })
+            };
+            bench.phones.values().zip(&kept).filter(reads).count()
+        };
+        bench.remove_deputy("Bo").unwrap();
+        bench.worker().request_device_key().unwrap();
+        assert_eq!(overheard(&mut bench, "meanwhile"), 40);
+
+        let next = bench.worker().store.keyholders().unwrap().next_device();
+        let listed = bench.sign_version(|it| it.organizers[0].card = next.card());
+        bench.worker().hear(Notice::Directory(listed));
+        bench.work();
+        let worker = bench.worker();
+        worker.flush();
+        device::take_identity(&worker.store, &worker.directories()).unwrap();
+        bench.restart();
+        assert_eq!(overheard(&mut bench, "at once"), 0);
+        bench.settle_keys();
+        assert_eq!(overheard(&mut bench, "by new audience keys"), 0);
+    }
+}
+
 /// At each call in turn the disk fails: once, or until the agent recovers or is restarted.
 fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&mut Bench) -> bool) {
     let mut bench = Bench::new(1);
