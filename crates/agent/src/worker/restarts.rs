@@ -22,26 +22,33 @@ impl Worker {
             return Ok(());
         }
         self.settle()?;
-        let mut outdated = RoaringBitmap::new();
+        let (mut outdated, mut begun_again) = (RoaringBitmap::new(), RoaringBitmap::new());
+        let former = |it| changes.former_channels.get(&it).copied();
         for number in self.outbox.open.numbers.clone() {
-            if let Some(alert) = self
-                .queued(number)?
-                .filter(|it| !it.unsaved().is_disjoint(lost))
-            {
-                let places = |it| {
-                    [
-                        self.roster.channel(it),
-                        changes.former_channels.get(&it).copied(),
-                    ]
-                };
-                let channels =
-                    BTreeSet::from_iter(alert.unsaved().iter().flat_map(places).flatten());
+            let Some(alert) = self.queued(number)? else {
+                continue;
+            };
+            if !alert.unsaved().is_disjoint(lost) {
+                let now = alert
+                    .unsaved()
+                    .iter()
+                    .filter_map(|it| self.roster.channel(it));
+                let before = (lost & alert.recipients()).into_iter().filter_map(former);
+                let channels = BTreeSet::from_iter(now.chain(before));
                 (self.dispatch.sender).abandon(alert.id, &channels, self.clock.wall_ms());
                 self.outbox.held.remove(&number);
                 outdated.insert(number);
+                continue;
+            }
+            // She has it, but a record of her cohort's may still be to go, or text that one of hers awaits.
+            let hers = (lost & alert.recipients()).into_iter().filter_map(former);
+            let channels = BTreeSet::from_iter(hers);
+            if !channels.is_empty() && !self.dispatch.paused {
+                self.begin_again(number, &alert, &channels)?;
+                begun_again.insert(number);
             }
         }
-        self.doubt_offers_of(&outdated)?;
+        self.doubt_offers_of(&(begun_again | &outdated))?;
         for number in outdated {
             if let Some(alert) = self.queued(number)? {
                 self.resume(number, alert)?;
@@ -85,7 +92,7 @@ impl Worker {
             let Some(alert) = self.queued(number)?.filter(|_| !self.dispatch.paused) else {
                 continue;
             };
-            let (people, sender) = (people & alert.unsaved(), &mut self.dispatch.sender);
+            let (people, sender) = (people & alert.unsaved(), &self.dispatch.sender);
             let was_read = |(channel, people): &(Channel, Vec<u32>)| {
                 let unread = sender.unread(alert.id, *channel).map(|it| it.person);
                 !RoaringBitmap::from_iter(people).is_subset(&unread.collect())
@@ -99,19 +106,24 @@ impl Worker {
             if channels.is_empty() {
                 continue;
             }
-            sender.abandon(alert.id, &channels, self.clock.wall_ms());
-            let stays = |it: &u32| {
-                self.roster
-                    .channel(*it)
-                    .is_some_and(|it| !channels.contains(&it))
-            };
-            let held = self.outbox.held.remove(&number).unwrap_or_default();
-            let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
-            (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
-            self.enqueue_in(number, &alert, |it| channels.contains(it))?;
+            self.begin_again(number, &alert, &channels)?;
             outdated.insert(number);
         }
         self.doubt_offers_of(&outdated)
+    }
+
+    fn begin_again(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+        channels: &BTreeSet<Channel>,
+    ) -> Result<(), Error> {
+        (self.dispatch.sender).abandon(alert.id, channels, self.clock.wall_ms());
+        let stays = |it: &u32| (self.roster.channel(*it)).is_some_and(|it| !channels.contains(&it));
+        let held = self.outbox.held.remove(&number).unwrap_or_default();
+        let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
+        (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
+        self.enqueue_in(number, alert, |it| channels.contains(it))
     }
 
     /// Those who await the alert, and whose text is not what it was.

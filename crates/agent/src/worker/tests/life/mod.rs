@@ -427,11 +427,8 @@ fn so_it_does_where_a_cancelled_alert_has_a_column_left_in_a_bucket_that_is_save
     assert_sound(43);
 }
 
-/// In both, the phone has the alert already and is sent it again.
+/// In both, the phone has the alert already.
 #[test]
-#[should_panic(expected = "open bug: repeat-after-cut-off")]
 fn so_it_does_where_a_phone_is_cut_off_while_its_alert_goes_to_others() {
-    let is_sound = |seed| Life::play(seed).breaches.is_empty();
-    let are_sound = [256, 292].into_iter().all(is_sound);
-    assert!(are_sound, "open bug: repeat-after-cut-off");
+    [256, 292].into_iter().for_each(assert_sound);
 }
