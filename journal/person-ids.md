@@ -28,7 +28,9 @@ A notice, which is proved, overrules it. A key for sealed replies or the directo
 | The restore's part chosen when a notice is sent | An old end that waited in the backup would outrank the enrolment that followed it |
 | **The time of the last restore, and then the time of the change** | Chosen. It takes 12 bytes. The first try had 8, as one number, and was changed before any agent sent it |
 
-A notice can still rank too low if an unnoticed rollback forgets a change that was made under a fast clock, before the agent's first receipt (`rollback-past-a-fast-clock`, open).
+A notice still ranked too low if an unnoticed rollback forgot a change that was made under a fast clock (`rollback-past-a-fast-clock`, now closed), or if the next was made under a slow one. So the second part now comes from receipts too.
+Cutting it to the time of sending would let an end that a repair sends again pass her later enrolment. Writing it again at the first receipt would rewrite up to 600,000 rows.
+Instead a change that is made offline gets a place in a numbered spell, and the roster's summary keeps one time for each spell.
 
 ## Where the prediction was wrong
 
@@ -47,7 +49,7 @@ A notice can still rank too low if an unnoticed rollback forgets a change that w
 | With the clock a year out at either of two restores, a removal was ignored for good | The restore gets its date with the first notices after it, which wait for a receipt anyway. Ends made before then are dated when they are sent |
 | An entry from 0.5.0 and a duplicate from 0.6.0 were taken for one, with no restore. Removing the duplicate warned for good | An alert that was sent later ends either guess about an entry. Dropping the guess would let an entry that 0.5.0's restore forgot hide her removal |
 | Someone who was removed and added again under 0.5.0 was told `NO LONGER ENROLLED` as a fact | The conversion notes where that release may have gone by the name, and the phone asks |
-| A phone whose enrolment a restore forgot says "enrolled" and gets nothing | It is `Unconfirmed` once another enrolment on that phone hears of the restore. Alone, it hears nothing, since the agent has no key for it (`restore-forgets-enrolment`, open). That needs a public mark of each restore, which tells relays of it, or a regular notice to everyone |
+| A phone whose enrolment a restore forgot says "enrolled" and gets nothing | It is `Unconfirmed` once another enrolment on that phone hears of the restore. Alone, it hears nothing, since the agent has no key for it (`restore-forgets-enrolment`). We thought that needed a public mark. [A secret one](restore-marks.md) closed it |
 
 Telling everyone again has a cost. With 300 people at the default pace, in one run of each, an alert to all that was sent 3 s after the review took 24 s in place of 12 s. An urgent one, sent a little later, took 4 s in both.
 

@@ -49,11 +49,24 @@ A store never repeats a tag. Two stores pick the same one for two versions once 
 - "Never returns" is not quite true. `fed recover --list-again` must undo a thief's replacement. A device that finds its entry was another's takes over like a successor.
 - A handover that 0.5.0 planned keeps its time and can no longer be withdrawn. A run on real processes showed that `fed upgrade` then demanded its withdrawal, so that every alert would have waited for it. The upgrade now carries it over. `replace-organizer` with the same request brings it forward, and with another overrides it.
 
+## A keyed correction that is handed in again
+
+After a restore it counts as written then, so a phone that had only a later correction took it for the last word (`keyed-correction-after-restore`, now closed). The store cannot tell it from a new one, which must win. Only the forgotten store knew, so that must have told the phone.
+
+| Option, on paper but for the last | Outcome |
+| --- | --- |
+| Give a keyed correction the revision after that of what it corrects | A new one then loses to a forgotten one |
+| Refuse a keyed correction of an alert from before the backup | A script can hand in the whole thread again, first alert included. So it would have to refuse every keyed correction for ever |
+| Name the direct predecessor as corrected | It covers one step. No field of fixed size covers any number of independent keys |
+| List the tags of all earlier keyed corrections | It tells a member of corrections that went only to others |
+| **List those that were for her** | Chosen. A first correction pays nothing, and a later one a byte and two more for each |
+
+What remains is someone whom it was not for the first time. Her phone and the restored store hold the same bits whether the key is old or new, so the threat model states that as a limit.
+
 ## What is left
 
 - If she writes offline and the machine restarts before any receipt, nothing but its clock knows when that was. The time is cut to the restart, and a restored store drops it. With a slow clock, such a version can still lose to another store's.
 - Two versions on one phone show their distance. Stores that do not know of each other must put any two times in order, and an order-revealing cipher would need more than 48 bits.
-- A keyed *correction* that is handed in again after a restore counts as written then. The store cannot tell it from a new one, which must win. Phones that have it drop it, but one that had only a later correction in its place takes it for the last word.
 - A correction that 0.5.0 sent in an original's place has another stem. If 0.5.0 could not note a backup, that backup's original is not marked, so cancel it at the review.
 
 ## `Stored`

@@ -28,13 +28,14 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
         urgent: false,
         notice: None,
         standing: None,
+        outranks: Vec::from_iter(0..u16::from(copies / 32)),
         revision: None,
         sent_ms: 0,
         expires_ms: None,
         corrects: None,
         text,
     };
-    let mut packer = Packer::new(Arc::new(device), layout);
+    let mut packer = Packer::new(Arc::new(device.clone()), layout);
     packer.push(
         &Alert::new(content.clone()).unwrap(),
         Priority::Bulk,
@@ -44,10 +45,18 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let packed_columns = std::iter::from_fn(|| packer.pack(0, &mut rng));
     let mut page: Vec<u8> = packed_columns.flat_map(|packed| packed.column).collect();
+    let (key, restored_ms) = (MarkKey([1; 16]), 500);
+    if copies % 2 == 1 {
+        page.splice(
+            ..0,
+            Mark { key, restored_ms }.seal(&device, layout, &mut rng),
+        );
+    }
     page.iter_mut()
         .zip(noise)
         .for_each(|(byte, noise)| *byte ^= noise);
-    let page = Columns::new(0, 0, layout, page.into());
+    let page = Columns::new(0, 1000, layout, page.into());
+    assert!(key.scan(&public, &page).is_none_or(|it| it == restored_ms));
     for verified in Contact::new(pair).scan(&member, &public, &page, &[]) {
         assert_eq!(*verified.content(), content);
     }

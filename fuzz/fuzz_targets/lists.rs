@@ -30,6 +30,7 @@ fn pack(layout: Layout, (count, words, merges): List, reader: usize) -> (Vec<Vec
         urgent: false,
         notice: None,
         standing: None,
+        outranks: Vec::new(),
         revision: None,
         sent_ms: 0,
         expires_ms: None,

@@ -37,16 +37,20 @@ pub fn lock_of(folder: &Path) -> Lock {
     Lock::key(key)
 }
 
+/// For an agent that reaches no relay.
+pub fn options() -> Options {
+    let proxy = format!("socks5://{}", PROXY.local_addr().unwrap());
+    Options {
+        route: Some(proxy.parse().unwrap()),
+        ..Options::default()
+    }
+}
+
 impl Listing {
     /// Starts the agent and stops it again.
     pub fn of(folder: &Path, lock: &Lock) -> Result<Self, Error> {
-        let proxy = format!("socks5://{}", PROXY.local_addr().unwrap());
-        let options = Options {
-            route: Some(proxy.parse().unwrap()),
-            ..Options::default()
-        };
         RUNTIME.block_on(async {
-            let agent = Agent::start(folder, lock, options).await?;
+            let agent = Agent::start(folder, lock, options()).await?;
             let listing = Self::ask(&agent).await;
             agent.stop().await;
             listing

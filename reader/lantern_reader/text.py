@@ -37,6 +37,7 @@ class Serial:
 class Standing:
     person: list[int]
     serial: Serial
+    mark_key: list[int] | None
 
 
 @dataclass(frozen=True)
@@ -45,6 +46,7 @@ class Alert:
     urgent: bool
     notice: str | None
     standing: Standing | None
+    outranks: list[int]
     id: str
     sent_ms: int
     revision: int | None
@@ -57,12 +59,14 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
     fields = Fields(message)
     flags = fields.number(1)
     more = fields.number(1) if flags & 3 == 3 else flags & 3
-    notice, kind = divmod(more & 63, 4)
+    notice, kind = divmod(more & 31, 4)
     if kind >= len(KINDS) or notice >= len(NOTICES):
         raise Invalid("the message has unknown flags")
     standing = None
     if more >> 7:
-        standing = Standing(list(fields.take(8)), Serial(fields.number(6), fields.number(6)))
+        person, serial = list(fields.take(8)), Serial(fields.number(6), fields.number(6))
+        standing = Standing(person, serial, list(fields.take(16)) if more & 32 else None)
+    outranks = [fields.number(2) for _ in range(fields.number(1) if more & 160 == 32 else 0)]
     alert_id, sent_ms = fields.take(8).hex(), fields.number(6)
     revision = fields.number(6) if more & 64 else None
     expires_ms = fields.number(6) if flags & 4 else None
@@ -76,7 +80,7 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
         rest = alert_id, sent_ms, revision, expires_ms, corrects, text.decode()
     except UnicodeDecodeError as error:
         raise Invalid("the text is malformed") from error
-    return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], standing, *rest)
+    return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], standing, outranks, *rest)
 
 
 def merge(template: bytes, coded: Fields) -> bytes:

@@ -49,6 +49,9 @@ function raiseOne(news) {
   } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
     const body = words.ended(own(news.organizer), personOf(news.enrolment));
     notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
+  } else if (news.is === "enrolment" && news.enrolment.state === "unconfirmed") {
+    const body = words.inDoubt(own(news.organizer));
+    notify(words.notAll, { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
   } else if (news.is === "unreachable") {
     notify(words.notAll, { body: own(news.organizer), tag: `organizer ${news.organizer}`, silent: true });
   } else if (news.is === "computer") {

@@ -41,7 +41,8 @@ export const en = {
   /** @type {One} */
   waiting: (name) => `Not yet enrolled: ${name} has not accepted your reply code.`,
   /** @type {One} */
-  inDoubt: (name) => `It is not certain that ${name} still sends to this phone. Ask, if this lasts.`,
+  inDoubt: (name) =>
+    `It is not certain that ${name} still sends to this phone. If this lasts, ask for a new invitation.`,
   /** @type {One} */
   unenrolled: (name) => `No longer enrolled: ${name} does not send to this phone. Ask for a new invitation.`,
   /** @type {Two} */

@@ -37,7 +37,8 @@ export const es = {
   wrongClock: "El reloj de este dispositivo está mal. Lantern usa la hora de los servidores.",
   nobody: "Ha bloqueado o dejado todas las organizaciones.",
   waiting: (name) => `Inscripción pendiente: ${name} aún no ha aceptado su código de respuesta.`,
-  inDoubt: (name) => `No es seguro que ${name} siga enviando a este teléfono. Si esto dura, pregunte.`,
+  inDoubt: (name) =>
+    `No es seguro que ${name} siga enviando a este teléfono. Si esto dura, pida una nueva invitación.`,
   unenrolled: (name) =>
     `Inscripción terminada: ${name} ya no envía a este teléfono. Pida una nueva invitación.`,
   oneUnenrolled: (name, person) => `${person}: ya no tiene inscripción aquí con ${name}.`,

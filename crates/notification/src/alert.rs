@@ -18,8 +18,10 @@ use crate::text::{self, MAX_TEXT_BYTES};
 /// Times travel as 48 bits of milliseconds, which lasts until the year 10889.
 const TIME_BYTES: usize = 6;
 const ID_BYTES: usize = 8;
+/// The most versions that one can [outrank](Content::outranks).
+pub const MAX_OUTRANKED: usize = u8::MAX as usize;
 pub(crate) const MAX_MESSAGE_BYTES: usize =
-    2 + Standing::BYTES + 2 * ID_BYTES + 3 * TIME_BYTES + MAX_TEXT_BYTES;
+    3 + 2 * MAX_OUTRANKED + Standing::MAX_BYTES + 2 * ID_BYTES + 3 * TIME_BYTES + MAX_TEXT_BYTES;
 
 const KIND_BITS: u8 = 0b11;
 const EXPIRES: u8 = 1 << 2;
@@ -31,6 +33,10 @@ const NOTICE_SHIFT: u32 = 2;
 /// In that byte.
 const HAS_STANDING: u8 = 1 << 7;
 const HAS_REVISION: u8 = 1 << 6;
+/// Only with a standing.
+const HAS_MARK_KEY: u8 = 1 << 5;
+/// Only without one.
+const OUTRANKS: u8 = HAS_MARK_KEY;
 const STEM_BITS: u32 = 48;
 
 /// Names a version of an alert among one organizer's. Members see it, so no part of it may be a running count.
@@ -41,6 +47,11 @@ impl AlertId {
     /// The alert's own id, which all its edits and corrections keep.
     pub fn stem(self) -> u64 {
         self.0 & ((1 << STEM_BITS) - 1)
+    }
+
+    /// What tells it from the other versions.
+    pub fn tag(self) -> u16 {
+        (self.0 >> STEM_BITS) as u16
     }
 
     /// The id of another version of the same alert.
@@ -101,6 +112,9 @@ pub struct Content {
     /// Of the versions whose ids have one [stem](AlertId::stem), that with the highest is right. It counts
     /// milliseconds from a secret base, so it is no time. Without one, `sent_ms` stands for it.
     pub revision: Option<u64>,
+    /// The [tags](AlertId::tag) of earlier corrections that come before this one whatever their revisions.
+    /// A restored agent that is handed one again takes it for new. A notice has none.
+    pub outranks: Vec<u16>,
     pub expires_ms: Option<u64>,
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which
     /// is the same for all of one person's enrolments on this phone.
@@ -142,7 +156,11 @@ impl Alert {
         }
         let urgent = u8::from(content.urgent) * URGENT;
         let mut message = vec![urgent | content.kind as u8];
-        let more = u8::from(content.standing.is_some()) * HAS_STANDING
+        let most = usize::from(content.standing.is_none()) * MAX_OUTRANKED;
+        let outranks = &content.outranks[..content.outranks.len().min(most)];
+        let more = u8::from(!outranks.is_empty()) * OUTRANKS
+            + u8::from(content.standing.is_some()) * HAS_STANDING
+            + u8::from(content.standing.is_some_and(|it| it.mark_key.is_some())) * HAS_MARK_KEY
             + u8::from(content.revision.is_some()) * HAS_REVISION
             + content.notice.map_or(0, |it| (it as u8) << NOTICE_SHIFT);
         if more != 0 {
@@ -150,6 +168,10 @@ impl Alert {
             message.push(more | content.kind as u8);
         }
         message.extend(content.standing.into_iter().flat_map(Standing::encode));
+        if !outranks.is_empty() {
+            message.push(outranks.len() as u8);
+            message.extend(outranks.iter().flat_map(|it| it.to_be_bytes()));
+        }
         message.extend(content.id.0.to_be_bytes());
         put_time(&mut message, content.sent_ms)?;
         if let Some(revision) = content.revision {
@@ -237,6 +259,7 @@ impl Content {
             standing: None,
             sent_ms,
             revision: None,
+            outranks: Vec::new(),
             expires_ms: None,
             corrects: None,
             text: text.into(),
@@ -260,13 +283,17 @@ impl Content {
         };
         let kind = [Kind::Vote, Kind::Eviction, Kind::Safety];
         let kind = *kind.get(usize::from(more & KIND_BITS))?;
-        let notice = match (more & !(HAS_STANDING | HAS_REVISION)) >> NOTICE_SHIFT {
+        let notice = match (more & !(HAS_STANDING | HAS_REVISION | HAS_MARK_KEY)) >> NOTICE_SHIFT {
             0 => None,
             number => Some(*Notice::ALL.get(usize::from(number) - 1)?),
         };
-        let standing = match more & HAS_STANDING {
-            0 => None,
-            _ => Some(Standing::take(&mut rest)?),
+        let (standing, outranks) = match more & (HAS_STANDING | OUTRANKS) {
+            0 => (None, Vec::new()),
+            OUTRANKS => (None, take_tags(&mut rest)?),
+            _ => (
+                Some(Standing::take(&mut rest, more & HAS_MARK_KEY != 0)?),
+                Vec::new(),
+            ),
         };
         let mut number = |present: bool, bytes: usize| match present {
             true => Some(Some(big_endian(rest.split_off(..bytes)?))),
@@ -289,6 +316,7 @@ impl Content {
             standing,
             sent_ms,
             revision,
+            outranks,
             expires_ms,
             corrects,
             text: String::from_utf8(text).ok()?,
@@ -302,6 +330,12 @@ fn put_time(message: &mut Vec<u8>, time_ms: u64) -> Result<(), Error> {
     }
     message.extend(&time_ms.to_be_bytes()[8 - TIME_BYTES..]);
     Ok(())
+}
+
+fn take_tags(bytes: &mut &[u8]) -> Option<Vec<u16>> {
+    let count = usize::from(*bytes.split_off_first()?);
+    let tags = bytes.split_off(..2 * count)?.as_chunks().0;
+    Some(tags.iter().copied().map(u16::from_be_bytes).collect())
 }
 
 fn big_endian(bytes: &[u8]) -> u64 {

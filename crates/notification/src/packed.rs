@@ -13,6 +13,8 @@ pub enum Priority {
 /// What a column is for, the most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
+    /// It is the [mark](crate::Mark) of a restore.
+    Mark,
     /// Someone is waiting for it to see an alert.
     Show,
     /// Own records of members whom a cohort's record reaches first.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::mark::MarkKey;
+
 const SERIAL_PART_BYTES: usize = 6;
 
 /// Stands for one entry of one organizer's roster, for as long as that entry lasts. It is a hash under
@@ -28,6 +30,8 @@ pub enum Notice {
 pub struct Standing {
     pub person: PersonId,
     pub serial: Serial,
+    /// "Enrolled" has it, in case a restore forgets this enrolment.
+    pub mark_key: Option<MarkKey>,
 }
 
 /// The highest holds. Only a change of her entry or a restore raises it, however often a notice is sent.
@@ -47,15 +51,17 @@ impl Notice {
 }
 
 impl Standing {
-    pub(crate) const BYTES: usize = 8 + 2 * SERIAL_PART_BYTES;
+    pub(crate) const MAX_BYTES: usize = 8 + 2 * SERIAL_PART_BYTES + size_of::<MarkKey>();
 
     pub(crate) fn encode(self) -> impl Iterator<Item = u8> {
         let part = |ms: u64| ms.to_be_bytes().into_iter().skip(8 - SERIAL_PART_BYTES);
         let parts = [self.serial.restored_ms, self.serial.changed_ms];
-        (self.person.0.into_iter()).chain(parts.into_iter().flat_map(part))
+        (self.person.0.into_iter())
+            .chain(parts.into_iter().flat_map(part))
+            .chain(self.mark_key.into_iter().flat_map(|it| it.0))
     }
 
-    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+    pub(crate) fn take(bytes: &mut &[u8], has_mark_key: bool) -> Option<Self> {
         let person = PersonId(*bytes.split_off(..8)?.first_chunk()?);
         let mut part = || {
             let mut whole = [0; 8];
@@ -66,6 +72,16 @@ impl Standing {
             restored_ms: part()?,
             changed_ms: part()?,
         };
-        Some(Self { person, serial })
+        let mark_key = match has_mark_key {
+            true => Some(MarkKey(
+                *bytes.split_off(..size_of::<MarkKey>())?.first_chunk()?,
+            )),
+            false => None,
+        };
+        Some(Self {
+            person,
+            serial,
+            mark_key,
+        })
     }
 }

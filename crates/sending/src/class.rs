@@ -33,7 +33,7 @@ const MERGED_GAIN: u8 = 11;
 /// All that a column's class depends on, apart from the time.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
-    role: Role,
+    pub role: Role,
     priority: Priority,
     worth: f32,
     pub since_ms: u64,
@@ -53,7 +53,7 @@ impl Claim {
     pub fn class(self, offer_ms: u64, begun_pages: u64) -> Class {
         let start = match (self.role, self.priority) {
             (Role::Key, _) => return Class::LAST,
-            (Role::Show, Priority::Express) => return Class::FIRST,
+            (Role::Mark, _) | (Role::Show, Priority::Express) => return Class::FIRST,
             (Role::Show, Priority::Urgent) if begun_pages > 0 => return BEGUN_URGENT,
             (Role::Show, _) => SHOW_START,
             (Role::Follow, _) => FOLLOW_START,
@@ -71,7 +71,7 @@ impl Claim {
     pub fn spare_class(self, offer_ms: u64) -> Class {
         let following = FOLLOW_START + self.age_classes(offer_ms) + WORTH.1.log2();
         match self.role {
-            Role::Show => from_back(following.max(0.0) + 1.0),
+            Role::Mark | Role::Show => from_back(following.max(0.0) + 1.0),
             Role::Follow | Role::Key => Class::LAST,
         }
     }

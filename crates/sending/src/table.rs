@@ -4,7 +4,7 @@
 //! whether its round was lost. A column that is needless in one of the two cases is a *spare*, and
 //! takes only room that no other wants. journal/lost-rounds.md has the measurements.
 
-use lantern_notification::{AlertId, PackedId, Priority};
+use lantern_notification::{AlertId, PackedId, Priority, Role};
 use lantern_protocol::committee::Seats;
 use lantern_protocol::{PageNumber, Round};
 use rand::CryptoRng;
@@ -297,12 +297,14 @@ impl Table {
 
     /// Whether its first copy is unanswered, or a head or a bundle that it is no use without. Before a
     /// committee that would put an express column behind other organizers', so there it is never one.
+    /// Nor is a mark, or those in other channels could see it give way to an alert.
     fn is_spare(&self, column: &Column, coming: Coming) -> bool {
         let is_unanswered = |id: PackedId| {
             (self.columns.iter()).any(|it| it.id() == id && it.copies[0].offer().is_some())
         };
         let is_copy = column.copies[0].offer().is_some() && column.losses < MOST_SPARED_LOSSES;
-        (column.rank != Rank::Express || coming.round.is_none())
+        column.claim.role != Role::Mark
+            && (column.rank != Rank::Express || coming.round.is_none())
             && (is_copy || self.queue.packer.awaited(column.id()).any(is_unanswered))
     }
 
@@ -348,6 +350,10 @@ impl Table {
 
     /// The best rank that has a lane, a try and something to carry, and the alerts to pack it from.
     fn wanted(&self, coming: Coming) -> Option<(Rank, Vec<AlertId>)> {
+        // It takes the lane of a column that is signed already.
+        if let Some(mark) = self.queue.next_mark().filter(|_| coming.lanes > 0) {
+            return Some((Rank::Express, vec![mark]));
+        }
         let mut spent = Spent::default();
         for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {
             let waiting = self.waiting(coming).filter(|it| it.rank == rank);

@@ -119,7 +119,7 @@ impl Rank {
 
     pub fn of(role: Role, priority: Priority) -> Self {
         match (role, priority) {
-            (Role::Show, Priority::Express) => Self::Express,
+            (Role::Mark, _) | (Role::Show, Priority::Express) => Self::Express,
             (Role::Show, Priority::Urgent) => Self::Urgent,
             (Role::Show, Priority::Bulk) => Self::Text,
             (Role::Follow, _) => Self::Following,

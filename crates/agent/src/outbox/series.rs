@@ -3,7 +3,7 @@
 //! Its row lists the versions in the order in which they were written. Who may have each is in that
 //! version's own row, [ahead of every offer](super::write_ahead), and moves here when that is erased.
 
-use lantern_notification::AlertId;
+use lantern_notification::{AlertId, MAX_OUTRANKED};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
@@ -180,12 +180,48 @@ impl Series {
         let first = first.map(|it| it.threads.usual().unwrap_or(it.id));
         named.push((first, &rest - due));
         named.push((None, rest & due));
+        let outranks = self.outranked_by(alert);
         alert.progress(|delivery| {
-            delivery.threads = Threads::new(named);
+            (delivery.threads, delivery.outranks) = (Threads::new(named), outranks);
             // Phones list alerts by this time, and clocks can go back.
             let starts = others().filter_map(|it| Some(it.started_ms? + 1));
             delivery.started_ms = starts.fold(delivery.started_ms, u64::max);
         });
+    }
+
+    /// The corrections that a restored store could send as newer. Each is named only to those whom it was
+    /// for, since others must not learn of it.
+    fn outranked_by(&self, alert: &Stored) -> Threads<Vec<u16>> {
+        let earlier = self.versions.iter().rev().filter_map(|it| {
+            let erased = (it.number != self.number).then_some(it.trace.id);
+            Some((
+                it.row.as_ref().map_or(erased, Stored::repeatable_id)?,
+                &it.trace.meant,
+            ))
+        });
+        let unedited = alert.repeatable_id();
+        let earlier = earlier.filter(|it| Some(it.0) != unedited);
+        let all = unedited
+            .map(|id| (id, alert.recipients()))
+            .into_iter()
+            .chain(earlier);
+        let all = all.filter(|it| it.0 != alert.id && it.0.stem() == alert.id.stem());
+        let mut lists = vec![(Vec::new(), alert.recipients().clone())];
+        for (id, meant) in all.take(MAX_OUTRANKED) {
+            let split = |(tags, people): (Vec<u16>, RoaringBitmap)| {
+                [
+                    ([&tags[..], &[id.tag()]].concat(), &people & meant),
+                    (tags, people - meant),
+                ]
+            };
+            lists = Vec::from_iter(
+                lists
+                    .into_iter()
+                    .flat_map(split)
+                    .filter(|it| !it.1.is_empty()),
+            );
+        }
+        Threads::new(lists)
     }
 }
 

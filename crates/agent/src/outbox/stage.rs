@@ -45,6 +45,8 @@ pub struct Delivery {
     pub threads: Threads,
     /// What it names that was gone when it started.
     pub missing: Vec<String>,
+    /// The tags of the keyed corrections that were for her before this.
+    pub outranks: Threads<Vec<u16>>,
 }
 
 impl Plan {
@@ -63,6 +65,7 @@ impl Plan {
             dropped: 0,
             readers: self.readers,
             threads: Threads::default(),
+            outranks: Threads::default(),
             missing: self.missing,
         }
     }

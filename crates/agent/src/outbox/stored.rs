@@ -231,6 +231,12 @@ impl Stored {
         self.origin.stale_ids.iter().copied().chain([self.id])
     }
 
+    /// If it is a keyed correction, the id that its draft would get again after a restore.
+    pub fn repeatable_id(&self) -> Option<AlertId> {
+        (self.own_ids().next())
+            .filter(|_| self.origin.key.is_some() && self.place.corrects.is_some())
+    }
+
     pub fn priority(&self) -> Priority {
         match (self.is_express(), self.urgent) {
             (true, _) => Priority::Express,
@@ -252,9 +258,12 @@ impl Stored {
         self.all_texts().nth(number).unwrap_or(&self.text)
     }
 
-    /// Those who get the same bytes are a *part*: one for each text, in each thread.
+    /// Those who get the same bytes are a *part*: one for each text, in each thread and with each
+    /// list of what it outranks.
     pub fn part_of(&self, person: u32) -> usize {
-        let thread = self.delivery().map_or(0, |it| it.threads.number_of(person));
+        let thread = self.delivery().map_or(0, |it| {
+            it.threads.number_of(person) * it.outranks.count() + it.outranks.number_of(person)
+        });
         thread * self.all_texts().count() + self.readers().text_of(person)
     }
 
@@ -266,17 +275,25 @@ impl Stored {
             parts
         };
         match self.delivery() {
-            Some(it) => (it.threads.split(people).flat_map(|it| by_text(&it.1))).collect(),
+            Some(it) => it
+                .threads
+                .split(people)
+                .flat_map(|thread| Vec::from_iter(it.outranks.split(&thread.1)))
+                .flat_map(|it| by_text(&it.1))
+                .collect(),
             None => by_text(people),
         }
     }
 
     pub fn content_of(&self, part: usize) -> Content {
         let texts = self.all_texts().count();
-        Content {
-            corrects: self.delivery().and_then(|it| it.threads.get(part / texts)),
-            ..self.content(self.text(part % texts).into())
+        let mut content = self.content(self.text(part % texts).into());
+        if let Some(it) = self.delivery() {
+            let (thread, lists) = (part / texts, it.outranks.count());
+            content.corrects = it.threads.get(thread / lists);
+            content.outranks = it.outranks.get(thread % lists);
         }
+        content
     }
 
     pub fn content(&self, text: String) -> Content {
@@ -284,6 +301,7 @@ impl Stored {
         Content {
             urgent: self.urgent,
             revision: Some(self.revision.number()).filter(|it| *it != sent_ms && !self.is_notice),
+            outranks: (self.delivery().map(|it| it.outranks.usual())).unwrap_or_default(),
             expires_ms: self.expires_ms,
             corrects: (self.delivery()).map_or(self.place.corrects, |it| it.threads.usual()),
             ..Content::new(self.id, self.kind, sent_ms, text)

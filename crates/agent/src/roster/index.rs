@@ -10,12 +10,12 @@ use roaring::RoaringBitmap;
 
 use super::field_index::Values;
 use super::names::group_key;
-use super::notices::Serials;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::renamings::Renamings;
 use super::roles::Roles;
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
+use super::serials::Serials;
 use super::told::Told;
 use super::uid::Uid;
 use crate::error::Error;
@@ -115,7 +115,7 @@ impl Roster {
         Summary {
             untold: &self.enrolled | RoaringBitmap::from_iter(self.former_phones.keys()),
             former_phones: last.map_or(0, |(number, _)| number - FIRST_FORMER + 1),
-            serials: Serials::FORGOTTEN,
+            serials: Serials::forgotten(),
             ..Summary::default()
         }
     }

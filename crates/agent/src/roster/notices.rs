@@ -1,11 +1,8 @@
 //! The notices that phones are owed, and their serials.
-//!
-//! A serial's second part is fixed when the roster changes. Its first is the date of the last restore,
-//! which waits for a receipt, as notices do, so that no wrong clock can give it.
 
-use lantern_notification::{Notice, Pair, Serial, Standing};
+use lantern_notification::{MarkKey, Notice, Pair, Standing};
+use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
 use super::index::Roster;
@@ -22,46 +19,29 @@ pub struct Owed {
     pub name: String,
 }
 
-/// In an end that is made before the restore has its date.
-const UNDATED: u64 = u64::MAX;
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Serials {
-    /// Zero until the first restore.
-    restored_ms: u64,
-    /// The store has gone back since that.
-    is_undated: bool,
-    #[serde(skip)]
-    now_ms: u64,
-}
-
-impl Serials {
-    pub(super) const FORGOTTEN: Self = Self {
-        restored_ms: 0,
-        is_undated: true,
-        now_ms: 0,
-    };
+/// Every copy of the store has the same, however old it is.
+pub fn mark_key(store: &Store, bucket: Bucket) -> MarkKey {
+    MarkKey(store.tag("marks", &bucket.0.to_be_bytes()).as_chunks().0[0])
 }
 
 impl Roster {
-    /// Call it before a change. A store that has gone back may have forgotten what any phone was last
-    /// told, so all are told again.
-    pub fn advance_serials(&mut self, now_ms: u64, has_gone_back: bool) {
-        self.summary.serials.now_ms = now_ms;
+    /// Call it before a change, and before notices are taken. A store that has gone back may have
+    /// forgotten what any phone was last told, so all are told again.
+    pub fn advance_serials(&mut self, proved_ms: Option<u64>, has_gone_back: bool) {
         if has_gone_back {
-            self.summary.serials.is_undated = true;
+            self.summary.serials.go_back();
             self.summary.untold = self.enrolled() | &self.summary.untold;
         }
+        self.summary.serials.set_time(proved_ms);
     }
 
     /// For someone who is enrolled, or a former phone.
     pub fn notice(&self, store: &Store, number: u32) -> Result<Owed, Error> {
-        let restored_ms = self.summary.serials.restored_ms;
+        let serials = &self.summary.serials;
         if number >= FIRST_FORMER {
-            // An end from before the restore keeps its place, below whatever followed it.
-            let dated = |mut it: Standing| {
-                it.serial.restored_ms = it.serial.restored_ms.min(restored_ms);
-                it
+            let dated = |it: Standing| Standing {
+                serial: serials.of_end(it.serial),
+                ..it
             };
             return store.get(number).map(|it: FormerPhone| Owed {
                 pair: it.pair,
@@ -71,16 +51,15 @@ impl Roster {
             });
         }
         let record = rows::record(store, number)?;
+        let pair = (record.pair).ok_or_else(|| store.note_damage::<rows::Entry>(number))?;
         Ok(Owed {
-            pair: (record.pair).ok_or_else(|| store.note_damage::<rows::Entry>(number))?,
             notice: Notice::Enrolled,
             standing: Some(Standing {
                 person: self.uid(number).for_phones(store),
-                serial: Serial {
-                    restored_ms,
-                    changed_ms: record.changed_ms,
-                },
+                serial: serials.of_enrolled(record.changed_ms),
+                mark_key: Some(mark_key(store, self.bucket_of(&pair))),
             }),
+            pair,
             name: record.person.name,
         })
     }
@@ -116,28 +95,31 @@ impl Edit<'_> {
 
     /// Each person has serials of her own, since one count for all would tell her of others' changes.
     fn next_standing(&mut self, number: u32) -> Result<Standing, Error> {
-        let (serials, store) = (self.summary.serials, self.store);
+        let last = self.record(number)?.changed_ms;
+        let (serial, store) = (self.summary.serials.next(last), self.store);
         let record = self.record(number)?;
-        record.changed_ms = serials.now_ms.max(record.changed_ms + 1);
-        let serial = Serial {
-            restored_ms: match serials.is_undated {
-                true => UNDATED,
-                false => serials.restored_ms,
-            },
-            changed_ms: record.changed_ms,
-        };
+        record.changed_ms = serial.changed_ms;
         let salt = record.salt;
-        let person = Uid { number, salt }.for_phones(store);
-        Ok(Standing { person, serial })
+        Ok(Standing {
+            person: Uid { number, salt }.for_phones(store),
+            serial,
+            mark_key: None,
+        })
+    }
+
+    /// Gives the last restore its time, if it has none, and returns that.
+    pub fn date_restore(&mut self, certified_ms: u64) -> u64 {
+        self.summary.serials.date_restore(certified_ms)
+    }
+
+    pub fn note_marked(&mut self) {
+        self.summary.serials.note_marked();
     }
 
     /// Takes the next that are owed a notice. Former phones come first, since until they hear, their
     /// silence passes for calm.
     pub fn take_untold(&mut self, count: usize, certified_ms: u64) -> RoaringBitmap {
-        let serials = &mut self.summary.serials;
-        if std::mem::take(&mut serials.is_undated) {
-            serials.restored_ms = certified_ms.max(serials.restored_ms + 1);
-        }
+        self.date_restore(certified_ms);
         let untold = &self.summary.untold;
         let in_turn = (untold.range(FIRST_FORMER..)).chain(untold.range(..FIRST_FORMER));
         let taken: RoaringBitmap = in_turn.take(count).collect();

@@ -6,8 +6,8 @@ use rand::RngExt;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::notices::Serials;
 use super::person::Person;
+use super::serials::Serials;
 use crate::error::Error;
 use crate::store::{Row, Store, Table};
 
@@ -38,7 +38,7 @@ pub struct Record {
     pub answered: Option<u64>,
     /// Of her uid.
     pub salt: u32,
-    /// Of the last change that a phone of hers was to be told of.
+    /// Of the last change that a phone of hers was to be told of, as [`Serials`] gave it.
     pub changed_ms: u64,
 }
 

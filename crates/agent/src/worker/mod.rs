@@ -14,6 +14,7 @@ mod health;
 mod intake;
 mod keys;
 mod listing;
+mod marks;
 mod people;
 mod permission;
 mod preview;
@@ -57,6 +58,7 @@ use erasing::{Compaction, Erasing};
 use health::Health;
 use keys::Keys;
 use listing::Listing;
+use marks::Marks;
 use prints::Prints;
 pub use prints::{Print, TakenBack};
 pub use schedule::{Job, Queues, queues};
@@ -93,6 +95,7 @@ pub struct Worker {
     /// Jobs that wait for the roster to be whole.
     waiting: Vec<Job>,
     keys: Keys,
+    marks: Marks,
     outbox: Outbox,
     dispatch: Dispatch,
     upkeep: Upkeep,
@@ -120,6 +123,7 @@ impl Worker {
             import_waiter: None,
             waiting: Vec::new(),
             keys: Keys::load(&store, &roster, clock.instant())?,
+            marks: Marks::default(),
             outbox: Outbox::default(),
             dispatch: Dispatch::new(&listing, shared, clock.wall_ms()),
             upkeep: Default::default(),
@@ -233,6 +237,7 @@ impl Worker {
             () if self.has_unread_repairs() => Self::follow_repairs,
             () if self.roster.summary.importing => Self::apply_import,
             () if self.owes_notices() => Self::queue_notices,
+            () if self.marks_need_work() => Self::step_marks,
             () if self.keys.has_old_keys() => Self::forget_keys,
             () if makes_keys && self.keys.cohorts.has_due(clock.wall_ms()) => Self::release_keys,
             () if makes_keys && self.keys.plan_is_due(self.round(), clock.instant()) => {

@@ -88,7 +88,8 @@ impl Worker {
     /// Any store that has gone back needs a review, which ends with an edit. So that is stored too.
     fn advance_serials(&mut self) {
         let has_gone_back = self.profile.unreviewed.is_some();
-        (self.roster).advance_serials(self.clock.now_ms(), has_gone_back);
+        let now = self.clock.present();
+        (self.roster).advance_serials(now.is_proved.then_some(now.ms), has_gone_back);
     }
 
     /// Every removal, opt-out, cut-off, new phone and change of details comes here once it is on
@@ -279,6 +280,7 @@ impl Worker {
             String::new(),
             now_ms,
         );
+        self.advance_serials();
         let mut edit = Edit::new(&mut self.roster, &self.store);
         notice.is_notice = true;
         notice.replan(|it| it.expected = edit.take_untold(NOTICE_BATCH, now.present_ms()));

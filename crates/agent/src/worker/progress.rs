@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 use super::Worker;
 use super::clock::Certified;
 use super::keys::KEY;
+use super::marks::MARK;
 use crate::outbox::Stored;
 use crate::roster::Roster;
 use crate::store::unless_damaged;
@@ -204,6 +205,7 @@ impl Worker {
         let kind = |it: &Notification| (it.alert, it.cohort_of().is_some());
         for run in saved.chunk_by(|a, b| kind(a) == kind(b)) {
             match kind(&run[0]) {
+                (MARK, _) => self.marks.handle_saved(run),
                 (number, _) if number & KEY != 0 => {
                     self.keys.handle_delivered(run, self.clock.instant())
                 }
@@ -257,6 +259,7 @@ impl Worker {
         self.dispatch
             .reset(&self.listing, paused, self.clock.wall_ms());
         self.keys.cohorts.handle_reset();
+        self.marks.handle_reset();
         self.outbox.too_soon = self.too_soon();
         self.outbox.lapsed_ms = self.clock.now_ms();
         for number in self.outbox.reset() {

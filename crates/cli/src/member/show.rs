@@ -510,7 +510,8 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
         ),
         EnrolmentState::Unconfirmed => format!(
             "UNCONFIRMED: since a repair of the relays or a restore of her list, {name} has not \
-             confirmed this phone's enrolment{whom}. If that lasts for more than an hour, ask her."
+             confirmed this phone's enrolment{whom}. Her alerts may not reach it. If that lasts for \
+             more than an hour, ask her for a new invitation."
         ),
         EnrolmentState::Enrolled => format!("Enrolled with {name}{whom}."),
         EnrolmentState::Removed => {

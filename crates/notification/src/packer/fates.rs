@@ -15,7 +15,7 @@ impl Out {
     fn loads(&self) -> &[(Rank, Load)] {
         match &self.contents {
             Contents::Alerts(loads) => loads,
-            Contents::Key(_) => &[],
+            Contents::Key(_) | Contents::Mark(_) => &[],
         }
     }
 
@@ -107,6 +107,7 @@ impl Packer {
                 }
             }
             Some(Contents::Key(delivery)) => saved.extend(delivery.tokens()),
+            Some(Contents::Mark((id, token, _))) => saved.push((id, token)),
             None => {}
         }
         saved
@@ -138,7 +139,7 @@ impl Packer {
         let mut heir = out.copies.first().filter(|_| place == 0).cloned();
         for (rank, load) in out.loads() {
             self.group(*rank).drop_copy(load, id, how);
-            if let Some((heir, named)) = heir.take() {
+            if let Some((heir, Some(named))) = heir.take() {
                 self.group(*rank).named(load, heir, named);
             }
             self.refile(*rank);
@@ -152,6 +153,7 @@ impl Packer {
                 }
             }
             Contents::Key(delivery) => self.deliveries.push_front(delivery),
+            Contents::Mark(mark) => self.marks.push(mark),
         }
     }
 }

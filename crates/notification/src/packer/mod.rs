@@ -15,6 +15,7 @@ use crate::era::Era;
 use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient};
 use crate::layout::{Layout, WIDTHS};
+use crate::mark::Mark;
 use crate::packed::{PackedColumn, PackedId, Priority, Role};
 use crate::pair::{Day, Pair, Ratchet};
 use crate::proof::COHORT_MEMBERS;
@@ -33,14 +34,18 @@ type Rank = (Priority, u64);
 enum Contents {
     Alerts(Vec<(Rank, Load)>),
     Key(Delivery),
+    Mark(Marking),
 }
+
+/// A mark, with the id and the token that it is saved under.
+type Marking = (AlertId, u64, Mark);
 
 /// A packed column that is out.
 struct Out {
     day: Day,
     contents: Contents,
     /// Oldest first. Only the first is linked to, or vouched for.
-    copies: Vec<(PackedId, Named)>,
+    copies: Vec<(PackedId, Option<Named>)>,
 }
 
 /// Turns alerts into columns, and the fates of columns into saved notifications.
@@ -60,6 +65,7 @@ pub struct Packer {
     /// Each group, by the address of the message that it keeps alive.
     ranks: HashMap<(Priority, usize), Rank>,
     deliveries: VecDeque<Delivery>,
+    marks: Vec<Marking>,
     packed_columns: HashMap<u64, Out>,
     serial: u64,
     unsure: Vec<u64>,
@@ -85,6 +91,7 @@ impl Packer {
             ready: BTreeSet::new(),
             ranks: HashMap::new(),
             deliveries: VecDeque::new(),
+            marks: Vec::new(),
             packed_columns: HashMap::new(),
             serial: 0,
             unsure: Vec::new(),
@@ -204,6 +211,11 @@ impl Packer {
         });
     }
 
+    /// Queues one column that holds only `mark`, and is packed before any other. `id` is as for a key.
+    pub fn push_mark(&mut self, id: AlertId, token: u64, mark: Mark) {
+        self.marks.push((id, token, mark));
+    }
+
     /// Her turns are this far apart from now on.
     pub fn set_spacing(&mut self, spacing: Spacing) {
         self.spacing = spacing;
@@ -233,11 +245,13 @@ impl Packer {
             Day::at(time_ms),
             Vec::from_iter(ready.take(CANDIDATES).copied()),
         );
-        let (role, priority, contents) = match next.first() {
-            Some(&(role, (priority, _))) => {
+        let mark = self.marks.extract_if(.., |it| may_go(it.0)).next();
+        let (role, priority, contents) = match (mark, next.first()) {
+            (Some(mark), _) => (Role::Mark, Priority::Express, Contents::Mark(mark)),
+            (None, Some(&(role, (priority, _)))) => {
                 (role, priority, Contents::Alerts(self.plan(&next, rng)))
             }
-            None => {
+            (None, None) => {
                 let first = self.deliveries.iter().position(|it| may_go(it.id))?;
                 let delivery = self.deliveries.remove(first)?;
                 (Role::Key, Priority::Bulk, Contents::Key(delivery))
@@ -251,7 +265,8 @@ impl Packer {
         let (worth, since_ms) = match &contents {
             Contents::Alerts(loads) => {
                 let (rank, first) = &loads[0];
-                self.group(*rank).named(first, id, name.clone());
+                name.iter()
+                    .for_each(|it| self.group(*rank).named(first, id, it.clone()));
                 self.refile(*rank);
                 let worth = |(rank, load): &(Rank, Load)| self.groups[rank].worth(load, role);
                 let sent_ms = loads
@@ -263,6 +278,7 @@ impl Packer {
                 )
             }
             Contents::Key(_) => (0.0, time_ms),
+            Contents::Mark(_) => (0.0, 0),
         };
         let copies = vec![(id, name)];
         let out = Out {
@@ -307,10 +323,13 @@ impl Packer {
 
     /// Whether nothing is queued and no packed column is out.
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty() && self.deliveries.is_empty() && self.packed_columns.is_empty()
+        self.groups.is_empty()
+            && self.deliveries.is_empty()
+            && self.marks.is_empty()
+            && self.packed_columns.is_empty()
     }
 
-    /// That of the next packed column, if there is one to take.
+    /// That of the next packed column that is no mark, if there is one to take.
     pub fn next_role(&self) -> Option<(Role, Priority)> {
         let key = self.deliveries.front().map(|_| (Role::Key, Priority::Bulk));
         self.ready
@@ -323,7 +342,13 @@ impl Packer {
     pub fn queued(&self) -> impl Iterator<Item = (AlertId, Role, Priority)> {
         let alerts = self.ready.iter();
         let alerts = alerts.map(|(role, rank)| (self.groups[rank].alert.id(), *role, rank.0));
-        alerts.chain((self.deliveries.iter()).map(|it| (it.id, Role::Key, Priority::Bulk)))
+        let marks = self
+            .marks
+            .iter()
+            .map(|it| (it.0, Role::Mark, Priority::Express));
+        marks
+            .chain(alerts)
+            .chain((self.deliveries.iter()).map(|it| (it.id, Role::Key, Priority::Bulk)))
     }
 
     /// Whether any of the alert or key is queued, in a packed column, or saved without its text.
@@ -332,8 +357,12 @@ impl Packer {
             .values()
             .any(|it| it.alert.id() == id && !it.is_void)
             || self.deliveries.iter().any(|it| it.id == id)
-            || (self.packed_columns.values())
-                .any(|it| matches!(&it.contents, Contents::Key(key) if key.id == id))
+            || self.marks.iter().any(|it| it.0 == id)
+            || self.packed_columns.values().any(|it| match &it.contents {
+                Contents::Alerts(_) => false,
+                Contents::Key(key) => key.id == id,
+                Contents::Mark(mark) => mark.0 == id,
+            })
     }
 
     /// About how many more packed columns that show the alert there are.
@@ -361,6 +390,7 @@ impl Packer {
                 ids.collect()
             }
             Contents::Key(delivery) => [delivery.id].into(),
+            Contents::Mark(mark) => [mark.0].into(),
         }
     }
 
@@ -419,15 +449,27 @@ impl Packer {
         self.refile(rank);
     }
 
-    fn seal(&self, contents: &Contents, day: Day, rng: &mut impl CryptoRng) -> (Vec<u8>, Named) {
-        let loads = match contents {
-            Contents::Alerts(loads) => loads.iter(),
-            Contents::Key(delivery) => return delivery.seal(&self.device, self.layout, day, rng),
+    /// Nothing refers to a mark, so it has no name.
+    fn seal(
+        &self,
+        contents: &Contents,
+        day: Day,
+        rng: &mut impl CryptoRng,
+    ) -> (Vec<u8>, Option<Named>) {
+        let (column, name) = match contents {
+            Contents::Alerts(loads) => {
+                let device = self.device.as_ref().as_ref();
+                let plans = loads
+                    .iter()
+                    .map(|(rank, load)| self.groups[rank].plan(load, day, device));
+                seal::column(&self.device, &Vec::from_iter(plans), self.layout, rng)
+            }
+            Contents::Key(delivery) => delivery.seal(&self.device, self.layout, day, rng),
+            Contents::Mark((_, _, mark)) => {
+                return (mark.seal(&self.device, self.layout, rng), None);
+            }
         };
-        let device = self.device.as_ref().as_ref();
-        let plans =
-            Vec::from_iter(loads.map(|(rank, load)| self.groups[rank].plan(load, day, device)));
-        seal::column(&self.device, &plans, self.layout, rng)
+        (column, Some(name))
     }
 
     /// Fills the next column from the first few alerts. A segment that others link to comes first.

@@ -387,6 +387,7 @@ fn urgency_and_notices_arrive_as_they_were_sent() {
                 restored_ms: (1 << 48) - 1,
                 changed_ms: NOW_MS + it as u64,
             },
+            mark_key: (it == Notice::Enrolled).then_some(crate::MarkKey([5; 16])),
         }),
         ..notice(it)
     }));

@@ -47,6 +47,7 @@ fn example(layout: Layout) -> Value {
         .map(|number| format!("Flat №{}.", number * number))
         .collect();
     let correction = Content {
+        outranks: vec![258, 7],
         kind: Kind::Vote,
         urgent: true,
         expires_ms: Some(NOW_MS + 3_600_000),
@@ -116,6 +117,7 @@ fn example(layout: Layout) -> Value {
             restored_ms: 258,
             changed_ms: NOW_MS,
         },
+        mark_key: Some(crate::MarkKey([5; 16])),
     });
     let renewed = Content::notice(AlertId(12), Notice::Renewed, NOW_MS, "");
     world.push(

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use lantern_notification::{Contact, Pair, Reply};
+use lantern_notification::{Contact, MarkKey, Pair, Reply};
 use lantern_protocol::{ChannelKey, Hash, OrganizerId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub(crate) struct Enrolment {
     /// The invitation's hash and the reply to it, so that joining twice enrols once.
     pub answer: Option<Box<(Hash, Reply)>>,
     pub contact: Contact,
+    /// From "enrolled", since release 0.6.0.
+    pub mark_key: Option<MarkKey>,
     #[serde(skip)]
     pub channel_key: OnceLock<ChannelKey>,
 }
@@ -34,7 +36,7 @@ pub enum EnrolmentState {
     /// Another phone, or another enrolment on this one, took this one's place.
     Replaced,
     /// She was enrolled, but nothing has come since a repair made pages void that may have held her end,
-    /// or since a restore that others on this phone have heard of.
+    /// or since the organizer restored a backup, which may lack her. If it lasts, she needs a new invitation.
     Unconfirmed,
 }
 
@@ -59,6 +61,7 @@ impl Enrolment {
             blocks: Blocks::default(),
             answer: None,
             contact: Contact::new(pair),
+            mark_key: None,
             channel_key: OnceLock::new(),
         }
     }

@@ -25,6 +25,8 @@ pub(crate) struct Entry {
     pub first_notice_ms: Option<u64>,
     /// The number of the latest era in which anything came.
     pub heard_in: u32,
+    /// The time of the latest restore whose mark the phone has read.
+    pub marked_ms: u64,
     pub notice: Option<(Rank, Notice)>,
     /// Only "enrolled" has one, and that may be read after an end.
     pub name: Option<(Rank, String)>,
@@ -65,6 +67,7 @@ impl Entry {
             last_alert_ms: None,
             first_notice_ms: None,
             heard_in: 0,
+            marked_ms: 0,
             notice: None,
             name: None,
         }
@@ -98,6 +101,13 @@ impl Entry {
         self.organizer == other.organizer
             && self.restored_ms() < other.restored_ms()
             && !self.has_had_alert_since(other.restored_ms())
+    }
+
+    /// Whether a restored agent has told every pair that it has, and this one has had nothing since.
+    pub fn is_forgotten(&self) -> bool {
+        self.restored_ms() < self.marked_ms
+            && self.first_notice_ms < Some(self.marked_ms)
+            && !self.has_had_alert_since(self.marked_ms)
     }
 
     fn has_had_alert_since(&self, ms: u64) -> bool {
@@ -137,6 +147,7 @@ impl Entry {
             .chain(heard.first_notice_ms))
         .min();
         self.heard_in = self.heard_in.max(heard.heard_in);
+        self.marked_ms = self.marked_ms.max(heard.marked_ms);
         self.notice = self.notice.max(heard.notice);
         self.name = self.name.take().max(heard.name);
     }

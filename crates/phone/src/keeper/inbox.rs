@@ -24,6 +24,8 @@ const REMEMBER_DELETED_MS: u64 = 30 * 86_400_000;
 pub struct Alert {
     /// Of two versions of one alert, that with the higher is right.
     pub revision: u64,
+    /// Versions whose ids have these [tags](AlertId::tag) come before it all the same.
+    pub outranks: Vec<u16>,
     pub organizer: OrganizerId,
     /// From the signed directory.
     pub organizer_name: String,
@@ -96,6 +98,7 @@ impl Alert {
         let content = verified.into_content();
         Self {
             revision: content.revision.unwrap_or(content.sent_ms),
+            outranks: content.outranks,
             organizer: to.organizer,
             organizer_name: name.into(),
             enrolment: to.number,
@@ -125,8 +128,8 @@ impl Alert {
         (self.corrects.into_iter().chain([self.id])).map(move |id| (id.stem(), identity))
     }
 
-    fn place(&self) -> (u64, u64, AlertId) {
-        (self.revision, self.sent_ms, self.id)
+    fn outranked(&self) -> impl Iterator<Item = AlertId> {
+        self.outranks.iter().map(|tag| self.id.version(*tag))
     }
 }
 
@@ -136,14 +139,22 @@ struct Thread<'a> {
     versions: Vec<&'a Alert>,
     /// The ids that any of them names as corrected.
     named: BTreeSet<AlertId>,
+    /// For each id that is outranked, the lowest revision of those that say so.
+    ceilings: BTreeMap<AlertId, u64>,
 }
 
 impl Thread<'_> {
+    /// One that was handed in again after a restore goes back to just before what had outranked it.
+    fn place(&self, it: &Alert) -> (u64, u64, AlertId) {
+        let most = (self.ceilings.get(&it.id)).map_or(u64::MAX, |it| it.saturating_sub(1));
+        (it.revision.min(most), it.sent_ms, it.id)
+    }
+
     /// Releases before 0.6.0 sent no revision, and a restored agent may have sent an original late. So
     /// what one version says of another outweighs the time.
     fn is_before(&self, one: &Alert, other: &Alert) -> bool {
         let is_original = |it: &Alert| it.corrects.is_none() && self.named.contains(&it.id);
-        let place = |it: &Alert| (!is_original(it), it.place());
+        let place = |it: &Alert| (!is_original(it), self.place(it));
         one.id != other.id
             && one.corrects != Some(other.id)
             && (other.corrects == Some(one.id) || place(one) < place(other))
@@ -191,8 +202,7 @@ impl Inbox {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
                 (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
                 picked.extend(self.corrected(member, &alert).map(Alert::identity));
-                let original = alert
-                    .corrects
+                let original = (alert.corrects.into_iter().chain(alert.outranked()))
                     .map(|id| (alert.organizer, alert.enrolment, id));
                 let to_come = original.filter(|it| !self.alerts.contains_key(it));
                 let note = |revision| Deleted { got_ms, revision };
@@ -272,11 +282,20 @@ impl Inbox {
             }
         }
         let mut versions = Vec::from_iter(thread.into_values());
-        versions.sort_by_key(|it| it.place());
-        let named = versions.iter().filter_map(|it| it.corrects);
-        Thread {
-            named: named.chain(alert.corrects).collect(),
-            versions,
+        let (mut named, mut ceilings) = (BTreeSet::new(), BTreeMap::new());
+        for version in versions.iter().copied().chain([alert]) {
+            named.extend(version.corrects);
+            for id in version.outranked() {
+                let ceiling = ceilings.entry(id).or_insert(u64::MAX);
+                *ceiling = version.revision.min(*ceiling);
+            }
         }
+        let thread = Thread {
+            versions: Vec::new(),
+            named,
+            ceilings,
+        };
+        versions.sort_by_key(|it| thread.place(it));
+        Thread { versions, ..thread }
     }
 }

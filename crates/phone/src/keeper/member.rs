@@ -265,7 +265,12 @@ impl Member {
         EnrolmentStatus {
             number,
             person: serving.and_then(name).or_else(|| name(enrolment)),
-            state,
+            state: match state {
+                EnrolmentState::Enrolled if self.people.is_forgotten(number) => {
+                    EnrolmentState::Unconfirmed
+                }
+                state => state,
+            },
             same_as: first.filter(|it| *it != number),
             may_be: may_be.map(|it| it.number),
         }
@@ -331,7 +336,7 @@ impl Member {
         earlier: impl Fn(Followed) -> Vec<Columns>,
         pass: Pass,
     ) -> Vec<Found> {
-        let mut found = Vec::new();
+        let (mut found, mut marks) = (Vec::new(), Vec::new());
         for index in 0..self.enrolments.len() {
             let organizer = self.enrolments[index].organizer;
             let Some(((name, device), directory)) = devices.get(organizer).zip(devices.directory())
@@ -352,6 +357,9 @@ impl Member {
                 Pass::Ahead => enrolment.contact.ahead(scan),
                 Pass::Back => enrolment.contact.look_back(device, page, earlier),
             };
+            // Ahead of the cursor, her own notice of the restore may be among the pages that are unread.
+            let mark_key = enrolment.mark_key.filter(|_| pass == Pass::InOrder);
+            marks.extend(mark_key.and_then(|it| Some((organizer, name, it.scan(device, page)?))));
             let is_hidden = enrolment.blocks.hide(page.time_ms());
             for verified in completed {
                 found.extend(self.hear(index, name, verified.content()));
@@ -374,7 +382,25 @@ impl Member {
                 }
             }
         }
+        for (organizer, name, restored_ms) in marks {
+            found.extend(self.hear_mark(organizer, name, restored_ms));
+        }
         found
+    }
+
+    fn hear_mark(&mut self, organizer: OrganizerId, name: &str, restored_ms: u64) -> Vec<Found> {
+        let before = self.shown_standings(organizer);
+        let is_new = self.people.note_mark(organizer, restored_ms);
+        let now = self.shown_standings(organizer).into_iter();
+        let news = now.filter(|it| !before.contains(it)).map(Some);
+        Vec::from_iter(
+            news.chain(is_new.then_some(None))
+                .map(|news| Found::Standing {
+                    organizer,
+                    organizer_name: name.into(),
+                    news,
+                }),
+        )
     }
 
     /// A repair or a restore sends an alert again, to whichever pair she has by then.
@@ -385,7 +411,8 @@ impl Member {
 
     /// Takes what a notification says of how someone stands, under the enrolment at `index`.
     fn hear(&mut self, index: usize, organizer_name: &str, content: &Content) -> Option<Found> {
-        let to = &self.enrolments[index];
+        let to = &mut self.enrolments[index];
+        to.mark_key = (content.standing.and_then(|it| it.mark_key)).or(to.mark_key);
         let (organizer, number, is_blocked) = (to.organizer, to.number, to.is_blocked());
         let changed = |news| Found::Standing {
             organizer,

@@ -42,7 +42,13 @@ impl People {
 
     /// Returns whether that changes how the enrolment stands.
     pub fn note_alert(&mut self, number: u32, sent_ms: u64) -> bool {
-        let standing = |all: &Self| (all.state(number), all.may_be_forgotten(number));
+        let standing = |all: &Self| {
+            (
+                all.state(number),
+                all.may_be_forgotten(number),
+                all.is_forgotten(number),
+            )
+        };
         let before = standing(self);
         self.change(number, |it| {
             it.last_alert_ms = it.last_alert_ms.max(Some(sent_ms))
@@ -53,6 +59,17 @@ impl People {
     /// Whether others on this phone have heard of a restore, and this enrolment has not.
     pub fn may_be_forgotten(&self, number: u32) -> bool {
         (self.all(number, Entry::has_missed_restore_of).next()).is_some()
+    }
+
+    /// Returns whether the mark was new.
+    pub fn note_mark(&mut self, organizer: OrganizerId, restored_ms: u64) -> bool {
+        let hers = self.0.iter_mut().filter(|it| it.organizer == organizer);
+        let unmarked = hers.filter(|it| it.marked_ms < restored_ms);
+        unmarked.map(|it| it.marked_ms = restored_ms).count() > 0
+    }
+
+    pub fn is_forgotten(&self, number: u32) -> bool {
+        self.get(number).is_some_and(Entry::is_forgotten)
     }
 
     /// The enrolment of which the member has yet to say whether it is for the same person.

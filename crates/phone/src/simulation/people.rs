@@ -3,7 +3,7 @@
 use ed25519_dalek::SigningKey;
 use lantern_notification::Notice::{Enrolled, Removed, Renewed, Replaced};
 use lantern_notification::{
-    Content, Invitation, InvitationSecret, Notice, Pair, PersonId, Serial, Standing,
+    Content, Invitation, InvitationSecret, MarkKey, Notice, Pair, PersonId, Serial, Standing,
 };
 
 use super::channels::town::subscribed;
@@ -22,6 +22,7 @@ pub(super) struct Household {
     pairs: Vec<Pair>,
 }
 
+pub(super) const MARK_KEY: MarkKey = MarkKey([6; 16]);
 pub(super) const SOMEONE_ELSE: Option<Who> = Some(Who::SomeoneElse);
 
 pub(super) fn same_as(enrolment: u32) -> Option<Who> {
@@ -30,8 +31,13 @@ pub(super) fn same_as(enrolment: u32) -> Option<Who> {
 
 pub(super) fn notice(id: u8, notice: Notice, serial: Serial, name: &str) -> Content {
     let person = PersonId([id; 8]);
+    let mark_key = (notice == Notice::Enrolled).then_some(MARK_KEY);
     Content {
-        standing: Some(Standing { person, serial }),
+        standing: Some(Standing {
+            person,
+            serial,
+            mark_key,
+        }),
         ..Content::notice(AlertId(0), notice, BEGINS_MS, name)
     }
 }
@@ -107,9 +113,13 @@ impl Household {
 
     /// Returns the events but for pages.
     pub fn read(&mut self, enrolment: u32, content: Content) -> Vec<Event> {
+        self.world.pair = self.pairs[enrolment as usize - 1].clone();
+        self.world.send_content(content);
+        self.read_page()
+    }
+
+    pub fn read_page(&mut self) -> Vec<Event> {
         let (world, mut events) = (&mut self.world, Vec::new());
-        world.pair = self.pairs[enrolment as usize - 1].clone();
-        world.send_content(content);
         world.publish(1);
         let page = world.pages.last().unwrap();
         let whole = verified(world, &page.bytes);

@@ -1,11 +1,14 @@
 //! What a phone makes of enrolments that the organizer may have forgotten.
 
 use lantern_notification::Notice::{Enrolled, Removed};
-use lantern_notification::{AlertId, Content, Notice, Serial};
+use lantern_notification::{AlertId, Content, Mark, Notice, Serial};
 
-use super::people::{Household, SOMEONE_ELSE, alert, in_any_order, notice, said, same_as};
-use super::world::BEGINS_MS;
-use crate::EnrolmentState as Is;
+use super::at;
+use super::people::{
+    Household, MARK_KEY, SOMEONE_ELSE, alert, correction, in_any_order, notice, said, same_as,
+};
+use super::world::{BEGINS_MS, World};
+use crate::{EnrolmentState as Is, Event};
 
 /// Later than alert 100, even when that is sent again, and earlier than alert 300,000.
 fn after_a_restore(id: u8, what: Notice) -> Content {
@@ -65,4 +68,89 @@ fn the_end_of_her_second_entry_is_no_warning_while_her_first_gets_alerts() {
             assert!(phone.warnings().is_empty());
         });
     }
+}
+
+/// Reads the mark of a restore. Returns what she is told.
+fn mark(phone: &mut Household, restored_ms: u64) -> Vec<(u32, Is)> {
+    let key = MARK_KEY;
+    (phone.world.packer).push_mark(AlertId(0), 1, Mark { key, restored_ms });
+    news(phone.read_page())
+}
+
+fn news(events: Vec<Event>) -> Vec<(u32, Is)> {
+    Vec::from_iter(events.into_iter().filter_map(|it| match it {
+        Event::Enrolment { enrolment, .. } => Some((enrolment.number, enrolment.state)),
+        _ => None,
+    }))
+}
+
+#[test]
+fn a_mark_warns_each_enrolment_that_was_not_told_of_its_restore_at_both_paces() {
+    for world in [World::new(1, |_| {}), World::light(1, &[3, 2], |_| {})] {
+        let mut phone = Household::of(world);
+        for (number, id) in [(1, 7), (2, 8), (3, 9)] {
+            phone.join(Some(id), SOMEONE_ELSE).unwrap();
+            phone.read(number, said(id, Enrolled, 1, "Ana"));
+        }
+        // A store that was rolled back can enrol her and not know of an earlier restore.
+        assert_eq!(mark(&mut phone, BEGINS_MS - 1), []);
+        let told = |id, restored_ms| {
+            let serial = Serial {
+                restored_ms,
+                changed_ms: 1,
+            };
+            notice(id, Enrolled, serial, "Ana")
+        };
+        let first_ms = phone.world.now_ms() - 2000;
+        let all = [1, 2, 3].map(|it| (it, Is::Unconfirmed));
+        assert_eq!(mark(&mut phone, first_ms), all);
+        assert_eq!(mark(&mut phone, first_ms), []);
+        assert_eq!(phone.warnings(), [1, 2, 3]);
+
+        // A newer backup has the first, and the second is invited again.
+        let second_ms = phone.world.now_ms() - 2000;
+        assert_eq!(news(phone.read(1, told(7, second_ms))), [(1, Is::Enrolled)]);
+        assert_eq!(mark(&mut phone, second_ms), []);
+        phone.join(Some(10), same_as(2)).unwrap();
+        phone.read(4, told(10, second_ms));
+        assert_eq!(phone.warnings(), [3]);
+    }
+}
+
+#[test]
+fn corrections_that_are_handed_in_again_stay_below_what_had_outranked_them() {
+    let id = |tag| AlertId(5).version(tag);
+    let version = |tag, revision, outranks: &[u16]| {
+        let content = Content {
+            id: id(tag),
+            revision: Some(revision),
+            outranks: outranks.into(),
+            ..correction(1, 5)
+        };
+        (1, content)
+    };
+    let (right, again) = (
+        version(3, 30, &[2, 1]),
+        [version(1, 70, &[]), version(2, 80, &[1])],
+    );
+    let unmarked = |phone: &Household| {
+        let entries = phone.state.entries(at(BEGINS_MS)).into_iter();
+        Vec::from_iter(
+            entries
+                .filter(|it| it.corrected_by.is_none())
+                .map(|it| it.alert.id),
+        )
+    };
+    // The fourth was written after the restore, and knows of none.
+    for (new, last) in [(None, 3), (Some(version(4, 60, &[])), 4)] {
+        let history = Vec::from_iter([right.clone()].into_iter().chain(again.clone()).chain(new));
+        in_any_order(&[(Some(7), None)], &history, |phone| {
+            assert_eq!(unmarked(&phone), [id(last)])
+        });
+    }
+    in_any_order(&[(Some(7), None)], &[right], |mut phone| {
+        phone.state.delete(&[id(3)]).unwrap();
+        again.iter().for_each(|it| _ = phone.read(1, it.1.clone()));
+        assert_eq!(unmarked(&phone), []);
+    });
 }

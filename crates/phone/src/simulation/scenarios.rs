@@ -229,6 +229,7 @@ fn the_inbox_marks_corrections_and_expiry_and_drops_a_resent_alert() {
         urgent: false,
         notice: None,
         standing: None,
+        outranks: Vec::new(),
         revision: None,
         sent_ms,
         expires_ms,

@@ -357,7 +357,13 @@ fn after_a_crash_pages_are_reported_from_the_restart_on_even_if_the_time_is_misj
 
 #[test]
 fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
-    let mut world = World::new(1, |settings| settings.pace = 40);
+    // Whether SQLite leaves a copy behind depends on the rows' exact lengths.
+    assert!((1..100).any(deletes_moved_alerts));
+}
+
+/// Returns whether there were any.
+fn deletes_moved_alerts(seed: u64) -> bool {
+    let mut world = World::new(seed, |settings| settings.pace = 40);
     let mut ids = Vec::new();
     for _ in 0..40 {
         for _ in 0..10 {
@@ -372,10 +378,13 @@ fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
     let file = fs::read(folder.path().join(COPIES[0])).unwrap();
     // SQLite has moved these between pages.
     ids.retain(|id| file.windows(16).filter(|it| *it == start(id)).count() > 1);
-    assert!(!ids.is_empty());
+    if ids.is_empty() {
+        return false;
+    }
     Phone::open(folder.path()).unwrap().delete(&ids).unwrap();
     assert!(
         ids.iter()
             .all(|id| copies_of(folder.path(), start(id)) == 0)
     );
+    true
 }

@@ -165,6 +165,7 @@ impl World {
             urgent: false,
             notice: None,
             standing: None,
+            outranks: Vec::new(),
             revision: None,
             sent_ms: self.now_ms(),
             expires_ms: None,

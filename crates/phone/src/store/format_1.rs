@@ -127,6 +127,7 @@ impl OldRecord {
 impl From<OldAlert> for Alert {
     fn from(old: OldAlert) -> Self {
         Self {
+            outranks: Vec::new(),
             revision: old.sent_ms,
             organizer: old.organizer,
             organizer_name: old.organizer_name,

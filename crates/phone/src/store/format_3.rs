@@ -15,6 +15,7 @@ use crate::rows::{ALERT, DELETED, ERASURE, Key, Rows, encode};
 const OLD_DELETED: Key = (3, 0);
 const OLD_ERASURE: Key = (11, 0);
 const OLD_ALERT: i64 = 5;
+const OUTRANKS_NONE: &[u16] = &[];
 
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
     let mut old = Rows::default();
@@ -70,7 +71,7 @@ fn give_revisions(rows: &mut Rows) {
         if let Some((.., sent_ms)) = rows.get::<UpToSent>(key)
             && let Some(old) = rows.0.remove(&key)
         {
-            let new = [&encode(&sent_ms)[..], &old].concat();
+            let new = [&encode(&(sent_ms, OUTRANKS_NONE))[..], &old].concat();
             rows.0.insert((ALERT, key.1), new.into());
         }
     }

@@ -8,7 +8,7 @@ mod outlook;
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
-use lantern_notification::{Alert, AlertId, CohortKey, Fields, Packer, Pair, Priority, Role};
+use lantern_notification::{Alert, AlertId, CohortKey, Fields, Mark, Packer, Pair, Priority, Role};
 use lantern_protocol::{Bucket, PageNumber, Round, Share};
 
 use crate::timetable::{Need, Rank, TimetableKey, Tries};
@@ -21,6 +21,8 @@ const FED_COLUMNS: usize = 3;
 const FOLLOWING_RECORDS: usize = 32;
 /// A key's tries are minutes apart, so one lost round would otherwise be reported for as long.
 const HELD_KEY_OFFERS: u16 = 4;
+/// Below that of any other job.
+const MARKS_SERIAL: u64 = 0;
 /// Tries are worked out for the coming round, and for the next in case no invite comes.
 pub(crate) const PLANNED_ROUNDS: usize = 2;
 
@@ -77,6 +79,8 @@ pub(crate) enum Backlog {
         texts: Vec<(Recipients, Option<Alert>)>,
     },
     Key(Option<Box<KeyDelivery>>),
+    /// The notification comes back as saved, like an alert's.
+    Mark(Option<(Mark, Notification)>),
 }
 
 /// An alert or a key that is unsaved in this channel.
@@ -207,6 +211,7 @@ impl Backlog {
             }
             Self::Alert { .. } => (self.len() > 0).then_some(Rank::Following),
             Self::Key(delivery) => delivery.as_ref().map(|_| Rank::Key),
+            Self::Mark(mark) => mark.map(|_| Rank::Express),
         }
     }
 
@@ -227,6 +232,7 @@ impl Backlog {
         match self {
             Self::Alert { texts, .. } => texts.iter().map(len).sum(),
             Self::Key(delivery) => delivery.iter().len(),
+            Self::Mark(mark) => mark.iter().len(),
         }
     }
 
@@ -239,6 +245,11 @@ impl Backlog {
         match self {
             Self::Key(delivery) => {
                 (delivery.take()).map_or(Ok(()), |it| it.feed(id, packer, source))
+            }
+            Self::Mark(mark) => {
+                mark.take()
+                    .inspect(|(mark, token)| packer.push_mark(id, (*token).into(), *mark));
+                Ok(())
             }
             Self::Alert { priority, texts } => (texts.iter_mut())
                 .try_for_each(|(it, text)| it.feed((id, *priority), text, packer, source)),
@@ -263,7 +274,7 @@ impl Job {
     }
 
     fn has_alert_backlog(&self) -> bool {
-        self.backlog.rank().is_some_and(|it| it != Rank::Key)
+        matches!(self.backlog, Backlog::Alert { .. }) && self.backlog.rank().is_some()
     }
 }
 
@@ -281,11 +292,14 @@ impl Queue {
         }
     }
 
-    /// A key needs no id. An alert must not be in the queue already.
+    /// A key or a mark needs no id, and a mark goes first. An alert must not be in the queue already.
     pub fn push(&mut self, id: Option<AlertId>, backlog: Backlog, tries: Tries) {
         self.serial += 1;
         let mut job = Job {
-            serial: self.serial,
+            serial: match backlog {
+                Backlog::Mark(_) => MARKS_SERIAL,
+                _ => self.serial,
+            },
             size: backlog.records(),
             backlog,
             tries,
@@ -371,6 +385,13 @@ impl Queue {
         let payer = alerts.iter().find(|it| self.has_try(**it, spent));
         spent.tries.extend(payer);
         payer.is_some()
+    }
+
+    /// A mark that has yet to be packed.
+    pub fn next_mark(&self) -> Option<AlertId> {
+        let unfed = self.due.first().filter(|it| it.1 == MARKS_SERIAL);
+        let fed = self.packer.queued().next().filter(|it| it.1 == Role::Mark);
+        unfed.map(|it| it.2).or(fed.map(|it| it.0))
     }
 
     /// The jobs to pack from next, if one that has a try left has work at `rank` or a better one.

@@ -23,7 +23,7 @@ impl Job {
             Backlog::Alert { priority, .. } => {
                 Some([Rank::of(Role::Show, priority), Rank::Following])
             }
-            Backlog::Key(_) => None,
+            Backlog::Key(_) | Backlog::Mark(_) => None,
         };
         let left = self.backlog.records().into_iter().zip(self.size);
         let parts = ranks.into_iter().flatten().zip(left);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{AlertId, Era, Layout, Packer, Priority, Spacing};
+use lantern_notification::{AlertId, Era, Layout, Mark, Packer, Priority, Spacing};
 use lantern_protocol::{Directories, PublicKey, Round, Selection, Shard, Share, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
@@ -220,6 +220,11 @@ impl Sender {
     pub fn enqueue_key(&mut self, channel: Channel, delivery: KeyDelivery, tries: Tries) {
         let backlog = Backlog::Key(Some(delivery.into()));
         (self.queue_for(channel, Priority::Bulk)).push(None, backlog, tries);
+    }
+
+    /// It goes ahead of all else, so that its time shows nothing of what the channel holds.
+    pub fn enqueue_mark(&mut self, channel: Channel, mark: (Mark, Notification), tries: Tries) {
+        (self.queue_for(channel, Priority::Express)).push(None, Backlog::Mark(Some(mark)), tries);
     }
 
     fn queue_for(&mut self, channel: Channel, priority: Priority) -> &mut Queue {

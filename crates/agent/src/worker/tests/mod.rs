@@ -406,7 +406,9 @@ impl Bench {
             self.work();
             let counts = self.worker().outbox.counts;
             let worker = self.worker();
-            let owes_notices = !worker.dispatch.paused && !worker.roster.summary.untold.is_empty();
+            let summary = &worker.roster.summary;
+            let owes_notices = !worker.dispatch.paused
+                && (!summary.untold.is_empty() || summary.serials.is_unmarked());
             if counts.queued + counts.notices == 0 && !owes_notices {
                 return self.round(|_| true);
             }

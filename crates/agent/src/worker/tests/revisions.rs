@@ -298,7 +298,6 @@ fn a_keyed_draft_that_is_handed_in_again_after_a_restore_stays_corrected() {
 
 /// The restored store cannot tell it from a new correction, and her phone has only what went in its place.
 #[test]
-#[should_panic(expected = "open bug: keyed-correction-after-restore")]
 fn so_does_a_keyed_correction() {
     let mut bench = Bench::new(1);
     let first = bench.sent(to_all("first"));
@@ -313,6 +312,60 @@ fn so_does_a_keyed_correction() {
     assert_eq!(bench.sent(draft), wrong);
     bench.drain();
     assert_eq!(bench.texts("0"), ["first", "right", "wrong"]);
-    let is_corrected = bench.unmarked("0") == ["right"];
-    assert!(is_corrected, "open bug: keyed-correction-after-restore");
+    assert_eq!(bench.unmarked("0"), ["right"]);
+}
+
+#[test]
+fn so_does_each_of_a_whole_thread_that_a_script_hands_in_again() {
+    for mut bench in [Bench::new(3), Bench::light(3, 2)] {
+        let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+        let script = |bench: &mut Bench, waits: bool| {
+            let mut last = bench.sent(keyed("first", to_all("first")));
+            for text in ["a", "b", "c", "d"] {
+                last = bench.sent(keyed(text, correction(last, text)));
+                waits.then(|| bench.drain());
+            }
+            last
+        };
+        pass_time(&mut bench);
+        let last = script(&mut bench, false);
+        bench.sent(correction(last, "right"));
+        bench.drain();
+        switch(&mut bench, &mut other);
+        pass_time(&mut bench);
+        script(&mut bench, true);
+        assert_eq!(bench.texts("2"), ["right", "a", "b", "c", "d"]);
+        assert_eq!(bench.unmarked("2"), ["right"]);
+    }
+}
+
+/// A limit that the threat model states: her phone hears the same whether the key was used before or not.
+#[test]
+fn nobody_is_told_of_a_correction_that_was_not_for_her_so_it_is_new_if_it_comes_later() {
+    let mut bench = Bench::new(2);
+    bench.put("0", "Ana", &["North"]);
+    let first = bench.sent(to_all("first"));
+    bench.drain();
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    let draft = Draft {
+        to: Audience::Group("North".into()),
+        ..keyed("key", correction(first, "north"))
+    };
+    let north = bench.sent(draft.clone());
+    bench.sent(Draft {
+        to: Audience::Everyone,
+        ..correction(north, "all")
+    });
+    bench.drain();
+    let outranks = |id: &str| bench.phones[id].inbox.last().unwrap().outranks.clone();
+    assert_eq!(["0", "1"].map(outranks), [vec![north.tag()], Vec::new()]);
+    switch(&mut bench, &mut other);
+    pass_time(&mut bench);
+    bench.put("1", "Bo", &["North"]);
+    bench.sent(draft);
+    bench.drain();
+    assert_eq!(
+        ["0", "1"].map(|it| bench.unmarked(it)),
+        [["all"], ["north"]]
+    );
 }

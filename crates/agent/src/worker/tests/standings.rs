@@ -41,6 +41,33 @@ impl Bench {
         highest.map(|it| (it.notice.unwrap(), &*it.text)).unwrap()
     }
 
+    /// The restore that is marked in the `nth` page that the phone has read.
+    fn mark_in(&self, label: &str, nth: usize) -> Option<u64> {
+        let (phone, worker) = (&self.phones[label], self.worker.as_ref()?);
+        let key = phone.notices.first()?.standing?.mark_key?;
+        key.scan(&worker.listing.device.verifying_key(), &phone.read[nth])
+    }
+
+    /// The phones that read a mark before any notice of its restore.
+    fn forgotten(&self) -> Vec<String> {
+        let device = self.worker.as_ref().unwrap().listing.device.verifying_key();
+        let is_forgotten = |(label, phone): &(&String, &Phone)| {
+            let (mut contact, mut told_ms) = (Contact::new(phone.contact.pair().clone()), 0);
+            phone.read.iter().enumerate().any(|(nth, page)| {
+                let found = contact.scan(&phone.key, &device, page, &phone.read[..nth]);
+                let standings = found.iter().filter_map(|it| it.content().standing);
+                told_ms = standings.fold(told_ms, |ms, it| ms.max(it.serial.restored_ms));
+                self.mark_in(label, nth) > Some(told_ms)
+            })
+        };
+        Vec::from_iter(
+            self.phones
+                .iter()
+                .filter(is_forgotten)
+                .map(|it| it.0.clone()),
+        )
+    }
+
     fn id_on_slip(&mut self, id: &str) -> PersonId {
         let invitation: Invitation = self.invite(id, true).parse().unwrap();
         self.worker().withdraw_invitations(vec![id.into()]).unwrap();
@@ -135,10 +162,10 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
         let skipped_ms = SKIPPED_MS.replace(SKIPPED_MS.get() + 365 * 86_400_000);
         bench.restart();
         bench.put("ana", "Ana Ruiz", &[]);
-        let record = crate::roster::rows::record(&bench.worker().store, 0);
+        // As high as it could be, if the relays' clocks were ahead too.
         let forgotten = Serial {
             restored_ms: 0,
-            changed_ms: record.unwrap().changed_ms,
+            changed_ms: bench.worker().clock.wall_ms(),
         };
         assert!(forgotten.changed_ms > crate::now_ms() + 364 * 86_400_000);
         SKIPPED_MS.set(skipped_ms);
@@ -222,22 +249,94 @@ fn an_end_that_waited_in_a_backup_stays_below_what_followed_it() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: restore-forgets-enrolment")]
 fn a_phone_whose_enrolment_a_restore_forgot_does_not_stay_enrolled() {
     let mut bench = with_ana();
     let backup = bench.backup().unwrap();
     bench.enrol("ana", "new");
     bench.drain();
+    assert!(bench.forgotten().is_empty());
     review_by(&mut bench, &backup, 0, |_| {});
-    bench.sent(to_all("Hello"));
-    bench.drain();
-    let is_true = bench.last_word("new").0 != Enrolled || !bench.phones["new"].inbox.is_empty();
-    assert!(is_true, "open bug: restore-forgets-enrolment");
+    assert_eq!(bench.forgotten(), ["new"]);
+    // It is marked once.
+    bench.worker().flush();
+    bench.restart();
+    (0..3).for_each(|_| bench.round(|_| panic!("a real column")));
 }
 
 #[test]
-#[should_panic(expected = "open bug: rollback-past-a-fast-clock")]
-fn a_removal_holds_after_an_unnoticed_rollback_past_a_change_under_a_fast_clock() {
+fn marks_reach_each_forgotten_phone_and_frighten_no_other_through_losses_and_crashes() {
+    for (is_light, kept) in [(false, 0), (false, 300), (true, 0), (true, 300)] {
+        let mut bench = match is_light {
+            true => Bench::light(kept, 3),
+            false => Bench::new(kept),
+        };
+        let backup = bench.backup().unwrap();
+        let late = Vec::from_iter((10..50).map(|it| format!("late {it}")));
+        for id in &late {
+            bench.put(id, id, &[]);
+            bench.enrol(id, id);
+        }
+        bench.drain();
+        bench.go_back_to(&backup);
+        bench.worker().confirm(Decisions::default()).unwrap();
+        let (mut columns, mut has_crashed) = (0, false);
+        while bench.worker().roster.summary.serials.is_unmarked() {
+            bench.round(|_| {
+                columns += 1;
+                columns % 5 != 0
+            });
+            let is_marked = |id: &String| bench.mark_in(id, bench.phones[id].read.len() - 1);
+            if !has_crashed && late.iter().any(|it| is_marked(it).is_some()) {
+                bench.restart();
+                has_crashed = true;
+            }
+            assert!(bench.pages < 500);
+        }
+        assert!(has_crashed);
+        assert_eq!(bench.forgotten(), late);
+    }
+}
+
+#[test]
+fn when_a_mark_goes_does_not_show_what_its_channel_holds() {
+    let mut bench = Bench::light(60, 3);
+    let backup = bench.backup().unwrap();
+    bench.go_back_to(&backup);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    bench.round(|_| true);
+    while bench.worker().outbox.counts.notices > 0 {
+        let pages = bench.offer(|_| true);
+        for receipt in bench.publish(pages) {
+            bench.worker().hear(super::Notice::Receipt(receipt));
+        }
+        bench.worker().settle().unwrap();
+    }
+    for text in ["Leave now", "Take the stairs"] {
+        bench
+            .send(Draft {
+                urgent: true,
+                ..to("0", text)
+            })
+            .unwrap();
+        bench.worker().sign_bulk(1);
+    }
+    assert!(bench.worker().marks_need_work());
+    bench.round(|_| true);
+    assert!(bench.texts("0").is_empty());
+    let is_marked = |id: &String| bench.mark_in(id, bench.pages - 1).is_some();
+    assert!(bench.phones.keys().all(is_marked));
+    bench.drain();
+    assert_eq!(bench.phones_with("Take the stairs"), 1);
+}
+
+#[test]
+fn a_removal_holds_after_an_unnoticed_rollback_whatever_the_clock_said_at_either_change() {
+    for (before_ms, after_ms) in [(YEAR_MS, 0), (15_000, 0), (0, -YEAR_MS)] {
+        remove_after_a_rollback(before_ms, after_ms);
+    }
+}
+
+fn remove_after_a_rollback(before_ms: i64, after_ms: i64) {
     let mut bench = with_ana();
     bench.worker = None;
     let snapshot = TempDir::new().unwrap();
@@ -249,14 +348,15 @@ fn a_removal_holds_after_an_unnoticed_rollback_past_a_change_under_a_fast_clock(
         name: "Obi".into(),
         ..Person::with_id("ana".into())
     };
-    let worker = misset_since_its_start(&mut bench, YEAR_MS);
+    let worker = misset_since_its_start(&mut bench, before_ms);
     worker.upsert(vec![same(renamed)]).unwrap();
     bench.drain();
     (bench.worker, bench.dir) = (None, snapshot);
     bench.restart();
-    bench.worker().remove(vec!["ana".into()]).unwrap();
+    misset_since_its_start(&mut bench, after_ms)
+        .remove(vec!["ana".into()])
+        .unwrap();
     bench.drain();
     assert_eq!(bench.notices("ana").last(), Some(&(Removed, "")));
-    let is_last = bench.last_word("ana").0 == Removed;
-    assert!(is_last, "open bug: rollback-past-a-fast-clock");
+    assert_eq!(bench.last_word("ana").0, Removed);
 }

@@ -112,10 +112,14 @@ impl Bench {
     }
 }
 
-/// By their stems and revisions alone, whatever either names.
+/// By their stems, revisions and what they outrank, whatever either names as corrected.
 pub fn is_marked_by(old: &Content, new: &Content) -> bool {
     let place = |it: &Content| (it.revision.unwrap_or(it.sent_ms), it.sent_ms);
-    old.id != new.id && old.id.stem() == new.id.stem() && place(old) < place(new)
+    let outranks = |one: &Content, other: &Content| one.outranks.contains(&other.id.tag());
+    old.id != new.id
+        && old.id.stem() == new.id.stem()
+        && !outranks(old, new)
+        && (outranks(new, old) || place(old) < place(new))
 }
 
 /// Whatever her name, she is the same person.

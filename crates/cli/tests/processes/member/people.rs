@@ -1,7 +1,7 @@
 //! Who each enrolment on a phone is for.
 
 use super::*;
-use crate::support::assert_fails;
+use crate::support::{assert_fails, kill};
 
 impl World {
     /// `answer` is the option that answers the phone's question, if any.
@@ -65,4 +65,49 @@ fn a_phone_asks_who_a_new_entry_is_and_never_about_one_that_it_knows() {
         status.contains("Enrolment 3 for Obi: enrolled, same person as 1"),
         "{status}"
     );
+}
+
+fn a_restore_forgets_a_phone(plan: Plan) {
+    let mut world = World::of(plan);
+    world.enrol("org0", "ana", "kept");
+    world.run("org backup --dir org0 old.backup");
+    world.enrol("org0", "bo", "phone");
+    let (kept, phone) = (world.start("kept"), world.start("phone"));
+    for each in [&kept, &phone] {
+        assert_eq!(each.next("enrolment")["state"], "enrolled");
+    }
+    drop(phone);
+    kill(world.agents.remove(0));
+    fs::remove_dir_all(world.root.path().join("org0")).unwrap();
+    world.run("org restore --dir org0 old.backup");
+    let mut run = command(&world.root, "org run --listen 127.0.0.1:0 --dir org0");
+    let agent = world.cluster.spawn(run.stdout(Stdio::null())).unwrap();
+    world.agents.push(agent);
+    let is_running = || lantern_agent::http::Client::open(&world.root.path().join("org0")).ok();
+    within(TIMEOUT, is_running).unwrap();
+    world.run("org review --dir org0 --confirm");
+
+    let phone = world.start("phone");
+    while phone.next("enrolment")["state"] != "unconfirmed" {}
+    let status = world.attempt("member status --dir phone");
+    assert_eq!(status.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&status.stdout).contains("ask her for a new invitation"));
+    world.join_as("bo", "--same-as 1");
+    assert_eq!(phone.next("enrolment")["state"], "enrolled");
+    world.run("org send --dir org0 --all --yes Hello");
+    assert_eq!(phone.next("alert")["text"], "Hello");
+    let status = world.attempt("member status --dir phone").stdout;
+    assert!(!String::from_utf8_lossy(&status).contains("UNCONFIRMED"));
+    let events = std::iter::repeat_with(|| kept.events.recv_timeout(TIMEOUT).unwrap());
+    assert!((events.take_while(|it| it["event"] != "alert")).all(|it| it["event"] != "enrolment"));
+}
+
+#[test]
+fn a_phone_that_a_restore_forgot_asks_for_a_new_invitation() {
+    a_restore_forgets_a_phone(Plan::small(1));
+}
+
+#[test]
+fn so_does_a_subscriber() {
+    a_restore_forgets_a_phone(Plan::small(1).light());
 }

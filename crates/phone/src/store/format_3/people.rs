@@ -12,6 +12,8 @@ use crate::rows::{Key, MEMBER, Rows, encode};
 const OLD_MEMBER: Key = (1, 0);
 const TOKENS: Key = (12, 0);
 
+const NO_MARK_KEY: Option<()> = None;
+
 #[derive(Deserialize)]
 struct OldMember {
     key: MemberKey,
@@ -45,7 +47,16 @@ pub(super) fn convert(rows: &mut Rows) {
         return;
     };
     let people = people(&old.enrolments, &tokens);
-    let kept = |it: OldEnrolment| (it.number, it.organizer, it.blocks, it.answer, it.contact);
+    let kept = |it: OldEnrolment| {
+        (
+            it.number,
+            it.organizer,
+            it.blocks,
+            it.answer,
+            it.contact,
+            NO_MARK_KEY,
+        )
+    };
     let enrolments = Vec::from_iter(old.enrolments.into_iter().map(kept));
     let member = encode(&(old.key, old.last_number, enrolments, old.left, people));
     rows.0

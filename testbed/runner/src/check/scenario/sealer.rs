@@ -43,6 +43,7 @@ impl Sealer<'_> {
             urgent: false,
             notice: None,
             standing: None,
+            outranks: Vec::new(),
             revision: None,
             sent_ms: now_ms(),
             expires_ms: None,

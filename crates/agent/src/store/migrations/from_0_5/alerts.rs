@@ -24,6 +24,7 @@ const COPIED: i64 = 34;
 const SCHEDULED: u32 = 0;
 const QUEUED: u32 = 1;
 const SAVED: u32 = 2;
+const OUTRANKS_NONE: [u8; 2] = [0; 2];
 
 /// As the step for groups leaves it.
 #[derive(Deserialize)]
@@ -72,6 +73,7 @@ enum Stage {
         Vec<People>,
         Threads,
         Vec<String>,
+        [u8; 2],
     ),
 }
 
@@ -129,6 +131,7 @@ impl Old {
                 self.readers,
                 self.threads,
                 self.missing,
+                OUTRANKS_NONE,
             ),
         };
         let origin = (self.sent_by, key, self.aliases, None::<()>);

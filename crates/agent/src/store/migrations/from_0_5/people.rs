@@ -13,7 +13,7 @@ const SUMMARY: i64 = 10;
 const TOLD: i64 = 52;
 const PRESENT: u8 = 1;
 const NEVER_CHANGED: u8 = 0;
-const NEVER_RESTORED: [u8; 2] = [0; 2];
+const NEVER_RESTORED: [u8; 6] = [0; 6];
 const NO_STANDING: u8 = 0;
 
 /// Two keys, and the day, chain and binding.

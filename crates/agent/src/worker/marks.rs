@@ -1,0 +1,99 @@
+//! Marking a restore in every channel, for the phones whose enrolments it forgot.
+//!
+//! Marks wait until every notice is saved, or phones that are still enrolled would take fright. They then
+//! go at once and ahead of all else, so that none shows what its own channel holds.
+
+use lantern_notification::Mark;
+use lantern_protocol::Bucket;
+use lantern_sending::{Need, Notification, Opening, Rank};
+
+use super::Worker;
+use crate::Error;
+use crate::roster::{Edit, mark_key};
+
+/// The alert of a mark's notification. No alert has this number, and no cohort's key.
+pub(super) const MARK: u32 = (1 << 31) - 1;
+
+/// How far one sender has got with them. The next begins again, since it may have other channels.
+#[derive(Default)]
+pub(super) struct Marks {
+    /// Counts the senders, and stands in a mark's notification for a person.
+    sender: u32,
+    /// `None` until the sender has been given them.
+    unsaved: Option<usize>,
+}
+
+impl Marks {
+    pub fn handle_reset(&mut self) {
+        (self.sender, self.unsaved) = (self.sender + 1, None);
+    }
+
+    pub fn handle_saved(&mut self, saved: &[Notification]) {
+        let own = saved.iter().filter(|it| it.person == self.sender).count();
+        self.unsaved = self.unsaved.map(|it| it.saturating_sub(own));
+    }
+}
+
+impl Worker {
+    pub(super) fn marks_need_work(&self) -> bool {
+        let summary = &self.roster.summary;
+        let may_go = || {
+            self.clock.certified().is_some()
+                && summary.untold.is_empty()
+                && self.outbox.counts.notices <= self.held_notices()
+        };
+        summary.serials.is_unmarked()
+            && !self.dispatch.paused
+            && self.marks.unsaved.map_or_else(may_go, |it| it == 0)
+    }
+
+    pub(super) fn step_marks(&mut self) -> Result<(), Error> {
+        let mut edit = Edit::new(&mut self.roster, &self.store);
+        match (self.marks.unsaved, self.clock.certified()) {
+            (Some(0), _) => {
+                edit.note_marked();
+                edit.commit_with(|| Ok(()))?;
+                self.marks.handle_reset();
+            }
+            (None, Some(now)) => {
+                let restored_ms = edit.date_restore(now.present_ms());
+                edit.commit_with(|| Ok(()))?;
+                self.release_marks(restored_ms);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Those that cannot be sent, and so are not waited for.
+    fn held_notices(&self) -> u64 {
+        let is_notice =
+            |number| (self.outbox.read(&self.store, number)).is_ok_and(|it| it.is_notice);
+        let held = self.outbox.held.iter().filter(|it| is_notice(*it.0));
+        held.map(|it| it.1.len()).sum()
+    }
+
+    fn release_marks(&mut self, restored_ms: u64) {
+        let (sender, now_ms) = (&mut self.dispatch.sender, self.clock.wall_ms());
+        let (directory, lanes) = (sender.directory().clone(), sender.lanes() as u16);
+        let buckets = (0..directory.settings.buckets).map(Bucket);
+        let needs = buckets.clone().map(|bucket| Need {
+            bucket,
+            rank: Rank::Express,
+            columns: 1,
+        });
+        let bookings = self.outbox.booked.bookings(now_ms);
+        let booked = bookings.book(&directory, lanes, (now_ms, Opening::Prompt), needs);
+        let notification = Notification {
+            alert: MARK,
+            person: self.marks.sender,
+        };
+        let channels = Vec::from_iter(sender.arrangement().in_buckets(buckets));
+        self.marks.unsaved = Some(channels.len());
+        for channel in channels {
+            let key = mark_key(&self.store, channel.bucket);
+            let tries = booked.tries(&directory, channel.bucket);
+            sender.enqueue_mark(channel, (Mark { key, restored_ms }, notification), tries);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# A restore is marked in every channel
+
+**The problem.** A restore forgets whoever enrolled after its backup. Her phone said "enrolled" and got nothing (`restore-forgets-enrolment`, now closed). The restored agent has no key for her, and does not know her bucket.
+
+All options but the last were weighed on paper.
+
+| Option | Outcome |
+| --- | --- |
+| A public mark, in the directory or in the pages | Relays learn of each restore, and in pages they learn which columns are real |
+| A regular notice to everyone, whose absence is the warning | Up to 600,000 notices each time, and an agent that is off looks like one that forgot her |
+| Each phone's pair comes from a key that the backup has | The agent still lacks her public key, and old keys could never be erased |
+| **One secret mark in each channel** | Chosen. It costs one column in each channel for each restore, and 16 bytes in each "enrolled" |
+
+## When it goes
+
+| Order | Outcome |
+| --- | --- |
+| Before the notices | Every phone warns until its own comes |
+| After its own channel's notices | Its delay counts a member's neighbours. A layout can move her, so the key must serve a whole bucket, and one who reads whole pages would see every channel's backlog |
+| **After all notices, in all channels at once, and ahead of every alert** | Chosen. Its time shows only how long the whole roster took. An urgent alert can wait one column for it |
+
+So marks wait while any shard with a member in it is stalled. They begin again after a restart or a new layout, until one sender has saved them all. A repair needs none: after void pages a phone is unconfirmed anyway.
+
+The phone says `Unconfirmed`, and not `Removed`, because its own notice may have been in pages that were pruned. The next alert then clears the warning.
+The mark is a column of its own with a plain signature, so it does not depend on how alerts are packed. Reads by digest never fetch it.
+
+**Tests.** `crates/notification/src/mark.rs`, `crates/agent/src/worker/tests/standings.rs`, `crates/phone/src/simulation/restores.rs` and `crates/cli/tests/processes/member/people.rs`.
