@@ -14,8 +14,8 @@ in place of 10. Neither may start unasked, and a member who does not answer must
 | The figures that she saw, with a margin | A federation that grows would cut off every phone that is not looked at, with an hour's notice |
 | **The round in which that pace begins** | Built. A plan that is signed again keeps its round, and a later return is a new question |
 
-The time between pages is the one figure that she is held to, since `--page-seconds` can multiply her data by 30 with no change of pace. A fall to under half
-of what she agreed to is a new question. Fewer replicas, and a layout that grows under a whole reader, are not.
+Two figures count too, since `--page-seconds` can multiply her data by 30 with no change of pace. A fall to under half
+of what she agreed to is a new question, and so is any fall in the number who would have to collude. A layout that grows under a whole reader is not.
 
 A phone that has never subscribed, or that reads whole at the light pace, is not asked on the way back: it trusts no more and reads less. Her word has a row of its own,
 and without that row she has agreed only to the whole pace. So stores of 0.5.0 need no migration, and damage can only make the phone ask again.

@@ -91,10 +91,11 @@ class PhoneTest(unittest.TestCase):
 
         self.receive(phone, Reads.WHOLE(), TEXT)
         self.assertFalse(phone.status().cut_off)
-        self.receive(phone, Reads.LIGHT(), "By light reads.")
+        phone.agree(Choice.WHOLE_PACE)
+        self.receive(phone, Reads.LIGHT(), "No digests.")
 
         alerts = [entry.alert for entry in Phone.open(folder).inbox()]
-        self.assertEqual([alert.text for alert in alerts], ["By light reads.", TEXT])
+        self.assertEqual([alert.text for alert in alerts], ["No digests.", TEXT])
         self.assertEqual((alerts[0].organizer_name, alerts[0].kind), ("Organizer 0", Kind.VOTE))
         phone.set_blocked(alerts[0].organizer, True)
         self.assertEqual(phone.status().organizers[0].standing, Standing.BLOCKED)
@@ -128,6 +129,7 @@ class PhoneTest(unittest.TestCase):
         pace = phone.status().pace.now
         self.assertEqual((pace.choice, pace.light.colluders), (Choice.LIGHT_READS, 4))
         self.receive(phone, Reads.WHOLE(), TEXT)
+        self.receive(phone, Reads.LIGHT(), "By light reads.")
 
         with self.assertRaises(PhoneError.Refused):
             phone.agree(Choice.WHOLE_PACE)

@@ -1,7 +1,7 @@
 //! What the member has agreed to. A phone never starts to trust a majority, or to read many times
 //! more data, without her word.
 
-use lantern_protocol::{Directories, Directory, PaceFor, Round, Settings, SignedDirectory};
+use lantern_protocol::{Directories, Directory, PaceFor, Round, Shard, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
 /// How a phone gets a page.
@@ -29,6 +29,10 @@ pub(crate) struct Consent {
     light: Option<AtLight>,
     /// She reads at a whole pace that began by this round.
     whole: Option<Round>,
+    /// Her last run asked for digests, which placed pages do not have.
+    pub wants_digests: bool,
+    /// She reads those pages whole instead.
+    forgoes_digests: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,9 +40,26 @@ struct AtLight {
     way: Way,
     /// It holds for a light pace that began by this round.
     began: Round,
-    /// The start of the last version that she knew of, and its rounds between pages. A later one
-    /// may at most halve those.
-    known: (Round, u64),
+    known: Known,
+}
+
+/// The last version at the light pace that she knew of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Known {
+    activation: Round,
+    page_rounds: u64,
+    shard: Shard,
+    colluders: usize,
+}
+
+impl AtLight {
+    /// A later version may at most halve the time between pages, and must take as many colluders.
+    fn covers(self, version: &Directory) -> bool {
+        let known = self.known;
+        version.activation <= known.activation
+            || (known.page_rounds <= 2 * version.settings.page_rounds()
+                && (self.way == Way::Whole || known.colluders <= version.colluders(known.shard)))
+    }
 }
 
 impl Consent {
@@ -47,26 +68,39 @@ impl Consent {
         light: Some(AtLight {
             way: Way::Subscription,
             began: Round(u64::MAX),
-            known: (Round(u64::MAX), 0),
+            known: Known {
+                activation: Round(u64::MAX),
+                page_rounds: 0,
+                shard: Shard(0),
+                colluders: 0,
+            },
         }),
         whole: Some(Round(u64::MAX)),
+        wants_digests: false,
+        forgoes_digests: false,
     };
 
     /// Joining a federation is her word for its pace, and for any change that it has announced.
-    pub fn on_joining(directories: &Directories) -> Self {
-        (Self::default().with(Choice::LightReads, directories)).unwrap_or_default()
+    pub fn on_joining(directories: &Directories, shard: Shard) -> Self {
+        (Self::default().with(Choice::LightReads, directories, shard)).unwrap_or_default()
+    }
+
+    /// Whether she asked for digests, and has yet to agree to whole reads in their place.
+    pub fn misses_digests(self, version: &Directory) -> bool {
+        self.wants_digests
+            && !self.forgoes_digests
+            && version.layout.is_none()
+            && version.places_pages()
     }
 
     /// How she reads the pages that name `version`. `None` until she has said.
     pub fn way(self, directories: &Directories, version: &Directory) -> Option<Way> {
-        let began = || start(directories, version, |it| it.pace_for);
+        let began = || start(directories, version, |it| it.settings.pace_for);
         match (version.settings.pace_for, self.light) {
             (PaceFor::Light, light) => {
-                let (known, page_rounds) = light?.known;
-                let costs_as_agreed = version.activation <= known
-                    || page_rounds <= 2 * version.settings.page_rounds();
-                (costs_as_agreed && began() <= light?.began).then_some(light?.way)
+                (light.filter(|it| it.covers(version) && began() <= it.began)).map(|it| it.way)
             }
+            _ if self.misses_digests(version) => None,
             (PaceFor::Whole, Some(light)) if light.way == Way::Subscription => {
                 (Some(began()) <= self.whole.max(Some(light.began))).then_some(Way::Whole)
             }
@@ -76,12 +110,14 @@ impl Consent {
     }
 
     /// `None` if the federation has never offered that, nor announced it.
-    pub fn with(self, choice: Choice, directories: &Directories) -> Option<Self> {
+    pub fn with(mut self, choice: Choice, directories: &Directories, shard: Shard) -> Option<Self> {
+        self.forgoes_digests |= choice != Choice::LightReads;
         // A version that was withdrawn does not count.
         let last = |pace_for| {
             (directories.current_and_coming(0)).rfind(|it| it.settings.pace_for == pace_for)
         };
-        let began = |version: &SignedDirectory| start(directories, version, |it| it.pace_for);
+        let began =
+            |version: &SignedDirectory| start(directories, version, |it| it.settings.pace_for);
         let whole = self.whole.max(last(PaceFor::Whole).map(began));
         let way = match choice {
             Choice::WholePace => return whole.map(|_| Self { whole, ..self }),
@@ -92,17 +128,30 @@ impl Consent {
             let light = self.light.map(|it| AtLight { way, ..it });
             return (way == Way::Whole || light.is_some()).then_some(Self { light, ..self });
         };
-        let known = (last.activation, last.settings.page_rounds());
+        let known = Known {
+            activation: last.activation,
+            page_rounds: last.settings.page_rounds(),
+            shard,
+            colluders: last.colluders(shard),
+        };
         let light = Some(AtLight {
             way,
             began: (self.light).map_or(began(last), |it| it.began.max(began(last))),
-            known: (self.light.map(|it| it.known).filter(|it| it.0 > known.0)).unwrap_or(known),
+            known: (self
+                .light
+                .map(|it| it.known)
+                .filter(|it| it.activation > known.activation))
+            .unwrap_or(known),
         });
         Some(
             match self.light.is_some_and(|it| it.way == Way::Subscription) {
                 true => Self { light, ..self },
                 // One who has read whole until now is not asked about a return that is already announced.
-                false => Self { light, whole },
+                false => Self {
+                    light,
+                    whole,
+                    ..self
+                },
             },
         )
     }
@@ -112,13 +161,13 @@ impl Consent {
 pub(crate) fn start<T: PartialEq>(
     directories: &Directories,
     version: &Directory,
-    setting: impl Fn(&Settings) -> T,
+    setting: impl Fn(&Directory) -> T,
 ) -> Round {
     let mut start = version.activation;
     for before in directories.iter().take(version.version as usize).rev() {
         // Any other was withdrawn.
         if before.activation < start {
-            if setting(&before.settings) != setting(&version.settings) {
+            if setting(before) != setting(version) {
                 break;
             }
             start = before.activation;

@@ -49,12 +49,15 @@ pub(crate) struct Choices {
     /// One slot each, whether she is listed, blocked or neither.
     pub followed: Vec<Followed>,
     pub consent: Consent,
+    /// Digests ended without her word for whole reads, so older pages wait for it too.
+    pub holds_whole_pace: bool,
 }
 
 impl Choices {
     /// How to read the pages that name `version`. `None` until the member has said.
     pub fn way(&self, directories: &Directories, version: &Directory) -> Option<Way> {
-        self.consent.way(directories, version)
+        (self.consent.way(directories, version))
+            .filter(|_| !self.holds_whole_pace || version.layout.is_some())
     }
 }
 

@@ -60,6 +60,10 @@ impl World {
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
         settings.pace = scenario.pace.unwrap_or_else(usual_pace);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
+        if scenario.has_light_readers {
+            // Only a committee's pages have digests.
+            settings.selection = Some(lantern_protocol::Selection::Committee);
+        }
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
         let mut rng = StdRng::seed_from_u64(size.seed);
         let mut local = founding::local(settings, &addresses, &[1], &mut rng).expect("sound sizes");

@@ -105,6 +105,9 @@ fn print_reading(directory: &Directory, members: Option<u64>) {
         ("A phone with light reads", Light::default()),
         ("The same, waking once a minute", Light::dozing(DOZE)),
     ] {
+        if directory.places_pages() {
+            break;
+        }
         let at = |pace, gap_ms| light.wire_bytes_per_s(settings, pace, gap_ms) * DAY_S / 1e6;
         let quiet = silent_paces.as_ref().map(|paces| {
             let pages = paces.iter().filter(|pace| **pace > 0).count().max(1);

@@ -10,7 +10,7 @@ pub enum Way {
     LightReads,
     /// At the light pace, read every channel. It trusts nobody, and takes far more data.
     WholeReads,
-    /// Follow the federation back to the whole pace. It trusts nobody, and takes more data.
+    /// At the whole pace, read the whole bucket. It trusts nobody, and takes more data than light reads.
     WholePace,
 }
 
@@ -59,10 +59,10 @@ pub fn question(pace: &Pace) -> String {
     let from = time(pace.from_ms);
     let news = match pace.has_begun {
         true => format!(
-            "UNDECIDED: the federation's pace changed at {from}. Alerts since then wait at the relays until you answer."
+            "UNDECIDED: the way that this phone must read changed at {from}. Alerts since then wait at the relays until you answer."
         ),
         false => format!(
-            "PLEASE ANSWER: the federation's pace changes at {from}. From then on, alerts wait at the relays until you do."
+            "PLEASE ANSWER: the way that this phone must read changes at {from}. From then on, alerts wait at the relays until you do."
         ),
     };
     let answer = |way, what| format!("\n  `lantern member agree {way}` reads {what}");

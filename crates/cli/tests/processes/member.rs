@@ -39,6 +39,13 @@ impl World {
         Self::of(Plan::small(organizers))
     }
 
+    /// Only a committee's pages have digests.
+    fn with_digests() -> Self {
+        let mut plan = Plan::small(1);
+        plan.settings.selection = Some(lantern_protocol::Selection::Committee);
+        Self::of(plan)
+    }
+
     fn of(plan: Plan) -> Self {
         let (root, organizers) = (crate::support::folder(), plan.lanes.len());
         let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
@@ -256,7 +263,15 @@ fn a_member_has_two_organizers_blocks_one_and_replaces_her_phone() {
 
 #[test]
 fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
-    let mut world = World::new(1);
+    survive_two_bad_replicas(World::new(1), |way| !way.contains("light"));
+}
+
+#[test]
+fn so_do_digests() {
+    survive_two_bad_replicas(World::with_digests(), |_| true);
+}
+
+fn survive_two_bad_replicas(mut world: World, has_way: fn(&&str) -> bool) {
     world.enrol("org0", "ada", "phone");
     let replicas = world.replicas("phone");
     let cache = format!("phone --cache {}", world.unreliable_cache(replicas[4]));
@@ -270,7 +285,7 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
         &cache,
     ];
     let (mut sent, mut last) = (Vec::new(), Value::Null);
-    for way in ways.into_iter().chain(["phone"]) {
+    for way in ways.into_iter().filter(has_way).chain(["phone"]) {
         let phone = world.start(way);
         if way == cache {
             assert_eq!(phone.next("switched")["lie"], true);
@@ -367,7 +382,7 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
 
 #[test]
 fn a_proxy_that_is_set_during_a_run_is_never_gone_round() {
-    let world = World::new(1);
+    let world = World::of(Plan::small(1).light());
     world.enrol("org0", "ada", "phone");
     let phone = world.start("phone --reads light --tick-ms 500");
     phone.next("current");

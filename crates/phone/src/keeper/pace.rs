@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{OrganizerId, PaceFor, SignedDirectory, costs};
+use lantern_protocol::{Directory, OrganizerId, PaceFor, SignedDirectory, costs};
 use lantern_subscription::SLOTS;
 use serde::Serialize;
 
 use super::event::Event;
-use super::state::{Gap, State};
+use super::state::{Gap, State, shard_of};
 use crate::clock::Moment;
 use crate::consent::{self, Choice, Way};
 use crate::error::Error;
@@ -17,7 +17,7 @@ use crate::report::Choices;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct PaceStatus {
     pub now: Pace,
-    /// If another pace is announced, or another time between pages.
+    /// If another pace is announced, or other terms for this one.
     pub next: Option<Pace>,
     /// The first that the phone has yet to read at, and that she has not agreed to. Put it before her,
     /// and give her answer to `agree`.
@@ -62,7 +62,7 @@ impl State {
         let now_ms = self.time_ms(now);
         let in_force = self.directories.at_time(now_ms);
         let mut coming = self.directories.current_and_coming(now_ms);
-        let next = coming.find(|it| it.settings.page_rounds != in_force.settings.page_rounds);
+        let next = coming.find(|it| self.terms(it) != self.terms(in_force));
         let pace = |version| self.pace(version, joining, now);
         PaceStatus {
             now: pace(in_force),
@@ -91,9 +91,16 @@ impl State {
         unread.find(|it| self.consent.way(&self.directories, it).is_none())
     }
 
+    /// All that her word is about.
+    fn terms(&self, version: &Directory) -> (Option<(u16, usize)>, bool) {
+        let colluders = || version.colluders(shard_of(&self.member, &self.directories));
+        let light = version.settings.page_rounds.map(|it| (it, colluders()));
+        (light, self.consent.misses_digests(version))
+    }
+
     fn pace_begins_ms(&self, version: &SignedDirectory) -> u64 {
         (version.settings).round_start_ms(consent::start(&self.directories, version, |it| {
-            it.page_rounds
+            self.terms(it)
         }))
     }
 
@@ -126,7 +133,12 @@ impl State {
     }
 
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.consent = (self.consent.with(choice, &self.directories)).ok_or(Error::NoSuchPace)?;
+        self.consent = (self.consent.with(
+            choice,
+            &self.directories,
+            shard_of(&self.member, &self.directories),
+        ))
+        .ok_or(Error::NoSuchPace)?;
         Ok(())
     }
 
@@ -137,7 +149,11 @@ impl State {
         followed.sort();
         followed.dedup();
         let consent = self.consent;
-        Choices { followed, consent }
+        Choices {
+            followed,
+            consent,
+            holds_whole_pace: false,
+        }
     }
 
     /// Call it between a change by the member and the next report. If the reader must read otherwise,

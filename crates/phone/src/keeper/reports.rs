@@ -40,6 +40,7 @@ impl State {
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.member.forget_ahead();
+        self.consent.wants_digests = matches!(reads, Reads::Light(_));
         self.run.choices = self.choices();
         self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
@@ -282,6 +283,10 @@ impl State {
         }
         if self.is_between_readers() {
             return;
+        }
+        if !self.run.is_whole {
+            // Digests have been given up, and pages come again from the cursor.
+            (self.run.digests, self.run.reached) = Default::default();
         }
         self.window.push(page.clone());
         self.run.heard = now;

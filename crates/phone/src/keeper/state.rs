@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
 use lantern_notification::{AlertId, Invitation};
-use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber};
+use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -169,6 +169,11 @@ pub(crate) struct RunStatus {
     pub moved_uptime_ms: u64,
 }
 
+pub(super) fn shard_of(member: &Member, directories: &Directories) -> Shard {
+    let latest = directories.latest();
+    (latest.settings.shard_of(member.bucket(latest))).expect("a member's bucket exists")
+}
+
 impl Record {
     pub fn new(cursor: Option<Cursor>, created: Moment) -> Self {
         let checkpoint = Progress {
@@ -186,7 +191,7 @@ impl Record {
 impl State {
     pub fn new(directories: Directories, member: Member, record: Record) -> Self {
         Self {
-            consent: Consent::on_joining(&directories),
+            consent: Consent::on_joining(&directories, shard_of(&member, &directories)),
             directories,
             member,
             preferences: Preferences::default(),

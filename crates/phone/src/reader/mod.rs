@@ -108,13 +108,11 @@ async fn run(mut reading: Box<Reading>) {
         }
         reading.follow_network();
         reading.order.forgive(reading.now_ms());
-        let is_light = reading
-            .directories
-            .at_time(reading.federation_ms())
-            .layout
-            .is_some();
+        let in_force = reading.directories.at_time(reading.federation_ms());
+        let is_placed = in_force.layout.is_some() || in_force.places_pages();
         match (reading.way(mixed.paces.of_newest(&reading)), reading.reads) {
-            (_, Reads::Light(_)) if is_light || mixed.paces.is_mixed(&reading, &held) => {
+            (_, Reads::Light(_)) if is_placed || mixed.paces.is_mixed(&reading, &held) => {
+                reading.choices.holds_whole_pace = reading.choices.consent.misses_digests(in_force);
                 reading.give_up_digests(&progress)
             }
             (_, Reads::Light(rate)) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,

@@ -16,7 +16,7 @@ fn light_reads_are_under_40_mb() {
     world.ok("fed init");
     let relays: String = (0..5).map(|n| format!("r{n}/request.json ")).collect();
     world.ok(&format!(
-        "fed found --name Mutual --pace 21 {relays} ana/request.json"
+        "fed found --name Mutual --selection committee --yes --pace 21 {relays} ana/request.json"
     ));
     let shown = world.ok("fed show --offline");
     assert!(shown.contains("21 columns of 204 bytes"), "{shown}");

@@ -27,8 +27,12 @@ pub fn wait<T>(what: &str, ready: impl FnMut() -> Option<T>) -> T {
 
 impl World {
     pub fn new() -> Self {
+        Self::of(Plan::small(1))
+    }
+
+    pub fn of(plan: Plan) -> Self {
         let root = crate::support::folder();
-        let mut cluster = Cluster::found(LANTERN, root.path(), Plan::small(1)).unwrap();
+        let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
         cluster.start_all().unwrap();
         let (local, folder) = (cluster.federation(), root.path().join("federation"));
         local

@@ -7,9 +7,12 @@ use crate::Choice::{self, LightReads, WholePace, WholeReads};
 use crate::keeper::{Record, State};
 use crate::report::Report;
 use crate::rows::Rows;
+use crate::simulation::pieces::run_stored;
+use crate::simulation::storage::stored_phone;
+use crate::simulation::world::BEGINS_MS;
 use crate::simulation::{Trial, at};
 use crate::verdict::Verdict;
-use crate::{Error, Event};
+use crate::{Error, Event, Light, Reads};
 
 struct Asked {
     town: Town,
@@ -89,6 +92,42 @@ fn a_short_run_that_begins_undecided_still_reads_up_to_the_change() {
         panic!("{:?}", trial.verdicts);
     };
     assert!(matches!(trial.shown()[..], [(shown_ms, _)] if shown_ms < said_ms));
+}
+
+#[test]
+fn a_reader_of_digests_reads_no_placed_page_without_her_word_and_loses_nothing() {
+    let mut town = Town::new(1, PaceFor::Whole, &[1]);
+    town.send(OrganizerId(0), 0, 10);
+    town.publish(100);
+    let (world, half_ms) = (&town.world, BEGINS_MS + 100_000);
+    let (folder, mut trial) = (stored_phone(world), Trial::new(world, 1));
+    trial.reads = Reads::Light(Light::default());
+    (trial.acts).push((
+        half_ms,
+        Box::new(|it| {
+            assert!(it.status(at(BEGINS_MS)).pace.is_undecided());
+            it.agree(WholePace).unwrap();
+        }),
+    ));
+    run_stored(&mut trial, world, folder.path(), BEGINS_MS..half_ms);
+    assert!(trial.read_ms.is_empty() && matches!(trial.verdicts[..], [(_, Event::CutOff)]));
+    run_stored(&mut trial, world, folder.path(), half_ms..world.now_ms());
+    assert!(trial.shown().len() == 1 && trial.seemed_current(world.now_ms()));
+}
+
+#[test]
+fn a_subscriber_is_asked_again_when_fewer_would_have_to_collude() {
+    for (choice, asks) in [(LightReads, true), (WholeReads, false)] {
+        let mut it = Asked::new(PaceFor::Light);
+        it.state.agree(choice).unwrap();
+        it.announce(5, |it| {
+            it.settings.replicas = 4;
+            it.shards[0].truncate(4);
+        });
+        let question = it.state.status(at(it.town.world.now_ms())).pace.question;
+        let told = question.map(|it| (it.light.unwrap().colluders, it.has_begun));
+        assert_eq!(told, asks.then_some((3, false)));
+    }
 }
 
 #[test]

@@ -102,7 +102,11 @@ fn a_backlog_is_read_page_by_page_as_its_pace_is_meant_for_wherever_it_begins_an
 
 #[test]
 fn a_program_that_asks_for_light_reads_gets_a_subscription_once_the_pace_is_light() {
-    let mut world = at_the_whole_pace(20);
+    let mut world = World::new(1, |settings| {
+        settings.set_columns(RecordFormat::Revised, 204);
+        settings.selection = Some(lantern_protocol::Selection::Committee);
+    });
+    publish(&mut world, 20);
     world.amend(lay_out(5));
     publish(&mut world, 20);
     for from_ms in [BEGINS_MS, world.pages[30].saved_ms] {
