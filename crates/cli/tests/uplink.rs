@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use lantern_protocol::CertifiedPage;
+use lantern_protocol::{CertifiedPage, Places};
 use serde_json::Value;
 
 fn command(folder: &Path, line: &str) -> Command {
@@ -41,7 +41,8 @@ fn skip_rounds_and_lose_nothing(selection: &str, uplink_mbit: &str) {
     assert_eq!(summary["saved"], 600, "{summary}");
     assert_eq!(summary["wait_all"]["count"], 600, "{summary}");
     let settings = serde_json::from_value(summary["settings"].clone()).unwrap();
-    let full = CertifiedPage::wire_bytes(&settings, 15).to_string();
+    let places = usize::from(selection == "rota") * Places::wire_bytes(15);
+    let full = (CertifiedPage::wire_bytes(&settings, 15) + places).to_string();
     let sizes = summary["page_bytes"].as_object().unwrap();
     assert!(sizes.keys().eq([&full]), "{summary}");
     let [rounds, skipped] = ["rounds", "lost_rounds"].map(|name| summary[name].as_u64().unwrap());

@@ -156,7 +156,7 @@ impl Header {
 }
 
 impl CertifiedPage {
-    /// The size on the wire of a page with this many columns.
+    /// The size on the wire of a page with this many columns, without any [`Places`].
     pub fn wire_bytes(settings: &Settings, columns: u16) -> usize {
         let body_bytes = usize::from(columns) * usize::from(settings.column_bytes);
         HEADER_BYTES + body_bytes + Certificate::wire_bytes(settings)
