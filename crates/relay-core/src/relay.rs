@@ -40,7 +40,8 @@ pub enum Input {
 }
 
 /// Call [`Self::handle`] for each input, [`Self::handle_time`] after each batch of them and when the
-/// time that it returned has come, and then drain [`Self::poll_output`].
+/// time that it returned has come, and then drain [`Self::poll_output`]. Give it the time twice a second
+/// at least, or it takes the relay to have been paused.
 pub struct Core {
     me: RelayId,
     directories: Arc<Directories>,

@@ -28,11 +28,19 @@ const EARLY_MESSAGES: usize = 3;
 /// allows for their clocks.
 const SEATING_ROUNDS: u64 = 3;
 
+/// A relay that has stood still for this long may have lost its leads unawares. Its invites would draw
+/// offers away from the new leaders, so on a rota it first waits this long to hear of them.
+const PAUSE_MS: u64 = 750;
+const WARY_MS: u64 = 300;
+
 pub(crate) struct Rounds {
     me: RelayId,
     identity: Arc<Identity>,
     directories: Arc<Directories>,
     started_ms: u64,
+    looked_ms: u64,
+    /// When it last went on after a pause.
+    resumed_ms: u64,
     agents: BTreeSet<PublicKey>,
     leaders: BTreeMap<Shard, Leader>,
     /// For each shard held, the next round and the leader, as last told to the candidates.
@@ -72,6 +80,8 @@ impl Rounds {
             identity,
             directories,
             started_ms: now_ms,
+            looked_ms: now_ms,
+            resumed_ms: 0,
             agents: BTreeSet::new(),
             leaders: BTreeMap::new(),
             named: BTreeMap::new(),
@@ -215,7 +225,13 @@ impl Rounds {
         let far_ahead = Round(directories.latest().settings.round_at(now_ms).0 + 4);
         self.last_seated.retain(|_, round| *round < far_ahead);
         (self.throttle).handle_time(directories.latest().settings.round_at(now_ms).0);
-        let mut wakes = Vec::new();
+        if now_ms > std::mem::replace(&mut self.looked_ms, now_ms) + PAUSE_MS {
+            self.resumed_ms = now_ms;
+        }
+        let wary = self.resumed_ms..self.resumed_ms + WARY_MS;
+        let is_wary =
+            wary.contains(&now_ms) && directories.at_time(now_ms).selection() == Selection::Rota;
+        let mut wakes = Vec::from_iter(is_wary.then_some(wary.end));
         (self.leaders).retain(|shard, _| surroundings.replicas.contains_key(shard));
         for (&shard, status) in surroundings.replicas {
             let round = directories.latest().next_round(shard, now_ms);
@@ -239,7 +255,7 @@ impl Rounds {
                     .filter_map(|(key, it)| Some((key.1, it.seats()?))),
             );
             let is_behind = own.any(|(_, it)| it.is_crawling()) && !Flaw::Unthrottled.is_planted();
-            let moves = match seated.is_some() || is_behind {
+            let moves = match seated.is_some() || is_behind || is_wary {
                 true => Vec::new(),
                 false => leader.handle_time(
                     &directories,
