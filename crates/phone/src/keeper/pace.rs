@@ -87,7 +87,12 @@ impl State {
 
     fn unanswered(&self, now: Moment) -> Option<&SignedDirectory> {
         let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
-        let mut unread = self.directories.current_and_coming(read_ms);
+        let first = self
+            .directories
+            .at_time(self.record.created.wall_ms.min(self.time_ms(now)))
+            .version;
+        let mut unread = (self.directories.current_and_coming(read_ms))
+            .filter(|it| it.version >= first || !self.consent.misses_digests(it));
         unread.find(|it| self.consent.way(&self.directories, it).is_none())
     }
 

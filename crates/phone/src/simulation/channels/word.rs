@@ -1,6 +1,6 @@
 //! When a member is asked about the pace, and what the phone says until she answers.
 
-use lantern_protocol::{Directory, OrganizerId, PaceFor, Round};
+use lantern_protocol::{Directory, OrganizerId, PaceFor, Round, Selection};
 
 use super::town::{Town, lay_out};
 use crate::Choice::{self, LightReads, WholePace, WholeReads};
@@ -128,6 +128,16 @@ fn a_subscriber_is_asked_again_when_fewer_would_have_to_collude() {
         let told = question.map(|it| (it.light.unwrap().colluders, it.has_begun));
         assert_eq!(told, asks.then_some((3, false)));
     }
+}
+
+#[test]
+fn a_new_reader_of_digests_is_not_asked_about_placed_pages_from_before_its_time() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(0, |it| it.settings.selection = Some(Selection::Committee));
+    let now = at(it.town.world.now_ms());
+    it.state.record.created = now;
+    it.state.begin_run(Reads::Light(Light::default()), now);
+    assert_eq!(it.standing().0, None);
 }
 
 #[test]
