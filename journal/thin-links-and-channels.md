@@ -25,7 +25,22 @@ After one of 9 s, 74 channels ran at half to three quarters for five pages.
 
 Doubling after every drained queue was tried too. It overshot a link of 64 kbit/s again and again, which then carried 26 where it had carried 52.
 
+## A link with half the room
+
+That rule acts when under a third is delivered, so a link of 3,000 kbit/s did worse than one of 1,000. She now also falls when a quarter is left undelivered in two rounds running, and relays call her offers late.
+These are the percent of the link that published columns used, in spans of 20 s, in the same model.
+
+| She falls to this much of what was delivered | 3,000 kbit/s | 4,000 | 5,000 |
+| --- | --- | --- | --- |
+| Without this rule | 1, 0, 0, 0, 29 | 1, 0, 0, 18, 28 | 5, 23, 28, 48, 85 |
+| A quarter | 8, 32, 97, 94, 97 | 12, 33, 48, 37, 48 | 16, 33, 74, 96, 100 |
+| Chosen: three eighths | 10, 49, 76, 71, 92 | 17, 49, 76, 71, 93 | 21, 50, 77, 72, 93 |
+| Half | 5, 23, 78, 94, 97 | 14, 33, 48, 37, 48 | 26, 67, 58, 97, 101 |
+
+Doubling a quarter or a half lands on the link's very limit, where a try may go either way.
+
 ## What is left
 
-- A link with half the room that she needs escapes the measurement. On 4,000 kbit/s she published almost nothing for 60 s, and 3,400 after two minutes.
+- A try that is only just too much is noticed late, and can then cost most of a minute: 3 channels on 200 kbit/s fell from 87% to 12%.
+- An offer that takes over 1.25 s to pass is always late. With six shards and 50 kbit/s, nothing is published.
 - She learns the rate afresh at each start.

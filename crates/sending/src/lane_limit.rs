@@ -22,6 +22,10 @@ const KEPT_WINDOWS: u64 = 4;
 const QUEUED_DIVISOR: usize = 8;
 /// The links are swamped if they are given this many times what they deliver. A few dead relays hold up less.
 const SWAMPED_FACTOR: usize = 3;
+/// They are overrun if they leave one byte in this many undelivered, in two rounds running.
+const OVERRUN_DIVISOR: usize = 4;
+/// She then uses so many eighths of what they carry, and the rest drains the queue.
+const OVERRUN_EIGHTHS: usize = 3;
 /// Windows without trouble before more lanes are tried. Each failed try doubles it, up to the most.
 const FIRST_WAIT_WINDOWS: u32 = 2;
 const MOST_WAIT_WINDOWS: u32 = 512;
@@ -74,8 +78,10 @@ pub struct LaneLimit {
     swamped: Option<(Option<u16>, usize)>,
     /// It has been taken for one since the last calm window, and will not be again.
     was_excused: bool,
-    /// No try has failed since the links were swamped, so each doubles the lanes.
+    /// No try has failed since the links were swamped or overrun, so each doubles the lanes.
     doubles: bool,
+    /// The links fell behind in the last round that was measured.
+    fell_behind: bool,
 }
 
 impl LaneLimit {
@@ -171,7 +177,12 @@ impl LaneLimit {
     /// Halving takes too long on a link that is far too thin, and the queue that it leaves makes every offer
     /// late for minutes. So she goes straight to a quarter of what it carries, and stays there while the queue drains.
     /// A short outage looks the same until its queue goes all at once, and she then takes her lanes back.
+    ///
+    /// A link with about half the room is told from a short outage by a second such round, and from dead relays by complaints.
     pub fn handle_flow(&mut self, delivered: usize, given: usize, lanes: u16) {
+        let falls_behind = delivered < given - given / OVERRUN_DIVISOR;
+        let is_overrun = std::mem::replace(&mut self.fell_behind, falls_behind) && falls_behind;
+        let carried = usize::from(lanes) * delivered / given.max(1);
         if let Some((limit, _)) = self
             .swamped
             .take_if(|it| delivered * SWAMPED_FACTOR >= it.1)
@@ -181,8 +192,9 @@ impl LaneLimit {
             self.swamped = self
                 .swamped
                 .or((!self.was_excused).then_some((self.limit, given)));
-            self.fall_to((usize::from(lanes) * delivered / given / (SWAMPED_FACTOR + 1)) as u16);
-            (self.is_trying, self.is_draining, self.doubles) = (false, true, true);
+            self.drain_at(carried / (SWAMPED_FACTOR + 1));
+        } else if is_overrun && self.is_troubled() {
+            self.drain_at(carried * OVERRUN_EIGHTHS / 8);
         }
         self.is_draining |= self.limit.is_some() && delivered > given * SWAMPED_FACTOR;
     }
@@ -207,6 +219,11 @@ impl LaneLimit {
         self.fall_to(self.untried);
         self.failed_tries += 1;
         (self.is_trying, self.is_draining, self.doubles) = (false, true, false);
+    }
+
+    fn drain_at(&mut self, lanes: usize) {
+        self.fall_to(lanes as u16);
+        (self.is_trying, self.is_draining, self.doubles) = (false, true, true);
     }
 
     fn fall_to(&mut self, lanes: u16) {
@@ -429,6 +446,15 @@ mod tests {
             assert_eq!(limit.lanes(round, 8), 8);
             limit.handle_offer(Shard(0), round, (0..4).map(RelayId));
             (3..9).for_each(|relay| limit.handle_late(RelayId(relay), Shard(0), round));
+        }
+    }
+
+    #[test]
+    fn dead_relays_that_hold_up_half_her_bytes_take_no_lanes() {
+        let limit = &mut LaneLimit::default();
+        for round in 0..20 {
+            assert_eq!(run(limit, round..round + 1, |_| 0), [8]);
+            limit.handle_flow(500, 1000, 8);
         }
     }
 

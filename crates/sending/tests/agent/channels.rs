@@ -296,6 +296,19 @@ fn a_thin_link_is_shared_evenly_among_all_her_channels_and_mostly_used() {
 }
 
 #[test]
+fn a_link_with_about_half_the_room_is_well_used_soon_after_her_start() {
+    for (channels, kbit) in [(74, 3000), (74, 4000), (74, 5000), (3, 200)] {
+        let mut world = World::new(48, channels, Round(0));
+        world.uplink.kbit = Some(kbit);
+        world.run(20_000);
+        world.reported = 0;
+        let [fewest, _] = world.columns_in(40_000);
+        let (used, room) = (world.reported as u64, kbit * 40_000 / 8);
+        assert!(fewest > 0 && used > room / 2, "{used} of {room} bytes");
+    }
+}
+
+#[test]
 fn a_short_outage_is_not_taken_for_a_thin_link() {
     for (channels, outage_ms) in [(74, 3000), (1, 3000), (1, 30_000)] {
         let mut world = World::new(48, channels, Round(0));
