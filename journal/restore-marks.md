@@ -24,4 +24,9 @@ So marks wait while any shard with a member in it is stalled. They begin again a
 The phone says `Unconfirmed`, and not `Removed`, because its own notice may have been in pages that were pruned. The next alert then clears the warning.
 The mark is a column of its own with a plain signature, so it does not depend on how alerts are packed. Reads by digest never fetch it.
 
+## What a try on real processes found
+
+We had thought that a phone with no mark key must be from an older release. But an urgent alert passed a new member's notice, and the agent was then lost. Her phone said "enrolled" by that alert, and could read no mark.
+Such an enrolment is now unconfirmed ten minutes after its latest alert. The key could have gone in the invitation, but then whoever saw a slip could see each restore, in every bucket.
+
 **Tests.** `crates/notification/src/mark.rs`, `crates/agent/src/worker/tests/standings.rs`, `crates/phone/src/simulation/restores.rs` and `crates/cli/tests/processes/member/people.rs`.

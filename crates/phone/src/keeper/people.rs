@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::enrolment::EnrolmentState;
 use super::entry::Entry;
 
+/// How long "enrolled" may lag behind her latest alert before the enrolment is in doubt.
+const WELCOME_WITHIN_MS: u64 = 600_000;
+
 /// The answer to "Is this Ana, or someone else?"
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Who {
@@ -66,6 +69,16 @@ impl People {
         let hers = self.0.iter_mut().filter(|it| it.organizer == organizer);
         let unmarked = hers.filter(|it| it.marked_ms < restored_ms);
         unmarked.map(|it| it.marked_ms = restored_ms).count() > 0
+    }
+
+    /// Whether only alerts have come, and none lately. The agent may have died before its notice went, and
+    /// without that the phone cannot read the mark of a restore. Older releases did not always send one.
+    pub fn lacks_welcome(&self, number: u32, as_of_ms: u64) -> bool {
+        let unwelcomed = self
+            .get(number)
+            .filter(|it| it.id.is_some() && it.notice.is_none());
+        (unwelcomed.and_then(|it| it.last_alert_ms))
+            .is_some_and(|ms| ms + WELCOME_WITHIN_MS < as_of_ms)
     }
 
     pub fn is_forgotten(&self, number: u32) -> bool {

@@ -274,7 +274,11 @@ impl State {
             let mut status = self.member.status_of(it);
             let has_heard =
                 voiding_era.is_none_or(|era| self.member.people.has_heard_in(it.number, era));
-            let is_sure = has_heard && !self.member.people.may_be_forgotten(it.number);
+            // Pruned pages may have held the notice.
+            let read_ms = self.as_of_ms().filter(|_| self.record.pruned_pages == 0);
+            let is_sure = has_heard
+                && !self.member.people.may_be_forgotten(it.number)
+                && !read_ms.is_some_and(|ms| self.member.people.lacks_welcome(it.number, ms));
             if status.state == EnrolmentState::Enrolled && !is_sure {
                 status.state = EnrolmentState::Unconfirmed;
             }

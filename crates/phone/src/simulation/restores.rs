@@ -118,6 +118,22 @@ fn a_mark_warns_each_enrolment_that_was_not_told_of_its_restore_at_both_paces() 
 }
 
 #[test]
+fn an_enrolment_whose_agent_died_between_its_first_alert_and_its_notice_does_not_stay_enrolled() {
+    for world in [World::new(1, |_| {}), World::light(1, &[3, 2], |_| {})] {
+        let mut phone = Household::of(world);
+        phone.join(Some(7), None).unwrap();
+        phone.read(1, alert(1, "Urgent"));
+        assert_eq!(states(&phone), [Is::Enrolled]);
+        while phone.world.now_ms() < BEGINS_MS + 620_000 {
+            phone.read_page();
+        }
+        assert_eq!(states(&phone), [Is::Unconfirmed]);
+        phone.read(1, said(7, Enrolled, 1, "Ana"));
+        assert_eq!(states(&phone), [Is::Enrolled]);
+    }
+}
+
+#[test]
 fn corrections_that_are_handed_in_again_stay_below_what_had_outranked_them() {
     let id = |tag| AlertId(5).version(tag);
     let version = |tag, revision, outranks: &[u16]| {
