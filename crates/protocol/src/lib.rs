@@ -45,6 +45,7 @@ pub mod planted;
 mod receipt;
 mod release;
 mod repair;
+pub mod reply_drop;
 mod settings;
 pub mod sizing;
 mod turns;

@@ -206,6 +206,7 @@ impl Relay {
 
     fn public(&self, monitor: &Arc<Monitor>) -> Arc<Public> {
         Arc::new(Public {
+            drop_folder: self.home.path().join("drop"),
             me: self.entry.id,
             versions: self.versions.clone(),
             shards: self.shards.clone(),

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub struct Public {
     pub versions: Versions,
     pub shards: Shards,
     pub monitor: Arc<Monitor>,
+    pub drop_folder: PathBuf,
 }
 
 impl Public {
@@ -74,6 +76,10 @@ impl Source for Public {
     fn organizers(&self, pass: &Pass) -> Option<serde_json::Value> {
         let contacts = self.monitor.organizers(pass)?;
         Some(serde_json::to_value(contacts).expect("contacts are plain data"))
+    }
+
+    fn drop_folder(&self) -> Option<PathBuf> {
+        Some(self.drop_folder.clone())
     }
 
     fn uplink_kbit(&self) -> Option<u64> {

@@ -11,6 +11,7 @@ mod cache;
 mod fanout;
 mod light;
 mod listen;
+mod reply_drop;
 mod response;
 mod routes;
 mod server;

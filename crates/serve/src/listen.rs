@@ -137,7 +137,9 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
     // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));
-    let Some((takeover, extras)) = exchange(&mut stream, &listener, &allowance).await else {
+    let Some((takeover, extras)) =
+        exchange(&mut stream, &listener, place.network(), &allowance).await
+    else {
         return stream.shutdown().await;
     };
     let (bucket, subscription) = match takeover {
@@ -224,12 +226,13 @@ fn stream_head(extras: Extras) -> String {
 async fn exchange(
     stream: &mut Stream,
     listener: &Listener,
+    from: Network,
     allowance: &Mutex<Allowance>,
 ) -> Option<(Answer, Extras)> {
     let (wants_socket, mut socket_wanted) = mpsc::channel(1);
     let service = service_fn(|request: Request<Incoming>| async {
         let extras = Extras::for_request(request.headers());
-        match paced_answer(listener, request, &mut *allowance.lock().await).await {
+        match paced_answer(listener, request, from, &mut *allowance.lock().await).await {
             Answer::Response(mut response, _) => {
                 extras.add_to(response.headers_mut());
                 Ok::<_, Infallible>(response)
@@ -250,6 +253,7 @@ async fn exchange(
 async fn paced_answer(
     listener: &Listener,
     request: Request<Incoming>,
+    from: Network,
     allowance: &mut Allowance,
 ) -> Answer {
     let routes = &listener.routes;
@@ -262,7 +266,7 @@ async fn paced_answer(
         return Answer::Response(response, Class::Newest);
     }
     let (shared, is_head) = (&routes.shared, request.method() == Method::HEAD);
-    let (response, class) = match routes.answer(request).await {
+    let (response, class) = match routes.answer(request, from).await {
         Answer::Response(response, class) => (response, class),
         _ if is_head => (binary(Bytes::new(), NO_STORE), Class::Newest),
         takeover => return takeover,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::{Method, Request};
 use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
-use lantern_feed::{Class, Pages, Refusal};
+use lantern_feed::{Class, Network, Pages, Refusal};
 use lantern_protocol::{Bucket, RecordFormat, feed};
 use parking_lot::RwLock;
 use serde_json::json;
@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use crate::browser::WebSocket;
 use crate::light::{self, Light};
+use crate::reply_drop::ReplyDrop;
 use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
 use crate::shared::Shared;
 use crate::subscriptions::{Caller, Subscriptions};
@@ -26,6 +27,7 @@ pub(crate) struct Routes {
     pub subscriptions: Subscriptions,
     light: RwLock<Arc<Light>>,
     uploads: Uploads,
+    drop: ReplyDrop,
 }
 
 pub(crate) enum Answer {
@@ -48,6 +50,7 @@ impl Routes {
         Self {
             subscriptions,
             light: RwLock::new(Arc::new(Light::new(shared.clone()))),
+            drop: ReplyDrop::open(shared.cache.source.drop_folder()),
             uploads: Uploads::new(shared.cache.source.clone()),
             shared,
         }
@@ -62,8 +65,8 @@ impl Routes {
         *self.light.write() = Arc::new(Light::new(self.shared.clone()));
     }
 
-    pub async fn answer(&self, request: Request<Incoming>) -> Answer {
-        route(self, request).await.unwrap_or_else(|refusal| {
+    pub async fn answer(&self, request: Request<Incoming>, from: Network) -> Answer {
+        route(self, request, from).await.unwrap_or_else(|refusal| {
             let is_limited = self.shared.load.lock().uplink_kbit.is_some();
             Answer::Response(refusing(&refusal, is_limited), Class::Newest)
         })
@@ -71,7 +74,11 @@ impl Routes {
 }
 
 /// HEAD takes the way of GET, and the body is left out when the answer is written.
-async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Refusal> {
+async fn route(
+    routes: &Routes,
+    request: Request<Incoming>,
+    from: Network,
+) -> Result<Answer, Refusal> {
     let (shared, uploads) = (&routes.shared, &routes.uploads);
     let (head, body) = request.into_parts();
     let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
@@ -137,6 +144,12 @@ async fn route(routes: &Routes, request: Request<Incoming>) -> Result<Answer, Re
         (&Method::POST, ["v1", "directory"]) => {
             uploads.accept(body).await?;
             json(&json!({ "version": source.directories().latest().version }))
+        }
+        (&Method::POST, ["v1", "drop"]) => routes.drop.post(body, from).await?,
+        (&Method::GET, ["v1", "drop"]) => {
+            let mark = parameter("after")?.unwrap_or(0);
+            let (response, class) = routes.drop.fetch(shared, mark).await?;
+            return Ok(Answer::Response(response, class));
         }
         (&Method::GET, ["v1", "status"]) => json(&source.status()),
         (&Method::GET, ["v1", "organizers", pass]) => {

@@ -18,6 +18,10 @@ pub trait Source: Send + Sync + 'static {
     fn organizers(&self, _: &lantern_protocol::Pass) -> Option<serde_json::Value> {
         None
     }
+    /// Where to keep members' sealed replies. With `None` there is no drop.
+    fn drop_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
     /// What the directory says that the relay's link carries. `None` has no limit.
     fn uplink_kbit(&self) -> Option<u64> {
         None

@@ -1,0 +1,51 @@
+//! The drop, where members leave sealed replies for their organizers. docs/drop.md describes it.
+
+pub const PATH: &str = "/v1/drop";
+pub const SEALED_BYTES: usize = 160;
+/// The most replies that one relay holds: 8 MB.
+pub const CAPACITY: usize = 50_000;
+/// A reply is kept for this many days after the one on which it came.
+pub const KEPT_DAYS: u64 = 7;
+/// The most replies in one answer.
+pub const BATCH_REPLIES: usize = 1024;
+
+/// A reply code or leave code that only one organizer can open, and that does not show which.
+pub type Sealed = [u8; SEALED_BYTES];
+
+/// A relay's answer to a fetch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// The random number that the relay gave the last of these replies. The next fetch names it.
+    pub mark: u64,
+    pub replies: Vec<Sealed>,
+}
+
+impl Batch {
+    pub const MAX_BYTES: usize = 8 + BATCH_REPLIES * SEALED_BYTES;
+
+    pub fn encode(&self) -> Vec<u8> {
+        [&self.mark.to_be_bytes(), self.replies.as_flattened()].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mark, rest) = bytes.split_first_chunk()?;
+        let (replies, rest) = rest.as_chunks();
+        (rest.is_empty() && replies.len() <= BATCH_REPLIES).then(|| Self {
+            mark: u64::from_be_bytes(*mark),
+            replies: replies.into(),
+        })
+    }
+}
+
+#[test]
+fn a_batch_is_whole_replies_and_no_more_than_its_bound() {
+    let replies = vec![[7; SEALED_BYTES]; BATCH_REPLIES];
+    let batch = Batch { mark: 9, replies };
+    let bytes = batch.encode();
+    assert_eq!(Batch::decode(&bytes), Some(batch));
+    assert_eq!(Batch::decode(&bytes[1..]), None);
+    assert_eq!(
+        Batch::decode(&[bytes, vec![0; SEALED_BYTES]].concat()),
+        None
+    );
+}
