@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from nacl import bindings as sodium
 
 from . import Invalid
-from .primitives import Fields, h
+from .primitives import Fields, h, stream, xor
 
 INVITATION = "lantern:invitation:"
 DAY_MS = 86_400_000
@@ -35,6 +35,7 @@ class Pair:
     first_day: int
     chain: bytes
     person: bytes | None = None
+    key_for_replies: bytes | None = None
 
     @property
     def member(self) -> bytes:
@@ -63,11 +64,24 @@ def accept(invitation: str, member_secret: bytes, one_time_secret: bytes) -> tup
     theirs = fields.take(32)
     terms = b"\1" + body[1 : len(body) - len(fields.rest)]
     person = fields.take(8) if version == 2 else None
+    device = fields.take(32) if fields.rest else None
     secrets = (member_secret, one_time_secret)
     member, one_time = map(sodium.crypto_scalarmult_base, secrets)
     lasting, fleeting = (sodium.crypto_scalarmult(secret, theirs) for secret in secrets)
     root = h("enrol", fleeting + lasting + member + one_time + terms)
     reply = b"\1" + h("invitation id", theirs, 8) + member + one_time + h("confirm", root, 16)
     encoded = base64.b32encode(reply + h("checksum", reply, 4)).rstrip(b"=")
-    pair = Pair(federation, organizer, member_secret, first_day, h("chain", root), person)
+    pair = Pair(federation, organizer, member_secret, first_day, h("chain", root), person, device)
     return pair, "lantern:reply:" + encoded.decode()
+
+
+def seal(code: str, device: bytes, one_time_secret: bytes) -> bytes:
+    """A reply code or leave code as it is posted to a relay's drop (docs/drop.md)."""
+    _, kind, symbols = code.split(":")
+    fields = base64.b32decode(symbols + "=" * (-len(symbols) % 8))[1:-4]
+    plain = (bytes([("reply", "leave").index(kind)]) + fields).ljust(112, b"\0")
+    public = sodium.crypto_scalarmult_base(one_time_secret)
+    montgomery = sodium.crypto_sign_ed25519_pk_to_curve25519(device)
+    secret = sodium.crypto_scalarmult(one_time_secret, montgomery) + public
+    text = xor(plain, stream(h("drop key", secret, 16), bytes(8), len(plain)))
+    return public + text + h("drop tag", secret + text, 16)

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from lantern_reader import bundles, member
-from lantern_reader.enrolment import Era, accept
+from lantern_reader.enrolment import Era, accept, seal
 
 FOLDER = Path(__file__).parents[2] / "crates/notification"
 FILES = {1: "vectors-format-1.json", 2: "vectors.json", 3: "vectors-format-3.json"}
@@ -82,3 +82,12 @@ def test_a_bundle_shows_nothing_once_a_byte_of_it_changes_or_in_format_2() -> No
         assert not proved(replace(example.page([column]), record_format=2))
         for i in range(len(column)):
             assert not proved(example.page([column[:i] + bytes([column[i] ^ 1]) + column[i + 1 :]]))
+
+
+def test_codes_are_sealed_to_the_key_on_the_slip() -> None:
+    vectors = json.loads((FOLDER / "vectors-drop.json").read_text())
+    device, secret = map(bytes.fromhex, itemgetter("device", "one_time_secret")(vectors))
+    assert accept(vectors["invitation"], secret, secret)[0].key_for_replies == device
+    sealed = [seal(it["code"], device, secret).hex() for it in vectors["codes"]]
+    assert len(sealed) == 2
+    assert sealed == [it["sealed"] for it in vectors["codes"]]

@@ -1,5 +1,7 @@
 //! The device's key and its directories, as they are stored.
 
+use ed25519_dalek::SigningKey;
+use lantern_notification::ReplyKey;
 use lantern_protocol::{Directories, Identity, PublicKey, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -7,14 +9,26 @@ use zeroize::Zeroizing;
 use crate::cohorts::Cohort;
 use crate::error::Error;
 use crate::profile::Profile;
+use crate::roster;
 use crate::store::keyholders::Keyholders;
-use crate::store::{Row, Store, Table};
+use crate::store::{Row, Store, Table, unless_damaged};
 
 #[derive(Serialize, Deserialize)]
 struct DeviceSeed(Zeroizing<[u8; 32]>);
 
 #[derive(Serialize, Deserialize)]
 struct DirectoryFile(bytes::Bytes);
+
+/// Newest first. A phone with an old slip and an old directory still seals to one.
+#[derive(Default, Serialize, Deserialize)]
+struct FormerKeys(Vec<ReplyKey>);
+
+/// Each is tried on every reply in every drop.
+const FORMER_KEYS: usize = 3;
+
+impl Row for FormerKeys {
+    const TABLE: Table = Table::FormerKeys;
+}
 
 impl Row for DeviceSeed {
     const TABLE: Table = Table::Keys;
@@ -34,6 +48,30 @@ pub(crate) fn profile(
     let first = directories.iter().find_map(|it| it.organizer_with_key(key));
     profile.organizer = profile.organizer.or(first.map(|entry| entry.id));
     Ok(profile)
+}
+
+/// The keys to which a member may have sealed a code.
+pub(crate) fn reply_keys(store: &Store, present: &SigningKey) -> Result<Vec<ReplyKey>, Error> {
+    let mut keys = vec![ReplyKey::of(present)];
+    keys.extend(store.keyholders()?.next_devices().map(|it| reply_key(&it)));
+    keys.extend(former_keys(store)?.0);
+    Ok(keys)
+}
+
+fn reply_key(identity: &Identity) -> ReplyKey {
+    ReplyKey::of(&SigningKey::from_bytes(identity.seed()))
+}
+
+fn former_keys(store: &Store) -> Result<FormerKeys, Error> {
+    Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
+}
+
+pub(crate) fn replace_identity(store: &Store, new: &Identity) -> Result<(), Error> {
+    let mut former = former_keys(store)?;
+    former.0.insert(0, reply_key(&identity(store)?));
+    former.0.truncate(FORMER_KEYS);
+    store.put(0, &former)?;
+    save_identity(store, new)
 }
 
 pub(crate) fn save_identity(store: &Store, identity: &Identity) -> Result<(), Error> {
@@ -64,7 +102,8 @@ pub(crate) fn take_identity(store: &Store, directories: &Directories) -> Result<
         store.put(0, &profile(store, directories, &old.public_key())?)?;
         // Members' own keys change with the device's, but audience keys would stay readable.
         store.delete::<Cohort>(0..=u32::MAX)?;
-        save_identity(store, &new)
+        roster::doubt_stored_slips(store)?;
+        replace_identity(store, &new)
     })?;
     Ok(new)
 }

@@ -32,7 +32,7 @@ use lantern_protocol::clock::now_ms;
 
 pub use deputies::{Deputies, Deputy, DeputyState, KeyRequest, Removal, Unlock};
 pub use error::{Affected, Error, Flagged, Refusal};
-pub use interface::{Agent, EXPORT_HEADINGS, Import, Restored, http};
+pub use interface::{Agent, EXPORT_HEADINGS, Import, Replies, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use options::Options;
 pub use outbox::alert::{
@@ -47,6 +47,7 @@ pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
 pub use roster::choices::{Choice, Role};
 pub use roster::departures::{Departure, Naming, Regrouping};
 pub use roster::headings;
+pub use roster::held_replies::{Doubt, Question};
 pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Identified, Invited, LeftBehind, Listed,
@@ -56,6 +57,7 @@ pub use roster::renamings::{Answer, Answers, Label};
 pub use roster::roles::{Heading, Meaning, Roles};
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use roster::values::Tally;
+pub use roster::{Happened, Movement};
 pub use sending::budget::Spending;
 pub use status::{
     AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, Sending, ShardTraffic, Status,

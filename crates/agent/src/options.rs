@@ -21,6 +21,8 @@ pub struct Options {
     /// A folder outside the agent's, for a file that shows when the agent's has been put back. With
     /// `None` only relays can show that.
     pub witness_folder: Option<PathBuf>,
+    /// Whether to fetch the relays' drops. Only a trial whose members never post should turn it off.
+    pub fetches_drops: bool,
 }
 
 impl Default for Options {
@@ -30,6 +32,7 @@ impl Default for Options {
             events: None,
             route: None,
             witness_folder: None,
+            fetches_drops: true,
             key_delay: Some(Duration::from_secs(180)),
         }
     }

@@ -1,7 +1,7 @@
 // A web server in front of each relay, which a test can make die or lie.
 
 import { once } from "node:events";
-import { createServer, get } from "node:http";
+import { createServer, request as forward, get } from "node:http";
 
 /** @import {Duplex} from "node:stream" */
 /** @typedef {"sound" | "dead" | "lying"} Mode */
@@ -62,11 +62,13 @@ export async function startFront(relay) {
   const server = createServer((request, response) => {
     if (mode === "dead") return response.destroy();
     const isFeed = Number(request.url?.includes("/feed"));
-    const asking = get(relay + request.url, { headers: request.headers, agent: false }, (answer) => {
+    const { method, headers } = request;
+    const asking = forward(relay + request.url, { method, headers, agent: false }, (answer) => {
       response.writeHead(answer.statusCode ?? 502, answer.headers);
       answer.on("data", passTo(response));
       answer.on("close", () => response.end());
     });
+    request.pipe(asking);
     asking.on("error", () => response.destroy());
     counts.feeds += isFeed;
     response.on("close", () => {

@@ -76,22 +76,28 @@ step("a browser that has not joined shows no inbox, and refuses a broken link", 
   await inspect(page, "broken-link");
 });
 
-step("she joins from the link by keyboard, and is enrolled once her reply is accepted", async () => {
+step("she joins from the link by keyboard, and is enrolled with no code carried back", async () => {
   await page.goto(link);
   await page.locator("h2:focus", { hasText: "Get alerts from" }).waitFor();
   await see(page, PACE === "light" ? /If \d of those act together/ : /Download everything: about \d/);
   await inspect(page, "offer");
   await page.keyboard.press("Tab");
   if (PACE === "light") await page.keyboard.press("Tab");
-  await page.keyboard.press("Enter");
-  await page.locator("h2:focus", { hasText: "One more step" }).waitFor();
-  assert.equal(page.url(), app);
-  const reply = await replyCode(page);
-  await page.reload();
-  assert.equal(await replyCode(page), reply);
-  await status(page, "Not yet enrolled");
-  await inspect(page, "reply");
-  await org("accept", reply);
+  const agent = await federation.agent();
+  process.kill(agent, "SIGSTOP");
+  try {
+    await page.keyboard.press("Enter");
+    await page.locator("h2:focus", { hasText: "Almost there" }).waitFor();
+    assert.equal(page.url(), app);
+    const reply = await replyCode(page);
+    await page.reload();
+    assert.equal(await replyCode(page), reply);
+    await status(page, "Not yet enrolled");
+    await see(page, "gets it within about a minute");
+    await inspect(page, "reply");
+  } finally {
+    process.kill(agent, "SIGCONT");
+  }
   await status(page, "Up to date");
   await see(page, "Inés Muñoz");
 });
@@ -191,7 +197,7 @@ step("a second person on the phone is asked who she is, and alerts then say whom
   await page.getByRole("button", { name: /^Join as .*Inés/ }).waitFor();
   await inspect(page, "who");
   await press(page, "Join as someone else");
-  await org("accept", await replyCode(page));
+  await until("her enrolment", async () => /ليلى.*joined/.test(await org("replies")));
   await send("8", "For the second.");
   await card(page, "For the second").getByText("ليلى حداد").waitFor();
 });
@@ -214,7 +220,7 @@ step("she is told of an ended enrolment unless she says that it was hers, and ca
     .getByRole("button", { name: /^Leave: .*Inés/ })
     .click();
   await confirm(page, "Leave");
-  await org("accept", await page.locator("#organizer-list code").innerText());
+  await until("her leaving", async () => /Inés.*left/.test(await org("replies")));
   assert.match(await org("people", "--opted-out"), /Inés/);
   await status(page, "No longer enrolled");
   await inspect(page, "left");

@@ -72,6 +72,7 @@ export const replyCode = (page) => page.locator("#reply-list code").innerText();
 /** @param {Page} page @param {string} link @param {(...args: string[]) => Promise<string>} org */
 export async function enrol(page, link, org) {
   await page.goto(link);
+  await page.locator("#offer").getByLabel("I will carry my codes").check();
   await press(page, "Join");
   await org("accept", await replyCode(page));
   await status(page, "Up to date");

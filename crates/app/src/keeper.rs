@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{
-    AlertId, Choice, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
+    AlertId, Attempt, Choice, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
     RowChanges, Trouble, Who,
 };
-use lantern_protocol::{Directories, OrganizerId};
+use lantern_protocol::{Directories, OrganizerId, reply_drop};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -48,6 +48,7 @@ pub struct Keeper {
     phone: Option<KeeperHalf>,
     loaded: Vec<((i64, i64), Vec<u8>)>,
     writing: Option<RowChanges>,
+    posting: Vec<Attempt>,
 }
 
 /// An invitation, on its way to being taken.
@@ -68,6 +69,9 @@ enum Change {
     Watch {
         organizer: OrganizerId,
         watched: bool,
+    },
+    Carry {
+        by_hand: bool,
     },
     Agree {
         choice: Choice,
@@ -174,6 +178,43 @@ impl Keeper {
         }
     }
 
+    /// The courier's errands, if any are due. `posted` must follow before there are more.
+    #[wasm_bindgen(js_name = beginPosting)]
+    pub fn begin_posting(&mut self) -> Option<String> {
+        let phone = self.phone.as_mut().filter(|_| self.posting.is_empty())?;
+        self.posting = phone.begin_posting(&mut rand::rng());
+        let errand = |attempt: &Attempt| {
+            let (posts, wanted) = attempt.plan();
+            let posts = posts.map(|(relay, sealed)| {
+                let address = [
+                    relay.web_address.as_deref().unwrap_or_default(),
+                    reply_drop::PATH,
+                ];
+                json!({ "address": address.concat(), "body": sealed[..] })
+            });
+            json!({ "posts": Value::from_iter(posts), "wanted": wanted })
+        };
+        (!self.posting.is_empty())
+            .then(|| Value::from_iter(self.posting.iter().map(errand)).to_string())
+    }
+
+    /// Takes the HTTP statuses of each errand's posts.
+    pub fn posted(&mut self, statuses: &str) -> Result<(), JsError> {
+        let statuses: Vec<Vec<u16>> = serde_json::from_str(statuses)?;
+        for (mut attempt, statuses) in self.posting.drain(..).zip(statuses) {
+            statuses.into_iter().for_each(|it| attempt.answer(it));
+            if let Some(phone) = &mut self.phone {
+                phone.finish_posting(attempt);
+            }
+        }
+        Ok(())
+    }
+
+    #[wasm_bindgen(getter = isByHand)]
+    pub fn is_by_hand(&self) -> bool {
+        self.phone.as_ref().is_some_and(KeeperHalf::is_by_hand)
+    }
+
     /// A phone that knows the organizer asks nobody, so that joining shows nowhere.
     pub fn consider(&self, text: &str) -> Result<Joining, JsError> {
         let invitation: Invitation = text.parse().map_err(Error::Invitation).map_err(fault)?;
@@ -213,10 +254,12 @@ impl Keeper {
         joining: &Joining,
         same_as: Option<u32>,
         choice: Option<String>,
+        by_hand: Option<bool>,
     ) -> Result<(), JsError> {
         let choice: Option<Choice> = serde_json::from_value(choice.into())?;
         let join = |phone: &mut KeeperHalf| {
             phone.add_directories(joining.directories.as_ref().ok_or(Error::NoDirectory)?)?;
+            phone.set_by_hand(by_hand.unwrap_or(phone.is_by_hand()));
             phone.join(&joining.invitation, same_as.map(who), &mut rand::rng())?;
             choice.map_or(Ok(()), |it| phone.agree(it))
         };
@@ -243,6 +286,10 @@ impl Keeper {
                 same_as,
             } => phone.identify(organizer, enrolment, who(same_as)),
             Change::Watch { organizer, watched } => phone.set_watched(organizer, watched),
+            Change::Carry { by_hand } => {
+                phone.set_by_hand(by_hand);
+                Ok(())
+            }
             Change::Agree { choice } => phone.agree(choice),
             Change::Delete { ids } => phone.delete(&ids).map(drop),
             Change::Prefer {
@@ -267,6 +314,8 @@ impl Keeper {
         let replies = phone.replies().map(|(number, it)| (number, it.to_string()));
         let view = json!({
             "status": phone.status(),
+            "postings": phone.postings(),
+            "by_hand": phone.is_by_hand(),
             "has_verdict": phone.has_verdict(),
             "replies": BTreeMap::from_iter(replies),
             "preferences": {

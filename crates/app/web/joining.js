@@ -8,7 +8,7 @@ import { own, personOf, time, words } from "./words.js";
 
 const [section, title, pasted] = [$("section", "offer"), $("h2", "offer-title"), $("textarea", "pasted")];
 
-/** @type {{text: string, offer?: Offer, problem?: unknown, choice?: Choice} | undefined} */
+/** @type {{text: string, offer?: Offer, problem?: unknown, choice?: Choice, byHand?: boolean} | undefined} */
 let invitation;
 
 function end() {
@@ -34,7 +34,7 @@ async function consider(text) {
 
 /** @param {string} text @param {number} [sameAs] an enrolment's number, or 0 for someone else */
 async function join(text, sameAs) {
-  await ask({ do: "join", text, sameAs, choice: invitation?.choice });
+  await ask({ do: "join", text, sameAs, choice: invitation?.choice, byHand: invitation?.byHand });
   end();
   askToPersist();
   $("h2", $("section", "replies").hidden ? "inbox-title" : "replies-title").focus();
@@ -82,6 +82,10 @@ export function showOffer() {
     ...reading(invitation, offer?.pace.next),
     make("p", {}, candidates.length > 0 && words.whoIsIt),
   );
+  const byHand = make("input", { type: "checkbox", checked: invitation.byHand ?? offer?.byHand });
+  byHand.onchange = () => Object.assign(invitation ?? {}, { byHand: byHand.checked });
+  const way = make("label", { className: "tick" }, byHand, make("span", {}, words.byHand));
+  $("div", "offer-way").replaceChildren(...(offer ? [way] : []));
   complain(section, problem);
   $("div", "offer-answers").replaceChildren(
     ...(offer ? joins : []),

@@ -44,6 +44,7 @@ async function download(address) {
 class Run {
   keeper = new Keeper();
   reader = new Worker("reader.js", { type: "module" });
+  courier = new Worker("courier.js", { type: "module" });
   readerRun = 0;
   /** @type {Usage} */
   usage = { sinceMs: wallMs(), bytes: 0, day: "", dayBytes: 0 };
@@ -64,6 +65,9 @@ class Run {
     this.storage = storage;
     this.module = module;
     this.reader.onerror = (event) => end(event.message ?? "the reader did not load");
+    this.courier.onerror = (event) => end(event.message ?? "the courier did not load");
+    this.courier.onmessage = ({ data }) =>
+      this.inTurn(() => this.keeper.posted(data)).then(() => this.wake(), end);
     this.reader.onmessage = ({ data: { run, reports, madeMs, bytes } }) => {
       this.count(bytes);
       if (run === this.readerRun) this.keeper.give(reports, madeMs);
@@ -117,6 +121,8 @@ class Run {
     const back = this.keeper.goBack();
     if (back) this.tellReader({ do: "goBack", run: this.readerRun, start: back });
     await this.store();
+    const errands = this.keeper.beginPosting();
+    if (errands) this.courier.postMessage(errands);
     if (news.length > 0) {
       this.unraised += 1;
       tellOwn({ is: "news", news });
@@ -172,6 +178,7 @@ class Run {
     }
     const offer = {
       ...JSON.parse(joining.offer()),
+      byHand: this.keeper.isByHand,
       candidates: JSON.parse(this.keeper.candidates(joining)),
       pace: JSON.parse(this.keeper.pace(joining)),
     };
@@ -187,7 +194,7 @@ class Run {
     if (command.do === "consider") return (await this.consider(command.text)).offer;
     const joining = command.do === "join" && (await this.consider(command.text)).joining;
     await this.inTurn(async () => {
-      if (joining) this.keeper.join(joining, command.sameAs, command.choice);
+      if (joining) this.keeper.join(joining, command.sameAs, command.choice, command.byHand);
       else if (command.do === "show") this.told.inbox = "";
       else this.keeper.change(JSON.stringify(command));
       await this.step(true).catch(end);

@@ -1,7 +1,7 @@
-// Her organizers, and the codes that she has yet to hand to them.
+// Her organizers, and the codes that are on their way to them.
 
 import { ask } from "./connection.js";
-import { $, announce, button, choice, confirmed, fill, make } from "./dom.js";
+import { $, announce, button, choice, complain, confirmed, fill, make } from "./dom.js";
 import { computer, warnings } from "./status.js";
 import { own, personOf, words } from "./words.js";
 
@@ -22,6 +22,18 @@ function handOver(code, subject) {
       "share" in navigator && button(`share-${code}`, words.share, subject, share),
     ),
   ];
+}
+
+/** How far a code has got. `plea` asks her to carry it.
+ * @param {string} code @param {string} name @param {string} plea @param {Phone["postings"]} postings */
+function wayBack(code, name, plea, postings) {
+  const state = postings.find((it) => it.code === code)?.state;
+  const texts = {
+    waiting: words.posting(own(name)),
+    posted: words.posted(own(name)),
+    refused: `${words.notPosted} ${plea}`,
+  };
+  return [make("p", {}, state ? texts[state] : plea), ...handOver(code, own(name))];
 }
 
 /** @param {Organizer} organizer @param {Enrolment} [only] */
@@ -54,8 +66,8 @@ function identifyButton({ id, enrolments }, enrolment) {
   return button(encodeURIComponent(name.join("-")), words.identify, personOf(enrolment), identify);
 }
 
-/** @param {Organizer} organizer */
-function card(organizer) {
+/** @param {Organizer} organizer @param {Phone["postings"]} postings */
+function card(organizer, postings) {
   const { id, name, standing, superseded, left, watched } = organizer;
   const enrolments = organizer.enrolments.filter((it) => !superseded.includes(it.number));
   const blocked = standing !== "blocked";
@@ -88,7 +100,7 @@ function card(organizer) {
     ...enrolments.map(person),
     ...left.flatMap(({ person, code }) => [
       make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
-      ...handOver(code, own(name)),
+      ...wayBack(code, name, words.giveLeave, postings),
     ]),
     standing !== "left" &&
       make(
@@ -101,17 +113,19 @@ function card(organizer) {
   );
 }
 
+const byHand = $("input", "by-hand");
+byHand.onchange = () => ask({ do: "carry", by_hand: byHand.checked }).catch((it) => complain(byHand, it));
+
 /** @param {Phone} phone */
-export function showOrganizers({ status: { organizers }, replies }) {
-  fill($("ul", "organizer-list"), organizers.map(card));
+export function showOrganizers({ status: { organizers }, replies, postings, by_hand }) {
+  byHand.checked = by_hand;
+  fill(
+    $("ul", "organizer-list"),
+    organizers.map((it) => card(it, postings)),
+  );
   /** @param {string} name @param {string} code */
   const reply = (name, code) =>
-    make(
-      "li",
-      { className: "card stack" },
-      make("p", {}, words.giveReply(own(name))),
-      ...handOver(code, own(name)),
-    );
+    make("li", { className: "card stack" }, ...wayBack(code, name, words.giveReply(own(name)), postings));
   const due = organizers.flatMap(({ name, enrolments, superseded }) =>
     enrolments
       .filter((it) => replies[it.number] && !superseded.includes(it.number))

@@ -89,6 +89,8 @@ interface Phone {
   has_verdict: boolean;
   /** By enrolment. */
   replies: Record<number, string>;
+  postings: { code: string; state: "waiting" | "posted" | "refused" }[];
+  by_hand: boolean;
   preferences: Preferences;
 }
 
@@ -108,6 +110,7 @@ interface View {
 }
 
 interface Offer {
+  byHand: boolean;
   federation: string;
   organizer: string;
   candidates: Enrolment[];
@@ -127,7 +130,8 @@ type Command =
   | { do: "erase" }
   | { do: "changeNetwork" }
   | { do: "consider"; text: string }
-  | { do: "join"; text: string; sameAs?: number; choice?: Choice }
+  | { do: "join"; text: string; sameAs?: number; choice?: Choice; byHand?: boolean }
+  | { do: "carry"; by_hand: boolean }
   | { do: "agree"; choice: Choice }
   | { do: "watch"; organizer: number; watched: boolean }
   | { do: "block"; organizer: number; blocked: boolean }

@@ -39,7 +39,7 @@ export const en = {
   wrongClock: "This device's clock is wrong. Lantern goes by the relays' time.",
   nobody: "You have blocked or left every organizer.",
   /** @type {One} */
-  waiting: (name) => `Not yet enrolled: ${name} has not accepted your reply code.`,
+  waiting: (name) => `Not yet enrolled: ${name} has not confirmed this phone.`,
   /** @type {One} */
   inDoubt: (name) =>
     `It is not certain that ${name} still sends to this phone. If this lasts, ask for a new invitation.`,
@@ -100,7 +100,15 @@ export const en = {
   joinAsOther: "Join as someone else",
   notNow: "Not now",
   tryAgain: "Try again",
-  repliesTitle: "One more step",
+  repliesTitle: "Almost there",
+  byHand:
+    "I will carry my codes to the organizer myself. Otherwise relays see that this phone joined or left someone, though not whom.",
+  /** @type {One} */
+  posting: (name) => `This code is being sent to ${name}. Keep the app open and online.`,
+  /** @type {One} */
+  posted: (name) =>
+    `Sent. ${name} gets it within about a minute, if her computer is on. You need this code only if she asks for it, or has not had it in a week.`,
+  notPosted: "The code could not be sent.",
   /** @type {One} */
   giveReply: (name) => `Give this reply code to ${name}. Alerts come once it is accepted.`,
   copy: "Copy",
@@ -184,7 +192,8 @@ export const en = {
   /** @type {One} */
   leaveTitle: (name) => `Leave ${name}?`,
   leaveText: "No more of these alerts will come. To come back, you need a new invitation.",
-  left: "You have left. Give the organizer this code to be taken off the list.",
+  left: "You have left.",
+  giveLeave: "Give the organizer this code to be taken off the list.",
 
   settings: "Settings",
   quietHint: "Quiet and muted alerts go to the inbox without a notification. Urgent ones always notify.",

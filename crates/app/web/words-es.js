@@ -36,7 +36,7 @@ export const es = {
   damaged: "Parte de lo guardado se dañó. Pregunte a sus organizaciones por las alertas anteriores.",
   wrongClock: "El reloj de este dispositivo está mal. Lantern usa la hora de los servidores.",
   nobody: "Ha bloqueado o dejado todas las organizaciones.",
-  waiting: (name) => `Inscripción pendiente: ${name} aún no ha aceptado su código de respuesta.`,
+  waiting: (name) => `Inscripción pendiente: ${name} aún no ha confirmado este teléfono.`,
   inDoubt: (name) =>
     `No es seguro que ${name} siga enviando a este teléfono. Si esto dura, pida una nueva invitación.`,
   unenrolled: (name) =>
@@ -79,7 +79,13 @@ export const es = {
   joinAsOther: "Unirme como otra persona",
   notNow: "Ahora no",
   tryAgain: "Reintentar",
-  repliesTitle: "Un paso más",
+  repliesTitle: "Casi listo",
+  byHand:
+    "Entregaré mis códigos a la organización en persona. Si no, los servidores ven que este teléfono se inscribió o se dio de baja, pero no con quién.",
+  posting: (name) => `Este código se está enviando a ${name}. Mantenga la aplicación abierta y con conexión.`,
+  posted: (name) =>
+    `Enviado. ${name} lo recibirá en un minuto, más o menos, si su computadora está encendida. Solo necesitará este código si se lo pide, o si no le llega en una semana.`,
+  notPosted: "No se pudo enviar el código.",
   giveReply: (name) => `Entregue este código de respuesta a ${name}. Las alertas llegarán cuando lo acepte.`,
   copy: "Copiar",
   copied: "Copiado",
@@ -153,7 +159,8 @@ export const es = {
   leave: "Darse de baja",
   leaveTitle: (name) => `¿Darse de baja de ${name}?`,
   leaveText: "No llegarán más de estas alertas. Para volver, necesitará una nueva invitación.",
-  left: "Se dio de baja. Entregue este código a la organización para salir de la lista.",
+  left: "Se dio de baja.",
+  giveLeave: "Entregue este código a la organización para salir de la lista.",
 
   settings: "Ajustes",
   quietHint: "Las alertas silenciadas llegan a la bandeja sin notificación. Las urgentes siempre avisan.",

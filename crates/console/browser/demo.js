@@ -63,8 +63,18 @@ export async function startDemo() {
         .split("\n")
         .map(Number),
     /** A new phone's reply code. @param {string} phone @param {string} invitation */
-    join: (phone, invitation) =>
-      lantern("member", "join", "--dir", phone, "--federation", "directories", "--someone-else", invitation),
+    join: (phone, invitation, way = "--by-hand") =>
+      lantern(
+        "member",
+        "join",
+        "--dir",
+        phone,
+        "--federation",
+        "directories",
+        "--someone-else",
+        way,
+        invitation,
+      ),
     /** Runs a phone that has joined, until the demo stops. @param {string} phone */
     run: (phone) =>
       phones.push(spawn(LANTERN, ["member", "run", "--dir", phone], { cwd: root, stdio: "ignore" })),

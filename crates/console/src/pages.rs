@@ -37,7 +37,8 @@ pub fn routes() -> Router {
         "text/css": "console.css";
         "image/svg+xml": "icon.svg";
         "text/javascript": "api.js", "audience.js", "decide.js", "departures.js", "deputies.js",
-            "dom.js", "drafts.js", "enrol.js", "import-report.js", "import.js", "main.js",
+            "dom.js", "drafts.js", "enrol.js", "import-report.js", "import.js", "joined.js",
+            "main.js",
             "merge.js", "mix.js", "people.js", "person-conflict.js", "person.js", "review.js",
             "send-conflict.js", "send-form.js", "send-preview.js", "send-values.js", "send.js",
             "sent.js", "settings.js", "status.js", "texts.js", "time.js", "values.js",

@@ -66,9 +66,9 @@ async function show(invited) {
         "For alerts from ",
         own(organizer?.name ?? ""),
         invitation.startsWith("http")
-          ? ", scan this with your phone's camera"
+          ? ", scan this with your phone's camera, and press Join"
           : ", join Lantern with this code",
-        ", and hand back the reply code. It works once.",
+        ". Once you have joined, your phone tells the organizer by itself. It works once, so keep it private.",
       ),
       make("code", {}, invitation),
     ),
@@ -92,7 +92,7 @@ export async function inviteOne(listed) {
   const now = (await findPerson(listed.uid)) ?? listed;
   const { person, standing } = now;
   const text = [
-    "The old phone gets alerts until you enter the new phone's reply code. If it was stolen, cut it off first, under Edit.",
+    "The old phone gets alerts until you accept the new one, under Joined and left. If it was stolen, cut it off first, under Edit.",
     wholeList("You will then be asked about those who share it", (await sharers(now)).map(nameAndId)),
   ];
   if (
@@ -137,6 +137,13 @@ export function openReplies() {
   result.replaceChildren();
   complain(codes, "");
   $("dialog", "replies").showModal();
+}
+
+/** As if she had pasted them, so that she is told and asked the same. @param {string[]} some */
+export function enterCodes(some) {
+  openReplies();
+  codes.value = some.join("\n");
+  $("form", "replies-form").requestSubmit();
 }
 
 /**

@@ -18,6 +18,7 @@ import {
 } from "./dom.js";
 import { inviteEveryone, inviteOne, openReplies } from "./enrol.js";
 import { openImport } from "./import.js";
+import { openJoined } from "./joined.js";
 import { edit } from "./person.js";
 import { addressTo } from "./send.js";
 
@@ -136,6 +137,7 @@ export const showPeople = coalesced(filter, async () => {
 
 act($("button", "add-person"), () => edit());
 act($("button", "open-import"), openImport);
+act($("button", "open-joined"), openJoined);
 act($("button", "open-replies"), openReplies);
 act($("button", "invite-all"), () => inviteEveryone(filtered()));
 act(more, () => load(next));
@@ -145,6 +147,6 @@ filter.addEventListener("input", showPeople);
 for (const kind of ["click", "input"])
   filter.closest("section")?.addEventListener(kind, () => notice.replaceChildren());
 addEventListener("hashchange", () => notice.replaceChildren());
-for (const dialog of ["person", "import", "invitations", "replies"]) {
+for (const dialog of ["person", "import", "invitations", "joined", "replies"]) {
   $("dialog", dialog).addEventListener("close", showPeople);
 }

@@ -19,6 +19,7 @@ const REMEDIES = {
   expired: ["#sent", "See Sent"],
   backup_stale: ["#settings", "See backups"],
   backup_failed: ["#settings", "See backups"],
+  replies: ["#people", "See People"],
   deputies: ["#settings", "See deputies"],
 };
 const outage = $("div", "outage");

@@ -108,7 +108,10 @@ class PhoneTest(unittest.TestCase):
         phone.set_blocked(alerts[0].organizer, False)
         self.receive(phone, Reads.WHOLE(), "Sorry.", "--corrects", f"{alerts[0].id:016x}")
         self.assertEqual([entry.lacks_original for entry in phone.inbox()], [True, False])
-        self.organizer("accept", phone.leave(alerts[0].organizer, None)[0].code)
+        code = phone.leave(alerts[0].organizer, None)[0].code
+        phone.post()
+        self.assertIn((code, "POSTED"), [(it.code, it.state.name) for it in phone.postings()])
+        self.organizer("accept", code)
         self.assertEqual(phone.status().organizers[0].standing, Standing.LEFT)
 
         phone.join(self.organizer("invite", "quinn"))

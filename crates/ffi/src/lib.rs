@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lantern_notification::MemberKey;
 use lantern_phone::{self as phone, Choice, EnrolmentStatus, Member, Options, Who};
 use lantern_protocol::{Directories, OrganizerId, SignedDirectory, fresh};
-use types::{Event, InboxEntry, Left, Preferences, Reads, Status};
+use types::{Event, InboxEntry, Left, Posting, Preferences, Reads, Status};
 
 uniffi::setup_scaffolding!();
 
@@ -62,7 +62,7 @@ impl Phone {
         Ok(self.load()?.add_directories(&parse(directories)?)?)
     }
 
-    /// Takes an invitation, and returns the reply code to hand back to the organizer. It lifts any
+    /// Takes an invitation, and returns the reply code, which `post` or a run sends. It lifts any
     /// block on her. If there are `candidates`, it is refused without `who`.
     #[uniffi::method(default(who = None))]
     pub fn join(&self, invitation: String, who: Option<Who>) -> Result<String, PhoneError> {
@@ -83,10 +83,34 @@ impl Phone {
             .identify(OrganizerId(organizer), enrolment, who)?)
     }
 
-    /// Ends one enrolment with the organizer, or all of them. Nothing shows on the network.
+    /// Ends one enrolment with the organizer, or all of them. `post` or a run sends the codes.
     pub fn leave(&self, organizer: u32, enrolment: Option<u32>) -> Result<Vec<Left>, PhoneError> {
         let left = self.load()?.leave(OrganizerId(organizer), enrolment)?;
         Ok(left.into_iter().map(Into::into).collect())
+    }
+
+    /// Posts the codes that are due, and blocks until relays have answered. A run does so by itself.
+    pub fn post(&self) -> Result<(), PhoneError> {
+        Ok(self.load()?.post()?)
+    }
+
+    /// How far each leave code and each unconfirmed reply has got. One that is not here goes by hand.
+    pub fn postings(&self) -> Result<Vec<Posting>, PhoneError> {
+        Ok(self
+            .load()?
+            .postings()
+            .into_iter()
+            .map(Into::into)
+            .collect())
+    }
+
+    /// While this is set no code is posted, and the member carries each to her organizer.
+    pub fn set_by_hand(&self, by_hand: bool) -> Result<(), PhoneError> {
+        Ok(self.load()?.set_by_hand(by_hand)?)
+    }
+
+    pub fn is_by_hand(&self) -> Result<bool, PhoneError> {
+        Ok(self.load()?.is_by_hand())
     }
 
     /// Erases these alerts and those that they correct, and returns how many went.

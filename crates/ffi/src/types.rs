@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lantern_phone::{
     self as phone, Choice, EnrolmentState, EnrolmentStatus, Kind, Light, LightTerms, Options,
-    OrganizerState as Standing, Pace, PaceStatus, Who,
+    OrganizerState as Standing, Pace, PaceStatus, PostingState, Who,
 };
 
 #[uniffi::remote(Enum)]
@@ -79,6 +79,31 @@ pub struct PaceStatus {
     pub now: Pace,
     pub next: Option<Pace>,
     pub question: Option<Pace>,
+}
+
+#[uniffi::remote(Enum)]
+pub enum PostingState {
+    Waiting,
+    Posted,
+    Refused,
+}
+
+/// How far a reply code or leave code has got.
+#[derive(uniffi::Record)]
+pub struct Posting {
+    pub organizer: u32,
+    pub code: String,
+    pub state: PostingState,
+}
+
+impl From<lantern_phone::Posting> for Posting {
+    fn from(it: lantern_phone::Posting) -> Self {
+        Self {
+            organizer: it.organizer.0,
+            code: it.code,
+            state: it.state,
+        }
+    }
 }
 
 /// An enrolment that the member has ended, with the code that marks her as opted out.

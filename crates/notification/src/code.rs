@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::sync::LazyLock;
 
 use data_encoding::{BASE32_NOPAD, BASE64URL_NOPAD, Encoding};
+use lantern_protocol::PublicKey;
 use serde::de::DeserializeOwned;
 
 use crate::code_body::{VERSION, WITH_PERSON, body, body_of_version};
@@ -77,8 +78,12 @@ fn read(prefix: &str, rest: &str) -> Result<Code, Error> {
             _ => parse(fields).map(Code::Leave),
         },
         Some((&WITH_PERSON, fields)) if prefix == INVITATION_PREFIX => {
-            let (terms, person): (Invitation, _) = parse(fields)?;
-            Ok(Code::Invitation(terms.for_person(person)))
+            let ((terms, person), rest): ((Invitation, _), _) =
+                postcard::take_from_bytes(fields).or(Err(Error::DamagedCode))?;
+            Ok(Code::Invitation(match rest {
+                [] => terms.for_person(person),
+                key => terms.for_person(person).with_device(PublicKey(parse(key)?)),
+            }))
         }
         Some((&version, _)) => Err(Error::UnknownVersion(version)),
         None => Err(Error::DamagedCode),
@@ -123,7 +128,11 @@ fn only(prefix: &'static str, text: &str) -> Result<Code, Error> {
 
 fn invitation_body(invitation: &Invitation) -> Vec<u8> {
     match invitation.person() {
-        Some(person) => body_of_version(WITH_PERSON, &(invitation, person)),
+        Some(person) => {
+            let mut body = body_of_version(WITH_PERSON, &(invitation, person));
+            body.extend(invitation.device().into_iter().flat_map(|key| key.0));
+            body
+        }
         None => body(invitation),
     }
 }

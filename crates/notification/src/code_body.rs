@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 pub(crate) const VERSION: u8 = 1;
-/// Of an invitation whose terms are followed by the person's id.
+/// Of an invitation whose terms are followed by the person's id, and then any key for replies.
 pub(crate) const WITH_PERSON: u8 = 2;
 
 pub(crate) fn body(code: &impl Serialize) -> Vec<u8> {

@@ -1,4 +1,4 @@
-//! Enrolment: two short codes, passed by hand, that leave both sides with one [`Pair`].
+//! Enrolment: two short codes that leave both sides with one [`Pair`].
 //!
 //! Each side contributes a one-time X25519 key and then erases it, so neither the codes nor any
 //! long-term key gives the chain back. Whoever sees an invitation before it is answered can answer
@@ -7,7 +7,7 @@
 use std::fmt;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use lantern_protocol::OrganizerId;
+use lantern_protocol::{OrganizerId, PublicKey};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub struct Invitation {
     one_time: [u8; 32],
     #[serde(skip)]
     person: Option<PersonId>,
+    #[serde(skip)]
+    device: Option<PublicKey>,
 }
 
 /// What the organizer keeps until the reply comes. Deleting it then makes the invitation
@@ -63,6 +65,7 @@ impl InvitationSecret {
             day: Day::of_enrolment(now_ms),
             one_time: public_key(&one_time),
             person: None,
+            device: None,
         };
         Self {
             invitation,
@@ -105,10 +108,25 @@ impl Invitation {
         self.person
     }
 
+    /// The same invitation for a person, with the key to which her reply is to be sealed.
+    pub fn with_device(&self, device: PublicKey) -> Self {
+        let device = Some(device);
+        Self { device, ..*self }
+    }
+
+    /// The key of the device that printed it, which may be newer than a phone's directory.
+    pub fn device(&self) -> Option<PublicKey> {
+        self.device
+    }
+
     /// The terms alone, which are the same in every printing.
     pub fn terms(&self) -> Self {
-        let person = None;
-        Self { person, ..*self }
+        let (person, device) = (None, None);
+        Self {
+            person,
+            device,
+            ..*self
+        }
     }
 
     pub fn organizer(&self) -> OrganizerId {

@@ -5,8 +5,8 @@
 //! so it cannot undo a later one, and the organizer can check it after erasing past days' keys or
 //! changing her device.
 
-use curve25519_dalek::Scalar;
 use curve25519_dalek::scalar::clamp_integer;
+use curve25519_dalek::{MontgomeryPoint, Scalar};
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,13 @@ impl Leave {
     /// The [`Pair::member`] of the pairs to [`verify`](Self::verify) it with.
     pub fn member(&self) -> [u8; 32] {
         VerifyingKey::from_bytes(&self.signer).map_or([0; 32], |it| it.to_montgomery().0)
+    }
+
+    /// A quick test of whether codes name this member. It verifies nothing.
+    pub fn signed_by(member: &[u8; 32]) -> impl Fn(&Self) -> bool + use<> {
+        let signer = |sign| Some(MontgomeryPoint(*member).to_edwards(sign)?.compress().0);
+        let signers = [0, 1].map(signer);
+        move |leave| signers.contains(&Some(leave.signer))
     }
 
     /// Whether the member of `pair` made this code, for that enrolment.

@@ -29,6 +29,7 @@ mod options;
 #[cfg(unix)]
 mod phone;
 mod pool;
+mod postbag;
 mod reader;
 mod report;
 mod rows;
@@ -61,5 +62,6 @@ pub use options::{Light, Options, Reads};
 #[cfg(unix)]
 pub use phone::Phone;
 pub use pool::Pool;
+pub use postbag::{Attempt, Posting, PostingState};
 pub use simulated::SimulatedPhone;
 pub use transport::{Connection, Head, Network, Piece, Request, Source};

@@ -21,9 +21,10 @@ use crate::keeper::{
     Status, Who,
 };
 use crate::lookup::Lookup;
-use crate::net::{Control, EventLoop, Sockets, look_up};
+use crate::net::{Control, Courier, EventLoop, Sockets, look_up, post};
 use crate::options::{Options, Reads};
 use crate::pool::Pool;
+use crate::postbag::{Attempt, Posting};
 use crate::reader::{Reader, Resources};
 use crate::report::{Report, Start};
 use crate::store::{RunLock, Store};
@@ -95,7 +96,7 @@ impl Phone {
         lookup.map(|it| look_up(it, app, &control)).transpose()
     }
 
-    /// Takes an invitation, and lifts any block on its organizer. Nothing is sent to a relay. If there
+    /// Takes an invitation, and lifts any block on its organizer. The reply waits for [`Phone::post`] or a run. If there
     /// are [`Phone::candidates`], it fails with [`Error::WhoIsIt`]: ask, and call [`Phone::join_as`].
     pub fn join(&mut self, invitation: &Invitation) -> Result<Joined, Error> {
         self.join_as(invitation, None)
@@ -125,10 +126,42 @@ impl Phone {
         self.change(|state| state.member.identify(organizer, enrolment, who))
     }
 
-    /// Ends one enrolment with the organizer, or all of them, and erases their secrets. Nothing shows
-    /// on the network: she learns of it only if the member hands her the codes.
+    /// Ends one enrolment with the organizer, or all of them, and erases their secrets. The codes
+    /// wait for [`Phone::post`] or a run.
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        self.change(|state| state.member.leave(organizer, only))
+        self.change(|state| state.leave(organizer, only))
+    }
+
+    /// Posts the codes that are due, through the phone's proxy, and blocks until relays have answered.
+    /// A run does the same by itself.
+    pub fn post(&mut self) -> Result<(), Error> {
+        let control = Control::default();
+        let attempts = self.update(false, |state| {
+            control.set_proxy(proxy(&state.preferences)?);
+            Ok(due_posts(state))
+        })?;
+        let attempts = post(attempts, &control);
+        self.update(false, |state| {
+            state.finish_posting(attempts, Moment::now());
+            Ok(())
+        })
+    }
+
+    /// How far each leave code and each unconfirmed reply has got.
+    pub fn postings(&self) -> Vec<Posting> {
+        self.state.postings()
+    }
+
+    /// While this is set no code is posted, and the member carries each to her organizer.
+    pub fn set_by_hand(&mut self, by_hand: bool) -> Result<(), Error> {
+        self.change(|state| {
+            state.postbag.set_by_hand(by_hand);
+            Ok(())
+        })
+    }
+
+    pub fn is_by_hand(&self) -> bool {
+        self.state.postbag.is_by_hand()
     }
 
     /// Alerts from a blocked organizer are skipped for good. She cannot tell.
@@ -222,6 +255,7 @@ impl Phone {
         })?;
         let ((sender, reports), (teller, mut heard, listener)) = (handover(), telling());
         let (go_back, starts) = mpsc::channel();
+        let mut courier = Courier::default();
         thread::scope(|scope| {
             let _stop = StopOnDrop(control);
             let read = move || read((start, starts), options, control, (events, sockets), sender);
@@ -229,7 +263,7 @@ impl Phone {
                 let _stop = StopOnDrop(control);
                 self.keep(
                     (reports, go_back),
-                    control,
+                    (control, &mut courier),
                     lock.as_ref(),
                     (teller, &mut heard),
                 )
@@ -242,13 +276,13 @@ impl Phone {
             Ok::<_, Error>(reader.join().unwrap_or_else(|panic| resume_unwind(panic))?)
         })?;
         heard.strike_from(&mut self.state.announcements);
-        self.end_run()
+        self.end_run(courier.wait())
     }
 
     fn keep(
         &mut self,
         (reports, go_back): (ReportReceiver, Sender<Start>),
-        control: &Control,
+        (control, courier): (&Control, &mut Courier),
         lock: Option<&RunLock>,
         (teller, heard): (Teller, &mut Heard),
     ) -> Result<(), Error> {
@@ -274,7 +308,7 @@ impl Phone {
             let level = batch.iter().find(|it| matches!(it, (Report::Level, _)));
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
             heard.strike_from(&mut self.state.announcements);
-            let mut events = self.apply(batch, control)?;
+            let mut events = self.apply(batch, control, courier)?;
             if let Some(start) = self.state.go_back(Moment::now()) {
                 // The reader goes away only after the run is stopped.
                 _ = go_back.send(start);
@@ -288,10 +322,19 @@ impl Phone {
         }
     }
 
-    fn apply(&mut self, batch: Vec<Stamped>, control: &Control) -> Result<Vec<Event>, Error> {
+    fn apply(
+        &mut self,
+        batch: Vec<Stamped>,
+        control: &Control,
+        courier: &mut Courier,
+    ) -> Result<Vec<Event>, Error> {
         self.update(true, |state| {
             control.set_proxy(proxy(&state.preferences)?);
             control.offer_directories(&state.directories);
+            if let Some(over) = courier.collect() {
+                state.finish_posting(over, Moment::now());
+                courier.send(due_posts(state), control);
+            }
             let mut events = Vec::new();
             state.heed_choices();
             state.announce(Moment::now(), &mut events);
@@ -303,11 +346,12 @@ impl Phone {
         })
     }
 
-    fn end_run(&mut self) -> Result<(), Error> {
+    fn end_run(&mut self, posted: Vec<Attempt>) -> Result<(), Error> {
         if let Some(store) = self.store.as_ref().filter(|_| self.state.has_lookback()) {
             store.save_lookback(&self.state.window);
         }
         self.update(true, |state| {
+            state.finish_posting(posted, Moment::now());
             state.end_run();
             Ok(())
         })?;
@@ -346,6 +390,10 @@ impl Phone {
             None => change(&mut self.state),
         }
     }
+}
+
+fn due_posts(state: &mut State) -> Vec<Attempt> {
+    state.begin_posting(|_| true, Moment::now(), &mut lantern_protocol::fresh::rng())
 }
 
 fn proxy(preferences: &Preferences) -> Result<Option<Proxy>, Error> {

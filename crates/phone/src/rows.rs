@@ -36,6 +36,7 @@ const NEEDED_FORMAT: Key = (11, 1);
 pub(crate) const CONSENT: Key = (12, 0);
 const WATCHED: Key = (12, 1);
 const ABSENCES: Key = (12, 2);
+const POSTBAG: Key = (13, 0);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -75,6 +76,7 @@ impl Rows {
             (CONSENT, encode(&state.consent)),
             (WATCHED, encode(&state.watched)),
             (ABSENCES, encode(&state.absences)),
+            (POSTBAG, encode(&state.postbag)),
         ]);
         rows.seal(generation);
         rows
@@ -127,6 +129,7 @@ impl Rows {
         state.preferences = preferences;
         state.consent = self.get(CONSENT).unwrap_or_default();
         state.watched = self.get(WATCHED).unwrap_or_default();
+        state.postbag = self.get(POSTBAG).unwrap_or_default();
         state.absences = self.get(ABSENCES).unwrap_or_default();
         state.record.told_before = self.get(TOLD).unwrap_or_default();
         state.record.unsearched = self.get(UNSEARCHED).flatten();

@@ -9,6 +9,7 @@ pub mod http;
 mod import;
 mod logins;
 mod people;
+mod replies;
 pub(crate) mod salvage;
 mod setup;
 mod tries;
@@ -24,13 +25,16 @@ use lantern_protocol::Directories;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::links::drops::{Drops, Marks};
 use crate::links::{self, Links};
 use crate::profile::{BackupMark, Credential, Login};
-use crate::store::Store;
+use crate::store::{Store, unless_damaged};
 use crate::worker::{self, Job, Queues, Worker};
 use crate::{Error, Lock, Options, Refusal, Status, device, threads};
 pub use export::EXPORT_HEADINGS;
 pub use import::Import;
+use replies::Collector;
+pub use replies::Replies;
 pub use setup::Restored;
 
 /// Clones share one agent, which stops when the last is dropped. Its methods run on any runtime.
@@ -118,7 +122,10 @@ impl Agent {
         let deputy = unlocking::identify(&store, lock)?;
         let _no_room = store.drop_stray_slots(lock);
         let (proxy, stamps) = (profile.route.proxy()?, store.begin_stamps()?);
-        let (links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
+        let marks: Marks = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
+        let (drops, fetched) = Drops::new(identity.public_key(), proxy.clone(), marks.clone());
+        let (mut links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
+        links.drops = options.fetches_drops.then_some(drops);
         let may_dial = profile.knows_route(options.route.as_ref());
         links.shared().may_dial.store(may_dial, Ordering::Relaxed);
         let shared = (
@@ -156,6 +163,7 @@ impl Agent {
         agent.unlocker.deputy.lock().clone_from(&deputy);
         let (requeue, requeued) = job(|it| it.begin().map(|()| it.note_unlock(deputy)));
         let _queued = agent.queues.prompt.try_send(requeue);
+        threads::worker().spawn(Collector(agent.queues.long.downgrade()).run(fetched, marks));
         let links = tokio::spawn(links.run(stop));
         threads::worker().spawn(async move {
             worker.run(queues, notices, links).await;

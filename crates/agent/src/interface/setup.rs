@@ -7,7 +7,9 @@ use lantern_protocol::{Directories, Identity, OrganizerId};
 
 use super::Agent;
 use crate::cohorts::Cohort;
-use crate::device::{directories, identity, profile, save_directories_from, save_identity};
+use crate::device::{
+    directories, identity, profile, replace_identity, save_directories_from, save_identity,
+};
 use crate::outbox::Outbox;
 use crate::outbox::inherited::Inherited;
 use crate::profile::{BackupMark, Profile, Route, Unreviewed};
@@ -95,7 +97,7 @@ impl Agent {
                 let mut inherited = Inherited::load(store)?;
                 inherited.share(&Outbox::load(store, now_ms())?.open.numbers);
                 store.put(0, &inherited)?;
-                save_identity(store, identity)?;
+                replace_identity(store, identity)?;
             }
             let entry = |id| directories.iter().rev().find_map(|it| it.organizer(id));
             Ok(Restored {

@@ -3,6 +3,7 @@
 //!
 //! This half runs on its own threads and never waits for the worker.
 
+pub mod drops;
 mod lease;
 mod link;
 mod peers;
@@ -24,6 +25,7 @@ use tokio::time::{Duration, Instant, sleep_until};
 
 use crate::store::Stamps;
 use crate::{Error, now_ms};
+use drops::Drops;
 use lease::Leases;
 pub use lease::create;
 use link::LinkEvent;
@@ -39,6 +41,7 @@ const MAKING_PAUSE: Duration = Duration::from_millis(2);
 pub struct Links {
     core: lantern_sending::Links,
     peers: Peers,
+    pub drops: Option<Drops>,
     leases: Leases,
     stamper: Stamper,
     worker: mpsc::Sender<Notice>,
@@ -68,6 +71,7 @@ impl Links {
                 now(started),
             ),
             peers: Peers::new(identity, proxy),
+            drops: None,
             leases,
             stamper: Stamper::new(stamps),
             worker,
@@ -120,6 +124,7 @@ impl Links {
         let directories = self.core.directories();
         if self.core.shared().may_dial.load(Ordering::Relaxed) {
             (self.peers).dial(directories, directories.at_time(now_ms()).version);
+            (self.drops.iter_mut()).for_each(|it| it.follow(directories.at_time(now_ms())));
         }
         self.stamper.tick(&self.peers);
     }

@@ -12,6 +12,10 @@ use crate::store::{Row, Table};
 /// The start of a member's key.
 type Phone = [u8; 8];
 
+/// Is "cut off" when the store has gone back or has a new key. Slips from before then may have been
+/// answered already, or be known to whoever had the old one. No member can have this key.
+pub const ANY_PHONE: [u8; 32] = [0; 32];
+
 /// Invitations and cut-offs in the order of their making, from the oldest unanswered invitation on.
 #[derive(Default, Serialize, Deserialize)]
 pub struct CutOffs(Vec<Spell>);

@@ -6,8 +6,10 @@ use lantern_notification::Notice;
 use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
+use super::code_log::CodeLog;
 use super::cut_offs::{CutOffs, LeaveCheck};
 use super::field_index::Values;
+use super::held_replies::HeldReplies;
 use super::index::Roster;
 use super::names::{group_key, id_key};
 use super::opt_outs;
@@ -35,6 +37,9 @@ pub struct Edit<'a> {
     cut_offs: Option<CutOffs>,
     /// `None` is erased.
     pub(super) leave_checks: BTreeMap<u32, Option<LeaveCheck>>,
+    /// These two are read when they are first to be changed.
+    pub(super) code_log: Option<CodeLog>,
+    pub(super) held: BTreeMap<u32, HeldReplies>,
     /// Of groups that are new to the roster.
     spellings: HashMap<String, String>,
     pub(super) changes: Changes,
@@ -72,6 +77,8 @@ impl<'a> Edit<'a> {
             roles: None,
             cut_offs: None,
             leave_checks: BTreeMap::new(),
+            code_log: None,
+            held: BTreeMap::new(),
             spellings: HashMap::new(),
             changes: Changes::default(),
         }
@@ -393,6 +400,13 @@ impl<'a> Edit<'a> {
                 None => store.delete::<LeaveCheck>(number..=number),
             })?;
             (self.cut_offs.iter()).try_for_each(|it| store.put(0, it))?;
+            (self.code_log.iter()).try_for_each(|it| store.put(0, it))?;
+            (self.held.iter()).try_for_each(|(number, it)| it.save(store, *number))?;
+            for (&number, (_, after)) in &self.entries {
+                if !matches!(after, Entry::Present(_)) {
+                    HeldReplies::default().save(store, number)?;
+                }
+            }
             store.put(0, summary)?;
             self.roles.iter().try_for_each(|it| store.put(0, it))?;
             for (number, ids) in &self.former_ids {

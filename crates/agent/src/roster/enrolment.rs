@@ -3,9 +3,9 @@
 use std::ops::ControlFlow;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{Code, InvitationSecret, Leave, Notice, Reply};
-use lantern_protocol::OrganizerId;
+use lantern_notification::{InvitationSecret, Leave, Notice, Reply};
 use lantern_protocol::fresh;
+use lantern_protocol::{OrganizerId, PublicKey};
 
 use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
@@ -20,6 +20,7 @@ use crate::store::Store;
 pub struct Inviter {
     pub organizer: OrganizerId,
     pub federation: [u8; 32],
+    pub device: PublicKey,
     pub now_ms: u64,
 }
 
@@ -69,7 +70,8 @@ impl Edit<'_> {
             .invitation
             .get_or_insert_with(fresh)
             .invitation()
-            .for_person(person);
+            .for_person(person)
+            .with_device(by.device);
         let (invitation, Named { id, name }) = (invitation.to_string(), record.person.named());
         let shares_phone_with = match record.pair.as_ref().map(|pair| *pair.member()) {
             Some(member) => self.roster.others_on(self.store, &member, number)?,
@@ -97,20 +99,7 @@ impl Edit<'_> {
     }
 
     /// A new pair keeps no key from below `floors`.
-    pub fn take_code(
-        &mut self,
-        code: &Code,
-        device: &SigningKey,
-        floors: &Floors,
-    ) -> Result<Taken, Error> {
-        match code {
-            Code::Reply(reply) => self.take_reply(reply, device, floors),
-            Code::Leave(leave) => self.take_leave(leave),
-            Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
-        }
-    }
-
-    fn take_reply(
+    pub(super) fn take_reply(
         &mut self,
         reply: &Reply,
         device: &SigningKey,
@@ -174,7 +163,8 @@ impl Edit<'_> {
         ))
     }
 
-    fn take_leave(&mut self, leave: &Leave) -> Result<Taken, Error> {
+    /// Those whose enrolment the code ends.
+    pub(super) fn leavers(&mut self, leave: &Leave) -> Result<Vec<u32>, Error> {
         let (member, mut leavers) = (leave.member(), Vec::new());
         for number in self.on_phone(&member)? {
             let pair = self.record(number)?.pair.as_ref();
@@ -190,17 +180,7 @@ impl Edit<'_> {
             leavers.extend((is_kept && check.is_some_and(is_hers)).then_some(number));
             ControlFlow::Continue(())
         })?;
-        let mut people = Vec::new();
-        for number in leavers {
-            people.push(self.record(number)?.person.named());
-            self.opt_out(number, true)?;
-        }
-        Ok(match people.is_empty() {
-            true => rejected(
-                "it is nobody's present enrolment: it was taken before, its reply code was never entered, or its owner has been removed or has another phone",
-            ),
-            false => Taken::Other(ReplyOutcome::OptedOut { people }),
-        })
+        Ok(leavers)
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Roster {
     /// What drafts may still call by an earlier name.
     pub renamings: Renamings,
     invitations: HashMap<u64, u32>,
+    /// The invitation that each person last answered.
+    pub(super) answered: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
     former_phones: BTreeMap<u32, Channel>,
@@ -73,6 +75,7 @@ impl Roster {
             roles: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             renamings: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             invitations: HashMap::new(),
+            answered: HashMap::new(),
             phones: BTreeSet::new(),
             former_phones: BTreeMap::new(),
             summary: Summary::default(),
@@ -356,6 +359,7 @@ impl Roster {
             *self.fields.entry(field.clone()).or_default() += 1;
         }
         self.values.index(&self.roles, number, &record.person);
+        self.answered.extend(record.answered.map(|id| (id, number)));
         self.invitations
             .extend(record.invitation.iter().map(|secret| (secret.id(), number)));
     }
@@ -371,6 +375,7 @@ impl Roster {
             None => {
                 self.values.unindex(&self.roles, number, None);
                 (self.groups).retain(|_, (_, people)| !people.remove(number) || !people.is_empty());
+                self.answered.retain(|_, person| *person != number);
                 self.invitations.retain(|_, invitee| *invitee != number);
                 self.phones.retain(|(_, owner)| *owner != number);
             }
@@ -394,6 +399,7 @@ impl Roster {
         if let Some(pair) = &record.pair {
             self.phones.remove(&(prefix(pair.member()), number));
         }
+        record.answered.and_then(|id| self.answered.remove(&id));
         if let Some(secret) = &record.invitation {
             self.invitations.remove(&secret.id());
         }

@@ -4,12 +4,14 @@
 //! know her by a uid that is made from it. Her id is only a label, which can change or pass on.
 
 pub mod choices;
+mod code_log;
 mod cut_offs;
 pub mod departures;
 mod edit;
 mod enrolment;
 mod field_index;
 pub mod headings;
+pub mod held_replies;
 pub mod import;
 mod index;
 mod listing;
@@ -18,6 +20,7 @@ pub mod names;
 mod notices;
 mod opt_outs;
 pub mod person;
+mod posted;
 mod ratchet;
 pub mod renamings;
 pub mod roles;
@@ -29,8 +32,10 @@ pub mod uid;
 pub mod upsert;
 pub mod values;
 
+pub use code_log::{Happened, Movement};
 pub use edit::{Changes, Edit};
 pub use enrolment::{Inviter, rejected};
 pub use index::Roster;
 pub use notices::mark_key;
+pub use posted::{Desk, doubt_stored_slips};
 pub use ratchet::{Ratchet, TooSoon};

@@ -41,6 +41,7 @@ pub enum Concern {
     BackupStale,
     BackupFailed,
     Deputies,
+    Replies,
 }
 
 impl Concern {

@@ -75,6 +75,10 @@ pub(crate) enum Table {
     Told = 52,
     Ratchet = 53,
     Keyholders = 70,
+    FormerKeys = 80,
+    DropMarks = 81,
+    CodeLog = 82,
+    HeldReplies = 83,
 }
 
 impl Table {
@@ -92,6 +96,9 @@ impl Table {
             Self::Series => "a series of corrections",
             Self::Ratchet => "the time of the keys",
             Self::Keyholders => "the list of deputies",
+            Self::FormerKeys => "the keys of earlier devices",
+            Self::DropMarks | Self::CodeLog => "the list of codes that have come",
+            Self::HeldReplies => "a reply that waits for a decision",
             Self::Import => "an import",
             Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
             Self::Roles => "the roles of columns",

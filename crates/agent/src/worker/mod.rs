@@ -17,6 +17,7 @@ mod listing;
 mod marks;
 mod people;
 mod permission;
+mod posted;
 mod preview;
 mod prints;
 mod progress;

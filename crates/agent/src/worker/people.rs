@@ -79,6 +79,9 @@ impl Worker {
     ) -> Result<T, Error> {
         self.advance_serials();
         let mut edit = Edit::new(&mut self.roster, &self.store);
+        if self.profile.unreviewed.is_some() {
+            edit.doubt_slips()?;
+        }
         let outcome = change(&mut edit)?;
         let changes = edit.commit()?;
         self.attempt(|worker| worker.roster_changed(&changes));
@@ -177,6 +180,7 @@ impl Worker {
         let inviter = Inviter {
             organizer,
             federation: self.listing.directories.latest().federation.0,
+            device: self.listing.key,
             now_ms: self.clock.now_ms(),
         };
         let mut invited: Vec<Invited> = self
@@ -188,7 +192,7 @@ impl Worker {
     }
 
     pub fn take_codes(&mut self, codes: Vec<Found>) -> Result<Vec<Answered>, Error> {
-        let (device, floors) = (self.listing.device.clone(), self.ratchet.floors.clone());
+        let desk = self.desk();
         let is_reply = |it: &Found| matches!(it.code, Ok(lantern_notification::Code::Reply(_)));
         if codes.iter().any(is_reply) {
             self.check_reviewed()?;
@@ -198,7 +202,7 @@ impl Worker {
         }
         let taken: Vec<_> = self.edit(|edit| {
             let take = |found: &Found| match &found.code {
-                Ok(code) => edit.take_code(code, &device, &floors),
+                Ok(code) => edit.take_code(code, &desk),
                 Err(error) => Ok(roster::rejected(error)),
             };
             codes.iter().map(take).collect()

@@ -56,7 +56,11 @@ impl Worker {
             device: self.listing.key,
             offering: organizer.is_some() && traffic.is_offering(self.clock.wall_ms()),
             problems,
-            warnings: self.warnings(&traffic),
+            warnings: self
+                .warnings(&traffic)
+                .into_iter()
+                .chain(self.held_replies())
+                .collect(),
             needs_review: self.profile.unreviewed.is_some(),
             proxy: self.profile.route.proxy()?.map(|it| it.to_string()),
             organizer,

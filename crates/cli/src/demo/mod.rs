@@ -163,6 +163,7 @@ impl Demo<'_> {
         let federation = self.cluster.directories_dir();
         let join = [
             "join",
+            "--by-hand",
             "--federation",
             &federation.to_string_lossy(),
             &invitation,

@@ -4,6 +4,7 @@ mod pace;
 mod run;
 mod set;
 mod show;
+mod way_back;
 mod who;
 
 use std::io;
@@ -20,6 +21,7 @@ use serde_json::{Value, json};
 use crate::terminal::answer;
 use run::{NOT_CURRENT, Run};
 use set::Set;
+use way_back::WayBack;
 use who::Answer;
 
 #[derive(clap::Args)]
@@ -41,7 +43,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Take an organizer's invitation, and print the reply code to give back to her.
+    /// Take an organizer's invitation, post the reply to her, and print its code.
     Join {
         /// The federation's `directories` folder. Needed the first time, unless the invitation is a link.
         #[arg(long)]
@@ -54,6 +56,8 @@ enum Command {
         /// At the light pace, read every channel. That trusts nobody, and takes far more data.
         #[arg(long)]
         whole_reads: bool,
+        #[command(flatten)]
+        way: WayBack,
     },
     /// Say whom an enrolment is for, if you were never asked or answered wrongly.
     #[command(mut_group("Answer", |group| group.required(true)))]
@@ -82,12 +86,14 @@ enum Command {
     Block { organizer: OrganizerId },
     /// Show an organizer's alerts again from now on.
     Unblock { organizer: OrganizerId },
-    /// Leave an organizer, and print the code with which she marks you as opted out.
+    /// Leave an organizer, post the code that marks you as opted out, and print it.
     Leave {
         organizer: OrganizerId,
         /// Only this one of the people who share the phone, by the number that `status` gives.
         #[arg(long, value_name = "N")]
         enrolment: Option<u32>,
+        #[command(flatten)]
+        way: WayBack,
     },
     /// Erase alerts from this phone, by the ids that `inbox` gives.
     Delete {
@@ -115,6 +121,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             invitation,
             who,
             whole_reads,
+            way,
         } => {
             let text = invitation.join(" ");
             let invitation = text.parse().map_err(Error::Invitation)?;
@@ -124,8 +131,10 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             if whole_reads {
                 phone.agree(Choice::WholeReads)?;
             }
+            way.choose(&mut phone)?;
             let joined = phone.join_as(&invitation, who)?;
-            show::joined(out, &joined, &phone.status().pace, json)?;
+            let posted = way_back::post(&mut phone, [joined.reply.to_string()])[0];
+            show::joined(out, &joined, posted, &phone.status().pace, json)?;
         }
         Command::Identify {
             organizer,
@@ -136,10 +145,13 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         Command::Inbox if json => show::json(out, &open()?.inbox())?,
         Command::Inbox => show::inbox(out, &open()?)?,
         Command::Status => {
-            let status = open()?.status();
+            let phone = open()?;
+            let (status, postings) = (phone.status(), phone.postings());
             match json {
-                true => show::json(out, &status)?,
-                false => show::status(out, &status)?,
+                true => show::json(out, &show::with(&status, "postings", postings))?,
+                false => {
+                    show::status(out, &status).and_then(|()| show::postings(out, &postings))?
+                }
             }
             if !status.is_healthy() {
                 return Ok(NOT_CURRENT.into());
@@ -158,7 +170,14 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         Command::Leave {
             organizer,
             enrolment,
-        } => show::left(out, &open()?.leave(organizer, enrolment)?, json)?,
+            way,
+        } => {
+            let mut phone = open()?;
+            way.choose(&mut phone)?;
+            let left = phone.leave(organizer, enrolment)?;
+            let posted = way_back::post(&mut phone, left.iter().map(|it| it.code.clone()));
+            show::left(out, &left, &posted, json)?;
+        }
         Command::Delete { mut ids, all } => {
             let mut phone = open()?;
             ids.extend(phone.inbox().iter().filter(|_| all).map(|it| it.alert.id));

@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use jiff::{SignedDuration, Span, SpanRound, Unit};
 use lantern_phone::{
     EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, OrganizerState,
-    PaceStatus, Phone, Status, Trouble,
+    PaceStatus, Phone, Posting, PostingState, Status, Trouble,
 };
 use serde_json::{Value, json};
 
 use super::pace;
+use super::way_back::advice;
 use crate::terminal::{plain, quoted, time};
 
 const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got";
@@ -229,6 +230,7 @@ impl Events {
 pub fn joined(
     out: &mut impl Write,
     joined: &Joined,
+    posted: Option<PostingState>,
     pace: &PaceStatus,
     as_json: bool,
 ) -> io::Result<()> {
@@ -241,7 +243,7 @@ pub fn joined(
         let reply = reply.to_string();
         return json(
             out,
-            &json!({ "reply": reply, "repeat": repeat, "unblocked": unblocked, "pace": pace }),
+            &json!({ "reply": reply, "repeat": repeat, "unblocked": unblocked, "posting": posted, "pace": pace }),
         );
     }
     if pace.now.light.is_some() || pace.next.or(pace.question).is_some() {
@@ -250,24 +252,56 @@ pub fn joined(
     if *unblocked {
         eprintln!("You had blocked this organizer. She is now unblocked.");
     }
+    if *repeat {
+        eprintln!("This phone has taken that invitation before, and its reply is the same.");
+    }
     eprintln!(
-        "{}",
-        match repeat {
-            true => "This phone is already enrolled with that invitation. The reply code was:",
-            false => "Give this reply code to the organizer, then use `lantern member run`:",
-        }
+        "Use `lantern member run` to get your alerts. {}",
+        advice(posted)
     );
     writeln!(out, "{reply}")
 }
 
-pub fn left(out: &mut impl Write, left: &[Left], as_json: bool) -> io::Result<()> {
+pub fn left(
+    out: &mut impl Write,
+    left: &[Left],
+    posted: &[Option<PostingState>],
+    as_json: bool,
+) -> io::Result<()> {
+    let mut each = left.iter().zip(posted);
     if as_json {
-        return json(out, &left);
+        return json(
+            out,
+            &Vec::from_iter(each.map(|(it, state)| with(it, "posting", state))),
+        );
     }
-    eprintln!(
-        "You have left, and nothing was sent. To be marked as opted out, give the organizer:"
-    );
-    left.iter().try_for_each(|it| writeln!(out, "{}", it.code))
+    each.try_for_each(|(it, state)| {
+        eprintln!("You have left. {}", advice(*state));
+        writeln!(out, "{}", it.code)
+    })
+}
+
+pub fn postings(out: &mut impl Write, postings: &[Posting]) -> io::Result<()> {
+    (postings.iter()).try_for_each(|it| {
+        writeln!(
+            out,
+            "For organizer {}: {} {}",
+            it.organizer,
+            advice(Some(it.state)),
+            it.code
+        )
+    })
+}
+
+/// An object with one more field.
+pub fn with(
+    object: impl serde::Serialize,
+    name: &str,
+    value: impl serde::Serialize,
+) -> serde_json::Value {
+    let mut object = json!(object);
+    object[name] = json!(value);
+    object
 }
 
 pub fn inbox(out: &mut impl Write, phone: &Phone) -> io::Result<()> {
@@ -506,7 +540,7 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
     let (name, whom) = (plain(organizer), for_whom(&enrolment.person));
     match enrolment.state {
         EnrolmentState::Waiting => format!(
-            "NOT YET ENROLLED: {name} has not confirmed this phone. She must accept its reply code."
+            "NOT YET ENROLLED: {name} has not confirmed this phone. Its reply code must reach her, and be accepted."
         ),
         EnrolmentState::Unconfirmed => format!(
             "UNCONFIRMED: since a repair of the relays or a restore of her list, {name} has not \

@@ -7,6 +7,7 @@ mod deputies;
 mod import;
 mod passphrase;
 mod people;
+mod replies;
 mod service;
 mod setup;
 mod show;

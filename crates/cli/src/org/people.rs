@@ -72,6 +72,12 @@ pub enum Command {
     Rename(answers::Rename),
     /// Print single-use invitations. Invite someone again to replace their phone.
     Invite(Invite),
+    /// List who has joined and left lately, and the replies that wait for your decision.
+    Replies {
+        /// Turn down these waiting reply codes.
+        #[arg(long, value_name = "CODE", num_args = 1..)]
+        dismiss: Vec<String>,
+    },
     /// Enrol people from their reply codes, or opt them out from their leave codes. Fails if any is rejected.
     Accept {
         #[arg(required_unless_present = "file")]
@@ -196,6 +202,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
         }
         Command::Rename(what) => answers::rename(what, client, json)?,
         Command::Invite(args) => invite(client, args, json)?,
+        Command::Replies { dismiss } => super::replies::run(client, &dismiss, json)?,
         Command::Accept { codes, file } => return accept(client, codes, file, json),
     }
     Ok(ExitCode::SUCCESS)

@@ -89,7 +89,7 @@ impl World {
     fn enrol(&self, organizer: &str, person: &str, phone: &str) {
         let invitation = self.run(&format!("org invite --dir {organizer} {person}"));
         let reply = self.run(&format!(
-            "member join --federation directories --dir {phone} --someone-else {invitation}"
+            "member join --by-hand --federation directories --dir {phone} --someone-else {invitation}"
         ));
         self.run(&format!("org accept --dir {organizer} {reply}"));
     }
@@ -325,7 +325,7 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
     fs::write(world.root.path().join("people.csv"), people).unwrap();
     world.run("org import --dir org0 people.csv");
     let invitation = world.run("org invite --dir org0 ada");
-    let join = format!("member join --federation directories --dir phone {invitation}");
+    let join = format!("member join --by-hand --federation directories --dir phone {invitation}");
     let reply = world.run(&join);
     let phone = world.start("phone");
     phone.next("current");

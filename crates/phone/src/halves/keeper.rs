@@ -16,6 +16,7 @@ use crate::keeper::{
     Preferences, Record, State, Status, Who,
 };
 use crate::options::Reads;
+use crate::postbag::{Attempt, Posting};
 use crate::report::Report;
 use crate::rows::{FORMAT, Key, Rows};
 use crate::verdict::Verdict;
@@ -41,6 +42,8 @@ pub struct KeeperHalf {
     time: Timekeeper,
     /// The boot in which the reader began. `None` if a new one must begin anyway.
     run: Option<Hash>,
+    /// She has joined since the last write, so the keys behind a reply may not last.
+    has_unstored_join: bool,
 }
 
 /// One write, which must be atomic.
@@ -92,6 +95,7 @@ impl KeeperHalf {
             verdict: Verdict::default(),
             time,
             run: None,
+            has_unstored_join: false,
         }
     }
 
@@ -176,6 +180,7 @@ impl KeeperHalf {
     pub fn stored(&mut self, changes: RowChanges, failure: Option<String>) {
         if failure.is_none() {
             (self.stored, self.state.unsaved) = (changes.rows, false);
+            self.has_unstored_join = false;
         }
         self.state.unstored = failure;
     }
@@ -205,7 +210,8 @@ impl KeeperHalf {
         rng: &mut impl CryptoRng,
     ) -> Result<Joined, Error> {
         let now = self.time.now();
-        self.change(|state| state.join(invitation, who, now, rng))
+        let joined = self.change(|state| state.join(invitation, who, now, rng));
+        joined.inspect(|_| self.has_unstored_join = true)
     }
 
     /// By enrolment, the replies that no organizer has been heard to accept. None while the storage
@@ -223,7 +229,36 @@ impl KeeperHalf {
     }
 
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        self.change(|state| state.member.leave(organizer, only))
+        self.change(|state| state.leave(organizer, only))
+    }
+
+    /// The posts that are due. Make them at a time that does not show how long a step took.
+    pub fn begin_posting(&mut self, rng: &mut impl CryptoRng) -> Vec<Attempt> {
+        match self.has_unstored_join {
+            true => Vec::new(),
+            false => {
+                (self.state).begin_posting(|it| it.web_address.is_some(), self.time.now(), rng)
+            }
+        }
+    }
+
+    pub fn finish_posting(&mut self, attempt: Attempt) {
+        self.state.finish_posting([attempt], self.time.now());
+    }
+
+    /// As [`crate::Phone::postings`].
+    pub fn postings(&self) -> Vec<Posting> {
+        self.state.postings()
+    }
+
+    /// As [`crate::Phone::set_by_hand`].
+    pub fn set_by_hand(&mut self, by_hand: bool) {
+        self.state.postbag.set_by_hand(by_hand);
+        self.state.unsaved = true;
+    }
+
+    pub fn is_by_hand(&self) -> bool {
+        self.state.postbag.is_by_hand()
     }
 
     pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {

@@ -13,6 +13,7 @@ mod member;
 mod order;
 mod pace;
 mod people;
+mod posting;
 mod preferences;
 mod rank;
 mod reports;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use bytes::Bytes;
-use lantern_notification::{AlertId, Invitation};
+use lantern_notification::{AlertId, Invitation, MemberCode};
 use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use crate::chain::Cursor;
 use crate::clock::{Moment, Zone};
 use crate::consent::Consent;
 use crate::error::Error;
+use crate::postbag::Postbag;
 use crate::report::{Choices, Wanted};
 
 pub(crate) struct State {
@@ -35,6 +36,7 @@ pub(crate) struct State {
     /// The organizers of whose computers she wants to be warned.
     pub watched: Vec<OrganizerId>,
     pub absences: Absences,
+    pub postbag: Postbag,
     pub record: Record,
     pub inbox: Inbox,
     pub announcements: Announcements,
@@ -197,6 +199,7 @@ impl State {
             preferences: Preferences::default(),
             watched: Vec::new(),
             absences: Absences::default(),
+            postbag: Postbag::default(),
             progress: record.checkpoint.clone(),
             record,
             inbox: Inbox::default(),
@@ -344,6 +347,7 @@ impl State {
         let reply = self.member.join(invitation, who, directory, rng)?;
         let unblocked = self.member.with(id).any(Enrolment::is_blocked);
         self.set_blocked(id, false, now)?;
+        (self.postbag).add(id, MemberCode::Reply(reply.clone()), invitation.device());
         Ok(Joined {
             reply,
             repeat: self.member.enrolments.len() == before,

@@ -157,6 +157,7 @@ impl<'a> Organizer<'a> {
         runtime.spawn(note_saves(id, received, ledger.clone()));
         let options = Options {
             events: Some(events),
+            fetches_drops: false,
             key_delay: (!stage.shared.cold).then_some(Duration::ZERO),
             ..Options::default()
         };

@@ -106,7 +106,10 @@ pub fn routes(agent: Agent) -> Router {
         .route("/prints/{print}", delete(take_back))
         .route("/cut-offs", post(cut_off))
         .route("/opt-outs", post(opt_out))
-        .route("/replies", post(accept))
+        .route(
+            "/replies",
+            get(replies).post(accept).delete(dismiss_replies),
+        )
         .route("/previews", post(preview))
         .route("/alerts", get(alerts).post(send))
         .route("/alerts/batch", post(send_many))
@@ -194,6 +197,14 @@ async fn print(agent: Agent, Json(wanted): Json<Invitations>) -> impl IntoRespon
 
 async fn take_back(agent: Agent, Path(print): Path<u32>) -> impl IntoResponse {
     agent.take_back(print).await.map(Json)
+}
+
+async fn replies(agent: Agent) -> impl IntoResponse {
+    agent.replies().await.map(Json)
+}
+
+async fn dismiss_replies(agent: Agent, Json(codes): Json<Vec<String>>) -> impl IntoResponse {
+    agent.dismiss_replies(codes).await.map(done)
 }
 
 async fn accept(agent: Agent, Json(codes): Json<Vec<String>>) -> impl IntoResponse {

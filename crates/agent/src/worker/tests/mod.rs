@@ -16,6 +16,7 @@ mod life;
 mod mixes;
 mod outbox;
 mod phones;
+mod posted;
 mod renamings;
 mod restore;
 mod revisions;

@@ -181,7 +181,7 @@ impl World {
         let mut words = printed.split_whitespace();
         let invitation = words.find(|word| word.starts_with("lantern:")).unwrap();
         let reply = self.ok(&format!(
-            "member --dir phone join --federation federation/directories {invitation}"
+            "member --dir phone join --by-hand --federation federation/directories {invitation}"
         ));
         self.ok(&format!("org --dir {organizer} accept {reply}"));
     }

@@ -8,7 +8,7 @@ fn a_subscriber_is_told_what_she_trusts_and_joins_others_while_she_runs() {
     let world = World::of(Plan::small(3).light());
     let invitation = world.run("org invite --dir org0 ada");
     let joined = world.attempt(&format!(
-        "member join --federation directories --dir phone {invitation}"
+        "member join --by-hand --federation directories --dir phone {invitation}"
     ));
     let told = String::from_utf8_lossy(&joined.stderr).into_owned();
     assert!(told.contains("If 4 of those act together"), "{told}");

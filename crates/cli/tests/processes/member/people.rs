@@ -7,7 +7,9 @@ impl World {
     /// `answer` is the option that answers the phone's question, if any.
     fn join_as(&self, person: &str, answer: &str) {
         let invitation = self.run(&format!("org invite --dir org0 {person}"));
-        let reply = self.run(&format!("member join --dir phone {invitation} {answer}"));
+        let reply = self.run(&format!(
+            "member join --by-hand --dir phone {invitation} {answer}"
+        ));
         self.run(&format!("org accept --dir org0 {reply}"));
     }
 
@@ -39,7 +41,7 @@ fn a_phone_asks_who_a_new_entry_is_and_never_about_one_that_it_knows() {
 
     world.run("org add --dir org0 other --name Ana");
     let invitation = world.run("org invite --dir org0 other");
-    let join = format!("member join --dir phone {invitation}");
+    let join = format!("member join --by-hand --dir phone {invitation}");
     assert_fails(
         world.attempt(&join),
         "--same-as 2 if it is for Ana, or --someone-else",

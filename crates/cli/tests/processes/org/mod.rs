@@ -2,6 +2,7 @@
 
 mod audiences;
 mod deputies;
+mod drop;
 mod interface;
 mod restore;
 mod sending;

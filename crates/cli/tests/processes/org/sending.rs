@@ -205,7 +205,8 @@ fn a_household_shares_a_phone_and_a_scheduled_alert_is_edited() {
             &format!("add {id} --name {name} --group Block --field"),
             &[&format!("Hearing day={day}")],
         );
-        let join = "member join --federation federation/directories --dir home --someone-else";
+        let join =
+            "member join --by-hand --federation federation/directories --dir home --someone-else";
         replies += &format!("> {}\n", world.run(join, &[&org("invite", &[id])]));
     }
     let phone = world.spawn("member run --dir home", &[]);

@@ -103,7 +103,8 @@ impl World {
 
     /// Starts a phone, and returns it with its reply code.
     pub fn join(&self, phone: &str, invitation: &str) -> (Child, String) {
-        let join = format!("member join --federation federation/directories --dir {phone}");
+        let join =
+            format!("member join --by-hand --federation federation/directories --dir {phone}");
         let reply = self.run(&join, &[invitation]);
         (self.spawn("member run --dir", &[phone]), reply)
     }

@@ -75,8 +75,9 @@ impl Organizer {
 
     pub fn enrol(&self, id: &str) {
         let invitation = self.run(&format!("invite {id}"));
-        let join =
-            format!("member join --dir {id} --federation directories --someone-else {invitation}");
+        let join = format!(
+            "member join --by-hand --dir {id} --federation directories --someone-else {invitation}"
+        );
         let reply = printed(command(&self.root, &join).output().unwrap());
         self.run(&format!("accept {reply}"));
     }

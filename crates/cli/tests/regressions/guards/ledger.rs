@@ -36,7 +36,7 @@ impl Office {
         let agent = office.start("first");
         let invitation = office.run("org --dir first invite m");
         let reply = office.run(&format!(
-            "member join --federation directories {invitation}"
+            "member join --by-hand --federation directories {invitation}"
         ));
         office.run(&format!("org --dir first accept {reply}"));
         (office, agent)

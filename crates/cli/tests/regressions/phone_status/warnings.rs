@@ -15,7 +15,10 @@ fn a_shared_phone_warns_of_the_person_who_was_never_accepted() {
     wait("her enrolment", || status().success().then_some(()));
     kill(phone);
     let invitation = world.run("org invite --dir first ben", &[]);
-    world.run("member join --dir ada --someone-else", &[&invitation]);
+    world.run(
+        "member join --by-hand --dir ada --someone-else",
+        &[&invitation],
+    );
     let mut run = world.command("member run --once --dir ada", &[]);
     let mut run = world.cluster.spawn(run.stdout(Stdio::piped())).unwrap();
     let lines = BufReader::new(run.stdout.take().unwrap()).lines();

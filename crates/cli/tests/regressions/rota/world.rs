@@ -78,7 +78,7 @@ impl Rota {
             root,
         };
         let invitation = rota.run("org --dir o0 invite m");
-        let join = format!("member join --dir m --federation directories {invitation}");
+        let join = format!("member join --by-hand --dir m --federation directories {invitation}");
         rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
         rota.wait("her first turn", |it| it.problems.is_empty());
         rota

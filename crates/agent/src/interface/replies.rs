@@ -1,0 +1,104 @@
+//! Opening what comes from the drops, and showing the organizer what came of it.
+
+use std::time::Duration;
+
+use lantern_notification::{MemberCode, Reply, ReplyKey};
+use lantern_protocol::reply_drop::Batch;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::WeakSender;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use super::{Agent, aside, job, slices};
+use crate::links::drops::{Fetched, Marks};
+use crate::roster::person::check_limit;
+use crate::worker::{Job, Worker};
+use crate::{Error, Movement, Question};
+
+const LISTED_QUESTIONS: usize = 500;
+const CODE_SLICE: usize = 50;
+const RETRY_GAP: Duration = Duration::from_secs(1);
+/// Relays see the stored marks at the next start. So a mark is stored only after it has waited this
+/// long, and not as soon as the work on its replies is done.
+const SAVING_GAP: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replies {
+    /// The first that wait for a decision.
+    pub questions: Vec<Question>,
+    /// Newest first.
+    pub recent: Vec<Movement>,
+}
+
+impl Agent {
+    pub async fn replies(&self) -> Result<Replies, Error> {
+        Ok(Replies {
+            questions: self.call(|it| it.questions(LISTED_QUESTIONS)).await?,
+            recent: self.call(|it| it.movements()).await?,
+        })
+    }
+
+    /// Turns down replies that wait for a decision, all or none. [`Self::accept`] takes one.
+    pub async fn dismiss_replies(&self, codes: Vec<String>) -> Result<(), Error> {
+        check_limit(codes.len())?;
+        let replies: Result<Vec<Reply>, _> = codes.iter().map(|it| it.parse()).collect();
+        let replies = replies.map_err(|error| Error::Invalid(error.to_string()))?;
+        self.call(move |it| it.dismiss_replies(&replies)).await
+    }
+}
+
+/// Gives the worker every code that opens. It does not keep the agent running.
+pub(super) struct Collector(pub WeakSender<Job>);
+
+impl Collector {
+    /// Ends when the agent stops.
+    pub async fn run(self, mut fetched: Fetched, mut marks: Marks) -> Option<()> {
+        let (mut saved, mut waiting) = (marks.clone(), marks.clone());
+        let mut clock = interval(SAVING_GAP);
+        clock.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                next = fetched.recv() => {
+                    let (relay, batch) = next?;
+                    marks.0.insert(relay, batch.mark);
+                    self.take(batch).await?;
+                }
+                _ = clock.tick() => {
+                    let due = std::mem::replace(&mut waiting, marks.clone());
+                    if std::mem::replace(&mut saved, due.clone()) != due {
+                        self.insist(move |it| it.save_drop_marks(&due)).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn take(&self, batch: Batch) -> Option<()> {
+        let keys = self.insist(|it| it.reply_keys()).await?;
+        let codes = aside(move || Ok(open(&batch, &keys))).await.ok()?;
+        for slice in slices(codes, CODE_SLICE) {
+            self.insist(move |it| it.take_posted(&slice)).await?;
+        }
+        Some(())
+    }
+
+    /// Waits out a review or a full disk.
+    async fn insist<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut Worker) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Option<T> {
+        loop {
+            let work = work.clone();
+            let (job, answer) = job(move |it| it.check_sound().and_then(|()| work(it)));
+            self.0.upgrade()?.send(job).await.ok()?;
+            match answer.await.ok()? {
+                Ok(value) => return Some(value),
+                Err(_) => sleep(RETRY_GAP).await,
+            }
+        }
+    }
+}
+
+fn open(batch: &Batch, keys: &[ReplyKey]) -> Vec<MemberCode> {
+    let open = |sealed| keys.iter().filter_map(move |key| key.open(sealed));
+    batch.replies.iter().flat_map(open).collect()
+}

@@ -1,0 +1,175 @@
+//! Replies from the drop that wait for the organizer's decision.
+
+use std::ops::ControlFlow;
+
+use lantern_notification::Reply;
+use serde::{Deserialize, Serialize};
+
+use super::cut_offs::CutOffs;
+use super::index::Roster;
+use super::person::Identified;
+use super::rows::Record;
+use crate::error::Error;
+use crate::store::{Row, Store, Table, unless_damaged};
+
+/// Whoever has seen a slip can make any number of replies to it.
+const MOST_HELD: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    #[serde(flatten)]
+    pub person: Identified,
+    /// Stands for her version for as long as her enrolment and her invitation stay as they are.
+    pub phone_version: String,
+    pub kind: Doubt,
+    /// What happened and what to do, worded once for the console and the command line.
+    pub text: String,
+    /// The reply codes that wait, each of which its phone shows.
+    pub codes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    AnsweredTwice,
+    NewPhone,
+    OldSlip,
+    CutOffPhone,
+}
+
+/// Under a person's number.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldReplies {
+    /// Each with whether it was dismissed. Anyone can post a copy again, so those are remembered.
+    replies: Vec<(Reply, bool)>,
+    /// The tag of the phone whose leave code opted her out. Its own reply is no second answer.
+    pub left_by: Option<[u8; 32]>,
+}
+
+impl Row for HeldReplies {
+    const TABLE: Table = Table::HeldReplies;
+}
+
+impl Doubt {
+    fn text(self) -> &'static str {
+        match self {
+            Self::AnsweredTwice => {
+                "This slip was answered twice, and the first phone was enrolled. Ask whether their own phone says that it is enrolled. If so, dismiss this. If not, cut off the first phone, undo any opt-out that it made, and invite them again."
+            }
+            Self::NewPhone => {
+                "A new phone has answered. The old one gets the alerts until you accept the new one's code, so check that their own phone shows it."
+            }
+            Self::OldSlip => {
+                "This slip is from before a restore or a new key, so someone else may know it. Accept the code if their own phone shows it, or if nobody else has had the slip or Lantern's files."
+            }
+            Self::CutOffPhone => {
+                "A phone that you cut off has answered this slip. Withdraw the invitation, and hand over a new one."
+            }
+        }
+    }
+}
+
+impl HeldReplies {
+    pub fn load(store: &Store, number: u32) -> Result<Self, Error> {
+        Ok(unless_damaged(store.find(number))?
+            .flatten()
+            .unwrap_or_default())
+    }
+
+    pub fn save(&self, store: &Store, number: u32) -> Result<(), Error> {
+        match self {
+            _ if *self == Self::load(store, number)? => Ok(()),
+            _ if *self == Self::default() => store.delete::<Self>(number..=number),
+            _ => store.put(number, self),
+        }
+    }
+
+    pub fn add(&mut self, reply: &Reply, record: &Record) {
+        self.tidy(record);
+        if self.replies.iter().any(|it| it.0 == *reply) {
+            return;
+        }
+        let is_rival = |it: &(Reply, bool)| it.0.invitation_id() == reply.invitation_id();
+        if self.replies.iter().filter(|it| is_rival(it)).count() >= MOST_HELD {
+            match self.replies.iter().position(|it| it.1 && is_rival(it)) {
+                Some(dismissed) => self.replies.remove(dismissed),
+                None => return,
+            };
+        }
+        self.replies.push((reply.clone(), false));
+    }
+
+    /// Forgets the reply that was accepted, and those whose slip was withdrawn.
+    pub fn tidy(&mut self, record: &Record) {
+        self.replies
+            .retain(|(it, _)| is_open(it, record) || is_second(it, record));
+    }
+
+    /// Returns whether the reply was held.
+    pub fn dismiss(&mut self, reply: &Reply) -> bool {
+        let held = self.replies.iter_mut().find(|it| it.0 == *reply);
+        held.map(|it| it.1 = true).is_some()
+    }
+
+    /// Whether the first answer to her slip still has an effect.
+    pub fn first_stands(&self, record: &Record) -> bool {
+        record.pair.is_some() || (record.opted_out && self.left_by.is_some())
+    }
+
+    fn doubts(&self, number: u32, record: &Record, cut_offs: &CutOffs) -> Vec<(Doubt, String)> {
+        let doubt = |reply: &Reply| match is_open(reply, record) {
+            true if cut_offs.bars(number, reply.member()) => Some(Doubt::CutOffPhone),
+            true if record.pair.is_some() => Some(Doubt::NewPhone),
+            true => Some(Doubt::OldSlip),
+            false => (is_second(reply, record) && self.first_stands(record))
+                .then_some(Doubt::AnsweredTwice),
+        };
+        let waiting = self.replies.iter().filter(|it| !it.1);
+        let mut doubts =
+            Vec::from_iter(waiting.filter_map(|(it, _)| Some((doubt(it)?, it.to_string()))));
+        doubts.sort_by_key(|it| it.0 as u8);
+        doubts
+    }
+}
+
+fn is_open(reply: &Reply, record: &Record) -> bool {
+    (record.invitation.as_ref()).is_some_and(|it| it.id() == reply.invitation_id())
+}
+
+fn is_second(reply: &Reply, record: &Record) -> bool {
+    record.answered == Some(reply.invitation_id()) && !record.is_on(reply.member())
+}
+
+impl Roster {
+    /// The first in the roster's order, stopping at the person who brings their number to `limit`.
+    pub fn questions(&self, store: &Store, limit: usize) -> Result<Vec<Question>, Error> {
+        let (mut questions, mut from, mut cut_offs) = (Vec::new(), 0, None);
+        while questions.len() < limit {
+            let mut next = None;
+            store.scan(from, |number, held: Option<HeldReplies>| {
+                next = held
+                    .filter(|it| it.replies.iter().any(|it| !it.1))
+                    .map(|it| (number, it));
+                next.as_ref()
+                    .map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
+            })?;
+            let Some((number, held)) = next else { break };
+            from = number + 1;
+            let Some((person, record)) = self.identify(store, number)? else {
+                continue;
+            };
+            if cut_offs.is_none() {
+                cut_offs = unless_damaged(store.find(0))?.flatten();
+            }
+            let doubts = held.doubts(number, &record, cut_offs.get_or_insert_default());
+            questions.extend(doubts.chunk_by(|a, b| a.0 == b.0).map(|alike| Question {
+                person: person.clone(),
+                phone_version: Self::phone_version(store, number, &record),
+                kind: alike[0].0,
+                text: alike[0].0.text().into(),
+                codes: alike.iter().map(|it| it.1.clone()).collect(),
+            }));
+        }
+        Ok(questions)
+    }
+}

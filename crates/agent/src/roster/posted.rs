@@ -1,0 +1,220 @@
+//! Codes that come by hand or from the drop, in any order and any number of times.
+//!
+//! Whoever has seen a slip can answer it from afar. So the drop only ever gives a phone to someone who
+//! has none, on a slip that nothing has put in doubt. Any other answer is held for the organizer.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ed25519_dalek::SigningKey;
+use lantern_notification::{Code, Leave, MemberCode, Reply};
+use roaring::RoaringBitmap;
+
+use super::code_log::{CodeLog, Happened, Line, tag};
+use super::cut_offs::{ANY_PHONE, CutOffs};
+use super::edit::Edit;
+use super::enrolment::{Taken, rejected};
+use super::held_replies::HeldReplies;
+use super::person::{Named, ReplyOutcome};
+use super::ratchet::Floors;
+use super::rows::Entry;
+use crate::error::Error;
+use crate::store::{Store, unless_damaged};
+
+/// What taking a code needs besides the roster.
+pub struct Desk {
+    pub device: Arc<SigningKey>,
+    pub floors: Floors,
+    pub now_ms: u64,
+}
+
+/// As [`Edit::doubt_slips`], before the roster is loaded.
+pub fn doubt_stored_slips(store: &Store) -> Result<(), Error> {
+    let mut invited = RoaringBitmap::new();
+    store.scan(0, |number, entry: Option<Entry>| {
+        if matches!(entry, Some(Entry::Present(it)) if it.invitation.is_some()) {
+            invited.insert(number);
+        }
+        ControlFlow::Continue(())
+    })?;
+    let mut cut_offs: CutOffs = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
+    cut_offs.add(&[ANY_PHONE], invited);
+    store.put(0, &cut_offs)
+}
+
+impl Edit<'_> {
+    /// From now on, a posted answer to any slip that is out waits for the organizer.
+    pub fn doubt_slips(&mut self) -> Result<(), Error> {
+        let invited = self.roster.invited();
+        self.cut_offs().map(|it| it.add(&[ANY_PHONE], invited))
+    }
+
+    /// A code that is entered by hand has the same outcome whether or not the drop was quicker.
+    pub fn take_code(&mut self, code: &Code, desk: &Desk) -> Result<Taken, Error> {
+        match code {
+            Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
+            Code::Reply(reply) => {
+                let mut taken = self.join(reply, desk)?;
+                if let Taken::Enrolled { is_repeat, .. } = &mut taken {
+                    *is_repeat &= self.enter(MemberCode::Reply(reply.clone()))?.is_none();
+                }
+                Ok(taken)
+            }
+            Code::Leave(leave) => {
+                let mut people = self.leave(leave, desk)?;
+                if let Some(number) = self.enter(MemberCode::Leave(leave.clone()))?
+                    && people.is_empty()
+                    && self.roster.opt_outs.present.contains(number)
+                {
+                    people.push(self.record(number)?.person.named());
+                }
+                Ok(match people.is_empty() {
+                    true => rejected(
+                        "it is nobody's present enrolment: it was taken before, its reply code was never entered, or its owner has been removed or has another phone",
+                    ),
+                    false => Taken::Other(ReplyOutcome::OptedOut { people }),
+                })
+            }
+        }
+    }
+
+    pub fn take_posted(&mut self, code: &MemberCode, desk: &Desk) -> Result<(), Error> {
+        let tag = tag(self.store, code);
+        match code {
+            _ if self.code_log()?.line_of(tag).is_some() => {}
+            MemberCode::Reply(reply) => self.take_posted_reply(reply, desk)?,
+            // Its reply may be in another relay's drop, or waiting for a decision.
+            MemberCode::Leave(leave) if self.leave(leave, desk)?.is_empty() => {
+                self.code_log()?.keep_early(leave)
+            }
+            MemberCode::Leave(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether the reply was held.
+    pub fn dismiss(&mut self, reply: &Reply) -> Result<bool, Error> {
+        match self.slip_owner(reply) {
+            Some(number) => Ok(self.held(number)?.dismiss(reply)),
+            None => Ok(false),
+        }
+    }
+
+    fn take_posted_reply(&mut self, reply: &Reply, desk: &Desk) -> Result<(), Error> {
+        let Some(number) = self.slip_owner(reply) else {
+            return Ok(());
+        };
+        let (record, phone) = (self.record(number)?.clone(), self.phone_tag(reply.member()));
+        match (record.invitation.as_ref()).filter(|it| it.id() == reply.invitation_id()) {
+            Some(secret) if secret.accept(reply, &desk.device).is_err() => return Ok(()),
+            Some(_) => {
+                let cut_offs = self.cut_offs()?;
+                let is_first = record.pair.is_none() && !cut_offs.bars(number, &ANY_PHONE);
+                if (is_first || record.is_on(reply.member()))
+                    && !cut_offs.bars(number, reply.member())
+                {
+                    return self.join(reply, desk).map(drop);
+                }
+            }
+            // The slip's secret is erased, so this cannot be checked. But its maker has seen the slip.
+            None => {
+                let held = self.held(number)?;
+                if record.is_on(reply.member())
+                    || held.left_by == Some(phone)
+                    || !held.first_stands(&record)
+                {
+                    return Ok(());
+                }
+            }
+        }
+        self.held(number).map(|it| it.add(reply, &record))
+    }
+
+    fn join(&mut self, reply: &Reply, desk: &Desk) -> Result<Taken, Error> {
+        let taken = self.take_reply(reply, &desk.device, &desk.floors)?;
+        if let Taken::Enrolled {
+            number,
+            phone,
+            old_phone,
+            is_repeat: false,
+            ..
+        } = taken
+        {
+            let what = match old_phone.is_some_and(|old| old != phone) {
+                true => Happened::ChangedPhone,
+                false => Happened::Joined,
+            };
+            self.log(number, what, MemberCode::Reply(reply.clone()), desk)?;
+            let record = self.record(number)?.clone();
+            self.held(number)?.tidy(&record);
+            self.held(number)?.left_by = None;
+            for leave in self.code_log()?.early_leaves(&phone) {
+                self.leave(&leave, desk)?;
+            }
+        }
+        Ok(taken)
+    }
+
+    fn leave(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
+        let mut people = Vec::new();
+        for number in self.leavers(leave)? {
+            people.push(self.record(number)?.person.named());
+            self.opt_out(number, true)?;
+            self.log(
+                number,
+                Happened::Left,
+                MemberCode::Leave(leave.clone()),
+                desk,
+            )?;
+            self.held(number)?.left_by = Some(self.phone_tag(&leave.member()));
+        }
+        Ok(people)
+    }
+
+    fn log(
+        &mut self,
+        number: u32,
+        what: Happened,
+        code: MemberCode,
+        desk: &Desk,
+    ) -> Result<(), Error> {
+        let (code, at_ms, is_entered) = (tag(self.store, &code), desk.now_ms, false);
+        self.code_log().map(|it| {
+            it.add(Line {
+                number,
+                what,
+                at_ms,
+                code,
+                is_entered,
+            })
+        })
+    }
+
+    /// Whose code it is, if it has had an effect and is now entered by hand for the first time.
+    fn enter(&mut self, code: MemberCode) -> Result<Option<u32>, Error> {
+        let tag = tag(self.store, &code);
+        let line = self.code_log()?.line_of(tag);
+        Ok(line.and_then(|it| (!std::mem::replace(&mut it.is_entered, true)).then_some(it.number)))
+    }
+
+    fn slip_owner(&self, reply: &Reply) -> Option<u32> {
+        let id = reply.invitation_id();
+        (self.roster.invitee(id)).or_else(|| self.roster.answered.get(&id).copied())
+    }
+
+    fn phone_tag(&self, member: &[u8; 32]) -> [u8; 32] {
+        self.store.tag("left", member)
+    }
+
+    fn code_log(&mut self) -> Result<&mut CodeLog, Error> {
+        if self.code_log.is_none() {
+            self.code_log = Some(CodeLog::load(self.store)?);
+        }
+        Ok(self.code_log.get_or_insert_default())
+    }
+
+    fn held(&mut self, number: u32) -> Result<&mut HeldReplies, Error> {
+        let stored = HeldReplies::load(self.store, number)?;
+        Ok(self.held.entry(number).or_insert(stored))
+    }
+}

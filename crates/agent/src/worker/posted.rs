@@ -1,0 +1,63 @@
+//! The codes that members post in the relays' drops, and what the organizer is asked about them.
+
+use lantern_notification::{MemberCode, Reply, ReplyKey};
+
+use super::Worker;
+use crate::links::drops::Marks;
+use crate::roster::Desk;
+use crate::{Concern, Error, Finding, Movement, Question, Refusal, device};
+
+impl Worker {
+    pub(super) fn desk(&self) -> Desk {
+        Desk {
+            device: self.listing.device.clone(),
+            floors: self.ratchet.floors.clone(),
+            now_ms: self.clock.now_ms(),
+        }
+    }
+
+    pub fn reply_keys(&self) -> Result<Vec<ReplyKey>, Error> {
+        device::reply_keys(&self.store, &self.listing.device)
+    }
+
+    /// After a failure the caller keeps the codes, and gives them again.
+    pub fn take_posted(&mut self, codes: &[MemberCode]) -> Result<(), Error> {
+        self.check_takes_posted()?;
+        let desk = self.desk();
+        self.edit(|edit| codes.iter().try_for_each(|it| edit.take_posted(it, &desk)))
+    }
+
+    /// It is refused whenever codes are, so that the next start does not show whether any were waiting.
+    pub fn save_drop_marks(&mut self, marks: &Marks) -> Result<(), Error> {
+        self.check_takes_posted()?;
+        self.store.put(0, marks)
+    }
+
+    fn check_takes_posted(&self) -> Result<(), Error> {
+        match self.listing.has_left(self.clock.wall_ms()) {
+            true => Err(Error::Refused(Refusal::NotInDirectory)),
+            false => self.check_reviewed(),
+        }
+    }
+
+    pub fn movements(&self) -> Result<Vec<Movement>, Error> {
+        self.roster.movements(&self.store)
+    }
+
+    pub fn questions(&self, limit: usize) -> Result<Vec<Question>, Error> {
+        self.roster.questions(&self.store, limit)
+    }
+
+    pub fn dismiss_replies(&mut self, replies: &[Reply]) -> Result<(), Error> {
+        let unknown =
+            || Error::Conflict("one of those replies is not waiting for a decision".into());
+        self.edit(|edit| {
+            (replies.iter()).try_for_each(|it| edit.dismiss(it)?.then_some(()).ok_or_else(unknown))
+        })
+    }
+
+    pub(super) fn held_replies(&self) -> Option<Finding> {
+        let text = "A slip was answered twice, or a phone's reply needs your decision. See Joined and left under People, or run `lantern org replies`.";
+        (!self.questions(1).ok()?.is_empty()).then(|| Finding::new(Concern::Replies, text))
+    }
+}

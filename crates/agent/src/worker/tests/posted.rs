@@ -1,0 +1,91 @@
+//! Codes from the drop, which come in any order and which anyone can post again.
+
+use lantern_notification::{Leave, MemberCode};
+
+use super::*;
+use crate::{Doubt, Happened, Stage};
+
+impl Bench {
+    fn slip(&mut self, id: &str) -> Invitation {
+        self.put(id, "Name", &[]);
+        self.invite(id, false).parse().unwrap()
+    }
+
+    /// A phone's reply and its leave code.
+    fn codes(&mut self, slip: &Invitation, phone: u8) -> [MemberCode; 2] {
+        let (key, device) = (
+            MemberKey::from_seed([phone; 32]),
+            self.worker().listing.device.verifying_key(),
+        );
+        let (pair, reply) = slip.accept(&key, &device, &mut self.rng).unwrap();
+        [
+            MemberCode::Reply(reply),
+            MemberCode::Leave(Leave::new(&key, &pair)),
+        ]
+    }
+
+    /// Returns the questions that then stand, each with its number of codes.
+    fn post(&mut self, codes: &[MemberCode]) -> Vec<(Doubt, usize)> {
+        self.worker().take_posted(codes).unwrap();
+        self.restart();
+        let questions = self.worker().questions(9).unwrap();
+        questions
+            .iter()
+            .map(|it| (it.kind, it.codes.len()))
+            .collect()
+    }
+}
+
+#[test]
+fn a_leave_that_overtakes_its_reply_counts_and_copies_never_undo_a_later_enrolment() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let codes = bench.codes(&slip, 1);
+    for posted in [&codes[1..], &codes[..1], &codes] {
+        assert_eq!(bench.post(posted), []);
+    }
+    let happened = Vec::from_iter(bench.worker().movements().unwrap().iter().map(|it| it.what));
+    assert_eq!(happened, [Happened::Left, Happened::Joined]);
+    assert!(bench.worker().person("ana").unwrap().opted_out);
+
+    bench.worker().opt_out(vec!["ana".into()], false).unwrap();
+    let slip = bench.slip("ana");
+    let again = bench.codes(&slip, 1);
+    for posted in [&again[..1], &codes] {
+        assert_eq!(bench.post(posted), []);
+    }
+    assert_eq!(bench.worker().person("ana").unwrap().stage, Stage::Enrolled);
+}
+
+#[test]
+fn many_answers_to_one_slip_are_one_bounded_question_and_hide_no_later_one() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let replies = Vec::from_iter((1..30).map(|phone| bench.codes(&slip, phone)[0].clone()));
+    assert_eq!(bench.post(&replies), [(Doubt::AnsweredTwice, 8)]);
+    let held = bench.worker().questions(1).unwrap().remove(0).codes;
+    let held = Vec::from_iter(held.iter().map(|it| it.parse().unwrap()));
+    bench.worker().dismiss_replies(&held).unwrap();
+    assert_eq!(bench.post(&replies[..9]), []);
+    assert_eq!(bench.post(&replies[28..]), [(Doubt::AnsweredTwice, 1)]);
+    bench.worker().remove(vec!["ana".into()]).unwrap();
+    assert_eq!(bench.post(&replies), []);
+    assert!(
+        bench
+            .worker()
+            .store
+            .sealed_rows(crate::store::Table::HeldReplies)
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_phone_that_was_cut_off_cannot_come_back_through_the_drop() {
+    let mut bench = Bench::new(0);
+    let slips = ["ana", "bo"].map(|id| bench.slip(id));
+    let replies = slips.map(|slip| bench.codes(&slip, 1)[0].clone());
+    bench.post(&replies[..1]);
+    bench.worker().cut_off(vec!["ana".into()], None).unwrap();
+    assert_eq!(bench.post(&replies), [(Doubt::CutOffPhone, 1)]);
+    assert!(bench.worker().roster.enrolled().is_empty());
+}

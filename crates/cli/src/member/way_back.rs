@@ -1,0 +1,53 @@
+//! How reply codes and leave codes reach the organizer, and what the member is told of that.
+
+use lantern_phone::{Error, Phone, PostingState};
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub struct WayBack {
+    /// Post nothing, and carry the code to the organizer yourself. The phone remembers this.
+    #[arg(long)]
+    by_hand: bool,
+    /// Post codes through the relays again, after `--by-hand`.
+    #[arg(long)]
+    by_relay: bool,
+}
+
+impl WayBack {
+    /// Call it before the code is made, or a run could post it first.
+    pub fn choose(&self, phone: &mut Phone) -> Result<(), Error> {
+        match self.by_hand || self.by_relay {
+            true => phone.set_by_hand(self.by_hand),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Posts what is due, and returns how each of these codes stands. `None` goes by hand.
+pub fn post(
+    phone: &mut Phone,
+    codes: impl IntoIterator<Item = String>,
+) -> Vec<Option<PostingState>> {
+    // The codes are stored, and must be printed whatever happens here.
+    if let Err(error) = phone.post() {
+        eprintln!("Posting failed: {error}");
+    }
+    let postings = phone.postings();
+    let state = |code| Some(postings.iter().find(|it| it.code == code)?.state);
+    codes.into_iter().map(state).collect()
+}
+
+pub fn advice(state: Option<PostingState>) -> &'static str {
+    match state {
+        None => "Nothing was sent. Give the organizer this code:",
+        Some(PostingState::Posted) => {
+            "Relays hold your code for the organizer, so you need not carry it. If her computer stays off for a week, give it to her:"
+        }
+        Some(PostingState::Waiting) => {
+            "No relay could be reached yet. `lantern member run` keeps trying, or you can give the organizer this code:"
+        }
+        Some(PostingState::Refused) => {
+            "The relays would not take your code. Give it to the organizer:"
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The keeper's part in posting codes.
+
+use lantern_notification::MemberCode;
+use lantern_protocol::{OrganizerId, RelayEntry};
+use rand::CryptoRng;
+
+use super::enrolment::EnrolmentState;
+use super::member::Left;
+use super::state::State;
+use crate::clock::Moment;
+use crate::error::Error;
+use crate::postbag::{Attempt, Posting};
+
+impl State {
+    pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
+        let left = self.member.leave(organizer, only)?;
+        for code in left.iter().flat_map(|it| it.code.parse()) {
+            self.postbag.add(organizer, MemberCode::Leave(code), None);
+        }
+        Ok(left)
+    }
+
+    /// Those of leave codes, and of replies that no organizer has been heard to accept.
+    pub fn postings(&self) -> Vec<Posting> {
+        self.postbag.postings(|code| match code {
+            MemberCode::Leave(_) => true,
+            MemberCode::Reply(reply) => self.member.enrolments.iter().any(|it| {
+                it.answer.as_ref().is_some_and(|answer| answer.1 == *reply)
+                    && self.member.people.state(it.number) == EnrolmentState::Waiting
+            }),
+        })
+    }
+
+    pub fn begin_posting(
+        &mut self,
+        is_reachable: impl Fn(&RelayEntry) -> bool,
+        now: Moment,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Attempt> {
+        let attempts = self
+            .postbag
+            .begin(&self.directories, is_reachable, now.wall_ms, rng);
+        self.unsaved |= !attempts.is_empty();
+        attempts
+    }
+
+    pub fn finish_posting(&mut self, attempts: impl IntoIterator<Item = Attempt>, now: Moment) {
+        for attempt in attempts {
+            self.postbag.finish(attempt, now.wall_ms);
+            self.unsaved = true;
+        }
+    }
+}

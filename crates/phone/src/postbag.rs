@@ -1,0 +1,196 @@
+//! The codes that are to go to the relays' drops, and when.
+//!
+//! The schedule follows only the member's own act and what relays answer. It never learns whether the
+//! organizer has confirmed, or a relay could keep a reply from chosen agents and watch who posts again.
+
+use lantern_notification::{Code, MemberCode};
+use lantern_protocol::reply_drop::Sealed;
+use lantern_protocol::{Directories, OrganizerId, PublicKey, RelayEntry, RelayId};
+use rand::CryptoRng;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+/// The relays that are to hold each code.
+const COPIES: usize = 3;
+/// The most relays that one attempt asks.
+const ASKED: usize = 8;
+/// After an attempt that no relay answered, while none has the code. Such attempts never run out.
+const OFFLINE_GAP_MS: u64 = 30_000;
+/// After each other attempt that left copies to place.
+const GAPS_MS: [u64; 4] = [60_000, 600_000, 3_600_000, 21_600_000];
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Postbag {
+    by_hand: bool,
+    letters: Vec<Letter>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Letter {
+    organizer: OrganizerId,
+    code: MemberCode,
+    /// The key on the slip.
+    device: Option<[u8; 32]>,
+    holders: Vec<RelayId>,
+    attempts: usize,
+    /// When the last attempt was, and the wait for the next. `None` if there is to be none.
+    next: Option<(u64, u64)>,
+}
+
+/// How far a reply code or leave code has got. One that has no posting must be carried by hand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Posting {
+    pub organizer: OrganizerId,
+    pub code: String,
+    pub state: PostingState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PostingState {
+    /// No relay has answered yet. A running phone keeps trying.
+    Waiting,
+    /// A relay has said that it holds the code, for seven days.
+    Posted,
+    /// The relays that answered would not take it, so it should be carried by hand.
+    Refused,
+}
+
+/// One try at placing a code's copies. Post what [`Attempt::request`] gives until it gives nothing.
+pub struct Attempt {
+    code: MemberCode,
+    /// The next is the last. Each is sealed afresh, so that relays cannot match them.
+    unasked: Vec<(RelayEntry, Sealed)>,
+    wanted: usize,
+    takers: Vec<RelayId>,
+    is_answered: bool,
+}
+
+impl Attempt {
+    pub fn request(&self) -> Option<&(RelayEntry, Sealed)> {
+        self.unasked
+            .last()
+            .filter(|_| self.takers.len() < self.wanted)
+    }
+
+    /// For a shell that posts elsewhere: all the requests in order, and how many must succeed.
+    pub fn plan(&self) -> (impl Iterator<Item = &(RelayEntry, Sealed)>, usize) {
+        (self.unasked.iter().rev(), self.wanted)
+    }
+
+    /// The HTTP status, or 0 if none came.
+    pub fn answer(&mut self, status: u16) {
+        let asked = self.unasked.pop().map(|it| it.0.id);
+        self.takers.extend(asked.filter(|_| status == 200));
+        // These come from a busy relay, or from the web server before a dead one.
+        self.is_answered |= !matches!(status, 0 | 502..=504);
+    }
+}
+
+impl Postbag {
+    pub fn is_by_hand(&self) -> bool {
+        self.by_hand
+    }
+
+    pub fn set_by_hand(&mut self, by_hand: bool) {
+        self.by_hand = by_hand;
+        if by_hand {
+            self.letters.retain(|it| !it.holders.is_empty());
+            self.letters.iter_mut().for_each(|it| it.next = None);
+        }
+    }
+
+    /// A code that the member gives again starts afresh, since its drops may have let it go.
+    pub fn add(&mut self, organizer: OrganizerId, code: MemberCode, device: Option<PublicKey>) {
+        self.letters.retain(|it| it.code != code);
+        self.letters.extend((!self.by_hand).then(|| Letter {
+            organizer,
+            code,
+            device: device.map(|it| it.0),
+            holders: Vec::new(),
+            attempts: 0,
+            next: Some((0, 0)),
+        }));
+    }
+
+    pub fn postings(&self, is_shown: impl Fn(&MemberCode) -> bool) -> Vec<Posting> {
+        let posting = |it: &Letter| Posting {
+            organizer: it.organizer,
+            code: Code::from(it.code.clone()).to_string(),
+            state: match (it.holders.len(), it.attempts) {
+                (0, 0) => PostingState::Waiting,
+                (0, _) => PostingState::Refused,
+                _ => PostingState::Posted,
+            },
+        };
+        self.letters
+            .iter()
+            .filter(|it| is_shown(&it.code))
+            .map(posting)
+            .collect()
+    }
+
+    /// The attempts that are due. One that is never finished counts as unanswered.
+    pub fn begin(
+        &mut self,
+        directories: &Directories,
+        is_reachable: impl Fn(&RelayEntry) -> bool,
+        now_ms: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Attempt> {
+        let is_due = |it: &&mut Letter| {
+            it.next
+                .is_some_and(|(last, gap)| now_ms.abs_diff(last) >= gap)
+        };
+        let begin = |letter: &mut Letter| {
+            letter.next = Some((now_ms, OFFLINE_GAP_MS));
+            let mut relays = Vec::from_iter(directories.at_time(now_ms).working_relays());
+            relays.retain(|it| is_reachable(it) && !letter.holders.contains(&it.id));
+            relays.shuffle(rng);
+            let key = letter.key(directories);
+            let seal = |it: &RelayEntry| Some((it.clone(), letter.code.seal(&key?, rng).ok()?));
+            let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
+            Attempt {
+                code: letter.code.clone(),
+                wanted: COPIES
+                    .saturating_sub(letter.holders.len())
+                    .min(unasked.len()),
+                takers: Vec::new(),
+                is_answered: unasked.is_empty(),
+                unasked,
+            }
+        };
+        self.letters.iter_mut().filter(is_due).map(begin).collect()
+    }
+
+    pub fn finish(&mut self, attempt: Attempt, now_ms: u64) {
+        let mut open = self.letters.iter_mut().filter(|it| it.next.is_some());
+        let Some(letter) = open.find(|it| it.code == attempt.code) else {
+            return;
+        };
+        let is_short = attempt.takers.len() < attempt.wanted;
+        letter.holders.extend(attempt.takers);
+        if attempt.is_answered || !letter.holders.is_empty() {
+            let gap = GAPS_MS.get(letter.attempts).filter(|_| is_short);
+            letter.next = gap.map(|gap| (now_ms, *gap));
+            letter.attempts += 1;
+        }
+    }
+}
+
+impl Letter {
+    /// The slip's key if no directory has it yet, and otherwise her newest. An older one may be a thief's.
+    fn key(&self, directories: &Directories) -> Option<PublicKey> {
+        let listed = || {
+            (directories.iter()).filter_map(|it| Some(it.organizer(self.organizer)?.card.signing))
+        };
+        let is_newer = |key: &PublicKey| listed().all(|it| it != *key);
+        self.device
+            .map(PublicKey)
+            .filter(is_newer)
+            .or_else(|| listed().next_back())
+    }
+}
+
+#[cfg(test)]
+mod tests;

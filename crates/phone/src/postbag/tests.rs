@@ -1,0 +1,128 @@
+use std::collections::BTreeSet;
+
+use ed25519_dalek::SigningKey;
+use lantern_local_federation::founding::{Local, local};
+use lantern_notification::{InvitationSecret, MemberKey, ReplyKey};
+use lantern_protocol::{Identity, Round, Settings};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::*;
+
+fn federation() -> (Local, Directories) {
+    let addresses =
+        Vec::from_iter((1..=6).map(|it| (format!("mesh:{it}"), format!("public:{it}"))));
+    let local = local(
+        Settings::sized_for(6, 2000),
+        &addresses,
+        &[1],
+        &mut StdRng::seed_from_u64(1),
+    )
+    .unwrap();
+    let directories = Directories::new(local.directory.clone()).unwrap();
+    (local, directories)
+}
+
+fn bag(on_slip: Option<&Identity>) -> Postbag {
+    let (rng, mut bag) = (&mut StdRng::seed_from_u64(2), Postbag::default());
+    let slip = InvitationSecret::generate(OrganizerId(0), [0; 32], 1 << 40, rng);
+    let device = SigningKey::from_bytes(&[1; 32]).verifying_key();
+    let (_, reply) = slip
+        .invitation()
+        .accept(&MemberKey::generate(rng), &device, rng)
+        .unwrap();
+    bag.add(
+        OrganizerId(0),
+        MemberCode::Reply(reply),
+        on_slip.map(Identity::public_key),
+    );
+    bag
+}
+
+/// A day's posts, by second. `status` is a relay's answer at that second.
+fn posts(
+    bag: &mut Postbag,
+    directories: &Directories,
+    status: fn(u64) -> u16,
+) -> Vec<(u64, RelayId, Sealed)> {
+    let (rng, mut posts) = (&mut StdRng::seed_from_u64(3), Vec::new());
+    for second in 0..86_400 {
+        for mut attempt in bag.begin(directories, |_| true, second * 1000, rng) {
+            while let Some((relay, sealed)) = attempt.request() {
+                posts.push((second, relay.id, *sealed));
+                attempt.answer(status(second));
+            }
+            bag.finish(attempt, second * 1000);
+        }
+    }
+    posts
+}
+
+fn outcome(mut bag: Postbag, status: fn(u64) -> u16) -> (Vec<(u64, usize)>, Option<PostingState>) {
+    let posts = posts(&mut bag, &federation().1, status);
+    let relays =
+        |posts: &[(u64, RelayId, _)]| BTreeSet::from_iter(posts.iter().map(|it| it.1)).len();
+    let attempts = posts
+        .chunk_by(|a, b| a.0 == b.0)
+        .map(|it| (it[0].0, relays(it)));
+    (
+        attempts.collect(),
+        bag.postings(|_| true).pop().map(|it| it.state),
+    )
+}
+
+#[test]
+fn a_code_goes_to_three_relays_once_however_long_nothing_comes() {
+    assert_eq!(
+        outcome(bag(None), |_| 200),
+        (vec![(0, 3)], Some(PostingState::Posted))
+    );
+}
+
+#[test]
+fn a_phone_that_was_offline_posts_within_half_a_minute() {
+    let expected = (vec![(0, 6), (30, 6), (60, 3)], Some(PostingState::Posted));
+    assert_eq!(
+        outcome(bag(None), |second| if second < 50 { 0 } else { 200 }),
+        expected
+    );
+}
+
+#[test]
+fn full_drops_are_asked_five_times_and_the_member_is_told() {
+    let attempts = [0, 60, 660, 4260, 25_860].map(|second| (second, 6));
+    assert_eq!(
+        outcome(bag(None), |_| 507),
+        (attempts.into(), Some(PostingState::Refused))
+    );
+}
+
+#[test]
+fn choosing_to_carry_codes_takes_back_what_is_unposted() {
+    let mut bag = bag(None);
+    bag.set_by_hand(true);
+    assert_eq!(outcome(bag, |_| 200), (vec![], None));
+}
+
+#[test]
+fn a_code_is_sealed_to_the_newest_key_that_the_slip_or_a_directory_has() {
+    let (local, stale) = federation();
+    let (stolen, new) = (&local.organizers[0], &Identity::from_seed(&[9; 32]));
+    let (mut next, mut fresh) = (local.directory.successor(Round(100)), stale.clone());
+    next.organizers[0].card = new.card();
+    fresh.add(next.sign(&local.federation).unwrap()).unwrap();
+    let cases = [
+        (None, &stale, stolen),
+        (None, &fresh, new),
+        (Some(stolen), &fresh, new),
+        (Some(new), &stale, new),
+    ];
+    for (on_slip, directories, opener) in cases {
+        let sealed = posts(&mut bag(on_slip), directories, |_| 200)[0].2;
+        assert!(
+            ReplyKey::of(&SigningKey::from_bytes(opener.seed()))
+                .open(&sealed)
+                .is_some()
+        );
+    }
+}
