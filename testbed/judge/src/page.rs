@@ -72,6 +72,10 @@ impl<'a> Page<'a> {
         })
     }
 
+    pub fn is_absent(&self, column: usize) -> bool {
+        (self.places.get(4 + column / 8)).is_some_and(|marks| marks >> (column % 8) & 1 == 1)
+    }
+
     pub fn head(&self, published: &Published) -> Sha256 {
         if !self.places.is_empty() {
             let columns = self.columns.concat();

@@ -34,6 +34,8 @@ pub struct Record {
     pub replicas: Vec<Vec<usize>>,
     /// The versions of the directory with ε above 0, under which the pace moves.
     pub budgeted: BTreeSet<u32>,
+    /// The run ended at the light pace, where only replicas serve a bucket.
+    pub has_no_followers: bool,
     pub sends: Vec<Send>,
     pub shown: Vec<Shown>,
     /// Pages that replicas and followers served while the run went on.

@@ -99,7 +99,7 @@ fn caught_up(record: &Record) -> Finding {
 fn followed(record: &Record) -> Finding {
     let mut finding = Finding::new(Rule::Followed);
     let mut ends: BTreeMap<usize, HashMap<usize, usize>> = BTreeMap::new();
-    for page in &record.served {
+    for page in record.served.iter().filter(|_| !record.has_no_followers) {
         let end = ends.entry(page.bucket).or_default().entry(page.relay);
         let end = end.or_default();
         *end = (*end).max(page.number as usize + 1);

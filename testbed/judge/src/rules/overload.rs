@@ -46,7 +46,11 @@ fn under_overload(record: &Record, overload: &Overload) -> [Finding; 5] {
         });
     }
     let mut shed = Finding::new(Rule::Shed);
-    for &(status, retry_after, count) in overload.flood_answers.iter().filter(|a| a.0 != 200) {
+    for &(status, retry_after, count) in overload
+        .flood_answers
+        .iter()
+        .filter(|a| !matches!(a.0, 101 | 200))
+    {
         shed.case(status == 503 && retry_after, || {
             format!("{count} answers of {status}")
         });

@@ -8,7 +8,7 @@ mod testbed;
 
 use std::path::{Path, PathBuf};
 
-use lantern_protocol::Selection;
+use lantern_protocol::{PaceFor, Selection};
 
 pub use scenario::check;
 
@@ -32,12 +32,17 @@ pub struct Options {
     pub epsilon: f64,
     /// What the relays are told of their uplinks.
     pub uplink_mbit: Option<f64>,
-    /// Whether the phones use light reads.
+    pub pace_for: PaceFor,
+    /// Whether the phones read by digests, at the whole pace.
     pub light: bool,
     pub selection: Selection,
 }
 
 impl Options {
+    fn subscribes(&self) -> bool {
+        self.pace_for == PaceFor::Light
+    }
+
     fn trial_ms(&self) -> u64 {
         4 * self.trial_round_ms
     }
@@ -59,6 +64,10 @@ impl Options {
     fn on(&self, selection: Selection) -> Self {
         Self {
             selection,
+            pace_for: match selection {
+                Selection::Rota => self.pace_for,
+                Selection::Committee => PaceFor::Whole,
+            },
             ..self.clone()
         }
     }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use lantern_judge::Report;
 use lantern_judge::replay::{self, Facts};
-use lantern_protocol::Selection;
+use lantern_protocol::{PaceFor, Selection};
 use lantern_workload::Workload;
 
 use crate::check::Options;
@@ -15,7 +15,7 @@ use anyhow::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget,
+    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget, liars,
     /// control), or faults such as `kill-leader+slow-disk,old-disk`. Default: all of them.
     only: Vec<String>,
     /// Judge the result of `lantern replay` instead of running anything.
@@ -42,6 +42,9 @@ pub struct Args {
     /// Scenarios to run at one time. Default: one for every two cores.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
+    /// Whom the pace is sized for. At the light pace the phones subscribe.
+    #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
+    pace_for: String,
     /// The federation's privacy budget.
     #[arg(long, default_value_t = 0.0)]
     epsilon: f64,
@@ -83,6 +86,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(args: &Args) -> anyhow::Result<Report> {
+    let pace_for = match &*args.pace_for {
+        "whole" => PaceFor::Whole,
+        _ => PaceFor::Light,
+    };
+    anyhow::ensure!(
+        pace_for == PaceFor::Whole || (args.epsilon == 0.0 && args.selection == "rota"),
+        "the light pace has no budget and no committee"
+    );
     if args.lossy {
         router::enter(Paths::Lossy)?;
     }
@@ -110,7 +121,8 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         ),
         epsilon: args.epsilon,
         uplink_mbit: args.uplink_mbit,
-        light: args.reads == "light",
+        pace_for,
+        light: args.reads == "light" && pace_for == PaceFor::Whole,
         selection: match &*args.selection {
             "rota" => Selection::Rota,
             _ => Selection::Committee,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lantern_link::Credentials;
 use lantern_local_federation::founding::Local;
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Directories, Header, Page, PageNumber, RelayId,
+    Bucket, Certificate, CertifiedPage, Directories, Header, Page, PageNumber, Places, RelayId,
 };
 use lantern_serve::{Limits, Server, Source, Unavailable};
 use rand::Rng;
@@ -55,13 +55,15 @@ impl FakeReplicas {
         })
     }
 
-    /// Adds pages with these columns to the log, a round apart, filled up with random bytes.
+    /// Adds pages with these columns to the log, a round apart, filled up with random bytes. At the light
+    /// pace each column has a page, and is in every channel of it.
     pub fn append(&mut self, columns: &[Vec<u8>]) {
         let directory = &self.federation.directory;
         let settings = &directory.settings;
         let (pace, column_bytes) = (usize::from(settings.pace), settings.column_bytes);
+        let is_light = directory.layout.is_some();
         for columns in columns
-            .chunks(pace)
+            .chunks(if is_light { 1 } else { pace })
             .chain(columns.is_empty().then_some(columns))
         {
             let round = settings.round_at(crate::time::now_ms() + self.ahead_ms);
@@ -76,7 +78,7 @@ impl FakeReplicas {
             );
             let mut body = vec![0; pace * usize::from(column_bytes)];
             rand::rng().fill_bytes(&mut body);
-            let real = columns.concat();
+            let real = columns.concat().repeat(if is_light { pace } else { 1 });
             body[..real.len()].copy_from_slice(&real);
             let header = Header {
                 bucket: self.bucket,
@@ -93,7 +95,7 @@ impl FakeReplicas {
                 header,
                 column_bytes,
                 body: body.into(),
-                places: None,
+                places: is_light.then(|| Places::new(0, vec![false; pace])),
             });
         }
     }
@@ -133,21 +135,29 @@ impl FakeReplicas {
 
     /// From now on every replica serves the log, with `last` in place of its last page if given.
     pub fn serve(&mut self, last: Option<CertifiedPage>) -> Result<()> {
-        let honest = &self.log[..self.log.len() - usize::from(last.is_some())];
-        let pages = honest.iter().map(|page| self.certified(page)).chain(last);
-        let script = Arc::new(Script {
-            directories: Arc::new(self.directories.clone()),
-            bucket: self.bucket,
-            pages: pages.map(|page| page.encode()).collect(),
-        });
+        self.serve_each(|_| last.clone())
+    }
+
+    /// The same, with a last page of each relay's own.
+    pub fn serve_each(&mut self, last: impl Fn(&Self) -> Option<CertifiedPage>) -> Result<()> {
+        let honest = Vec::from_iter(self.log.iter().map(|page| self.certified(page).encode()));
         self.servers.clear();
         for (listener, &relay) in self.listeners.iter().zip(&self.replicas) {
+            let mut pages = honest.clone();
+            if let Some((lie, page)) = last(self).zip(pages.last_mut()) {
+                *page = lie.encode();
+            }
+            let script = Arc::new(Script {
+                directories: Arc::new(self.directories.clone()),
+                bucket: self.bucket,
+                pages,
+            });
             let credentials = Credentials::new(&self.federation.relays[relay]);
             let listener = listener.try_clone()?;
             self.servers.push(Server::start(
                 listener,
                 &credentials,
-                script.clone(),
+                script,
                 Limits::default(),
             )?);
         }

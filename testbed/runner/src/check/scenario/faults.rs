@@ -12,9 +12,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::load::under_load;
-use super::scripts::{Aim, FAULTS, Fault};
+use super::scripts::{Aim, Fault};
 use crate::check::Options;
-use crate::check::testbed::{Action, GROUPS, MARKER, Organizer, Shape, Testbed, group};
+use crate::check::testbed::{Action, GROUPS, MARKER, Organizer, POLL, Shape, Testbed, group};
 use crate::shim::{Control, Loss};
 use crate::time::{now_ms, sleep_until_ms};
 use lantern_judge::Rule;
@@ -46,7 +46,7 @@ const KEYS_S: u64 = 15;
 /// Faults that strike together.
 pub type Episode = Vec<&'static Fault>;
 
-fn shape(options: &Options) -> Shape {
+pub fn shape(options: &Options) -> Shape {
     let (relays, round_ms) = (options.relays, 2_000);
     let peak = 600 * u32::from(relays);
     Shape {
@@ -61,10 +61,15 @@ fn shape(options: &Options) -> Shape {
 }
 
 /// Two faults drawn at random, of which at most one destroys data.
-pub fn mixed(rng: &mut ChaCha8Rng) -> Episode {
-    let harmless: Vec<&Fault> = FAULTS.iter().filter(|fault| !fault.destroys).collect();
-    FAULTS
+pub fn mixed(faults: &[&'static Fault], rng: &mut ChaCha8Rng) -> Episode {
+    let harmless: Vec<&Fault> = faults
+        .iter()
+        .copied()
+        .filter(|fault| !fault.destroys)
+        .collect();
+    faults
         .choose(rng)
+        .copied()
         .into_iter()
         .chain(harmless.choose(rng).copied())
         .collect()
@@ -152,7 +157,7 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
 ///
 /// A light reader fetches at a fixed rate, which that would outrun for ever. It gets an alert of
 /// its own about twice a minute, and is in about one alert to many in 80.
-fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
+pub fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
     let (first, lone_odds) = if light { (shape.phones, 50) } else { (0, 6) };
     move |organizer| {
         if organizer.backlog() < BACKLOG {
@@ -227,6 +232,10 @@ fn play(testbed: &mut Testbed, episode: &Episode, rng: &mut ChaCha8Rng) -> Resul
         .collect();
     script.sort_by_key(|(at_ms, _)| *at_ms);
     for (at_ms, action) in script {
+        while now_ms() + 2 * POLL.as_millis() as u64 <= start_ms + at_ms {
+            testbed.agree_to_paces()?;
+            thread::sleep(POLL);
+        }
         sleep_until_ms(start_ms + at_ms);
         testbed.revive()?;
         testbed.apply(&action)?;

@@ -35,6 +35,7 @@ const OTHER: usize = 1;
 const LIE: Duration = Duration::from_secs(10);
 
 const BACKLOG_PAGES: u64 = 2_000;
+const LIGHT_BACKLOG_PAGES: u64 = 7_200;
 /// For each TLS record of at most 16 KiB, which makes a link of at most 160 KiB a second.
 const RECORD_DELAY: Duration = Duration::from_millis(100);
 
@@ -63,7 +64,12 @@ pub fn backlog(options: &Options, folder: &Path) -> Result<Record> {
     let mut forger = Forger::start(options, folder)?;
     let phone = vec![Node::Phone(VICTIM)];
     forger.testbed.apply(&Action::Pause(phone.clone()))?;
-    (0..BACKLOG_PAGES).for_each(|_| forger.fakes.append(&[]));
+    let pages = if options.subscribes() {
+        LIGHT_BACKLOG_PAGES
+    } else {
+        BACKLOG_PAGES
+    };
+    (0..pages).for_each(|_| forger.fakes.append(&[]));
     let newest = forger.send(Form::Plain, VICTIM, 280, Outcome::Saved(now_ms()));
     forger.fakes.append(&newest);
     forger.fakes.serve(None)?;
@@ -83,10 +89,7 @@ pub fn backlog(options: &Options, folder: &Path) -> Result<Record> {
     forger.testbed.apply(&Action::Resume(phone))?;
     std::thread::sleep(Duration::from_secs(11));
     let cursor = forger.testbed.screens.cursor(VICTIM);
-    ensure!(
-        cursor < BACKLOG_PAGES,
-        "the backlog was too short to show anything"
-    );
+    ensure!(cursor < pages, "the backlog was too short to show anything");
     forger.testbed.proxy.change(|rules| rules.delays.clear());
     forger.wait_for_phone()?;
     forger.finish()
@@ -214,13 +217,26 @@ impl Forger {
                 fakes.certified(&page)
             }),
         ];
-        for (what, lie) in lies {
+        // A subscriber is sent no certificate, since a majority's answers stand for one.
+        let to_subscribers: [(&str, Lie); 2] = [
+            ("another page at each replica", |fakes, mut page| {
+                page.body = rand::random_iter::<u8>().take(page.body.len()).collect();
+                fakes.certified(&page)
+            }),
+            lies[5],
+        ];
+        let lies = match self.testbed.options.subscribes() {
+            true => &to_subscribers[..],
+            false => &lies[..],
+        };
+        for &(what, lie) in lies {
             self.fakes.serve(None)?;
             self.wait_for_phone()?;
             self.fakes.append(&[]);
             let last = self.fakes.log[self.fakes.log.len() - 1].clone();
             let number = last.header.number.0;
-            self.fakes.serve(Some(lie(&self.fakes, last)))?;
+            self.fakes
+                .serve_each(|fakes| Some(lie(fakes, last.clone())))?;
             let alarms = self.testbed.screens.alarms(VICTIM);
             // It has to ask before it can be lied to, and it may be resting between tries.
             let _ = wait_for(LIE, || {

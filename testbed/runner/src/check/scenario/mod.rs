@@ -7,6 +7,7 @@ mod faults;
 mod forgery;
 mod impostors;
 mod interceptor;
+mod liars;
 mod load;
 mod overload;
 mod rogue;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lantern_audit::{Flaw, Plan};
-use lantern_protocol::Selection;
+use lantern_protocol::{PaceFor, Selection};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -50,6 +51,9 @@ const ONLY_ON: [(&str, Selection); 2] = [
     ("collusion", Selection::Rota),
     ("altered", Selection::Committee),
 ];
+
+/// The same for the paces.
+const ONLY_AT: [(&str, PaceFor); 2] = [("budget", PaceFor::Whole), ("liars", PaceFor::Light)];
 
 type Play = dyn Fn(&Options, &Path) -> Result<Record> + Send;
 
@@ -95,11 +99,12 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
         ),
     ];
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-    let mut episodes: Vec<Episode> = FAULTS.iter().map(|fault| vec![fault]).collect();
+    let faults = Vec::from_iter(FAULTS.iter().filter(|it| it.applies(options.pace_for)));
+    let mut episodes: Vec<Episode> = faults.iter().map(|fault| vec![*fault]).collect();
     episodes.shuffle(&mut rng);
     // An episode takes about 20 s, and a cluster two minutes to start and to drain.
-    let total = (FAULT_MESHES * 3 * minutes.saturating_sub(2)).max(FAULTS.len() + FAULT_MESHES);
-    episodes.resize_with(total, || faults::mixed(&mut rng));
+    let total = (FAULT_MESHES * 3 * minutes.saturating_sub(2)).max(faults.len() + FAULT_MESHES);
+    episodes.resize_with(total, || faults::mixed(&faults, &mut rng));
     for cluster in 0..FAULT_MESHES {
         let hand: Vec<Episode> = episodes
             .iter()
@@ -133,6 +138,7 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             forgery::stolen_keys,
         ),
         scenario("skipped-receipts", Tests(skipped::RULES), skipped::run),
+        scenario("liars", Tests(liars::RULES), liars::run),
         scenario("forgery", Tests(forgery::RULES), forgery::run),
         scenario(
             "backlog",
@@ -228,6 +234,8 @@ pub fn check(options: &Options, only: &[String], folder: &Path) -> Result<Report
     let applies = |scenario: &Scenario| {
         (ONLY_ON.iter())
             .all(|(name, on)| *on == options.selection || !scenario.name.ends_with(name))
+            && (ONLY_AT.iter())
+                .all(|(name, at)| *at == options.pace_for || !scenario.name.contains(name))
     };
     let mut chosen = scenarios(options);
     chosen.retain(|scenario| only.is_empty() && applies(scenario));

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use lantern_cluster::Usage;
 use lantern_link::tls;
 use lantern_protocol::RelayEntry;
+use lantern_subscription::frames::UPGRADE;
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -101,7 +102,12 @@ fn flood(testbed: &Testbed, length: Duration) -> Result<Overload> {
             .position(|held| held.contains(&relay));
         let bucket = bucket.context("a relay holds no bucket")?;
         for phone in 0..SLOW_PHONES + RECONNECTING_PHONES {
-            runtime.spawn(pester(entry.clone(), bucket, phone, answers.clone()));
+            runtime.spawn(pester(
+                entry.clone(),
+                request(testbed, bucket, phone),
+                phone,
+                answers.clone(),
+            ));
         }
     }
     let rogue = runtime.spawn(rogue::play(
@@ -168,8 +174,20 @@ fn crush(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
     }
 }
 
+/// At the light pace, two phones of the flood in three ask to subscribe.
+fn request(testbed: &Testbed, bucket: usize, phone: usize) -> String {
+    let (path, headers) = match testbed.options.subscribes() && !phone.is_multiple_of(3) {
+        true => (
+            "subscription",
+            format!("connection: upgrade\r\nupgrade: {UPGRADE}\r\n"),
+        ),
+        false => ("stream?from=0", String::new()),
+    };
+    format!("GET /v1/buckets/{bucket}/{path} HTTP/1.1\r\nhost: relay\r\n{headers}\r\n")
+}
+
 /// One phone of the flood. A slow one stops before the handshake or after the answer's headers.
-async fn pester(relay: RelayEntry, bucket: usize, phone: usize, answers: Answers) {
+async fn pester(relay: RelayEntry, request: String, phone: usize, answers: Answers) {
     let connector = TlsConnector::from(tls::anonymous_client(relay.card.signing));
     let slow = phone < SLOW_PHONES;
     let visit = || async {
@@ -178,8 +196,6 @@ async fn pester(relay: RelayEntry, bucket: usize, phone: usize, answers: Answers
             return socket.readable().await;
         }
         let mut stream = BufReader::new(connector.connect(tls::server_name(), socket).await?);
-        let request =
-            format!("GET /v1/buckets/{bucket}/stream?from=0 HTTP/1.1\r\nhost: relay\r\n\r\n");
         stream.write_all(request.as_bytes()).await?;
         let mut head = String::new();
         while stream.read_line(&mut head).await? > "\r\n".len() {}
@@ -192,7 +208,7 @@ async fn pester(relay: RelayEntry, bucket: usize, phone: usize, answers: Answers
             .lock()
             .entry((status, head.to_lowercase().contains("retry-after:")))
             .or_default() += 1;
-        if slow && status == 200 {
+        if slow && matches!(status, 101 | 200) {
             std::future::pending::<()>().await;
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The faults, each as a script of timed actions that ends with everything put right.
 
+use lantern_protocol::PaceFor;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -159,6 +160,9 @@ pub const FAULTS: &[Fault] = &[
     fault("new-pace", |aim| unheard(aim, Change::Pace)),
     fault("new-budget", |aim| unheard(aim, Change::Budget)),
     fault("new-selection", |aim| unheard(aim, Change::Selection)),
+    fault("new-layout", |aim| unheard(aim, Change::Layout)),
+    fault("other-pace-and-back", other_pace_and_back),
+    fault("silent-pairs", silent_pairs),
     fault("stolen-laptop", stolen_laptop),
     destroying("replace-relay", replace_relay),
     destroying("corrupt-record", corrupt_record),
@@ -171,6 +175,17 @@ pub const FAULTS: &[Fault] = &[
     // A rollback that leaves no trace must be the only bad disk while replicas are silent.
     destroying("old-image", |aim| forgetful(aim, Rewind, 1)),
 ];
+
+impl Fault {
+    /// Whether a federation that is founded at this pace can suffer it.
+    pub fn applies(&self, pace_for: PaceFor) -> bool {
+        match self.name {
+            "new-budget" | "new-selection" => pace_for == PaceFor::Whole,
+            "new-layout" | "other-pace-and-back" | "silent-pairs" => pace_for == PaceFor::Light,
+            _ => true,
+        }
+    }
+}
 
 impl Aim {
     /// A moment between the offers and the receipt.
@@ -349,6 +364,33 @@ fn unheard(aim: &mut Aim, change: Change) -> Script {
     let mut script = down(0, absent, HOLD_MS);
     script.push((aim.in_commit(), Administer(change)));
     script
+}
+
+/// One phone more is away through both changes, and comes back to a backlog of both paces.
+fn other_pace_and_back(aim: &mut Aim) -> Script {
+    let there = unheard(aim, Change::PaceFor);
+    let back = later(HOLD_MS + 12_000, there.clone());
+    let away = down(0, aim.phones[3..4].to_vec(), 2 * HOLD_MS + 12_000);
+    [there, back, away].concat()
+}
+
+/// Each minority in turn says nothing and closes nothing, so a phone loses her front and every partner.
+fn silent_pairs(aim: &mut Aim) -> Script {
+    let replicas = aim.first(aim.replicas.len());
+    let turns = (0..).zip(replicas.chunks(aim.spare()));
+    Vec::from_iter(
+        turns.flat_map(|(turn, silent)| {
+            later(turn * HOLD_MS, paused(aim.in_commit(), silent.to_vec()))
+        }),
+    )
+}
+
+fn later(by_ms: u64, script: Script) -> Script {
+    Vec::from_iter(
+        script
+            .into_iter()
+            .map(|(at_ms, action)| (at_ms + by_ms, action)),
+    )
 }
 
 /// An agent with a full outbox is revoked and runs on. Then its store moves to a new device.

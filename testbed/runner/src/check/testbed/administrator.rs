@@ -5,7 +5,9 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use lantern_agent::{Agent, AlertDecision, Decisions, InvitationDecision, Lock};
-use lantern_protocol::{DirectoryStore, OrganizerId, Selection};
+use lantern_protocol::{
+    CHANNEL_MEMBERS, Directory, DirectoryStore, OrganizerId, PaceFor, Selection,
+};
 use serde::Serialize;
 
 use super::Testbed;
@@ -19,6 +21,10 @@ const NOTICE_S: u64 = 3;
 pub enum Change {
     /// Doubles the first pace, or goes back to it.
     Pace,
+    /// Switches between the whole pace and the light one.
+    PaceFor,
+    /// Gives the first organizer two more channels, which moves some of her members and all others.
+    Layout,
     /// Switches the budget on or off.
     Budget,
     /// Switches between a committee and a rota.
@@ -37,6 +43,16 @@ impl Testbed {
         let latest = self.history.get().latest().clone();
         let listed = |id| latest.organizer(OrganizerId(id as u32)).is_some();
         let command = match *change {
+            Change::PaceFor if latest.layout.is_some() => "set --pace-for whole".into(),
+            Change::PaceFor => "set --pace-for light --retention-days 1".into(),
+            Change::Layout if latest.layout.is_none() => return Ok(()),
+            Change::Layout => {
+                self.add_channels(&latest)?;
+                return self.announce(change);
+            }
+            Change::Pace if latest.layout.is_some() => {
+                format!("set --page-seconds {}", 4 / latest.settings.page_rounds())
+            }
             Change::Pace => {
                 let first = self.directory().settings.pace;
                 let factor = if latest.settings.pace == first { 2 } else { 1 };
@@ -71,6 +87,34 @@ impl Testbed {
         self.lantern(&format!(
             "fed --dir . --offline {command} --yes --in {delay_s}"
         ))?;
+        self.announce(change)
+    }
+
+    fn add_channels(&self, latest: &lantern_protocol::SignedDirectory) -> Result<()> {
+        let settings = &latest.settings;
+        let due = settings.round_at(crate::time::now_ms() + self.ahead_ms() + NOTICE_S * 1000);
+        let mut next: Directory = latest.successor(due.max(latest.activation).next());
+        *next.organizers[0].roster.get_or_insert(0) +=
+            2 * CHANNEL_MEMBERS * u32::from(settings.buckets);
+        (next.lay_out(settings.page_rounds() as u16, CHANNEL_MEMBERS))
+            .map_err(anyhow::Error::msg)?;
+        let signed = next.sign(&self.cluster.federation().federation)?;
+        Ok(DirectoryStore::new(self.cluster.directories_dir()).save(&signed)?)
+    }
+
+    /// Each member whose phone asks about a change of pace agrees to it.
+    pub fn agree_to_paces(&self) -> Result<()> {
+        for (member, pace_for) in self.screens.take_questions() {
+            let way = match pace_for {
+                PaceFor::Whole => "whole-pace",
+                PaceFor::Light => "light-reads",
+            };
+            self.lantern(&format!("member --dir {} agree {way}", Node::Phone(member)))?;
+        }
+        Ok(())
+    }
+
+    fn announce(&mut self, change: &Change) -> Result<()> {
         let directories = DirectoryStore::new(self.cluster.directories_dir()).load()?;
         if let Change::ReplaceRelay(relay) = *change {
             let store = DirectoryStore::new(self.disk(Node::Relay(relay)).join("directories"));

@@ -204,6 +204,7 @@ impl Testbed {
         let mut first_heads = BTreeMap::new();
         wait_for(TIMEOUT, || {
             self.revive()?;
+            self.agree_to_paces()?;
             self.complete_changes()?;
             let mut behind = Vec::new();
             for replica in &replicas {

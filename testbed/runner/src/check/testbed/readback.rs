@@ -23,6 +23,7 @@ const LAST_PULL: Duration = Duration::from_secs(3);
 impl Testbed {
     /// Completes a record whose sends are all there. What cannot be read is left for the judges to miss.
     pub fn read_everything(&mut self) -> Result<()> {
+        self.record.has_no_followers = self.history.get().latest().layout.is_some();
         let longest = self.pull_logs()?;
         let phones = self.nodes(Node::Phone).len();
         for member in 0..phones {
@@ -64,8 +65,10 @@ impl Testbed {
             let mut take = |seen: record::Page, page: &Page| {
                 if seen.number == longest[bucket].len() as u64 {
                     longest[bucket].push(page.wire.into());
-                    for column in &page.columns {
-                        census.count(&mut self.record.seizure, column);
+                    for (place, column) in page.columns.iter().enumerate() {
+                        if !page.is_absent(place) || column.iter().any(|byte| *byte != 0) {
+                            census.count(&mut self.record.seizure, column);
+                        }
                     }
                 }
                 self.record.logs.push(seen);

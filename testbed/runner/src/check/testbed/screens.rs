@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::ChildStdout;
 use std::sync::Arc;
 
+use lantern_protocol::PaceFor;
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -21,6 +22,8 @@ pub(super) struct Screen {
     last_run: usize,
     /// Forks, and replicas that it left for serving a bad page.
     alarms: u64,
+    /// The pace that it has asked its member about, until she answers.
+    question: Option<PaceFor>,
 }
 
 impl Screens {
@@ -50,6 +53,15 @@ impl Screens {
         last.map_or(0, |page| page + 1)
     }
 
+    pub(super) fn take_questions(&self) -> Vec<(usize, PaceFor)> {
+        let mut screens = self.0.lock();
+        Vec::from_iter(
+            screens
+                .iter_mut()
+                .filter_map(|(member, it)| Some((*member, it.question.take()?))),
+        )
+    }
+
     pub fn alarms(&self, member: usize) -> u64 {
         self.0.lock().get(&member).map_or(0, |screen| screen.alarms)
     }
@@ -71,6 +83,10 @@ impl Screen {
                 }
             }
             "page" => self.pages[run].extend(event["page"].as_u64()),
+            "pace_question" if event["pace"]["light"].is_null() => {
+                self.question = Some(PaceFor::Whole)
+            }
+            "pace_question" => self.question = Some(PaceFor::Light),
             "fork" => self.alarms += 1,
             "switched" => self.alarms += u64::from(event["lie"] == true),
             _ => {}

@@ -5,6 +5,8 @@ use lantern_protocol::{Budget, Settings, sizing};
 
 use crate::check::Options;
 
+const USUAL_ROUND_MS: u32 = 2_000;
+
 #[derive(Clone, Copy)]
 pub struct Shape {
     pub relays: u16,
@@ -29,7 +31,12 @@ impl Shape {
         settings.pace = sizing::pace(&settings);
         settings.budget = (epsilon > 0.0).then(|| Budget::new((epsilon * 1000.0) as u32));
         settings.selection = Some(options.selection);
-        let mut lanes = vec![settings.pace.div_ceil(2).max(2); self.organizers];
+        settings.pace_for = options.pace_for;
+        // Shortened rounds are there to fit more pages in a run.
+        let page_rounds = if self.round_ms < USUAL_ROUND_MS { 1 } else { 2 };
+        settings.page_rounds = options.subscribes().then_some(page_rounds);
+        let each = settings.pace.div_ceil(2).max(2) * settings.page_rounds.unwrap_or(1);
+        let mut lanes = vec![each; self.organizers];
         // The last organizer has no agent: the checker may play her itself.
         lanes.push(1);
         Plan {
