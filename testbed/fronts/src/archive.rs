@@ -42,8 +42,12 @@ impl Archive {
         let mut first = Directory::clone(&local.directory);
         Self::lay_out(&mut first, channels);
         local.directory = first.sign(&local.federation).unwrap();
-        let mut noise = vec![0; NOISE_BYTES];
-        rng.fill_bytes(&mut noise);
+        Self::of(local)
+    }
+
+    pub fn of(local: Local) -> Self {
+        let (mut noise, buckets) = (vec![0; NOISE_BYTES], local.directory.settings.buckets);
+        ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut noise);
         Self {
             directories: Arc::new(Directories::new(local.directory.clone()).unwrap()).into(),
             local,
@@ -76,30 +80,44 @@ impl Archive {
     }
 
     pub fn grow_bucket(&self, bucket: Bucket) -> PageNumber {
+        let (directories, number) = (
+            self.directories(),
+            self.pages.read()[usize::from(bucket.0)].len(),
+        );
+        let settings = &directories.latest().settings;
+        let body_bytes = usize::from(settings.pace) * usize::from(settings.column_bytes);
+        let start = (7919 * number + 104_729 * usize::from(bucket.0)) % (NOISE_BYTES - body_bytes);
+        // Every hundredth page comes after more rounds than an answer can count.
+        let round = Round((1000 + 2 * number + number / 100 * 300) as u64);
+        let places = Places::new(0, vec![false; settings.pace.into()]);
+        self.add(
+            bucket,
+            round,
+            self.noise.slice(start..start + body_bytes),
+            places,
+        )
+        .header
+        .number
+    }
+
+    /// Adds a page under the latest version of the directory.
+    pub fn add(&self, bucket: Bucket, round: Round, body: Bytes, places: Places) -> Page {
         let (directory, mut buckets) = (self.directories().latest().clone(), self.pages.write());
         let pages = &mut buckets[usize::from(bucket.0)];
-        let (column_bytes, columns) = (
-            directory.settings.column_bytes,
-            usize::from(directory.settings.pace),
-        );
-        let (number, body_bytes) = (pages.len(), columns * usize::from(column_bytes));
-        let start = (7919 * number + 104_729 * usize::from(bucket.0)) % (NOISE_BYTES - body_bytes);
         let page = Page {
             header: Header {
                 bucket,
-                number: PageNumber(number as u64),
-                // Every hundredth page comes after more rounds than an answer can count.
-                round: Round((1000 + 2 * number + number / 100 * 300) as u64),
+                number: PageNumber(pages.len() as u64),
+                round,
                 directory: directory.version,
                 previous: pages.last().map_or(Hash::default(), |(_, head)| *head),
             },
-            column_bytes,
-            body: self.noise.slice(start..start + body_bytes),
-            places: Some(Places::new(0, vec![false; columns])),
+            column_bytes: directory.settings.column_bytes,
+            body,
+            places: Some(places),
         };
-        let head = page.head(&directory);
-        pages.push((page, head));
-        PageNumber(number as u64)
+        pages.push((page.clone(), page.head(&directory)));
+        page
     }
 
     pub fn end(&self) -> u64 {

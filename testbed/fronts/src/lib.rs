@@ -9,6 +9,6 @@ mod sockets;
 mod subscriber;
 
 pub use archive::{Archive, REPLICAS};
-pub use simulation::{Phone, Simulation};
+pub use simulation::{KEYS_SEED, Phone, Simulation};
 pub use sockets::{Connection, dial, listeners, request, serve};
 pub use subscriber::Subscriber;

@@ -16,6 +16,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{Archive, REPLICAS};
 
+/// The replicas' first sealing keys come from it, in order.
+pub const KEYS_SEED: u64 = 2;
 const STEP_MS: u64 = 100;
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 
@@ -56,7 +58,7 @@ impl Simulation {
         let partner =
             |it| Partner::new(id(it), archive.local.relays[it].clone(), most_subscriptions);
         let mut simulation = Self {
-            rng: ChaCha8Rng::seed_from_u64(2),
+            rng: ChaCha8Rng::seed_from_u64(KEYS_SEED),
             fronts: (0..REPLICAS)
                 .map(|it| Front::new(id(it), most_subscriptions))
                 .collect(),
@@ -135,6 +137,10 @@ impl Simulation {
         let view = self.view(relay);
         self.partners[relay].handle_page(Bucket(0), &view);
         self.fronts[relay].handle_page(Bucket(0), &view);
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now_ms
     }
 
     pub fn wait(&mut self, ms: u64) {

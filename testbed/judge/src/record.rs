@@ -63,6 +63,7 @@ pub struct Record {
     /// Tricks that an altered relay played on an agent.
     pub tricks: Vec<Tampering>,
     pub comparisons: Vec<Comparison>,
+    pub lookalikes: Vec<Lookalikes>,
     pub audit: Option<Audit>,
     pub overload: Option<Overload>,
     pub seizure: Seizure,
@@ -191,6 +192,13 @@ pub struct Comparison {
     /// The alerts that were handed in, and those of which something was saved.
     pub alerts: usize,
     pub alerts_published: usize,
+}
+
+/// What colluding replicas noted in two simulated runs with the same coins, which differ in one secret.
+#[derive(Serialize)]
+pub struct Lookalikes {
+    pub name: String,
+    pub notes: [Vec<String>; 2],
 }
 
 /// What an observer of all relays saw in one trial: for each channel (a kind of link, the disks, a

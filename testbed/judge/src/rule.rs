@@ -68,6 +68,7 @@ pub enum Rule {
     Shed,
     Flowing,
     Wary,
+    Alike,
     Clean,
     Random,
 }
@@ -107,7 +108,8 @@ impl Rule {
             Self::Shed => (Refusal, "a phone that is turned away is told when to retry"),
             Self::Flowing => (Refusal, "every bucket gets a page at least every 10 s"),
             Self::Wary => (Seizure, "an altered relay cannot trick an agent"),
-            Self::Clean => (Seizure, "no text or member's key is on a relay"),
+            Self::Alike => (Seizure, "colluding replicas note the same, whatever her channels and alerts"),
+            Self::Clean => (Seizure, "no text, member's key or stored share is on a relay"),
             Self::Random => (Seizure, "published columns look random, and never repeat"),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::classifier::classify;
 use super::{Finding, Promise, Rule};
-use crate::record::{Audit, Comparison, Record, Seizure};
+use crate::record::{Audit, Comparison, Lookalikes, Record, Seizure};
 
 /// A result counts as a leak when luck would give it less often than this.
 const FALSE_ALARM: f64 = 0.0005;
@@ -38,7 +38,18 @@ pub fn judge(record: &Record) -> Vec<Finding> {
     for trick in &record.tricks {
         wary.case(trick.detected, || trick.what.clone());
     }
-    findings.push(wary);
+    let mut alike = Finding::new(Rule::Alike);
+    for Lookalikes {
+        name,
+        notes: [one, other],
+    } in &record.lookalikes
+    {
+        alike.case(one == other, || {
+            let line = one.iter().zip(other).take_while(|(a, b)| a == b).count();
+            format!("{name}: {:?} against {:?}", one.get(line), other.get(line))
+        });
+    }
+    findings.extend([wary, alike]);
     findings.extend(seizure(&record.seizure));
     findings
 }

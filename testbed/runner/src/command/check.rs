@@ -15,8 +15,8 @@ use anyhow::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget, liars,
-    /// control), or faults such as `kill-leader+slow-disk,old-disk`. Default: all of them.
+    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget,
+    /// liars, replicas, control), or faults such as `kill-leader+slow-disk,old-disk`. Default: all of them.
     only: Vec<String>,
     /// Judge the result of `lantern replay` instead of running anything.
     #[arg(long, num_args = 2, value_names = ["WORKLOAD", "RESULT"], conflicts_with = "only")]

@@ -85,6 +85,9 @@ pub fn run(options: &Options, folder: &Path, episodes: &[Episode]) -> Result<Rec
     // Pair secrets change at midnight.
     testbed.bring_midnight(KEYS_S + rng.random_range(10..=10 + 10 * episodes.len() as u64))?;
     testbed.start_all()?;
+    if options.subscribes() {
+        testbed.subscribe()?;
+    }
     testbed.wait_for_keys(0..shape.organizers)?;
     let organizers = under_load(
         &mut testbed,

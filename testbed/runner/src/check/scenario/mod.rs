@@ -10,6 +10,7 @@ mod interceptor;
 mod liars;
 mod load;
 mod overload;
+mod replicas;
 mod rogue;
 mod scripts;
 mod sealer;
@@ -53,7 +54,11 @@ const ONLY_ON: [(&str, Selection); 2] = [
 ];
 
 /// The same for the paces.
-const ONLY_AT: [(&str, PaceFor); 2] = [("budget", PaceFor::Whole), ("liars", PaceFor::Light)];
+const ONLY_AT: [(&str, PaceFor); 3] = [
+    ("replicas", PaceFor::Light),
+    ("budget", PaceFor::Whole),
+    ("liars", PaceFor::Light),
+];
 
 type Play = dyn Fn(&Options, &Path) -> Result<Record> + Send;
 
@@ -139,6 +144,19 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
         ),
         scenario("skipped-receipts", Tests(skipped::RULES), skipped::run),
         scenario("liars", Tests(liars::RULES), liars::run),
+        scenario("replicas", Tests(&[Rule::Alike]), |options, _| {
+            replicas::run(options.seed, replicas::Setting::Three)
+        }),
+        scenario(
+            "control-replicas-four",
+            Breaks(&[Promise::Seizure]),
+            |options, _| replicas::run(options.seed, replicas::Setting::Four),
+        ),
+        scenario(
+            "control-replicas-unchecked",
+            Breaks(&[Promise::Seizure]),
+            |options, _| replicas::run(options.seed, replicas::Setting::Unchecked),
+        ),
         scenario("forgery", Tests(forgery::RULES), forgery::run),
         scenario(
             "backlog",

@@ -7,6 +7,7 @@ mod fault;
 mod history;
 mod members;
 mod observer;
+mod opener;
 mod organizer;
 mod readback;
 mod screens;
@@ -39,6 +40,7 @@ pub use history::History;
 pub use members::{GROUPS, Members, group};
 pub use observer::Observer;
 use observer::Replica;
+pub use opener::Opener;
 pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL};
 pub use screens::Screens;
 pub use shape::Shape;
@@ -88,6 +90,8 @@ pub struct Testbed {
     open: Vec<(cause::Cause, usize)>,
     /// The data files of the relay that was copied last.
     snapshots: BTreeMap<usize, BTreeMap<PathBuf, Vec<u8>>>,
+    /// Parts of the shares of the checker's own subscriptions, sealed and open.
+    shares: Vec<Vec<u8>>,
     fault_log: File,
     http: ureq::Agent,
 }
@@ -144,6 +148,7 @@ impl Testbed {
             phone_argument: None,
             apps: BTreeMap::new(),
             snapshots: BTreeMap::new(),
+            shares: Vec::new(),
             cluster,
             history,
             proxy,

@@ -6,14 +6,92 @@ use std::os::unix::fs::FileExt;
 
 use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
+use lantern_fronts::{Archive, Connection};
+use lantern_protocol::{Bucket, RelayId};
+use lantern_subscription::frames::{Reply, Request, SharingNumber};
+use lantern_subscription::{SealingKey, Sharing};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
-use super::Testbed;
 use super::members::NAME_MARKER;
 use super::organizer::MARKER;
+use super::{Opener, TIMEOUT, Testbed};
 use lantern_judge::record::{Node, Seizure};
 
 impl Testbed {
-    /// Searches for the marks that every text and name carries, and for the members' keys.
+    /// Reads a page of each bucket with shares that the checker knows, so that a seizure can look for them.
+    pub fn subscribe(&mut self) -> Result<()> {
+        let archive = Archive::of(self.cluster.federation().clone());
+        tokio::runtime::Runtime::new()?.block_on(async {
+            for bucket in 0..self.record.replicas.len() {
+                tokio::time::timeout(TIMEOUT, self.subscribe_to(&archive, bucket))
+                    .await
+                    .context("the checker's subscription got no answer")??;
+            }
+            Ok(())
+        })
+    }
+
+    async fn subscribe_to(&mut self, archive: &Archive, bucket: usize) -> Result<()> {
+        let (directory, front) = (&archive.local.directory, self.record.replicas[bucket][0]);
+        let (bucket, count, rng) = (
+            Bucket(bucket as u16),
+            directory.settings.majority(),
+            &mut rand::rng(),
+        );
+        let mut connection = Connection::open(archive, front, bucket).await?;
+        let mut question = Sharing::new(
+            directory,
+            (bucket, Some(RelayId(front as u16))),
+            [0, 1],
+            count,
+            rng,
+        )
+        .context("no layout")?;
+        let (terms, mut partners) = (question.terms(), Vec::new());
+        for (share, key) in connection.keys(count).await?[..count].iter().enumerate() {
+            // A copy goes to a key that the checker makes in that replica's name.
+            let (signer, coins) = (
+                (key.relay, &archive.local.relays[usize::from(key.relay.0)]),
+                || ChaCha8Rng::seed_from_u64(0),
+            );
+            let own =
+                *SealingKey::generate(&directory.federation, signer, 0, &mut coins()).signed();
+            let copy = question.seal(share, (directory, &own), 0, rng)?;
+            let opened = Opener::new(&mut coins()).open(
+                (&directory.federation, &own),
+                (&terms, directory.settings.pace.into()),
+                &copy,
+            );
+            let (seed, vector) = opened.context("a share is not sealed as the docs say")?;
+            let sealed = question.seal(share, (directory, key), 0, rng)?;
+            self.shares
+                .extend([&seed[..16], &vector[..16], &sealed.ciphertext[..16]].map(Vec::from));
+            partners.push((key.relay, sealed));
+        }
+        let (sharing, own) = (SharingNumber(0), partners.remove(0).1);
+        let follow = Request::Follow {
+            sharing,
+            from: 0,
+            newest: 1,
+        };
+        connection
+            .send(&[
+                Request::Subscribe {
+                    sharing,
+                    terms,
+                    own,
+                    partners,
+                },
+                follow,
+            ])
+            .await?;
+        while !matches!(connection.receive().await?, Reply::Run(_)) {}
+        Ok(())
+    }
+
+    /// Searches for the marks that every text and name carries, and for the members' keys. Shares may be
+    /// in memory, and nowhere else.
     pub fn seize_relays(&mut self) -> Result<()> {
         let keys = &self.members.member_keys;
         let spellings = keys
@@ -25,6 +103,14 @@ impl Testbed {
                 .into_iter()
                 .chain(spellings),
         )?;
+        let spell = |it: &Vec<u8>| {
+            [
+                it.clone(),
+                hex::encode(it).into(),
+                format!("{it:?}").trim_matches(['[', ']']).into(),
+            ]
+        };
+        let shares = AhoCorasick::new(self.shares.iter().flat_map(spell))?;
         for relay in 0..self.directory().relays.len() {
             let node = Node::Relay(relay);
             let mut places = vec![(
@@ -47,6 +133,11 @@ impl Testbed {
             for (place, bytes) in places {
                 let seizure = &mut self.record.seizure;
                 seizure.bytes_searched += bytes.len() as u64;
+                if place != "memory" && shares.is_match(&bytes) {
+                    seizure
+                        .secrets_found
+                        .push(format!("a share in {node}'s {place}"));
+                }
                 if let Some(found) = secrets.find(&bytes) {
                     let what = if found.pattern().as_usize() < 2 {
                         "a text or a name"
