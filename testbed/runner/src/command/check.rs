@@ -94,6 +94,10 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         pace_for == PaceFor::Whole || (args.epsilon == 0.0 && args.selection == "rota"),
         "the light pace has no budget and no committee"
     );
+    anyhow::ensure!(
+        args.reads == "whole" || pace_for == PaceFor::Light || args.selection == "committee",
+        "--reads light needs --pace-for light or --selection committee"
+    );
     if args.lossy {
         router::enter(Paths::Lossy)?;
     }

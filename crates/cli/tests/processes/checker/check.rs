@@ -21,19 +21,34 @@ fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
 
 #[test]
 fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
-    survives_and_catches("rota");
+    survives_and_catches("forgery --selection rota");
 }
 
 #[test]
 fn so_does_one_with_committees() {
-    survives_and_catches("committee");
+    survives_and_catches("forgery --selection committee");
 }
 
-fn survives_and_catches(selection: &str) {
-    let folder = crate::support::folder();
-    let arguments = format!(
-        "check all-lose-power forgery control-keys --relays 6 --seed 1 --selection {selection}"
+#[test]
+fn so_does_one_at_the_light_pace() {
+    survives_and_catches("--pace-for light");
+}
+
+#[test]
+fn three_replicas_learn_nothing_of_a_subscriber_and_both_controls_are_caught() {
+    let arguments = "check replicas control-replicas --pace-for light --seed 1";
+    let (passed, report) = lantern(crate::support::folder().path(), arguments);
+    assert!(passed, "{report}");
+    assert_eq!(
+        report.matches("caught control-replicas").count(),
+        2,
+        "{report}"
     );
+}
+
+fn survives_and_catches(setting: &str) {
+    let folder = crate::support::folder();
+    let arguments = format!("check all-lose-power control-keys --relays 6 --seed 1 {setting}");
     let (passed, report) = lantern(folder.path(), &arguments);
     assert!(passed, "{report}");
     assert_eq!(report.matches(": HELD").count(), 6, "{report}");

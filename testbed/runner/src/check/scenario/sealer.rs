@@ -37,19 +37,7 @@ pub struct Sealer<'a> {
 impl Sealer<'_> {
     /// The columns of a random text for one of two members, and what her phone would show.
     pub fn alert(&mut self, form: Form, member: usize, text_bytes: usize) -> (Columns, String) {
-        let content = Content {
-            id: AlertId(self.rng.random()),
-            kind: Kind::Safety,
-            urgent: false,
-            notice: None,
-            standing: None,
-            outranks: Vec::new(),
-            revision: None,
-            sent_ms: now_ms(),
-            expires_ms: None,
-            corrects: None,
-            text: self.letters(text_bytes),
-        };
+        let content = content(self.letters(text_bytes), now_ms(), self.rng);
         let (mut packer, pairs) = self.packer();
         let mut shown = content.text.clone();
         let plain = Alert::new(content.clone()).expect("the text is short enough");
@@ -99,5 +87,21 @@ impl Sealer<'_> {
     fn drain(&mut self, mut packer: Packer) -> Columns {
         let packed_columns = std::iter::from_fn(|| packer.pack(self.time_ms, self.rng));
         packed_columns.map(|packed| packed.column).collect()
+    }
+}
+
+pub fn content(text: String, sent_ms: u64, rng: &mut ChaCha8Rng) -> Content {
+    Content {
+        id: AlertId(rng.random()),
+        kind: Kind::Safety,
+        urgent: false,
+        notice: None,
+        standing: None,
+        outranks: Vec::new(),
+        revision: None,
+        sent_ms,
+        expires_ms: None,
+        corrects: None,
+        text,
     }
 }

@@ -38,9 +38,9 @@ impl Opener {
                 &OpModeR::Base,
                 &self.0,
                 &encapsulated,
-                &signed,
+                &[signed, bound].concat(),
                 &sealed.ciphertext,
-                &bound,
+                &[],
             )
             .ok()?;
         let (seed, long) = plain.split_first_chunk::<32>()?;

@@ -209,7 +209,7 @@ impl Colluders {
 
     pub fn finish(&mut self) -> Result<Vec<String>> {
         ensure!(
-            self.attack == Attack::Watch || self.attacks > 0,
+            self.attack == Attack::Watch || self.setting == Setting::Four || self.attacks > 0,
             "the colluders never got to attack"
         );
         let (channels, mut replays) =

@@ -71,7 +71,7 @@ fn trial(seed: u64, (setting, attack): (Setting, Attack), life: Life) -> Result<
         directories,
         member,
         Some(PageNumber(0)),
-        Pool::default(),
+        Pool::shared(),
         now_ms(),
     );
     phone.trust_clock(now_ms());
@@ -94,7 +94,7 @@ fn trial(seed: u64, (setting, attack): (Setting, Attack), life: Life) -> Result<
     }
     let alerts = events
         .iter()
-        .filter(|it| matches!(it, Event::Alert { .. }))
+        .filter(|it| matches!(it, Event::Shown(_)))
         .count();
     ensure!(
         alerts == 1 + usize::from(life.is_alerted),
