@@ -543,8 +543,8 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
             "NOT YET ENROLLED: {name} has not confirmed this phone. Its reply code must reach her, and be accepted."
         ),
         EnrolmentState::Unconfirmed => format!(
-            "UNCONFIRMED: since a repair of the relays or a restore of her list, {name} has not \
-             confirmed this phone's enrolment{whom}. Her alerts may not reach it. If that lasts for \
+            "UNCONFIRMED: {name} has not confirmed this phone's enrolment{whom}, as after a repair of \
+             the relays or a restore of her list. Her alerts may not reach it. If that lasts for \
              more than an hour, ask her for a new invitation."
         ),
         EnrolmentState::Enrolled => format!("Enrolled with {name}{whom}."),
