@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use crate::support::command;
 
 const SMALL: &str = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --duration 1";
+const LIGHT_PACE: &str = "--pace-for light --page-seconds 1";
 /// Of "hello", by sha256sum.
 const HELLO_SHA256: &str = "2cf24dba5fb0a30e26e83b2ac5b9e29e1b161e5c1fa7425e73043362938b9824";
 
@@ -165,15 +166,20 @@ fn each_member_is_shown_her_own_merged_text() {
 
 #[test]
 fn every_kind_of_fault_costs_time_and_nothing_else() {
-    suffer_every_kind_of_fault("rota");
+    suffer_every_kind_of_fault("--selection rota");
 }
 
 #[test]
 fn so_it_does_with_committees() {
-    suffer_every_kind_of_fault("committee");
+    suffer_every_kind_of_fault("--selection committee");
 }
 
-fn suffer_every_kind_of_fault(selection: &str) {
+#[test]
+fn so_it_does_at_the_light_pace() {
+    suffer_every_kind_of_fault(LIGHT_PACE);
+}
+
+fn suffer_every_kind_of_fault(pace: &str) {
     let folder = crate::support::folder();
     let root = folder.path();
     succeed(
@@ -196,7 +202,7 @@ fn suffer_every_kind_of_fault(selection: &str) {
     write_lines(&root.join("faults.jsonl"), &faults.map(fault));
     succeed(
         root,
-        &format!("replay . --out result --phones 30 --selection {selection} {SMALL}"),
+        &format!("replay . --out result --phones 30 {pace} {SMALL}"),
     );
 
     let rows = table(&root.join("result/deliveries.csv"));
@@ -234,6 +240,37 @@ fn light_readers_get_everything_for_fewer_bytes_than_the_pages_hold() {
     let columns_per_s = 2.0 * 32.0;
     let whole = columns_per_s * summary["settings"]["column_bytes"].as_f64().unwrap();
     assert!(summary["phone_wire_bytes_per_s"].as_f64().unwrap() < whole / 2.0);
+}
+
+#[test]
+fn subscribers_get_their_own_language_from_a_small_part_of_each_page() {
+    let folder = crate::support::folder();
+    let root = folder.path();
+    let recipe =
+        "--members 600 --organizers 5 --overlap 1.5 --busy-members 5 --groups --languages 8";
+    succeed(
+        root,
+        &format!("workload citywide {recipe} --probes 4 --probes-over 1 --probe-bytes 60 --out ."),
+    );
+    succeed(
+        root,
+        &format!("replay . --out result {LIGHT_PACE} --channel-members 4 --phones 40 {SMALL}"),
+    );
+    let summary = summary(&root.join("result"));
+    assert_eq!(
+        (&summary["reads"], &summary["pace"]),
+        (&json!("light"), &json!(41))
+    );
+    assert_eq!(
+        (&summary["saved_to_shown"]["count"], &summary["broken"]),
+        (&json!(184), &json!([]))
+    );
+    assert!(summary["warm_up_ms"].as_u64().unwrap() > 0);
+    assert_eq!(summary["wait_lone_live_by_columns"]["1"]["count"], 4);
+    let rate = |name: &str| summary[name].as_f64().unwrap();
+    let whole = 41.0 * summary["settings"]["column_bytes"].as_f64().unwrap();
+    assert!(rate("usual_phone_wire_bytes_per_s") < whole / 4.0);
+    assert!(rate("partner_bytes_per_s") > 0.0);
 }
 
 #[test]
@@ -276,6 +313,15 @@ fn a_malformed_workload_is_refused_before_anything_starts() {
     let kill = json!({"at_ms": 0, "fault": "kill", "relays": [6]});
     write_lines(&root.join("faults.jsonl"), &[kill]);
     assert!(complaint().contains("relay 6"));
+    fs::remove_file(root.join("faults.jsonl")).unwrap();
+    for option in ["--page-seconds 0.7", "--epsilon 1"] {
+        let output = lantern(
+            root,
+            &format!("replay . --out result --pace-for light {option} {SMALL}"),
+        );
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && complaint.contains(&option[..9]));
+    }
 }
 
 #[test]
