@@ -18,14 +18,14 @@ pub struct Load {
     pub bytes_per_s: Option<Sending>,
 }
 
-/// What a relay sent. Each figure includes the next.
+/// What a relay sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sending {
     /// With packets' headers.
     pub all: f64,
-    /// To agents and other relays.
+    /// On links to agents and other relays.
     pub mesh: f64,
-    /// As a partner in subscriptions.
+    /// To other replicas for subscriptions, which do not use the mesh.
     pub to_fronts: f64,
 }
 

@@ -103,7 +103,7 @@ pub struct Shared {
 pub enum Reads {
     /// Every page, as a stream.
     Whole,
-    /// A subscription to her own channels. At the whole pace, digests and private fetches.
+    /// A subscription to her own channels. With a committee, digests and private fetches.
     Light,
     /// The same, on a phone that wakes every 60 s.
     LightDoze,
@@ -220,13 +220,16 @@ impl Setup {
         for (entry, roster) in first.organizers.iter_mut().zip(workload.rosters.values()) {
             entry.roster = Some(roster.len() as u32);
         }
+        let has_committee = self.selection.as_deref() == Some("committee");
         if self.shared.pace_for == PaceFor::Whole {
+            ensure!(
+                self.shared.reads == Reads::Whole || has_committee,
+                "--reads other than whole needs --pace-for light, or --selection committee"
+            );
             return Ok(());
         }
         ensure!(
-            self.epsilon == 0.0
-                && self.pace.is_none()
-                && self.selection.as_deref() != Some("committee"),
+            self.epsilon == 0.0 && self.pace.is_none() && !has_committee,
             "--pace-for light takes no --epsilon, --pace or committee"
         );
         let rounds = (self.page_seconds * 1000.0).round() / f64::from(first.settings.round_ms);

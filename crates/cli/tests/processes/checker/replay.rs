@@ -230,7 +230,7 @@ fn light_readers_get_everything_for_fewer_bytes_than_the_pages_hold() {
         root,
         "workload citywide --members 200 --organizers 2 --out .",
     );
-    let light = "--phones 10 --reads light --light-tick-ms 1000";
+    let light = "--phones 10 --selection committee --reads light --light-tick-ms 1000";
     succeed(
         root,
         &format!("replay . --out result --pace 32 {light} {SMALL}"),

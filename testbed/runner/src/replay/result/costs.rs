@@ -1,5 +1,8 @@
 //! What relays and agents used while the workload played.
 
+use std::collections::HashMap;
+
+use lantern_workload::{Id, Workload};
 use serde::Serialize;
 
 use crate::replay::meter::{Load, Sending};
@@ -66,10 +69,30 @@ pub fn partner_bytes_per_s(relays: &[Load], phones: usize) -> Option<f64> {
 }
 
 /// A relay's mean Mbit/s, with the part that so many phones caused scaled up to a full share of them.
-pub fn full_share_mbit_per_s(relays: &[Load], phones: usize) -> Option<f64> {
-    let fixed = Uplink::new(relays, |it| it.mesh - it.to_fronts)?.mean;
+pub fn full_share_mbit_per_s(relays: &[Load], phones: f64) -> Option<f64> {
+    let fixed = Uplink::new(relays, |it| it.mesh)?.mean;
     let for_phones = Uplink::new(relays, |it| it.all)?.mean - fixed;
-    Some(fixed + for_phones * (PHONES_PER_RELAY * relays.len() as u64) as f64 / phones as f64)
+    Some(fixed + for_phones * (PHONES_PER_RELAY * relays.len() as u64) as f64 / phones)
+}
+
+/// How many average members have as many subscriptions as these members and so many phones with one.
+/// Live phones are drawn from recipients, who have more organizers than most.
+pub fn as_average_subscribers(
+    workload: &Workload,
+    members: impl Iterator<Item = Id>,
+    others: usize,
+) -> f64 {
+    let mut organizers: HashMap<Id, usize> = HashMap::new();
+    for member in workload.rosters.values().flatten() {
+        *organizers.entry(*member).or_default() += 1;
+    }
+    let subscriptions = |organizers: &usize| organizers.div_ceil(2);
+    let all: usize = organizers.values().map(subscriptions).sum();
+    let theirs: usize = members
+        .filter_map(|it| organizers.get(&it))
+        .map(subscriptions)
+        .sum();
+    ((theirs + others) * organizers.len().max(1)) as f64 / all.max(1) as f64
 }
 
 #[cfg(test)]
@@ -81,14 +104,24 @@ mod tests {
         let ran = Load {
             bytes_per_s: Some(Sending {
                 all: 1_004_000.0,
-                mesh: 1_003_000.0,
+                mesh: 1_000_000.0,
                 to_fronts: 3_000.0,
             }),
             ..Load::default()
         };
         let relays = [ran, ran, Load::default()];
         assert_eq!(partner_bytes_per_s(&relays, 30).unwrap().round(), 300.0);
-        assert_eq!(full_share_mbit_per_s(&relays, 30).unwrap().round(), 141.0);
-        assert_eq!(full_share_mbit_per_s(&[], 30), None);
+        assert_eq!(full_share_mbit_per_s(&relays, 30.0).unwrap().round(), 141.0);
+        assert_eq!(full_share_mbit_per_s(&[], 30.0), None);
+    }
+
+    #[test]
+    fn a_member_of_many_organizers_counts_for_more() {
+        let workload = Workload {
+            rosters: [(0, vec![1, 2, 3, 4]), (1, vec![1, 2]), (2, vec![1])].into(),
+            ..Workload::default()
+        };
+        assert_eq!(as_average_subscribers(&workload, [1].into_iter(), 0), 1.6);
+        assert_eq!(as_average_subscribers(&workload, 1..=4, 0), 4.0);
     }
 }

@@ -162,6 +162,11 @@ impl<'a> Evidence<'a> {
         let usual_bytes: u64 = self.received.iter().map(|it| it.usual_wire_bytes).sum();
         // Each bucket has one more phone, which times its pages.
         let all_phones = live_phones + usize::from(settings.buckets);
+        let live = members.clone().filter(|it| it.live).map(|it| it.id);
+        let average_phones = match self.stage.shared.subscribes(0) {
+            true => costs::as_average_subscribers(workload, live, settings.buckets.into()),
+            false => all_phones as f64,
+        };
         let agent_traffic = |&(id, [offer_bytes_per_s, receipt_bytes_per_s]): &(Id, [f64; 2])| {
             let traffic = AgentTraffic {
                 members: workload.roster(id).len(),
@@ -234,7 +239,7 @@ impl<'a> Evidence<'a> {
             agent_cores: agent_loads.iter().map(Load::cores).sum(),
             relay_mesh_mbit_per_s: Uplink::new(self.relays, |it| it.mesh),
             relay_mbit_per_s: Uplink::new(self.relays, |it| it.all),
-            relay_full_share_mbit_per_s: costs::full_share_mbit_per_s(self.relays, all_phones),
+            relay_full_share_mbit_per_s: costs::full_share_mbit_per_s(self.relays, average_phones),
             relay_page_bytes_per_s: logs.held_bytes as f64 * 1000.0
                 / (duration_ms.max(1) * directory.relays.len() as u64) as f64,
             agent_traffic: rates.map(agent_traffic).collect(),
