@@ -47,7 +47,9 @@ pub enum Error {
     NotJoined(OrganizerId),
     #[error("organizer {0} has no enrolment {1} on this phone")]
     NoSuchEnrolment(OrganizerId, u32),
-    #[error("the federation has never had that pace, and has not announced it")]
+    #[error(
+        "this phone has not heard of that pace in its federation; if it has been announced, run the phone first"
+    )]
     NoSuchPace,
     #[error("there is no alert {0} in the inbox")]
     NoSuchAlert(AlertId),
