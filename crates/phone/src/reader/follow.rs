@@ -64,6 +64,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held, mixed: &mut Mix
         if is_level
             && !is_searching
             && reading.report_if_level()
+            && mixed.subscriber.versions.is_idle()
             && let Some(every) = reading.reads.dozes_for()
         {
             let every_ms = (every.as_millis() as u64).max(1);

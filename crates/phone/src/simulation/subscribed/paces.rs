@@ -239,6 +239,23 @@ fn a_phone_hears_of_an_announced_change_with_the_version_before_it() {
 }
 
 #[test]
+fn a_dozing_phone_hears_of_every_announced_change_in_one_wake_up() {
+    let mut world = with_pages(1, 100);
+    let announced = world.round;
+    world.amend(|directory| directory.name.push('!'));
+    for channels in 5..9 {
+        world.round.0 += 30;
+        world.amend(lay_out(channels));
+    }
+    world.round = announced;
+    world.publish(10);
+    let mut trial = Trial::new(&world, 0);
+    (trial.reads, trial.link.notice_ms) = (costs::DOZING, 300_000);
+    trial.run_to_the_last_page(&world);
+    assert_eq!(trial.state.directories.latest().version, 6);
+}
+
+#[test]
 fn far_more_frequent_pages_wait_for_her_word_though_the_layout_stays() {
     let mut world = World::light(1, &[3], |settings| settings.page_rounds = Some(6));
     publish(&mut world, 10);
