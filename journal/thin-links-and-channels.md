@@ -9,7 +9,7 @@ Each shard has a cursor that goes round her channels. It counts quarters of a ch
 ## What was tried
 
 The figures are from the model in `crates/sending/tests/agent/channels.rs`: the real links' code, 48 shards, one queue for her uplink, and rounds that close 250 ms after the offer time.
-Each is the kbit/s of columns published, in successive spans of 20 s from her start. None was run on a shaped link.
+Each is the kbit/s of columns published, in successive spans of 20 s from her start. None of these was run on a shaped link.
 
 | 74 channels on 1,000 kbit/s | |
 | --- | --- |
@@ -38,6 +38,9 @@ These are the percent of the link that published columns used, in spans of 20 s,
 | Half | 5, 23, 78, 94, 97 | 14, 33, 48, 37, 48 | 26, 67, 58, 97, 101 |
 
 Doubling a quarter or a half lands on the link's very limit, where a try may go either way.
+
+On real processes, an organizer with room for 150,000 had 12 relays and a link shaped to 1,000 kbit/s. She sent 600 letters to 1,500 people, and an urgent list every 10 s.
+Without the rule 940 were saved after 133 s, and with it all after 116 s. That is one run each of a debug build.
 
 ## What is left
 
