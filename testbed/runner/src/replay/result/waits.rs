@@ -94,7 +94,10 @@ pub fn lone_by_columns(
 ) -> BTreeMap<usize, Waits> {
     let columns = |row: &Row| {
         let text = workload.text_for(&workload.sends[row.send?], row.member);
-        let content = Content::new(AlertId(0), Kind::Eviction, unix_ms(), text);
+        let content = Content {
+            revision: Some(unix_ms()),
+            ..Content::new(AlertId(0), Kind::Eviction, unix_ms(), text)
+        };
         Some((Alert::new(content).ok()?).estimated_columns(1, Layout::of(settings)))
     };
     let mut all: BTreeMap<usize, Vec<_>> = BTreeMap::new();
