@@ -163,6 +163,9 @@ impl Mixed {
         } else if reading.cursor.is_some() && reading.way(self.paces.of_newest(reading)).is_none() {
             // No new page shows where the backlog ends.
             gaps.push(top..(top + 1).next_multiple_of(MAX_FETCH_PAGES));
+        } else if let Some(newest) = reading.cursor.and(reading.newest) {
+            // Pages that came during a contradiction were not held, and no later one may come to show that.
+            gaps.push(top..newest.number.next().0);
         }
         let first = self.edge.map_or(reading.next(), |(first, _)| first);
         let [recent, urgent] =

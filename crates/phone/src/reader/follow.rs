@@ -56,6 +56,7 @@ pub(super) async fn read(reading: &mut Reading, held: &mut Held, mixed: &mut Mix
         let is_level = reading.cursor.is_some()
             && held.is_empty()
             && !held.is_contradicted
+            && reading.newest.is_none_or(|it| it.number.0 < reading.next())
             && mixed.subscriber.is_level();
         let is_searching = reading.unsearched.is_some() && {
             let search = follower.search.get_or_insert_with(|| Search::new().into());

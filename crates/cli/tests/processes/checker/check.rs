@@ -21,12 +21,12 @@ fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
 
 #[test]
 fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
-    survives_and_catches("forgery --selection rota");
+    survives_and_catches("--selection rota");
 }
 
 #[test]
 fn so_does_one_with_committees() {
-    survives_and_catches("forgery --selection committee");
+    survives_and_catches("--selection committee");
 }
 
 #[test]
@@ -48,7 +48,8 @@ fn three_replicas_learn_nothing_of_a_subscriber_and_both_controls_are_caught() {
 
 fn survives_and_catches(setting: &str) {
     let folder = crate::support::folder();
-    let arguments = format!("check all-lose-power control-keys --relays 6 --seed 1 {setting}");
+    let arguments =
+        format!("check all-lose-power forgery control-keys --relays 6 --seed 1 {setting}");
     let (passed, report) = lantern(folder.path(), &arguments);
     assert!(passed, "{report}");
     assert_eq!(report.matches(": HELD").count(), 6, "{report}");
