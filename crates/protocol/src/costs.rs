@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 
+use crate::answer::answer_bytes;
 use crate::page::CONTEXT_BYTES;
 use crate::{
     CertifiedPage, Directory, PaceFor, PageHashes, RelayId, Selection, Settings, Signature, egress,
@@ -70,11 +71,6 @@ pub(crate) fn pages_per_s(settings: &Settings) -> f64 {
 /// A page of so many columns, as a whole reader's feed carries it.
 pub fn streamed_bytes(settings: &Settings, columns: u16) -> usize {
     CertifiedPage::wire_bytes(settings, columns) - CONTEXT_BYTES
-}
-
-/// One subscription's answer for one page: two columns with their marks, and the check's two sums.
-pub fn answer_bytes(settings: &Settings) -> usize {
-    2 * (usize::from(settings.column_bytes) + 1) + 2 * size_of::<u64>()
 }
 
 /// The TCP payload of whoever reads a whole bucket, at the full pace.

@@ -5,6 +5,7 @@
 //! WebAssembly shows that nothing else needs them.
 
 mod abridged;
+pub mod answer;
 mod budget;
 mod certificate;
 #[cfg(unix)]

@@ -14,7 +14,8 @@ mod sums;
 mod table;
 pub mod wire;
 
+pub use lantern_protocol::answer::{SLOTS, answer_bytes};
 pub use sealing::{KEY_LIFE_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms};
-pub use share::{SLOTS, Share, answer_bytes};
+pub use share::Share;
 pub use sharing::{Columns, Sharing, shares};
 pub use table::Table;

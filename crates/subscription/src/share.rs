@@ -1,14 +1,10 @@
 //! One replica's part of a question, and the hashes and masks on which she and the phone must agree.
 
-use lantern_protocol::{Bucket, Hash, LayoutId, PageNumber, Settings};
+use lantern_protocol::answer::SLOTS;
+use lantern_protocol::{Bucket, Hash, LayoutId, PageNumber};
 use zeroize::Zeroizing;
 
 use crate::sums::add_stream;
-
-/// The channels that one subscription reads.
-pub const SLOTS: usize = 2;
-/// The two sums of products that end an answer.
-pub(crate) const CHECK_BYTES: usize = 16;
 
 pub(crate) type Seed = Zeroizing<[u8; 32]>;
 
@@ -29,15 +25,6 @@ pub(crate) struct Binding {
     pub head: Hash,
     pub layout: LayoutId,
     pub number: PageNumber,
-}
-
-/// For each slot a *row*, which is a column and then 1 if it is absent or else 0; and then the check.
-pub fn answer_bytes(settings: &Settings) -> usize {
-    SLOTS * row_bytes(settings) + CHECK_BYTES
-}
-
-pub(crate) fn row_bytes(settings: &Settings) -> usize {
-    usize::from(settings.column_bytes) + 1
 }
 
 pub(crate) fn vector_bytes(channels: usize) -> usize {

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
+use lantern_protocol::answer::{CHECK_BYTES, SLOTS, row_bytes};
 use lantern_protocol::{Bucket, Directory, Hash, PageNumber, RelayId, Shard};
 use rand::{CryptoRng, RngExt};
 use zeroize::Zeroizing;
 
 use crate::field;
 use crate::sealing::{SealError, Sealed, SignedKey, Terms};
-use crate::share::{Binding, CHECK_BYTES, SLOTS, Share, row_bytes, vector_bytes, xor};
+use crate::share::{Binding, Share, vector_bytes, xor};
 
 /// Each slot's column, or `None` if it was absent.
 pub type Columns = [Option<Bytes>; SLOTS];

@@ -1,10 +1,11 @@
 //! A replica's side: one page, made ready to answer any number of shares.
 
+use lantern_protocol::answer::{CHECK_BYTES, SLOTS, row_bytes};
 use lantern_protocol::{BodyHash, Directory, Hash, Header, LayoutId, Page};
 use zeroize::Zeroizing;
 
 use crate::field;
-use crate::share::{Binding, CHECK_BYTES, SLOTS, Share, row_bytes, vector_bytes, xor};
+use crate::share::{Binding, Share, vector_bytes, xor};
 use crate::sums::{self, BATCH, Rows};
 
 /// It takes about as much memory as its page.

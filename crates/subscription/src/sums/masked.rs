@@ -1,7 +1,8 @@
 //! Sums of rows on any processor: every row is added, under a mask of all ones or all zeros.
 
+use lantern_protocol::answer::SLOTS;
+
 use super::Subsets;
-use crate::share::SLOTS;
 
 /// So much of each slot's sum stays in registers while every row is added.
 type Strip = [u64; 8];

@@ -1,5 +1,6 @@
 //! What strangers and a lying front can take.
 
+use lantern_fronts::Simulation;
 use lantern_subscription::Sealed;
 use lantern_subscription::frames::{MAX_FETCHES, MAX_SHARINGS, Request, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToFront, ToPartner};
@@ -7,6 +8,23 @@ use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToFront, ToP
 use crate::scene::{Member, key, pages, shard, trouble};
 
 const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+
+/// Relay 5 opens one seed at relay 1 under any number.
+fn lying_front(shard: &mut Simulation) -> impl Fn(ShareId) -> ToPartner + use<> {
+    let (mut liar, key) = (
+        Member::subscribe(shard, [5, 1, 2, 3], 0).subscriber,
+        key(shard, 5, 1),
+    );
+    let (terms, sealed) = (
+        liar.sharing.terms(),
+        liar.seal(&shard.archive, 1, &key, &mut shard.rng),
+    );
+    move |share| ToPartner::Open {
+        share,
+        terms,
+        sealed: sealed.clone(),
+    }
+}
 
 #[test]
 fn one_address_gets_three_quarters_of_the_subscriptions_and_others_the_rest() {
@@ -61,24 +79,9 @@ fn phones_that_never_read_fill_only_their_own_networks_room() {
 #[test]
 fn a_lying_front_is_refused_past_its_part_and_other_fronts_are_served() {
     let shard = &mut shard(20, 50);
-    let (mut liar, key) = (
-        Member::subscribe(shard, [5, 1, 2, 3], 0).subscriber,
-        key(shard, 5, 1),
-    );
-    let (terms, sealed) = (
-        liar.sharing.terms(),
-        liar.seal(&shard.archive, 1, &key, &mut shard.rng),
-    );
+    let open = lying_front(shard);
     for share in (100..200).map(ShareId) {
-        shard.tell_partner(
-            5,
-            1,
-            &ToPartner::Open {
-                share,
-                terms,
-                sealed: sealed.clone(),
-            },
-        );
+        shard.tell_partner(5, 1, &open(share));
     }
     shard.settle();
     assert_eq!(
@@ -143,27 +146,12 @@ fn a_seed_that_replaces_rubbish_at_once_still_ends_with_its_subscription() {
 #[test]
 fn a_front_that_floods_a_partner_with_scans_waits_behind_one_that_asks_little() {
     let shard = &mut shard(200, 100);
-    let (mut liar, key) = (
-        Member::subscribe(shard, [5, 1, 2, 3], 0).subscriber,
-        key(shard, 5, 1),
-    );
-    let (terms, sealed) = (
-        liar.sharing.terms(),
-        liar.seal(&shard.archive, 1, &key, &mut shard.rng),
-    );
+    let open = lying_front(shard);
     let mut member = Member::subscribe(shard, [0, 1, 2, 3], 0);
     for number in 1600..3104 {
         let (ticket, share) = (Ticket(number), ShareId(number / 16));
         if number % 16 == 0 {
-            shard.tell_partner(
-                5,
-                1,
-                &ToPartner::Open {
-                    share,
-                    terms,
-                    sealed: sealed.clone(),
-                },
-            );
+            shard.tell_partner(5, 1, &open(share));
         }
         shard.tell_partner(
             5,

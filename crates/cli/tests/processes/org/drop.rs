@@ -1,7 +1,6 @@
 //! Joining and leaving with no code carried back.
 
 use std::net::TcpListener;
-use std::process::Child;
 use std::time::Duration;
 
 use lantern_agent::http::Client;
@@ -11,6 +10,7 @@ use lantern_protocol::reply_drop::{Batch, PATH, SEALED_BYTES};
 use serde_json::{Value, json};
 
 use super::world::{World, healthy, status, wait};
+use crate::support::kill;
 
 impl World {
     fn slip(&self, id: &str) -> String {
@@ -40,11 +40,6 @@ fn asked(client: &Client, id: &str, kind: Doubt) -> Question {
         (replies(client).questions.into_iter())
             .find(|it| it.person.named.id == id && it.kind == kind)
     })
-}
-
-fn kill(mut process: Child) {
-    process.kill().unwrap();
-    process.wait().unwrap();
 }
 
 #[test]
