@@ -96,3 +96,33 @@ fn organizers_who_are_off_or_silent_neither_hold_the_rota_nor_hurry_it() {
         assert!(gaps(&world)[&id].ends_with(&[CYCLE; 4]));
     }
 }
+
+/// Cuts the leader from the organizer whose turn is two pages away. Returns her longest gap, and the others'.
+fn gaps_when_the_leader_lacks_an_agent() -> (u64, u64) {
+    let mut world = rota(1);
+    world.run(CYCLE * ROUND_MS);
+    let newest = world.logs.values().flatten().last().unwrap();
+    let turn = newest.places.as_ref().unwrap().turn + 2 * newest.columns().len() as u32;
+    let her = world.directories().latest().owner(turn, 0).unwrap();
+    world.sever(her.0 as usize, world.leader(Shard(0)).unwrap());
+    let before = gaps(&world)[&her].len();
+    world.run(3 * CYCLE * ROUND_MS);
+    let mut others = gaps(&world);
+    let hers = others.remove(&her).unwrap().split_off(before);
+    let others = others.into_values().flatten();
+    (hers.into_iter().max().unwrap(), others.max().unwrap())
+}
+
+#[test]
+fn a_leader_that_lacks_an_agent_costs_her_one_turn_at_most_and_the_others_none() {
+    let (hers, others) = gaps_when_the_leader_lacks_an_agent();
+    assert!(hers <= 2 * CYCLE + 2, "{hers} pages");
+    assert!(others <= CYCLE + 2, "{others} pages");
+}
+
+#[test]
+#[should_panic(expected = "open bug: leader-lacks-an-agent")]
+fn a_leader_that_lacks_an_agent_costs_her_no_turn() {
+    let (hers, _) = gaps_when_the_leader_lacks_an_agent();
+    assert!(hers <= CYCLE + 2, "open bug: leader-lacks-an-agent");
+}
