@@ -29,4 +29,7 @@ The mark is a column of its own with a plain signature, so it does not depend on
 We had thought that a phone with no mark key must be from an older release. But an urgent alert passed a new member's notice, and the agent was then lost. Her phone said "enrolled" by that alert, and could read no mark.
 Such an enrolment is now unconfirmed ten minutes after its latest alert. The key could have gone in the invitation, but then whoever saw a slip could see each restore, in every bucket.
 
+A phone with two people, both in the backup, said `Unconfirmed` from the first one's notice until the second one's: 4 s among 155 people at the light pace. That was the guess from before marks.
+It is now made only by a phone that may miss the mark: one with no mark key, one that has missed pages, and one that has read only digests.
+
 **Tests.** `crates/notification/src/mark.rs`, `crates/agent/src/worker/tests/standings.rs`, `crates/phone/src/simulation/restores.rs` and `crates/cli/tests/processes/member/people.rs`.

@@ -259,6 +259,14 @@ impl State {
         Some(Era::of(&self.directories, by.version, shard))
     }
 
+    /// Whether the phone can count on reading the mark of a restore of hers. That takes a mark key, whole
+    /// columns and every page.
+    fn reads_marks_of(&self, id: OrganizerId) -> bool {
+        self.member.with(id).any(|it| it.mark_key.is_some())
+            && (self.progress.last_page.is_some() || self.directories.latest().layout.is_some())
+            && self.record.pruned_pages == 0
+    }
+
     pub(super) fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
         let mut versions = self.directories.current_and_coming(self.time_ms(now));
         let listed = versions.find_map(|version| version.organizer(id));
@@ -270,6 +278,8 @@ impl State {
         });
         let enrolments = self.member.with(id);
         let voiding_era = self.voiding_era();
+        // Until the mark, one person's notice of a restore may just be later than another's.
+        let awaits_mark = self.reads_marks_of(id);
         let status_of = |it: &Enrolment| {
             let mut status = self.member.status_of(it);
             let has_heard =
@@ -277,7 +287,7 @@ impl State {
             // Pruned pages may have held the notice.
             let read_ms = self.as_of_ms().filter(|_| self.record.pruned_pages == 0);
             let is_sure = has_heard
-                && !self.member.people.may_be_forgotten(it.number)
+                && (awaits_mark || !self.member.people.may_be_forgotten(it.number))
                 && !read_ms.is_some_and(|ms| self.member.people.lacks_welcome(it.number, ms));
             if status.state == EnrolmentState::Enrolled && !is_sure {
                 status.state = EnrolmentState::Unconfirmed;

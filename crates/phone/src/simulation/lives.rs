@@ -10,6 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::people::{Household, SOMEONE_ELSE, alert, correction, notice, same_as};
+use super::restores::mark;
 use super::world::{BEGINS_MS, World};
 use super::{at, seeds};
 use crate::store::Store;
@@ -255,6 +256,9 @@ fn live(household: fn() -> Household) {
         life.enrol(0);
         (0..STEPS).for_each(|step| life.step(step));
         life.read(usize::MAX);
+        let standings = life.sent.iter().filter_map(|it| it.1.standing);
+        let newest_ms = standings.map(|it| it.serial.restored_ms).max();
+        mark(&mut life.phone, newest_ms.unwrap());
         life.judge_standings();
         life.judge_inbox();
     }

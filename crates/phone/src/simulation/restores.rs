@@ -11,9 +11,11 @@ use super::world::{BEGINS_MS, World};
 use crate::{EnrolmentState as Is, Event};
 
 /// Later than alert 100, even when that is sent again, and earlier than alert 300,000.
+const RESTORED_MS: u64 = BEGINS_MS + 200_000;
+
 fn after_a_restore(id: u8, what: Notice) -> Content {
     let serial = Serial {
-        restored_ms: BEGINS_MS + 200_000,
+        restored_ms: RESTORED_MS,
         changed_ms: 1,
     };
     notice(id, what, serial, "Ana")
@@ -24,7 +26,7 @@ fn states(phone: &Household) -> Vec<Is> {
 }
 
 #[test]
-fn an_enrolment_that_has_not_heard_of_a_restore_that_another_has_is_in_doubt() {
+fn an_enrolment_that_has_not_heard_of_a_restore_that_another_has_is_in_doubt_from_its_mark() {
     for (who, doubted, warnings) in [
         (SOMEONE_ELSE, Is::Unconfirmed, &[2][..]),
         (same_as(1), Is::Replaced, &[]),
@@ -35,17 +37,34 @@ fn an_enrolment_that_has_not_heard_of_a_restore_that_another_has_is_in_doubt() {
             (2, said(8, Enrolled, 2, "Ana")),
             (2, alert(100, "Before")),
         ];
-        in_any_order(&joins, &history, |phone| {
+        in_any_order(&joins, &history, |mut phone| {
+            // Until the mark, her own notice may be still to come.
+            assert!(phone.warnings().is_empty());
+            mark_the_restore(&mut phone);
             assert_eq!(states(&phone), [Is::Enrolled, doubted]);
             assert_eq!(phone.warnings(), warnings);
         });
         for proof in [after_a_restore(8, Enrolled), alert(300_000, "After")] {
             let history = [history.clone(), vec![(2, proof)]].concat();
-            in_any_order(&joins, &history, |phone| {
+            in_any_order(&joins, &history, |mut phone| {
+                assert_eq!(states(&phone), [Is::Enrolled; 2]);
+                mark_the_restore(&mut phone);
                 assert_eq!(states(&phone), [Is::Enrolled; 2]);
             });
         }
     }
+}
+
+#[test]
+fn a_phone_with_no_mark_key_goes_by_what_its_other_enrolments_heard() {
+    let history = [(1, after_a_restore(7, Removed)), (2, alert(100, "Before"))];
+    in_any_order(
+        &[(Some(7), None), (None, SOMEONE_ELSE)],
+        &history,
+        |phone| {
+            assert_eq!(states(&phone), [Is::Removed, Is::Unconfirmed]);
+        },
+    );
 }
 
 #[test]
@@ -71,10 +90,17 @@ fn the_end_of_her_second_entry_is_no_warning_while_her_first_gets_alerts() {
 }
 
 /// Reads the mark of a restore. Returns what she is told.
-fn mark(phone: &mut Household, restored_ms: u64) -> Vec<(u32, Is)> {
+pub(super) fn mark(phone: &mut Household, restored_ms: u64) -> Vec<(u32, Is)> {
     let key = MARK_KEY;
     (phone.world.packer).push_mark(AlertId(0), 1, Mark { key, restored_ms });
     news(phone.read_page())
+}
+
+fn mark_the_restore(phone: &mut Household) {
+    while phone.world.now_ms() < RESTORED_MS {
+        phone.read_page();
+    }
+    mark(phone, RESTORED_MS);
 }
 
 fn news(events: Vec<Event>) -> Vec<(u32, Is)> {
