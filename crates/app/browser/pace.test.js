@@ -77,6 +77,7 @@ step("someone who joins and chooses whole reads sends none either", async () => 
   assert.ok(await other.getByLabel("Download little").isChecked());
   await other.getByLabel("Download everything").check();
   await inspect(other, "light-offer");
+  await other.locator("#offer").getByLabel("I will carry my codes").check();
   await press(other, "Join");
   await org("accept", await replyCode(other));
   await federation.send("wary", "Read whole.");
