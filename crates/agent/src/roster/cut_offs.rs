@@ -3,11 +3,15 @@
 //! Such a phone may have answered someone's invitation before it was stolen, and its owner may have
 //! made a leave code on it. Both codes can arrive afterwards.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use lantern_notification::Pair;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Row, Table};
+use crate::error::Error;
+use crate::store::{Row, Store, Table};
 
 /// The start of a member's key.
 type Phone = [u8; 8];
@@ -30,6 +34,9 @@ struct Spell {
 /// Under the number of someone who was cut off, until she has another phone or is removed.
 #[derive(Serialize, Deserialize)]
 pub struct LeaveCheck(pub Pair);
+
+/// Where each phone's [`LeaveCheck`]s are, or were. Anyone can post leave codes, so none may cost a scan.
+pub struct LeaveChecks(BTreeSet<(Phone, u32)>);
 
 impl Row for CutOffs {
     const TABLE: Table = Table::CutOffs;
@@ -69,6 +76,26 @@ impl LeaveCheck {
     pub fn of(mut pair: Pair) -> Self {
         pair.retire();
         Self(pair)
+    }
+}
+
+impl LeaveChecks {
+    pub fn load(store: &Store) -> Result<Self, Error> {
+        let mut checks = Self(BTreeSet::new());
+        store.scan(0, |number, check| {
+            check.inspect(|check| checks.add(number, check));
+            ControlFlow::Continue(())
+        })?;
+        Ok(checks)
+    }
+
+    pub fn add(&mut self, number: u32, check: &LeaveCheck) {
+        self.0.insert((phone(check.0.member()), number));
+    }
+
+    pub fn candidates(&self, member: &[u8; 32]) -> impl Iterator<Item = u32> {
+        let phone = phone(member);
+        self.0.range((phone, 0)..=(phone, u32::MAX)).map(|it| it.1)
     }
 }
 

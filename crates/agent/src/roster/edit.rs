@@ -448,6 +448,9 @@ impl<'a> Edit<'a> {
         for (number, phone) in &former_phones {
             self.roster.add_former_phone(*number, phone);
         }
+        for (number, check) in self.leave_checks {
+            check.inspect(|it| self.roster.leave_checks.add(number, it));
+        }
         Ok(self.changes)
     }
 }

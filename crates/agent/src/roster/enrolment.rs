@@ -1,7 +1,5 @@
 //! Invitations, and the codes that come back.
 
-use std::ops::ControlFlow;
-
 use ed25519_dalek::SigningKey;
 use lantern_notification::{InvitationSecret, Leave, Notice, Reply};
 use lantern_protocol::fresh;
@@ -14,7 +12,7 @@ use super::person::{Enrolment, Invited, LeftBehind, Named, Person, ReplyOutcome}
 use super::ratchet::Floors;
 use super::rows;
 use crate::error::Error;
-use crate::store::Store;
+use crate::store::{Store, unless_damaged};
 
 /// What an invitation says of its maker.
 pub struct Inviter {
@@ -173,13 +171,13 @@ impl Edit<'_> {
                     .then_some(number),
             );
         }
-        self.store.scan(0, |number, check: Option<LeaveCheck>| {
-            let is_hers = |it: LeaveCheck| *it.0.member() == member && leave.verify(&it.0).is_ok();
+        for number in self.roster.leave_checks.candidates(&member) {
+            let check = unless_damaged(self.store.find(number))?.flatten();
+            let is_hers = |it: LeaveCheck| leave.verify(&it.0).is_ok();
             let is_kept =
                 !self.leave_checks.contains_key(&number) && self.roster.id(number).is_some();
             leavers.extend((is_kept && check.is_some_and(is_hers)).then_some(number));
-            ControlFlow::Continue(())
-        })?;
+        }
         Ok(leavers)
     }
 }

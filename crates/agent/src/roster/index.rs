@@ -8,6 +8,7 @@ use lantern_protocol::{Bucket, Settings};
 use lantern_sending::{Arrangement, Channel};
 use roaring::RoaringBitmap;
 
+use super::cut_offs::LeaveChecks;
 use super::field_index::Values;
 use super::names::group_key;
 use super::opt_outs::OptOuts;
@@ -50,6 +51,7 @@ pub struct Roster {
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
     former_phones: BTreeMap<u32, Channel>,
+    pub(super) leave_checks: LeaveChecks,
     pub summary: Summary,
 }
 
@@ -78,6 +80,7 @@ impl Roster {
             answered: HashMap::new(),
             phones: BTreeSet::new(),
             former_phones: BTreeMap::new(),
+            leave_checks: LeaveChecks::load(store)?,
             summary: Summary::default(),
         };
         let skip_to = |roster: &mut Self, end: u32| {

@@ -50,13 +50,23 @@ impl Edit<'_> {
     }
 
     /// A code that is entered by hand has the same outcome whether or not the drop was quicker.
+    /// But a reply whose phone has since left says that she is opted out.
     pub fn take_code(&mut self, code: &Code, desk: &Desk) -> Result<Taken, Error> {
         match code {
             Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
             Code::Reply(reply) => {
                 let mut taken = self.join(reply, desk)?;
+                let first = self.enter(MemberCode::Reply(reply.clone()))?;
+                let phone = self.phone_tag(reply.member());
+                if let Some(number) = first
+                    && self.held(number)?.left_by == Some(phone)
+                    && self.record(number)?.opted_out
+                {
+                    let people = vec![self.record(number)?.person.named()];
+                    return Ok(Taken::Other(ReplyOutcome::OptedOut { people }));
+                }
                 if let Taken::Enrolled { is_repeat, .. } = &mut taken {
-                    *is_repeat &= self.enter(MemberCode::Reply(reply.clone()))?.is_none();
+                    *is_repeat &= first.is_none();
                 }
                 Ok(taken)
             }

@@ -1,6 +1,6 @@
 //! Codes from the drop, which come in any order and which anyone can post again.
 
-use lantern_notification::{Leave, MemberCode};
+use lantern_notification::{Code, Leave, MemberCode};
 
 use super::*;
 use crate::{Doubt, Happened, Stage};
@@ -88,4 +88,48 @@ fn a_phone_that_was_cut_off_cannot_come_back_through_the_drop() {
     bench.worker().cut_off(vec!["ana".into()], None).unwrap();
     assert_eq!(bench.post(&replies), [(Doubt::CutOffPhone, 1)]);
     assert!(bench.worker().roster.enrolled().is_empty());
+}
+
+#[test]
+fn a_reply_that_is_entered_after_its_phone_has_left_says_that_she_is_opted_out() {
+    for first_posted in [0, 1] {
+        let mut bench = Bench::new(0);
+        let slip = bench.slip("ana");
+        let codes = bench.codes(&slip, 1);
+        bench.post(&codes[first_posted..]);
+        for code in codes {
+            let outcome = bench.accept(&Code::from(code).to_string());
+            assert!(
+                matches!(&outcome, ReplyOutcome::OptedOut { people } if people[0].id == "ana"),
+                "{outcome:?}"
+            );
+            assert!(bench.worker().person("ana").unwrap().opted_out);
+        }
+    }
+}
+
+/// Anyone can seal leave codes, so their cost must not grow with the roster.
+#[test]
+fn a_leave_code_reads_the_row_of_no_other_phone_that_was_cut_off() {
+    let mut bench = Bench::new(0);
+    let leaves = [("ana", 1), ("bo", 2), ("cy", 3)].map(|(id, phone)| {
+        let slip = bench.slip(id);
+        let [reply, leave] = bench.codes(&slip, phone);
+        bench.post(&[reply]);
+        bench.worker().cut_off(vec![id.into()], None).unwrap();
+        leave
+    });
+    let slip = bench.slip("di");
+    let [_, strangers] = bench.codes(&slip, 4);
+    let worker = bench.worker();
+    // Reading Ana's row would note its damage.
+    worker
+        .store
+        .spoil(crate::store::Table::LeaveChecks, 0, 0xff);
+    worker.take_posted(&[strangers]).unwrap();
+    worker.take_posted(&leaves[1..]).unwrap();
+    assert_eq!(worker.store.damage().0, 0);
+    for id in ["bo", "cy"] {
+        assert!(worker.person(id).unwrap().opted_out, "{id}");
+    }
 }
