@@ -82,6 +82,10 @@ impl Run {
         if self.proxy.is_some() && self.proxy != phone.preferences().proxy {
             phone.set_preferences(|preferences| preferences.proxy = self.proxy)?;
         }
+        // So short a run would end before it had posted. A full disk must not stop it from reading.
+        if self.once {
+            _ = phone.post();
+        }
         lantern_process::run_as_service();
         let control = Control::default();
         stop_at_a_signal(control.clone())?;

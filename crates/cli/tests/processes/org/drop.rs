@@ -6,6 +6,7 @@ use std::time::Duration;
 use lantern_agent::http::Client;
 use lantern_agent::{Concern, Doubt, Happened, KeyRequest, Question, Replies};
 use lantern_phone::{Phone, PostingState};
+use lantern_protocol::OrganizerId;
 use lantern_protocol::reply_drop::{Batch, PATH, SEALED_BYTES};
 use serde_json::{Value, json};
 
@@ -185,5 +186,23 @@ fn slips_outlast_a_new_key_and_a_restore_and_then_need_her_word() {
     world.post("cy", &world.run("org invite cy --dir second", &[]));
     happens(&client, "cy", Happened::Joined);
     assert_eq!(status(&client).enrolled, 2);
+    kill(agent);
+}
+
+#[test]
+fn a_run_that_stops_once_it_is_current_posts_what_waits() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    world.post("ana", &world.slip("ana"));
+    happens(&client, "ana", Happened::Joined);
+    let phone = || Phone::open(&world.path("ana")).unwrap();
+    phone().leave(OrganizerId(0), None).unwrap();
+    let state = || phone().postings().pop().unwrap().state;
+    assert_eq!(state(), PostingState::Waiting);
+    // Whether it ends current or cut off does not matter here.
+    let mut once = world.command("member run --once --dir ana", &[]);
+    once.output().unwrap();
+    assert_eq!(state(), PostingState::Posted);
+    happens(&client, "ana", Happened::Left);
     kill(agent);
 }
