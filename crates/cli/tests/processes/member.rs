@@ -2,6 +2,7 @@
 
 mod pace;
 mod people;
+mod subscribed;
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
