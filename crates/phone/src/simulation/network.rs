@@ -48,6 +48,8 @@ pub struct Link {
     pub sent_bytes: u64,
     /// What it has said about subscriptions, when and to whom.
     pub frames: Vec<(u64, RelayId, frames::Request)>,
+    /// The connection of each, by the count of dials when it was opened.
+    pub frame_dials: Vec<usize>,
     /// Whole pages that reached the phone.
     pub page_count: usize,
     /// The relay that sent each of those, and when.
@@ -90,6 +92,7 @@ struct Wire {
     asked: Option<(u64, String, Option<Ask>)>,
     answer: Answer,
     front: Front,
+    dial: usize,
     is_upgraded: bool,
     introduction: Option<Introduction>,
     /// What the relay will push, and when it would have had to be asked for.
@@ -113,6 +116,7 @@ impl Network for Simulated {
             asked: None,
             answer: Answer::new(),
             front: Front::new(relay),
+            dial: wires.link.dials.len(),
             is_upgraded: false,
             introduction: None,
             owed: None,
@@ -184,6 +188,7 @@ impl Connection for Wire {
                         .link
                         .frames
                         .push((wires.now_ms, self.relay, request.clone()));
+                    wires.link.frame_dials.push(self.dial);
                     self.front.requests.push_back((at_ms, request));
                 }
                 return;

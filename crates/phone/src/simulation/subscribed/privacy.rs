@@ -8,7 +8,7 @@ use super::*;
 
 pub fn assert_no_second_share(trial: &Trial) {
     let (mut holders, mut seals) = (BTreeMap::new(), HashSet::new());
-    for (_, to, request) in &trial.link.frames {
+    for ((_, to, request), dial) in trial.link.frames.iter().zip(&trial.link.frame_dials) {
         match request {
             Request::Subscribe {
                 sharing,
@@ -20,12 +20,12 @@ pub fn assert_no_second_share(trial: &Trial) {
                 let shares = BTreeMap::from_iter(team.zip(0..));
                 assert_eq!(shares.len(), partners.len() + 1);
                 assert!(seals.insert(own.encapsulated));
-                holders.insert((to, sharing), shares);
+                holders.insert((dial, sharing), shares);
             }
             Request::Replace {
                 sharing, old, new, ..
             } => {
-                let shares = holders.get_mut(&(to, sharing)).unwrap();
+                let shares = holders.get_mut(&(dial, sharing)).unwrap();
                 let share = shares[old];
                 assert_eq!(*shares.entry(*new).or_insert(share), share);
             }
