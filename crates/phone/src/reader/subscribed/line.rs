@@ -21,7 +21,8 @@ use crate::transport::{self, Source};
 const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
-const GIVE_UP_MS: u64 = 10_000;
+/// Without a sign of life, and with one. A replica that comes back must be dialled again within 10 s.
+const GIVE_UP_MS: [u64; 2] = [5500, 10_000];
 /// Older keys are asked for again, which also shows that the connection still works.
 const KEYS_LAST_MS: u64 = 10_000;
 /// How long one without a sharing is kept.
@@ -78,9 +79,10 @@ impl Line {
             return Poll::Ready(Ok(reply));
         }
         let reply = self.connection.reply(reading.now_ms());
+        let limit_ms = GIVE_UP_MS[usize::from(self.connection.heard_ms > 0)];
         let has_hung = self.keys_ms.is_none()
             && !self.connection.is_excused()
-            && (reading.clock).has_come(self.asked_ms.max(self.connection.excused_ms) + GIVE_UP_MS);
+            && (reading.clock).has_come(self.asked_ms.max(self.connection.excused_ms) + limit_ms);
         if has_hung {
             return Poll::Ready(Err(timed_out()));
         }
