@@ -19,3 +19,4 @@ Older pages go in order and not newest first, as with whole reads. The cursor th
 - Her word seemed to matter only when the layout changes. Pages can become six times as frequent under one layout, and the old sharing then answers for them. Each verified page is now checked against her word.
 - An undecided phone has no newest page, and asked for 768 pages ahead. It took their absence for withholding, and shared five times. It now asks for one range at a time.
 - A new phone went back a page for each round since it was made, and so read 112 pages for 60. It now counts intervals.
+- A wrong hint seemed to correct itself, since the next request would fail. But no request follows a hint that a page waits for her word, so one front could stop the cursor for a whole run. Seed 549 of the random faults found it. Such a hint must now fit the versions of the pages around it.

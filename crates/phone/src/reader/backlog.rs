@@ -10,7 +10,7 @@ use lantern_subscription::frames::MAX_FETCH_PAGES;
 
 use super::backoff::Backoff;
 use super::held::Held;
-use super::paces::{Hint, Paces};
+use super::paces::{Hint, Paces, may_name};
 use super::pull::Pull;
 use super::subscribed::{Claim, Claimant, Subscriber, URGENT_PAGES};
 use super::visit::Reading;
@@ -92,6 +92,9 @@ impl Mixed {
         };
         match claim {
             Claim::Newest(hint) if !self.paces.hint_newest(reading, hint) => {
+                leave(reading, &[hint.source])
+            }
+            Claim::Page(page, hint) if !may_name(reading, held, page, hint.version) => {
                 leave(reading, &[hint.source])
             }
             Claim::Page(page, hint) => {

@@ -107,6 +107,19 @@ pub(super) fn layout(reading: &Reading, version: u32) -> Option<LayoutId> {
     reading.directories.version(version)?.layout_id()
 }
 
+/// A hint that a page waits for the member's word is never put to the test, so it must fit the pages around it.
+pub(super) fn may_name(reading: &Reading, held: &Held, page: u64, version: u32) -> bool {
+    let directories = &reading.directories;
+    let before = held.before(page).map(|it| it.directory).or(held.passed);
+    reading.way(version).is_some()
+        || ((directories.version(version))
+            .is_some_and(|it| directories.at(it.activation).version == version)
+            && before <= Some(version)
+            && held
+                .from(page)
+                .is_none_or(|after| version <= after.directory))
+}
+
 fn may_be_newest(reading: &Reading, version: u32) -> bool {
     let has_begun =
         |round| reading.settings().round_start_ms(round) <= reading.federation_ms() + EARLY_MS;

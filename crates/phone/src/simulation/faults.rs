@@ -46,6 +46,8 @@ pub enum Fault {
     HasNoPartners,
     /// Says that every page names this version, which has another layout.
     NamesVersion(u32),
+    /// The same, but only of pages that are fetched.
+    NamesVersionOfBacklog(u32),
     /// Says that it is at its limit of scans, as a front or a partner.
     RefusesScans,
     /// Gives out other replicas' sealing keys that have expired.

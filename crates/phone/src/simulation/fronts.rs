@@ -377,6 +377,17 @@ impl Front {
                     |it: &RelayId| replicas.fault(*it, replicas.at_ms) == Some(Fault::RefusesScans);
                 let sum = match served.shares.iter().map(|it| it.0).find(refuses) {
                     Some(relay) => Err(Lack::Trouble(relay, Trouble::Full { wait_ms: 5000 })),
+                    None if let Some(Fault::NamesVersionOfBacklog(directory)) =
+                        replicas.fault(self.relay, replicas.at_ms) =>
+                    {
+                        Err(Lack::Trouble(
+                            self.relay,
+                            Trouble::OtherLayout {
+                                page: number,
+                                directory,
+                            },
+                        ))
+                    }
                     None => replicas.sum(self.relay, served, number, asked_ms),
                 };
                 let (header, answer) = match sum {

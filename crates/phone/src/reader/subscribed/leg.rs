@@ -49,6 +49,8 @@ pub(super) struct Leg {
     /// What has stopped short is not asked for again before these.
     pub follow_ms: u64,
     pub fetch_ms: u64,
+    /// Fetches that it has answered, and that slower replicas still owe.
+    answered: Vec<Range<u64>>,
     /// The last page that was pushed.
     pushed: Option<(Header, Hash)>,
 }
@@ -78,6 +80,7 @@ impl Leg {
             fetches: Vec::new(),
             follow_ms: 0,
             fetch_ms: 0,
+            answered: Vec::new(),
             pushed: None,
         }
     }
@@ -106,9 +109,9 @@ impl Leg {
             (false, Following::Woken) => self.following = Following::Paused,
             _ => {}
         }
+        self.answered.retain(|it| overlaps(&wants.fetches, it));
         for pages in wants.fetches.iter().cloned() {
-            let is_asked =
-                (self.fetches.iter()).any(|it| it.start < pages.end && pages.start < it.end);
+            let is_asked = overlaps(&self.fetches, &pages) || overlaps(&self.answered, &pages);
             if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(self.fetch_ms) {
                 self.fetch(line, pages);
             }
@@ -124,7 +127,9 @@ impl Leg {
 
     pub fn end_fetch(&mut self, answered: &Range<u64>, now_ms: u64) {
         let ended = self.fetches.extract_if(.., |it| it.start == answered.start);
-        let is_short = ended.last().is_some_and(|asked| asked != *answered);
+        let Some(is_short) = ended.last().map(|asked| asked != *answered) else {
+            return;
+        };
         match (
             self.following == Following::Waking(answered.start),
             is_short,
@@ -134,7 +139,7 @@ impl Leg {
             }
             (true, false) => self.following = Following::No,
             (false, true) => self.fetch_ms = self.fetch_ms.max(now_ms + AGAIN_MS),
-            (false, false) => {}
+            (false, false) => self.answered.push(answered.clone()),
         }
     }
 
@@ -187,6 +192,12 @@ impl Leg {
         }
         Ok(sums)
     }
+}
+
+fn overlaps(ranges: &[Range<u64>], pages: &Range<u64>) -> bool {
+    ranges
+        .iter()
+        .any(|it| it.start < pages.end && pages.start < it.end)
 }
 
 fn after(before: &Header, head: Hash, rounds: u8) -> Result<Header, Trouble> {

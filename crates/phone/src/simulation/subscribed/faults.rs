@@ -258,12 +258,16 @@ fn random_faults_restarts_and_clocks_lose_nothing() {
 
 #[test]
 fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
+    let faults = [
+        &LIES[..],
+        &SILENCES,
+        &[0, 1, 9].map(Fault::NamesVersionOfBacklog),
+    ]
+    .concat();
     let mut world = with_pages(1, 200);
     let back_ms = world.now_ms();
     world.publish(10);
-    for (seed, fault) in
-        seeds(2).flat_map(|seed| LIES.iter().chain(&SILENCES).map(move |it| (seed, *it)))
-    {
+    for (seed, fault) in seeds(2).flat_map(|seed| faults.iter().map(move |it| (seed, *it))) {
         for liar in (0..6).map(RelayId) {
             let mut trial = Trial::new(&world, seed);
             trial.suffer(liar, fault, back_ms - 9000..u64::MAX);
