@@ -15,7 +15,9 @@ fn a_subscriber_behind_a_proxy_reads_on_whichever_two_replicas_are_down() {
     for paused in [0, 2, 4] {
         world.cluster.pause(paused).unwrap();
         world.cluster.kill(paused + 1).unwrap();
-        world.run(&format!("org send --dir org2 --to ada --to bea Without{paused}"));
+        world.run(&format!(
+            "org send --dir org2 --to ada --to bea Without{paused}"
+        ));
         for phone in &phones {
             assert_eq!(phone.next("alert")["text"], format!("Without{paused}"));
         }
