@@ -28,6 +28,8 @@ const FILES_SPARE: usize = 700;
 /// A process with more agents or phones than this many files allow is split even if it may have
 /// more, so that a run is the same on any machine.
 const MAX_FILES: u64 = 20_000;
+/// Agents in one process queue for its signers, as real ones never do: see journal/light-pace-targets.md.
+const AGENTS_IN_A_PROCESS: usize = 50;
 
 struct Conductor<'a> {
     cluster: Cluster,
@@ -111,7 +113,7 @@ pub fn conduct(
     merge(&stage, records, &relays, out)
 }
 
-/// As few processes as the limit on open files allows.
+/// As few processes as [`AGENTS_IN_A_PROCESS`] and the limit on open files allow.
 fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES);
     let room = (limit.min(MAX_FILES) as usize)
@@ -123,9 +125,11 @@ fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
     // A subscriber with many organizers has several fronts, and so has one whose check failed.
     let fronts = 1 + usize::from(directory.layout.is_some());
     let phone_files = stage.shared.phones.min(members) * fronts * FILES_FOR_FOUR_PHONES / 4;
-    [("organizers", agent_files), ("phones", phone_files)]
+    let agents =
+        (agent_files / room + 1).max(directory.organizers.len().div_ceil(AGENTS_IN_A_PROCESS));
+    [("organizers", agents), ("phones", phone_files / room + 1)]
         .into_iter()
-        .flat_map(move |(role, files)| Part::all(files / room + 1).map(move |part| (role, part)))
+        .flat_map(|(role, count)| Part::all(count).map(move |part| (role, part)))
 }
 
 fn listen(process: &mut Child, player: usize, milestones: Sender<(usize, Milestone)>) {
