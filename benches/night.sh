@@ -28,12 +28,12 @@ export TRUSTED_KEY
     "$LANTERN" fed found --name Night --round-ms 200 --pace-for light --page-seconds 0.2 --retention-days 1 \
         "${addresses[@]}" r?/request.json o?/request.json
     for i in {0..5}; do
-        cp -r federation/directories "r$i"
+        cp -R federation/directories "r$i"
         "$LANTERN" relay found --dir "r$i"
         "$LANTERN" relay run --dir "r$i" --web-certificate chain.pem --web-key key.pem 2>"r$i.log" &
     done
-    cp -r "$repository/dist/app" www
-    cp -r federation/directories www
+    cp -R "$repository/dist/app" www
+    cp -R federation/directories www
     python3 -m http.server -b 127.0.0.1 -d www $((PORT + 30)) 2>/dev/null &
     for i in "${organizers[@]}"; do
         org "$i" join federation/directories
@@ -53,6 +53,6 @@ for ((left = alerts; left > 0; left--)); do
     sleep $((morning > SECONDS ? (morning - SECONDS) / left : 0))
 done
 for run in 1 2 3; do
-    cp -r evening "morning$run"
+    cp -R evening "morning$run"
     browser open "morning$run" $alerts
 done
