@@ -43,6 +43,7 @@ const page = await phone.newPage();
 if (task === "join") {
   for (const link of rest) {
     await page.goto(link);
+    await page.locator("#offer").getByLabel("I will carry my codes").check();
     await page.getByRole("button", { name: /^Join/ }).first().click();
     await page.locator("#offer").waitFor({ state: "hidden" });
   }
