@@ -15,6 +15,7 @@ use crate::support::{LANTERN, command, create_agent, printed, within};
 
 pub const ROUND_MS: u64 = 500;
 const LIMIT: Duration = Duration::from_secs(90);
+const LINKING_MS: u64 = 60_000;
 
 /// One bucket with a page of one column. She has one lane, and the member `m`.
 pub struct Rota {
@@ -80,7 +81,10 @@ impl Rota {
         let invitation = rota.run("org --dir o0 invite m");
         let join = format!("member join --by-hand --dir m --federation directories {invitation}");
         rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
-        rota.wait("her first turn", |it| it.problems.is_empty());
+        // Those who are off keep their turns, and hers may pass while she links.
+        let cycle_ms = rota.cluster.federation().directory.cycle_pages() * ROUND_MS;
+        let limit = LIMIT.max(Duration::from_millis(cycle_ms + LINKING_MS));
+        within(limit, || rota.status().problems.is_empty().then_some(())).expect("her first turn");
         rota
     }
 
