@@ -231,6 +231,15 @@ fn so_does_a_subscriber() {
     live(|| Household::of(World::light(1, &[3, 2], |_| {})));
 }
 
+#[test]
+fn so_does_a_phone_that_missed_the_mark_of_a_restore() {
+    live(|| {
+        let mut phone = Household::new();
+        phone.state.record.pruned_pages = 1;
+        phone
+    });
+}
+
 fn live(household: fn() -> Household) {
     for seed in seeds(40) {
         println!("seed {seed}");
@@ -258,7 +267,9 @@ fn live(household: fn() -> Household) {
         life.read(usize::MAX);
         let standings = life.sent.iter().filter_map(|it| it.1.standing);
         let newest_ms = standings.map(|it| it.serial.restored_ms).max();
-        mark(&mut life.phone, newest_ms.unwrap());
+        if life.phone.state.record.pruned_pages == 0 {
+            mark(&mut life.phone, newest_ms.unwrap());
+        }
         life.judge_standings();
         life.judge_inbox();
     }

@@ -265,17 +265,18 @@ fn no_page_is_fetched_twice_for_the_directories_that_a_phone_missed() {
         let mut trial = Trial::new(&world, 0);
         trial.run(&world, world.now_ms()..world.now_ms() + 4000, 0);
         assert_eq!(trial.state.next_page(), Some(PageNumber(200)));
-        (
-            trial.link.page_count,
-            trial
-                .requests
-                .iter()
-                .filter(|it| it.path.contains("directory"))
-                .count(),
-        )
+        let asked = trial
+            .requests
+            .iter()
+            .filter(|it| it.path.contains("directory"));
+        let versions = asked.map(|it| it.path.split(['/', '?']).nth(3).unwrap().parse().unwrap());
+        (trial.link.page_count, Vec::<u32>::from_iter(versions))
     };
     // The last is for a version that may have been announced.
-    assert_eq!(fetched_with(15), (fetched_with(0).0, 16));
+    assert_eq!(
+        fetched_with(15),
+        (fetched_with(0).0, Vec::from_iter(2..=17))
+    );
 }
 
 #[test]
