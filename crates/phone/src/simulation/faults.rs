@@ -24,6 +24,8 @@ pub enum Fault {
     Crowded,
     /// Sends new pages, and none of the backlog that a feed asks for.
     WithholdsBacklog,
+    /// The same, but only for fetches that end over 32 pages back.
+    WithholdsOldBacklog,
     /// The same, and it ticks in place of a feed's first two pages, to make backlog of them.
     Leaps,
     /// Gets every page this much late.

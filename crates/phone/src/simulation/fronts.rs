@@ -370,6 +370,14 @@ impl Front {
             Some(Fault::WithholdsBacklog | Fault::SkipsAPage)
         );
         while let Some((pages, asked_ms)) = served.fetches.first().cloned().filter(|_| !withholds) {
+            if pages.end + 32 < replicas.held(self.relay).end
+                && matches!(
+                    replicas.fault(self.relay, replicas.at_ms),
+                    Some(Fault::WithholdsOldBacklog)
+                )
+            {
+                break;
+            }
             let (mut answered, mut replies, mut last) =
                 (pages.start..pages.start, Vec::new(), None);
             for number in pages.start..pages.end.min(replicas.held(self.relay).end) {

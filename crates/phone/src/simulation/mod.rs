@@ -85,6 +85,8 @@ struct Trial {
     held_up_ms: Vec<Range<u64>>,
     /// In order, each with its time.
     acts: Vec<(u64, Act)>,
+    /// If it is `Some`, a new reader waits for such a step to begin, as in a real run.
+    go_back_step_ms: Option<u64>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
@@ -135,6 +137,7 @@ impl Trial {
             repaired: None,
             held_up_ms: Vec::new(),
             acts: Vec::new(),
+            go_back_step_ms: None,
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
@@ -157,7 +160,7 @@ impl Trial {
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
         let mut reader = self.reader(start, &wires, true_ms);
-        let mut verdict = Verdict::default();
+        let (mut verdict, mut handed_over) = (Verdict::default(), None);
         while true_ms < online.end {
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
@@ -186,7 +189,9 @@ impl Trial {
                 store.update(&mut self.state, true, |_| Ok(())).unwrap();
                 self.state.heed_choices();
             }
-            if let Some(start) = self.state.go_back(now) {
+            let due_ms = (self.go_back_step_ms).map_or(0, |ms| (true_ms + 1).next_multiple_of(ms));
+            handed_over = handed_over.or_else(|| Some((due_ms, self.state.go_back(now)?)));
+            if let Some((_, start)) = handed_over.take_if(|it| it.0 <= true_ms) {
                 reader = self.reader(start, &wires, true_ms);
                 self.state
                     .apply(Report::WentBack, now, &mut Vec::new())

@@ -198,10 +198,14 @@ impl World {
     }
 
     pub fn follow(&mut self, organizer: OrganizerId) {
+        let pair = self.pair_with(organizer);
+        self.member.add_contact(organizer, pair);
+    }
+
+    pub fn pair_with(&mut self, organizer: OrganizerId) -> Pair {
         let device = SigningKey::from_bytes(self.local.organizers[organizer.0 as usize].seed());
         let (secret, member) = (self.rng.random(), *self.pair.member());
-        let pair = Pair::from_shared_secret(&secret, member, &device.verifying_key(), BEGINS_MS);
-        self.member.add_contact(organizer, pair);
+        Pair::from_shared_secret(&secret, member, &device.verifying_key(), BEGINS_MS)
     }
 
     /// The member's, under this version.

@@ -288,3 +288,28 @@ fn she_is_told_when_her_roster_has_outgrown_her_channels_and_when_she_gets_more(
     let start_ms = bench.announce_layout(2);
     assert_eq!(bench.finding(Concern::Outgrown), Some(Some(start_ms)));
 }
+
+#[test]
+#[should_panic(expected = "open bug: preview-before-new-pace")]
+fn a_preview_counts_with_a_pace_that_begins_in_the_next_round() {
+    let estimate_ms = |it: &mut Bench| {
+        let traffic = Traffic::new(0, 10_000, now_ms() + clock::SKIPPED_MS.get());
+        let preview = it
+            .worker()
+            .preview(to("7", "Leave"), Default::default(), &traffic);
+        preview.unwrap().estimated_ms.unwrap()
+    };
+    let mut bench = Bench::arranged(None);
+    let start_ms = bench.announce_layout(3);
+    clock::SKIPPED_MS.set(start_ms - 1900 - now_ms());
+    let said_ms = estimate_ms(&mut bench);
+
+    clock::SKIPPED_MS.set(start_ms + 100 - now_ms());
+    bench.worker().step(Vec::new());
+    let takes_ms = estimate_ms(&mut bench);
+    assert_eq!(takes_ms, 6000);
+    assert!(
+        said_ms >= takes_ms,
+        "open bug: preview-before-new-pace, {said_ms} ms"
+    );
+}

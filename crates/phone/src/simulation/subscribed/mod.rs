@@ -3,6 +3,7 @@
 mod costs;
 mod faults;
 mod history;
+mod late;
 mod paces;
 mod privacy;
 

@@ -1,0 +1,62 @@
+//! Open bugs that make a subscriber late.
+
+use super::*;
+use crate::keeper::State;
+use crate::simulation::pieces::run_stored;
+use crate::simulation::storage::stored_phone;
+
+#[test]
+#[should_panic(expected = "open bug: withheld-backlog")]
+fn a_front_that_withholds_old_pages_does_not_make_them_late() {
+    let longest_wait_ms = |pages| {
+        let mut world = with_pages(1, pages);
+        let back_ms = world.now_ms();
+        world.publish(10);
+        let waits = (0..6).map(RelayId).map(|liar| {
+            let mut trial = Trial::new(&world, 0);
+            trial.suffer(liar, Fault::WithholdsOldBacklog, BEGINS_MS..u64::MAX);
+            trial.run(&world, back_ms..world.now_ms() + PROMISED_MS, 0);
+            trial.assert_has_all_once(&world);
+            trial.read_ms[&0] - back_ms
+        });
+        waits.max().unwrap()
+    };
+    assert!(longest_wait_ms(20) <= PROMISED_MS);
+    let wait_ms = longest_wait_ms(200);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: withheld-backlog, {wait_ms} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: quick-joins")]
+fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
+    const JOINS: u32 = 12;
+    let longest_wait_ms = |apart_ms: u64| {
+        let mut world = World::light(1, &[3; JOINS as usize + 1], |_| {});
+        let (folder, mut trial) = (stored_phone(&world), Trial::new(&world, 0));
+        trial.go_back_step_ms = Some(2000);
+        for id in 1..=JOINS {
+            let pair = world.pair_with(OrganizerId(id));
+            let join = move |it: &mut State| it.member.add_contact(OrganizerId(id), pair);
+            let at_ms = BEGINS_MS + 20_000 + u64::from(id) * apart_ms;
+            trial.acts.push((at_ms, Box::new(join)));
+        }
+        publish(&mut world, 70);
+        run_stored(&mut trial, &world, folder.path(), BEGINS_MS..world.now_ms());
+        assert_eq!(trial.shown().len(), world.sent.len());
+        let pages = world.pages.iter().step_by(10);
+        let waits = trial.shown().into_iter().zip(pages);
+        waits
+            .map(|(shown, page)| shown.0 - page.saved_ms)
+            .max()
+            .unwrap()
+    };
+    assert!(longest_wait_ms(20_000) <= PROMISED_MS);
+    let wait_ms = longest_wait_ms(3000);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: quick-joins, {wait_ms} ms"
+    );
+}
