@@ -4,6 +4,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 
 ## Designs, reviews and measurements
 
+- [Saying that an organizer's computer is off](absent-organizers.md)
 - [An administrator's command never makes things worse](administrator-life.md)
 - [Where an agent's CPU goes](agent-cpu.md)
 - [One flipped bit in the agent's store](agent-damage.md)
@@ -21,6 +22,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Why record format 3 is secure](bundles-security.md)
 - [Record format 3: bundles, leading segments and a better text model](bundles.md)
 - [Certified time](certified-time.md)
+- [Changing the pace, and announcing layouts](changing-pace.md)
+- [How many members share a channel](channel-sizes.md)
 - [Checking from outside](checker.md)
 - [Checking release 0.4.0 against its promises](checking-0.4.0.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
@@ -34,7 +37,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Showing the organizer what she is deciding](console-decisions.md)
 - [The web console](console.md)
 - [Noticing a folder that was copied back](copied-folders.md)
+- [Deputies: several passphrases for one store, and taking one away](deputies.md)
 - [Getting a new directory to two million phones](directory-changes.md)
+- [The drop](drop.md)
 - [Shards of two, four and six](even-shards.md)
 - [Getting a lone alert through](express.md)
 - [Choosing a gatherer that is alive](fallback-gatherer.md)
@@ -45,6 +50,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [One liar, two histories](forks.md)
 - [Foundations: buckets, blinded keys and padding](foundations.md)
 - [Defaults for a federation that is not a city](founding-defaults.md)
+- [How a relay serves subscriptions](fronts-and-partners.md)
 - [The citywide alert with every recipient a live phone](full-city.md)
 - [A review of the rules against full pages](full-pages-review.md)
 - [No relay can fill a page, or choose who competes for it](full-pages.md)
@@ -59,11 +65,14 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [An import shows all that it does, and doubts what is below a gap](import-shows-all.md)
 - [Reading workbooks as a stream](import-workbooks.md)
 - [Spreadsheet import](import.md)
+- [A keeper that holds only her channels](keeper-and-channels.md)
 - [A repair begins a new chain of keys](key-eras.md)
+- [Rounds of 660 kB](large-rounds.md)
 - [Rounds that come after a revocation](late-rounds.md)
 - [What light reads cost, and the least that they can](light-cost.md)
 - [Light reads that keep the 10 s](light-fetches.md)
 - [K26: what light reads cannot do in 10 s](light-limits.md)
+- [The light pace against its targets](light-pace-targets.md)
 - [Light reads](light-reads.md)
 - [A light reader's tick of 2.5 s](light-tick.md)
 - [What links cost an agent's processor](link-cpu.md)
@@ -71,12 +80,16 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Links that survive packet loss](links.md)
 - [What a lost round or a late receipt costs](lost-rounds.md)
 - [One replica that lies](lying-leader.md)
+- [Measuring the light pace](measuring-the-light-pace.md)
+- [The member's word on a pace](members-word.md)
 - [One alert to any audience, in several texts](mixed-audiences.md)
 - [Keeping a surge out of an offer's timing](offer-timing.md)
 - [One judge](one-judge.md)
 - [The order of service](order-of-service.md)
 - [Random lives of an organizer](organizer-lives.md)
+- [A receipt for one's own offer](own-receipts.md)
 - [From noisy sums to a pace](pace-controller.md)
+- [Packing by channel](packing-by-channel.md)
 - [Packing: the fewest bytes in a bucket](packing.md)
 - [The page header](page-header.md)
 - [Who someone is, is settled when she joins, and the highest notice wins](person-ids.md)
@@ -84,9 +97,11 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [How a phone reads, and when it gives up on a replica](phone-reading.md)
 - [A phone's storage: few writes, and flipped bits](phone-store.md)
 - [What a hit shifts on a phone](phone-timing.md)
+- [A head that a light reader can work out, and a member's channel](placed-head.md)
 - [A revocation that overtakes a plan](planned-changes.md)
 - [Links on QUIC](quic.md)
 - [Which Raft library](raft-library.md)
+- [Reading across changes of pace and layout](reading-across-paces.md)
 - [A review of record format 2](record-review.md)
 - [Why the 34-byte record is secure](record-security.md)
 - [Replicas that come back](recovery.md)
@@ -94,6 +109,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Only the organizer says what is a renaming](renamings.md)
 - [Timing 600,000 deliveries without 600,000 phones](replay.md)
 - [A short log and a long archive](replica-storage.md)
+- [A restore is marked in every channel](restore-marks.md)
 - [Links survive a repeated nonce](resumed-links.md)
 - [A review of returning phones, greedy clients and light reads](returning-phones-review.md)
 - [Phones that come back in mid-surge](returning-phones.md)
@@ -107,6 +123,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [The citywide alert on separate machines](separate-machines.md)
 - [A series of corrections is one thing](series.md)
 - [Serving a page to 41,667 phones](serving.md)
+- [Sharing the scans of a backlog](shared-scans.md)
 - [Why the 18-byte record is secure](short-records-security.md)
 - [Short records, and the width that suits them](short-records.md)
 - [K14, K17: six replicas](six-replicas.md)
@@ -116,17 +133,23 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A reader that can be stepped](stepped-reader.md)
 - [Three bugs that are limits](store-limits.md)
 - [Proving that a release's files still open](stored-formats.md)
+- [Whom a subscriber asks when replicas fail](subscriber-faults.md)
+- [Two reviews of subscriptions](subscription-reviews.md)
+- [A relay's sums for subscriptions](sums.md)
 - [One table of columns](table-of-columns.md)
 - [The time that the tests take](test-time.md)
 - [Compressing a short text](text-coding.md)
+- [A thin link at the light pace](thin-links-and-channels.md)
 - [An agent on a thin link](thin-links.md)
 - [Timetables](timetables.md)
 - [What an agent sends and receives](traffic.md)
+- [The rota's turn is in the log](turn-in-the-log.md)
 - [Relays that are short of uplink](uplink-pacing.md)
 - [Five tests that were weakened](weakened-tests.md)
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
 - [Who may have an alert](who-may-have-it.md)
 - [A store is used only if it proves itself whole](whole-store.md)
+- [A witness that has no room costs a review](witness-without-room.md)
 
 ## Bugs
 
