@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 use super::code_log::CodeLog;
 use super::cut_offs::{CutOffs, LeaveCheck};
 use super::field_index::Values;
+use super::former_buckets;
 use super::held_replies::HeldReplies;
 use super::index::Roster;
 use super::names::{group_key, id_key};
@@ -418,6 +419,7 @@ impl<'a> Edit<'a> {
             if !self.changes.lost_phone.is_empty() {
                 let lost = LostPhones(self.changes.lost_phone.clone());
                 store.put(store.next_number::<LostPhones>()?, &lost)?;
+                former_buckets::note(self.roster, store, &lost.0)?;
             }
             also()
         })?;

@@ -10,6 +10,7 @@ pub mod departures;
 mod edit;
 mod enrolment;
 mod field_index;
+pub mod former_buckets;
 pub mod headings;
 pub mod held_replies;
 pub mod import;

@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
+use super::former_buckets;
 use super::index::Roster;
 use super::ratchet::Floors;
 use super::rows::FormerPhone;
@@ -49,7 +50,7 @@ pub fn age(
                 store.put(number, &told)?;
             }
         }
-        Ok(())
+        former_buckets::age(store, now_ms, KEPT_MS)
     })?;
     Ok(has_erased)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{Alert, Layout, Priority, Spacing};
 use lantern_protocol::fresh;
-use lantern_sending::{Channel, Need, Notification, Recipients, Sender};
+use lantern_sending::{Arrangement, Channel, Need, Notification, Recipients, Sender};
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
@@ -21,6 +21,8 @@ use filled::Filled;
 
 /// About how many people's notices fit a column.
 const NOTICES_EACH_COLUMN: usize = 3;
+/// The fullest of some thousands of channels is this many standard deviations above the mean.
+const FULLEST_DEVIATIONS: f64 = 4.0;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
 const PIECE_COLUMNS: usize = 8;
 
@@ -85,6 +87,24 @@ pub fn recipients(
             }
             recipients.others.extend(rest.into_iter().map(to));
         }
+    }
+    channels
+}
+
+/// For each bucket, about as many of the alert's recipients as its fullest channel will have under an
+/// arrangement that is to come. Their true channels would take a reading of the whole roster.
+pub fn fullest(alert: &Stored, roster: &Roster, arrangement: Arrangement) -> Channels {
+    let mut channels = Channels::new();
+    for (text, part) in alert.parts(alert.unsaved()).into_iter().enumerate() {
+        for (person, bucket) in part.iter().filter_map(|it| Some((it, roster.bucket(it)?))) {
+            let texts = channels.entry(Channel::first(bucket)).or_default();
+            let to = Notification { alert: 0, person };
+            texts.entry(text).or_default().others.push_back(to);
+        }
+    }
+    for it in channels.values_mut().flat_map(BTreeMap::values_mut) {
+        let mean = it.others.len() as f64 / f64::from(arrangement.channels());
+        (it.others).truncate((mean + FULLEST_DEVIATIONS * mean.sqrt()).ceil() as usize);
     }
     channels
 }

@@ -74,6 +74,7 @@ pub(crate) enum Table {
     LeaveChecks = 51,
     Told = 52,
     Ratchet = 53,
+    FormerBuckets = 54,
     Keyholders = 70,
     FormerKeys = 80,
     DropMarks = 81,
@@ -100,7 +101,9 @@ impl Table {
             Self::DropMarks | Self::CodeLog => "the list of codes that have come",
             Self::HeldReplies => "a reply that waits for a decision",
             Self::Import => "an import",
-            Self::CutOffs | Self::LeaveChecks | Self::Told => "a phone that was cut off",
+            Self::CutOffs | Self::LeaveChecks | Self::Told | Self::FormerBuckets => {
+                "a phone that was cut off"
+            }
             Self::Roles => "the roles of columns",
             Self::Renamings => "the earlier names of groups",
             Self::FormerIds => "a person's earlier ids",

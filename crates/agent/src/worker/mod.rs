@@ -9,6 +9,7 @@ mod clock;
 mod deadlines;
 mod dispatch;
 mod erasing;
+mod forecast;
 mod handover;
 mod health;
 mod intake;

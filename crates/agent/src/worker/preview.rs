@@ -1,8 +1,6 @@
 //! Saying what a draft would do.
 
-use lantern_notification::AlertId;
 use lantern_protocol::Selection;
-use lantern_sending::{Channel, Need};
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -65,6 +63,13 @@ impl Worker {
         let taken_in = alert.to.mix().map(|it| self.checker().taken_in(it));
         let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - alert.recipients();
         let replaces = checked.original.as_ref().map_or(alert.id, |it| it.1.id);
+        let round_ms = u64::from(self.settings().round_ms);
+        let window = match self.dispatch.sender.directory().selection() {
+            Selection::Committee => {
+                opening(alert, alert.send_ms).least_window(alert.send_ms, round_ms)
+            }
+            Selection::Rota => 1,
+        };
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients().len(),
@@ -74,7 +79,8 @@ impl Worker {
             not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
-            estimated_ms: Some(self.estimate_ms(alert, replaces)?).filter(|_| is_going),
+            estimated_ms: (self.estimate_ms(alert, replaces)?.filter(|_| is_going))
+                .map(|it| it + (u64::from(window) - 1) * round_ms),
             sample: examples[alert.readers().text_of(first)].first.clone(),
             texts: self.texts(alert, &parts, examples, shown.values)?,
             unmatched: self.unmatched(alert, left_out, shown.values)?,
@@ -137,32 +143,5 @@ impl Worker {
             })
         };
         alert.to.filters().iter().map(unmatched).collect()
-    }
-
-    /// From the send time. What is left of the alert that it `replaces` is not ahead of it.
-    fn estimate_ms(&self, alert: &Stored, replaces: AlertId) -> Result<u64, Error> {
-        let (settings, sender) = (self.settings(), &self.dispatch.sender);
-        let needs = self.needs(alert, &self.recipients(0, alert))?;
-        let (opening, round_ms) = (opening(alert, alert.send_ms), settings.round_ms.into());
-        let until_sent = alert.send_ms.saturating_sub(self.clock.now_ms()) / round_ms;
-        let in_channel = |(channel, needs): (Channel, [Need; 2])| {
-            let own: u64 = needs.iter().map(|it| u64::from(it.columns)).sum();
-            let last = needs.iter().rfind(|it| it.columns > 0)?;
-            let behind = sender.rounds_for(own + sender.ahead(channel, last.rank, replaces) as u64);
-            Some(
-                sender
-                    .rounds_for(own)
-                    .max(behind.saturating_sub(until_sent)),
-            )
-        };
-        let turns = needs.into_iter().filter_map(in_channel);
-        // Under a budget, the pace rises only once the claim has been counted.
-        let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
-        let rounds = delay + turns.max().unwrap_or(0);
-        let window = match sender.directory().selection() {
-            Selection::Committee => opening.least_window(alert.send_ms, round_ms),
-            Selection::Rota => 1,
-        };
-        Ok((rounds + u64::from(window) - 1) * round_ms)
     }
 }

@@ -17,13 +17,13 @@ impl Worker {
     pub fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
         let (number, alert) = self.outbox.find(&self.store, id)?;
         let mut status = self.checker().status(number, &alert)?;
-        self.forecast(&mut status);
+        self.forecast(&mut status)?;
         Ok(status)
     }
 
     pub fn alerts(&self, query: &AlertsQuery) -> Result<AlertsPage, Error> {
         let mut page = self.checker().page(query)?;
-        page.alerts.iter_mut().for_each(|it| self.forecast(it));
+        (page.alerts.iter_mut()).try_for_each(|it| self.forecast(it))?;
         Ok(page)
     }
 

@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::outbox::Stored;
-use crate::roster::Edit;
+use crate::roster::{Edit, former_buckets};
 use crate::store::unless_damaged;
 use crate::{Error, State};
 
@@ -99,10 +99,9 @@ impl Worker {
             .last_round
             .map_or(0, |round| settings.round_start_ms(round));
         let buckets = Vec::from_iter(settings.buckets_of(repair.shard));
+        let gone = former_buckets::may_have_left(&self.roster, &self.store, &buckets)?;
         let is_there = |it: &u32| {
-            self.roster
-                .bucket(*it)
-                .is_some_and(|it| buckets.contains(&it))
+            gone.contains(*it) || (self.roster.bucket(*it)).is_some_and(|it| buckets.contains(&it))
         };
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let is_wanted = |it: &Stored| {

@@ -25,14 +25,6 @@ impl Worker {
         Some(Finding::new(Concern::NoChannel, text).at(room_ms))
     }
 
-    /// `None` if nobody has said how long that will be.
-    pub(super) fn wait_for_channel_ms(&self) -> Option<u64> {
-        match self.dispatch.sender.arrangement().awaits_layout() {
-            true => Some(self.room_ms(1)?.saturating_sub(self.clock.wall_ms())),
-            false => Some(0),
-        }
-    }
-
     pub(super) fn outgrown(&self) -> Option<Finding> {
         let (arrangement, people) = (
             self.dispatch.sender.arrangement(),

@@ -150,20 +150,6 @@ impl Worker {
         alert.expires_ms.map(|it| it + self.clock.lag_ms())
     }
 
-    /// Says when what is left of a queued alert will go.
-    pub(super) fn forecast(&self, status: &mut AlertStatus) {
-        let forecast = self
-            .dispatch
-            .sender
-            .forecast(status.alert, self.clock.wall_ms());
-        if let Some(forecast) = forecast.filter(|_| status.state == State::Queued) {
-            let expected_ms = self
-                .wait_for_channel_ms()
-                .map(|it| forecast.offered_ms + it);
-            (status.expected_ms, status.slowed) = (expected_ms, forecast.is_slowed);
-        }
-    }
-
     fn for_each_queued(
         &mut self,
         mut visit: impl FnMut(&mut Self, u32, &Stored) -> Result<(), Error>,

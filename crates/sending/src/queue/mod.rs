@@ -12,6 +12,7 @@ use lantern_notification::{Alert, AlertId, CohortKey, Fields, Mark, Packer, Pair
 use lantern_protocol::{Bucket, PageNumber, Round, Share};
 
 use crate::timetable::{Need, Rank, TimetableKey, Tries};
+pub use outlook::Load;
 pub(crate) use outlook::{Outlook, Place};
 
 /// So many alerts may share a column, so that a packer has short ones to choose from for its gaps.

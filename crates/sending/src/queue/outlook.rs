@@ -9,9 +9,18 @@ use crate::timetable::Rank;
 /// Columns go by their rank, and then by their job's serial number.
 pub(crate) type Place = (Rank, u64);
 
+/// The columns that must go in one channel for an alert to have gone there.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub own: u64,
+    /// Those of her other alerts that go first.
+    pub ahead: u64,
+}
+
 /// When what is left of an alert in one channel can have been offered.
 pub(crate) struct Outlook {
     pub by_tries: Round,
+    pub load: Load,
     /// If its timetables were new.
     pub at_best: Round,
 }
@@ -80,7 +89,15 @@ impl Queue {
             None => (by_lanes(all), next),
         };
         let by_tries = at_best.max(reach);
-        Some(Outlook { by_tries, at_best })
+        let load = Load {
+            own: own as u64,
+            ahead: all.saturating_sub(own) as u64,
+        };
+        Some(Outlook {
+            by_tries,
+            load,
+            at_best,
+        })
     }
 
     fn fed(&self) -> impl Iterator<Item = (AlertId, (Place, f32))> {

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use lantern_notification::AlertId;
 
 use super::Sender;
-use crate::Channel;
 use crate::timetable::Rank;
 use crate::traffic::outage_ms;
+use crate::{Channel, Load};
 
 /// An alert this long past its due time has its tries a quarter of a minute apart.
 const IDLE_MS: u64 = 120_000;
@@ -17,6 +17,8 @@ const IDLE_MS: u64 = 120_000;
 pub struct Forecast {
     /// About when the last of it will be offered.
     pub offered_ms: u64,
+    /// That of the channel which takes longest.
+    pub load: Load,
     /// Renewing it would make that much sooner.
     pub is_slowed: bool,
 }
@@ -38,11 +40,15 @@ impl Sender {
             let shard = self.shard_of(channel);
             let outlook = (self.table(channel)).outlook(alert, self.coming(shard, now_ms))?;
             let rounds = [outlook.by_tries, outlook.at_best];
-            Some(rounds.map(|it| self.directory.offer_time_ms(shard, it)))
+            Some((
+                rounds.map(|it| self.directory.offer_time_ms(shard, it)),
+                outlook.load,
+            ))
         });
-        let [offered_ms, best_ms] = times_ms.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
+        let ([offered_ms, best_ms], load) = times_ms.max_by_key(|it| it.0)?;
         Some(Forecast {
             offered_ms,
+            load,
             is_slowed: offered_ms > best_ms + outage_ms(&self.directory),
         })
     }

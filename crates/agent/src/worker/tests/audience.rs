@@ -209,23 +209,74 @@ fn a_planned_handover_stops_only_what_would_go_after_it() {
     assert!(bench.warning(Concern::Handover).is_some());
 }
 
+fn repair_first_shard(bench: &mut Bench) {
+    let directory = &bench.local.directory;
+    let mut next = directory.successor(Round(bench.round.0 + 100_000));
+    next.repairs = vec![lantern_protocol::Repair {
+        shard: Shard(0),
+        page: PageNumber(1_000),
+        last_round: Some(directory.settings.round_at(bench.enrolled_ms - 10_000)),
+        heads: vec![Default::default(); 2],
+    }];
+    bench.publish_directory(next);
+}
+
+fn is_in_first_shard(bench: &Bench, label: &str) -> bool {
+    let member = bench.phones[label].key.public();
+    bench.local.directory.settings.bucket_of(&member).0 < 2
+}
+
+#[test]
+fn whoever_loses_her_phone_between_a_void_page_and_its_repair_does_not_count_as_saved() {
+    let ways: [fn(&mut Worker, Vec<String>); 3] = [
+        |it, ids| _ = it.remove(ids).unwrap(),
+        |it, ids| _ = it.cut_off(ids, None).unwrap(),
+        |it, ids| _ = it.opt_out(ids, true).unwrap(),
+    ];
+    for lose in ways {
+        let mut bench = Bench::new(40);
+        let alert = bench.sent(to_all("hall"));
+        bench.drain();
+        let (void, sound): (Vec<_>, Vec<_>) =
+            (bench.phones.keys().cloned()).partition(|it| is_in_first_shard(&bench, it));
+        lose(bench.worker(), [&void[..1], &sound[..2]].concat());
+        bench.drain();
+        bench.stop_and_start();
+        repair_first_shard(&mut bench);
+        bench.drain();
+        let it = bench.alert(alert);
+        assert_eq!(
+            (it.state, it.saved, it.recipients, it.dropped),
+            (State::Saved, 39, 39, 1)
+        );
+    }
+}
+
+#[test]
+fn what_was_void_for_her_old_phone_goes_to_her_new_one_in_any_shard() {
+    let mut bench = Bench::new(40);
+    bench.sent(to_all("hall"));
+    bench.drain();
+    let ids = Vec::from_iter(bench.phones.keys().cloned());
+    ids.iter()
+        .for_each(|id| _ = bench.enrol(id, &format!("new {id}")));
+    bench.drain();
+    repair_first_shard(&mut bench);
+    bench.drain();
+    for id in &ids {
+        let new = format!("new {id}");
+        let is_due = is_in_first_shard(&bench, id) || is_in_first_shard(&bench, &new);
+        assert_eq!(bench.texts(&new).len(), usize::from(is_due));
+    }
+}
+
 #[test]
 fn what_a_repair_makes_void_goes_again_in_that_shard_alone() {
     let mut bench = Bench::new(40);
     let alert = bench.sent(to_all("hall"));
     bench.drain();
     let settings = bench.local.directory.settings.clone();
-    let mut next = bench
-        .local
-        .directory
-        .successor(Round(bench.round.0 + 100_000));
-    next.repairs = vec![lantern_protocol::Repair {
-        shard: lantern_protocol::Shard(0),
-        page: PageNumber(1_000),
-        last_round: Some(settings.round_at(now_ms() - 10_000)),
-        heads: vec![Default::default(); 2],
-    }];
-    bench.publish_directory(next);
+    repair_first_shard(&mut bench);
     assert_eq!(bench.alert(alert).state, State::Queued);
     for _ in 0..2 {
         bench.restart();

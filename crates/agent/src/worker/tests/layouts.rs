@@ -290,7 +290,6 @@ fn she_is_told_when_her_roster_has_outgrown_her_channels_and_when_she_gets_more(
 }
 
 #[test]
-#[should_panic(expected = "open bug: preview-before-new-pace")]
 fn a_preview_counts_with_a_pace_that_begins_in_the_next_round() {
     let estimate_ms = |it: &mut Bench| {
         let traffic = Traffic::new(0, 10_000, now_ms() + clock::SKIPPED_MS.get());
@@ -308,8 +307,29 @@ fn a_preview_counts_with_a_pace_that_begins_in_the_next_round() {
     bench.worker().step(Vec::new());
     let takes_ms = estimate_ms(&mut bench);
     assert_eq!(takes_ms, 6000);
-    assert!(
-        said_ms >= takes_ms,
-        "open bug: preview-before-new-pace, {said_ms} ms"
-    );
+    assert!((takes_ms..=takes_ms + 1900).contains(&said_ms), "{said_ms}");
+}
+
+#[test]
+fn a_preview_of_a_scheduled_alert_counts_with_the_channels_that_she_will_have() {
+    for (before, after) in [(None, 1), (None, 3), (Some(4), 1), (Some(1), 4)] {
+        clock::SKIPPED_MS.set(0);
+        let mut bench = Bench::arranged(before);
+        let start_ms = bench.announce_layout(after);
+        let draft = Draft {
+            send_ms: Some(start_ms + 600_000),
+            ..to_all(&noise(&mut bench, 600))
+        };
+        let estimate_ms = |it: &mut Bench| {
+            let traffic = Traffic::new(0, 10_000, now_ms() + clock::SKIPPED_MS.get());
+            let preview = (it.worker()).preview(draft.clone(), Default::default(), &traffic);
+            preview.unwrap().estimated_ms.unwrap()
+        };
+        let said_ms = estimate_ms(&mut bench);
+        clock::SKIPPED_MS.set(start_ms + 100 - now_ms());
+        bench.worker().step(Vec::new());
+        let takes_ms = estimate_ms(&mut bench);
+        let is_near = (takes_ms..=takes_ms * 3 / 2).contains(&said_ms);
+        assert!(is_near, "{said_ms} for {takes_ms}");
+    }
 }

@@ -1,0 +1,125 @@
+//! When an alert will have gone, by what is queued ahead of it and the paces that are announced.
+
+use lantern_notification::AlertId;
+use lantern_sending::{Arrangement, Channel, Load, Need, Pace};
+
+use super::Worker;
+use crate::outbox::Stored;
+use crate::{AlertStatus, Error, State, sending};
+
+/// What is left of an alert from some time on, at one pace.
+struct Stretch {
+    pace: Pace,
+    load: Load,
+    from_ms: u64,
+    /// `None` if nothing goes at that pace.
+    end_ms: Option<u64>,
+}
+
+impl Stretch {
+    fn left_at(&self, time_ms: u64) -> Load {
+        let all = self.load.own + self.load.ahead;
+        let left = self.end_ms.map_or(all, |end_ms| {
+            (all * (end_ms - time_ms)).div_ceil(end_ms - self.from_ms)
+        });
+        let own = left.min(self.load.own);
+        Load {
+            own,
+            ahead: left - own,
+        }
+    }
+}
+
+impl Worker {
+    /// Says when what is left of a queued alert will go.
+    pub(super) fn forecast(&self, status: &mut AlertStatus) -> Result<(), Error> {
+        let now_ms = self.clock.wall_ms();
+        let forecast = self.dispatch.sender.forecast(status.alert, now_ms);
+        if let Some(it) = forecast.filter(|_| status.state == State::Queued) {
+            let alert = || Ok(self.outbox.find(&self.store, status.alert)?.1);
+            status.expected_ms = self.across_paces(alert, it.load, (now_ms, it.offered_ms))?;
+            status.slowed = it.is_slowed;
+        }
+        Ok(())
+    }
+
+    /// From the send time until it is saved. What is left of the alert that it `replaces` is not ahead of it.
+    pub(super) fn estimate_ms(
+        &self,
+        alert: &Stored,
+        replaces: AlertId,
+    ) -> Result<Option<u64>, Error> {
+        let (settings, sender) = (self.settings(), &self.dispatch.sender);
+        let round_ms = u64::from(settings.round_ms);
+        let until_sent_ms = alert.send_ms.saturating_sub(self.clock.now_ms());
+        let in_channel = |(channel, needs): (Channel, [Need; 2])| {
+            let own: u64 = needs.iter().map(|it| u64::from(it.columns)).sum();
+            let last = needs.iter().rfind(|it| it.columns > 0)?;
+            let ahead = sender.ahead(channel, last.rank, replaces) as u64;
+            let [alone, behind] = [own, own + ahead].map(|it| sender.rounds_for(it));
+            let rounds = alone.max(behind.saturating_sub(until_sent_ms / round_ms));
+            let ahead = (ahead * (rounds - alone))
+                .checked_div(behind - alone)
+                .unwrap_or(ahead);
+            Some((rounds, Load { own, ahead }))
+        };
+        let needs = self.needs(alert, &self.recipients(0, alert))?;
+        let slowest = needs
+            .into_iter()
+            .filter_map(in_channel)
+            .max_by_key(|it| it.0);
+        let (rounds, load) = slowest.unwrap_or_default();
+        let from_ms = self.clock.wall_ms() + until_sent_ms;
+        let times = (from_ms, from_ms + rounds * round_ms);
+        let offered_ms = self.across_paces(|| Ok(alert.clone()), load, times)?;
+        // Under a budget, the pace rises only once the claim has been counted.
+        let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
+        Ok(offered_ms.map(|it| it - from_ms + delay * round_ms))
+    }
+
+    /// When the last of an alert is offered, if at the present pace its `load` would go between these
+    /// times. `None` if no version that is announced lets it end.
+    fn across_paces(
+        &self,
+        alert: impl Fn() -> Result<Stored, Error>,
+        load: Load,
+        (from_ms, end_ms): (u64, u64),
+    ) -> Result<Option<u64>, Error> {
+        let (key, present) = (&self.listing.key, self.dispatch.sender.directory());
+        let pace = Pace::of(present, key);
+        let end_ms = (pace.lanes > 0).then_some(end_ms);
+        let mut last = Stretch {
+            pace,
+            load,
+            from_ms,
+            end_ms,
+        };
+        for version in (self.listing.directories).current_and_coming(self.clock.wall_ms()) {
+            let from_ms = (version.settings.round_start_ms(version.activation)).max(last.from_ms);
+            let pace = Pace::of(version, key);
+            if pace == last.pace || last.end_ms.is_some_and(|it| it <= from_ms) {
+                continue;
+            }
+            let mut load = last.left_at(from_ms);
+            // It starts again in the new channels.
+            if pace.arrangement != last.pace.arrangement {
+                load.own = self.columns_under(&alert()?, pace.arrangement)?;
+            }
+            let end_ms = pace.wait_ms(load.own + load.ahead).map(|it| from_ms + it);
+            last = Stretch {
+                pace,
+                load,
+                from_ms,
+                end_ms,
+            };
+        }
+        Ok(last.end_ms)
+    }
+
+    /// About the most that what is unsaved of the alert takes in one channel.
+    fn columns_under(&self, alert: &Stored, arrangement: Arrangement) -> Result<u64, Error> {
+        let needs = self.needs(alert, &sending::fullest(alert, &self.roster, arrangement))?;
+        let columns = needs.iter().map(|(_, [a, b])| a.columns + b.columns);
+        Ok(columns.max().unwrap_or(0).into())
+    }
+}
