@@ -45,6 +45,12 @@ struct Args {
     /// Runs at the light pace, with a page every 4 s.
     #[arg(long, conflicts_with = "pace_factor")]
     light: bool,
+    /// Kills the agent once the load is handed in, and starts it again.
+    #[arg(long)]
+    crash: bool,
+    /// Sends no lone alerts, and tells the progress each second.
+    #[arg(long)]
+    alone: bool,
     /// The cores that the agent may use, as `taskset` takes them.
     #[arg(long, default_value = "0-3")]
     cores: String,
@@ -98,18 +104,35 @@ fn main() -> Result<()> {
         .arg(&dir)
         .env("LANTERN_PASSPHRASE", PASSPHRASE)
         .stdout(Stdio::null());
-    let (started, pid) = (Instant::now(), cluster.spawn(&mut command)?.id());
-    let client = wait(|| Ok(Client::open(&dir).ok()))?;
-    println!("start: {:.1?}, {}", started.elapsed(), memory(pid)?);
-    let status = || client.get::<Status>("status", &());
-    wait(|| Ok(status()?.offering.then_some(())))?;
+    let mut start = || -> Result<_> {
+        let (started, agent) = (Instant::now(), cluster.spawn(&mut command)?);
+        let answers = |it: &Client| it.get::<Status>("status", &()).is_ok();
+        let client = wait(|| Ok(Client::open(&dir).ok().filter(answers)))?;
+        println!("start: {:.1?}, {}", started.elapsed(), memory(agent.id())?);
+        Ok((agent, client))
+    };
+    let (mut agent, mut client) = start()?;
+    wait(|| Ok(client.get::<Status>("status", &())?.offering.then_some(())))?;
 
-    let (started, cpu_ms) = (Instant::now(), Usage::of(pid).cpu_ms);
+    let (mut started, mut cpu_ms) = (Instant::now(), Usage::of(agent.id()).cpu_ms);
     let (refused, held_up) = hand_in(&client, &args)?;
     println!(
         "handed in: {:.1?}, {refused} notifications refused, other requests held up {held_up:.1?}",
         started.elapsed()
     );
+    if args.crash {
+        agent.kill()?;
+        agent.wait()?;
+        (started, cpu_ms) = (Instant::now(), 0);
+        (agent, client) = start()?;
+    }
+    let (pid, status) = (agent.id(), || client.get::<Status>("status", &()));
+    while args.alone
+        && let queued @ 1.. = status()?.queued
+    {
+        println!("{:.1?}: {queued} unsaved", started.elapsed());
+        sleep(Duration::from_secs(1));
+    }
     let mut lone = Vec::new();
     while status()?.queued > 0 {
         sleep(Duration::from_millis(rand::random_range(0..2000)));

@@ -229,9 +229,9 @@ fn is_in_first_shard(bench: &Bench, label: &str) -> bool {
 #[test]
 fn whoever_loses_her_phone_between_a_void_page_and_its_repair_does_not_count_as_saved() {
     let ways: [fn(&mut Worker, Vec<String>); 3] = [
-        |it, ids| _ = it.remove(ids).unwrap(),
+        |it, ids| it.remove(ids).unwrap(),
         |it, ids| _ = it.cut_off(ids, None).unwrap(),
-        |it, ids| _ = it.opt_out(ids, true).unwrap(),
+        |it, ids| it.opt_out(ids, true).unwrap(),
     ];
     for lose in ways {
         let mut bench = Bench::new(40);
