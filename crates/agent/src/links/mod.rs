@@ -139,7 +139,7 @@ impl Links {
                 self.core.handle_unlinked(relay);
             }
             LinkEvent::Frame(ToAgent::Welcome { stamp }) => {
-                self.stamper.handle_welcome(relay, stamp)
+                self.stamper.handle_welcome(relay, stamp, &self.peers)
             }
             LinkEvent::Frame(frame) => self.core.handle_frame(relay, frame, &self.peers, now),
         }

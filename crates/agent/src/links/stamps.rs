@@ -16,6 +16,9 @@ use crate::store::{Stamp, Stamps};
 
 /// How long after the first link a silent relay holds up a start. A later answer still counts.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// Or this long after the last answer, once most have answered. Some relay is nearly always down, and a
+/// turn that passes meanwhile carries only cover.
+const LULL: Duration = Duration::from_millis(250);
 /// At a stop, for the worker to mark its last change, and again for the stamps to leave. It is
 /// fixed, or the end of a link would show whether there was a change.
 const PARTING: Duration = Duration::from_millis(100);
@@ -26,6 +29,7 @@ pub struct Stamper {
     answered: BTreeSet<RelayId>,
     last: Bound<RelayId>,
     first_linked: Option<Instant>,
+    last_answered: Option<Instant>,
 }
 
 impl Stamper {
@@ -35,12 +39,15 @@ impl Stamper {
             answered: BTreeSet::new(),
             last: Bound::Unbounded,
             first_linked: None,
+            last_answered: None,
         }
     }
 
-    pub fn handle_welcome(&mut self, relay: RelayId, stamp: Option<Stamp>) {
+    pub fn handle_welcome(&mut self, relay: RelayId, stamp: Option<Stamp>, peers: &impl Transport) {
         stamp.inspect(|it| self.stamps.handle_stamp(it));
         self.answered.insert(relay);
+        self.last_answered = Some(Instant::now());
+        self.note_if_all_heard(peers);
     }
 
     pub fn handle_loss(&mut self, relay: RelayId) {
@@ -57,22 +64,43 @@ impl Stamper {
         sleep(PARTING).await;
     }
 
+    fn note_if_all_heard(&mut self, peers: &impl Transport) {
+        if let (1.., relays) = peers.counts() {
+            let linked = self.first_linked.get_or_insert_with(Instant::now).elapsed();
+            let lull = self
+                .last_answered
+                .map(|it| it.elapsed())
+                .unwrap_or_default();
+            if has_heard_enough((self.answered.len(), relays), linked, lull) {
+                self.stamps.handle_all_heard();
+            }
+        }
+    }
+
     fn send(&self, relay: RelayId, peers: &Peers) {
         peers.send(relay, &ToRelay::Stamp(self.stamps.seal()));
     }
 
     pub fn tick(&mut self, peers: &Peers) {
         self.answered.retain(|relay| peers.is_linked(*relay));
-        if let (1.., relays) = peers.counts() {
-            let first_linked = self.first_linked.get_or_insert_with(Instant::now);
-            if self.answered.len() == relays || first_linked.elapsed() >= TIMEOUT {
-                self.stamps.handle_all_heard();
-            }
-        }
+        self.note_if_all_heard(peers);
         let mut later = self.answered.range((self.last, Bound::Unbounded));
         if let Some(relay) = later.next().or(self.answered.first()) {
             self.last = Bound::Excluded(*relay);
             self.send(*relay, peers);
         }
     }
+}
+
+/// So long after the first link, and after the last answer.
+fn has_heard_enough((answered, relays): (usize, usize), linked: Duration, lull: Duration) -> bool {
+    answered >= relays || (2 * answered > relays && lull >= LULL) || linked >= TIMEOUT
+}
+
+#[test]
+fn a_start_waits_for_every_relay_that_is_answering_and_hardly_for_a_dead_one() {
+    let ms = Duration::from_millis;
+    let wait_ms = |answered| (0..).find(|it| has_heard_enough((answered, 48), ms(*it), ms(*it)));
+    assert_eq!([48, 47, 25, 24].map(wait_ms), [0, 250, 250, 2000].map(Some));
+    assert!(!has_heard_enough((47, 48), ms(1900), ms(100)));
 }

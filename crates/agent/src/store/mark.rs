@@ -45,6 +45,7 @@ impl Store {
         let found = super::unless_damaged(self.find::<Mark>(0))?;
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
+            heard: Default::default(),
             key: self.tag("stamp", &[]).into(),
             veils: self.veils()?.into(),
             history: Mutex::new(History {
@@ -95,6 +96,17 @@ impl Store {
     /// Whether a later state of this store may exist, or is known to.
     pub fn is_in_doubt(&self) -> bool {
         self.history(|it| !it.has_heard_relays || it.lost.is_some()) == Some(true)
+    }
+
+    /// Ends when the relays have had their say after the start, and never again.
+    pub fn relays_heard(&self) -> impl Future<Output = ()> + use<> {
+        let stamps = self.stamps.clone();
+        async move {
+            match stamps {
+                Some(it) => it.heard.notified().await,
+                None => std::future::pending().await,
+            }
+        }
     }
 
     pub fn has_news(&self) -> bool {

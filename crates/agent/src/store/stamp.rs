@@ -29,6 +29,8 @@ pub struct Stamps {
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
     pub(super) veils: Mutex<Vec<Veil>>,
     pub(super) history: Mutex<History>,
+    /// Wakes the worker once the relays have had their say.
+    pub heard: tokio::sync::Notify,
 }
 
 /// The mark of a change of key, and a key that came with it.
@@ -90,7 +92,10 @@ impl Stamps {
     /// The relays that can be reached have had their say.
     pub fn handle_all_heard(&self) {
         let mut history = self.history.lock();
-        history.has_news |= !std::mem::replace(&mut history.has_heard_relays, true);
+        if !std::mem::replace(&mut history.has_heard_relays, true) {
+            history.has_news = true;
+            self.heard.notify_one();
+        }
     }
 
     fn cipher(&self) -> AesKek {

@@ -74,6 +74,7 @@ impl Worker {
                 Some(job) = queues.long.recv() => long = Some(job),
                 granted = &mut next_permit, if self.wants_signers() => permit = Some(granted),
                 () = std::future::ready(()), if self.has_work() => {}
+                () = self.store.relays_heard() => {}
                 _ = ticks.tick() => {}
             }
             while let Ok(notice) = notices.try_recv() {
