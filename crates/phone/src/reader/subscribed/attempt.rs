@@ -22,8 +22,8 @@ const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
 /// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
 /// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
 const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 12_000, 30_000, 120_000];
-/// A scan starts at this place among those.
-const SCAN_STRIKES: usize = 2;
+/// The same for older pages. An honest front starts their scan within 8 s, or says that it is full.
+const SCAN_PATIENCE_MS: [u64; 3] = [8300, 30_000, 120_000];
 
 /// What an attempt is for.
 pub(super) struct Purpose {
@@ -102,13 +102,17 @@ impl Attempt {
         self.is_spent |= !silent.is_empty() || self.asking.is_due_for_renewal(reading);
         (silent.into_iter()).for_each(|source| reading.blame(source, timed_out()));
         let is_scan = (wants.fetches.iter()).all(|it| wants.is_scan(it));
-        let head_starts = [0, SCAN_STRIKES * usize::from(is_scan)];
+        let for_backlog: &[u64] = if is_scan {
+            &SCAN_PATIENCE_MS
+        } else {
+            &PATIENCE_MS
+        };
         for (kind, owes) in [owes_new, !wants.fetches.is_empty()]
             .into_iter()
             .enumerate()
         {
             self.owed_ms[kind] = owes.then(|| self.owed_ms[kind].unwrap_or(now_ms));
-            let patience_ms = patience_ms(purpose.strikes[kind] + head_starts[kind]);
+            let patience_ms = patience_ms([&PATIENCE_MS, for_backlog][kind], purpose.strikes[kind]);
             if !self.is_spent
                 && self.owed_ms[kind].is_some_and(|ms| reading.clock.has_come(ms + patience_ms))
             {
@@ -121,7 +125,8 @@ impl Attempt {
     /// For when another replica says that it has a page which this one owes.
     pub fn lags(&mut self, reading: &mut Reading, purpose: &mut Purpose) {
         if !self.is_spent
-            && (reading.clock).has_come(self.asking.began_ms + patience_ms(purpose.strikes[0]))
+            && (reading.clock)
+                .has_come(self.asking.began_ms + patience_ms(&PATIENCE_MS, purpose.strikes[0]))
         {
             purpose.strikes[0] += 1;
             self.give_up(reading);
@@ -324,6 +329,6 @@ impl Attempt {
     }
 }
 
-fn patience_ms(strikes: usize) -> u64 {
-    PATIENCE_MS[strikes.min(PATIENCE_MS.len() - 1)]
+fn patience_ms(by_strikes: &[u64], strikes: usize) -> u64 {
+    by_strikes[strikes.min(by_strikes.len() - 1)]
 }
