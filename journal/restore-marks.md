@@ -21,8 +21,8 @@ All options but the last were weighed on paper.
 
 So marks wait while any shard with a member in it is stalled. They begin again after a restart or a new layout, until one sender has saved them all. A repair needs none: after void pages a phone is unconfirmed anyway.
 
-The phone says `Unconfirmed`, and not `Removed`, because its own notice may have been in pages that were pruned. The next alert then clears the warning.
-The mark is a column of its own with a plain signature, so it does not depend on how alerts are packed. Reads by digest never fetch it.
+The phone says `Unconfirmed`, and not `Removed`, because a newer backup may have her. The next alert clears the warning.
+The mark is a column of its own with a plain signature, so it does not depend on how alerts are packed. 
 
 ## What a try on real processes found
 
@@ -31,5 +31,18 @@ Such an enrolment is now unconfirmed ten minutes after its latest alert. The key
 
 A phone with two people, both in the backup, said `Unconfirmed` from the first one's notice until the second one's: 4 s among 155 people at the light pace. That was the guess from before marks.
 It is now made only by a phone that may miss the mark: one with no mark key, one that has missed pages, and one that has read only digests.
+
+## Saying only what is known
+
+A later try found `Unconfirmed` said of enrolments that the organizer had: in a household with no mark key, after the pages with the notice were pruned, and when the notice was ten minutes late. One word stood for a fact and for three guesses.
+
+| Option | Outcome |
+| --- | --- |
+| Drop the guesses | A forgotten enrolment says "enrolled" in each of those cases |
+| Wait longer before guessing | No wait is long enough for every roster |
+| **A state of its own, `Unknown`** | Chosen. It still warns, and says that the phone cannot tell |
+
+`Unconfirmed` now needs every page since the restore or repair, so each enrolment keeps the time up to which pages were pruned. Before, one pruned page made a phone guess for ever.
+Writing that rule down showed the opposite fault: someone who joined after the mark brought a mark key, and the phone then awaited a mark that had passed, calling a forgotten housemate "enrolled".
 
 **Tests.** `crates/notification/src/mark.rs`, `crates/agent/src/worker/tests/standings.rs`, `crates/phone/src/simulation/restores.rs` and `crates/cli/tests/processes/member/people.rs`.

@@ -49,7 +49,7 @@ function raiseOne(news) {
   } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
     const body = words.ended(own(news.organizer), personOf(news.enrolment));
     notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
-  } else if (news.is === "enrolment" && news.enrolment.state === "unconfirmed") {
+  } else if (news.is === "enrolment" && ["unconfirmed", "unknown"].includes(news.enrolment.state)) {
     const body = words.inDoubt(own(news.organizer));
     notify(words.notAll, { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
   } else if (news.is === "unreachable") {

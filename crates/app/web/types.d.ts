@@ -28,7 +28,7 @@ interface Enrolment {
   person: string | null;
   /** The first enrolment that is for the same person, unless this is the first. */
   same_as: number | null;
-  state: "waiting" | "unconfirmed" | "enrolled" | "removed" | "replaced";
+  state: "waiting" | "unconfirmed" | "unknown" | "enrolled" | "removed" | "replaced";
 }
 
 interface Organizer {
@@ -37,6 +37,7 @@ interface Organizer {
   standing:
     | "active"
     | "unconfirmed"
+    | "unknown"
     | "blocked"
     | "removed"
     | "waiting"

@@ -169,6 +169,7 @@ export const en = {
     waiting: "not yet enrolled",
     enrolled: "enrolled",
     unconfirmed: "not confirmed",
+    unknown: "not known",
     removed: "no longer enrolled",
     replaced: "moved to a newer enrolment",
   },

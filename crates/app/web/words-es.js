@@ -138,6 +138,7 @@ export const es = {
     waiting: "inscripción pendiente",
     enrolled: "inscripción activa",
     unconfirmed: "inscripción sin confirmar",
+    unknown: "no se sabe si sigue activa",
     removed: "inscripción terminada",
     replaced: "pasó a una inscripción más reciente",
   },

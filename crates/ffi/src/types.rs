@@ -24,6 +24,7 @@ pub enum Standing {
     Left,
     Unreadable,
     Unconfirmed,
+    Unknown,
 }
 
 #[uniffi::remote(Enum)]
@@ -33,6 +34,7 @@ pub enum EnrolmentState {
     Removed,
     Replaced,
     Unconfirmed,
+    Unknown,
 }
 
 #[uniffi::remote(Record)]

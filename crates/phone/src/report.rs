@@ -92,8 +92,8 @@ pub(crate) enum Report {
     /// Those of them that are.
     SearchSkipped(Range<u64>),
     SearchEnded,
-    /// Pages from the cursor on that are past the federation's retention.
-    Pruned(Range<u64>),
+    /// Pages from the cursor on that are past the federation's retention, and the time of the next.
+    Pruned(Range<u64>, u64),
     /// A certified page that does not extend the cursor.
     Contradiction(VerifiedPage),
     /// The next digests, on one replica's word, and their columns that will be read in the open.

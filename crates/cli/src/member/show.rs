@@ -335,7 +335,8 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
             OrganizerState::Active
             | OrganizerState::Waiting
             | OrganizerState::Unenrolled
-            | OrganizerState::Unconfirmed => "",
+            | OrganizerState::Unconfirmed
+            | OrganizerState::Unknown => "",
             OrganizerState::Blocked => " (blocked)",
             OrganizerState::Removed => " (removed from the federation)",
             OrganizerState::Left => " (left)",
@@ -367,6 +368,7 @@ pub fn state(state: EnrolmentState) -> &'static str {
         EnrolmentState::Removed => "removed",
         EnrolmentState::Replaced => "replaced",
         EnrolmentState::Unconfirmed => "unconfirmed",
+        EnrolmentState::Unknown => "not known",
     }
 }
 
@@ -424,7 +426,7 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     for organizer in &status.organizers {
-        use OrganizerState::{Active, Unconfirmed, Unenrolled, Waiting};
+        use OrganizerState::{Active, Unconfirmed, Unenrolled, Unknown, Waiting};
         let all = &organizer.enrolments;
         let is_enrolled = |it: &EnrolmentStatus| it.state == EnrolmentState::Enrolled;
         let is_reached =
@@ -440,7 +442,10 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
         if organizer.state == OrganizerState::Unreadable {
             unreadable(out, &organizer.name)?;
         }
-        if matches!(organizer.state, Active | Waiting | Unenrolled | Unconfirmed) {
+        if matches!(
+            organizer.state,
+            Active | Waiting | Unenrolled | Unconfirmed | Unknown
+        ) {
             // One warning for each person whose enrolments have ended.
             let ended_for = |it: &EnrolmentStatus| {
                 matches!(it.state, EnrolmentState::Removed | EnrolmentState::Replaced)
@@ -462,9 +467,7 @@ fn warnings(out: &mut impl Write, status: &Status) -> io::Result<()> {
                         "  That is enrolment {} alone. If nobody needs it, `lantern member leave` can end just that one.",
                         enrolment.number
                     )?;
-                } else if enrolment.state != EnrolmentState::Unconfirmed
-                    && all.iter().any(is_enrolled)
-                {
+                } else if ended_for(enrolment).is_some() && all.iter().any(is_enrolled) {
                     writeln!(
                         out,
                         "  If that person has another enrolment N here, say so with `lantern member identify {} --enrolment {} --same-as N`.",
@@ -547,6 +550,11 @@ fn enrolled(organizer: &str, enrolment: &EnrolmentStatus) -> String {
              the relays or a restore of her list. Her alerts may not reach it. If that lasts for \
              more than an hour, ask her for a new invitation."
         ),
+        EnrolmentState::Unknown => format!(
+            "NOT KNOWN: this phone cannot tell whether {name} still has its enrolment{whom}. Her \
+             confirmation may be on its way, or the phone may have missed it. Her next alert settles \
+             that. If it lasts for more than an hour, ask her."
+        ),
         EnrolmentState::Enrolled => format!("Enrolled with {name}{whom}."),
         EnrolmentState::Removed => {
             format!("NO LONGER ENROLLED: {name} has removed this phone's enrolment{whom}.")
@@ -588,7 +596,7 @@ fn pruned(out: &mut impl Write, pages: u64) -> io::Result<()> {
     writeln!(
         out,
         "MISSED: the relays dropped {pages} pages while this phone was away. \
-         Ask your organizers what they sent."
+         Ask your organizers what they sent, and whether this phone is still enrolled."
     )
 }
 

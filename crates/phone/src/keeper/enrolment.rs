@@ -35,9 +35,12 @@ pub enum EnrolmentState {
     Removed,
     /// Another phone, or another enrolment on this one, took this one's place.
     Replaced,
-    /// She was enrolled, but nothing has come since a repair made pages void that may have held her end,
-    /// or since the organizer restored a backup, which may lack her. If it lasts, she needs a new invitation.
+    /// She was enrolled, and the phone has read every page since the organizer restored a backup, or since a
+    /// repair made pages void. None confirms her. If that lasts, she needs a new invitation.
     Unconfirmed,
+    /// She was enrolled, and the phone cannot tell whether she still is. Her confirmation may be on its way,
+    /// or may have been in pages that were pruned. Her next alert or notice settles it.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -27,6 +27,8 @@ pub(crate) struct Entry {
     pub heard_in: u32,
     /// The time of the latest restore whose mark the phone has read.
     pub marked_ms: u64,
+    /// Pages up to this time were pruned before the phone read them. 0 if none were since she joined.
+    pub missed_ms: u64,
     pub notice: Option<(Rank, Notice)>,
     /// Only "enrolled" has one, and that may be read after an end.
     pub name: Option<(Rank, String)>,
@@ -68,6 +70,7 @@ impl Entry {
             first_notice_ms: None,
             heard_in: 0,
             marked_ms: 0,
+            missed_ms: 0,
             notice: None,
             name: None,
         }
@@ -114,7 +117,7 @@ impl Entry {
         self.last_alert_ms > Some(ms)
     }
 
-    fn restored_ms(&self) -> u64 {
+    pub fn restored_ms(&self) -> u64 {
         match self.notice {
             Some((Rank::Numbered(serial), _)) => serial.restored_ms,
             _ => 0,
@@ -148,6 +151,7 @@ impl Entry {
         .min();
         self.heard_in = self.heard_in.max(heard.heard_in);
         self.marked_ms = self.marked_ms.max(heard.marked_ms);
+        self.missed_ms = self.missed_ms.max(heard.missed_ms);
         self.notice = self.notice.max(heard.notice);
         self.name = self.name.take().max(heard.name);
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::blocks::Blocks;
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
-use super::people::{People, Who};
+use super::people::{Outlook, People, Who};
 use super::window::{Devices, Window};
 use crate::chain::{ChainedDigest, ColumnId, Followed, VerifiedPage};
 use crate::error::Error;
@@ -241,7 +241,9 @@ impl Member {
             it.number > number && people.state(it.number) == EnrolmentState::Waiting
         };
         match people.state(number) {
-            EnrolmentState::Enrolled | EnrolmentState::Unconfirmed => false,
+            EnrolmentState::Enrolled | EnrolmentState::Unconfirmed | EnrolmentState::Unknown => {
+                false
+            }
             EnrolmentState::Waiting => self.reaching(enrolment).any(|it| it.number > number),
             EnrolmentState::Removed | EnrolmentState::Replaced => {
                 self.reaching(enrolment).next().is_some()
@@ -265,12 +267,7 @@ impl Member {
         EnrolmentStatus {
             number,
             person: serving.and_then(name).or_else(|| name(enrolment)),
-            state: match state {
-                EnrolmentState::Enrolled if self.people.is_forgotten(number) => {
-                    EnrolmentState::Unconfirmed
-                }
-                state => state,
-            },
+            state: self.people.standing(number, Outlook::default()),
             same_as: first.filter(|it| *it != number),
             may_be: may_be.map(|it| it.number),
         }
@@ -444,7 +441,9 @@ impl Member {
             })
         };
         let news = self.shown_standings(organizer).into_iter().filter(is_news);
-        let news = news.filter(|it| it.state != EnrolmentState::Waiting);
+        // Another's notice is no news of hers, whose own is usually seconds behind.
+        let news = news
+            .filter(|it| !matches!(it.state, EnrolmentState::Waiting | EnrolmentState::Unknown));
         Some(changed(news.max_by_key(|it| it.number == number)))
     }
 

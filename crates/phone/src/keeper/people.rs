@@ -8,7 +8,7 @@ use lantern_protocol::OrganizerId;
 use serde::{Deserialize, Serialize};
 
 use super::enrolment::EnrolmentState;
-use super::entry::Entry;
+use super::entry::{Entry, Rank};
 
 /// How long "enrolled" may lag behind her latest alert before the enrolment is in doubt.
 const WELCOME_WITHIN_MS: u64 = 600_000;
@@ -20,6 +20,15 @@ pub enum Who {
     SameAs { enrolment: u32 },
     /// Nobody whom the phone has with that organizer.
     SomeoneElse,
+}
+
+/// What bears on an enrolment, beside what has come under it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outlook {
+    /// The era that began with the last repair to make saved pages void, and when it began.
+    pub voiding: Option<(Era, u64)>,
+    /// The time of the page before the cursor.
+    pub as_of_ms: u64,
 }
 
 /// An entry for each enrolment that the phone has had, in the order of their numbers.
@@ -45,13 +54,7 @@ impl People {
 
     /// Returns whether that changes how the enrolment stands.
     pub fn note_alert(&mut self, number: u32, sent_ms: u64) -> bool {
-        let standing = |all: &Self| {
-            (
-                all.state(number),
-                all.may_be_forgotten(number),
-                all.is_forgotten(number),
-            )
-        };
+        let standing = |all: &Self| all.standing(number, Outlook::default());
         let before = standing(self);
         self.change(number, |it| {
             it.last_alert_ms = it.last_alert_ms.max(Some(sent_ms))
@@ -59,9 +62,46 @@ impl People {
         before != standing(self)
     }
 
-    /// Whether others on this phone have heard of a restore, and this enrolment has not.
-    pub fn may_be_forgotten(&self, number: u32) -> bool {
-        (self.all(number, Entry::has_missed_restore_of).next()).is_some()
+    /// [`People::state`], with any doubt about "enrolled".
+    pub fn standing(&self, number: u32, outlook: Outlook) -> EnrolmentState {
+        let (EnrolmentState::Enrolled, Some(hers)) = (self.state(number), self.get(number)) else {
+            return self.state(number);
+        };
+        let repair = (outlook.voiding).filter(|(era, _)| hers.heard_in < era.number());
+        let restored_ms = hers.is_forgotten().then_some(hers.marked_ms);
+        match repair
+            .map(|(_, ms)| ms)
+            .into_iter()
+            .chain(restored_ms)
+            .max()
+        {
+            Some(since_ms) if hers.missed_ms <= since_ms => EnrolmentState::Unconfirmed,
+            Some(_) => EnrolmentState::Unknown,
+            None if self.may_miss_mark(hers) || lacks_welcome(hers, outlook.as_of_ms) => {
+                EnrolmentState::Unknown
+            }
+            None => EnrolmentState::Enrolled,
+        }
+    }
+
+    /// Whether others on this phone have heard of a restore, she has not, and the phone may never read the
+    /// mark which says that all notices have gone. That takes every page, and a mark key before the mark.
+    fn may_miss_mark(&self, hers: &Entry) -> bool {
+        let mut told = self.all(hers.number, Entry::has_missed_restore_of);
+        told.any(|told| {
+            let restored_ms = told.restored_ms();
+            // Only "enrolled" has a key. One who joined after the restore may have got hers after the mark.
+            let has_key = |it: &Entry| {
+                it.organizer == hers.organizer
+                    && matches!(it.name, Some((Rank::Numbered(_), _)))
+                    && it.first_notice_ms < Some(restored_ms)
+            };
+            hers.missed_ms > restored_ms || !self.0.iter().any(has_key)
+        })
+    }
+
+    pub fn note_missed(&mut self, until_ms: u64) {
+        (self.0.iter_mut()).for_each(|it| it.missed_ms = it.missed_ms.max(until_ms));
     }
 
     /// Returns whether the mark was new.
@@ -69,20 +109,6 @@ impl People {
         let hers = self.0.iter_mut().filter(|it| it.organizer == organizer);
         let unmarked = hers.filter(|it| it.marked_ms < restored_ms);
         unmarked.map(|it| it.marked_ms = restored_ms).count() > 0
-    }
-
-    /// Whether only alerts have come, and none lately. The agent may have died before its notice went, and
-    /// without that the phone cannot read the mark of a restore. Older releases did not always send one.
-    pub fn lacks_welcome(&self, number: u32, as_of_ms: u64) -> bool {
-        let unwelcomed = self
-            .get(number)
-            .filter(|it| it.id.is_some() && it.notice.is_none());
-        (unwelcomed.and_then(|it| it.last_alert_ms))
-            .is_some_and(|ms| ms + WELCOME_WITHIN_MS < as_of_ms)
-    }
-
-    pub fn is_forgotten(&self, number: u32) -> bool {
-        self.get(number).is_some_and(Entry::is_forgotten)
     }
 
     /// The enrolment of which the member has yet to say whether it is for the same person.
@@ -95,11 +121,6 @@ impl People {
         let entry = self.0.iter_mut().find(|it| it.number == number);
         let entry = entry.filter(|it| it.heard_in < era.number());
         entry.map(|it| it.heard_in = era.number()).is_some()
-    }
-
-    /// Whether anything has come under that enrolment in this era or a later one.
-    pub fn has_heard_in(&self, number: u32, era: Era) -> bool {
-        (self.get(number)).is_some_and(|it| it.heard_in >= era.number())
     }
 
     /// Returns whether anything was new.
@@ -205,4 +226,14 @@ impl People {
     fn unused_person(&self) -> u32 {
         self.0.iter().map(|it| it.person + 1).max().unwrap_or(0)
     }
+}
+
+/// Whether only alerts have come, and none lately. The agent may have died before its notice went, and
+/// without that the phone cannot read the mark of a restore. Older releases did not always send one, and
+/// pruned pages may have held it.
+fn lacks_welcome(entry: &Entry, as_of_ms: u64) -> bool {
+    entry.id.is_some()
+        && entry.notice.is_none()
+        && entry.missed_ms == 0
+        && (entry.last_alert_ms).is_some_and(|ms| ms + WELCOME_WITHIN_MS < as_of_ms)
 }

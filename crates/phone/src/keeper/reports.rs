@@ -136,6 +136,14 @@ impl State {
                 self.run.gap = Some(Gap::Closing);
                 self.heed_choices();
             }
+            // The next reader brings these again. Her alerts need not wait for that.
+            Report::Pages(pages) | Report::Preview(pages) if self.is_between_readers() => {
+                let next = self.progress.cursor.map(|it| it.next);
+                let unread = pages
+                    .into_iter()
+                    .filter(|it| Some(it.header().number) >= next);
+                unread.for_each(|it| self.preview(&it, now, events));
+            }
             _ if self.is_between_readers() => {}
             Report::Placed(first) => {
                 self.progress.cursor = Some(Cursor::starting_at(first));
@@ -157,11 +165,7 @@ impl State {
                     if is_first || newest > Some(page.header().number.0) {
                         self.run.heard = now;
                     }
-                    self.run.preview.add(&page);
-                    let (preview, passed) = (&self.run.preview, &self.window);
-                    let near = preview.near(page.header().number, passed);
-                    let found = (self.member).scan_page(&preview.devices, &page, near, Pass::Ahead);
-                    self.keep(found, now, events);
+                    self.preview(&page, now, events);
                 }
             }
             Report::Searched(page) => {
@@ -170,7 +174,10 @@ impl State {
             }
             Report::SearchSkipped(pages) => self.skip_in_search(pages),
             Report::SearchEnded => self.finish_search(events),
-            Report::Pruned(pages) => self.skip(pages, events),
+            Report::Pruned(pages, next_ms) => {
+                self.member.people.note_missed(next_ms);
+                self.skip(pages, events)
+            }
             Report::Digests {
                 track,
                 digests,
@@ -275,6 +282,14 @@ impl State {
     pub fn checkpoint(&mut self) {
         (self.record.checkpoint, self.unsaved) = (self.progress.clone(), true);
         self.forget_deleted();
+    }
+
+    fn preview(&mut self, page: &VerifiedPage, now: Moment, events: &mut Vec<Event>) {
+        self.run.preview.add(page);
+        let (preview, passed) = (&self.run.preview, &self.window);
+        let near = preview.near(page.header().number, passed);
+        let found = (self.member).scan_page(&preview.devices, page, near, Pass::Ahead);
+        self.keep(found, now, events);
     }
 
     fn advance(&mut self, page: VerifiedPage, now: Moment, events: &mut Vec<Event>) {

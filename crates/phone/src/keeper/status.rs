@@ -10,7 +10,8 @@ use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::event::Event;
 use super::member::Left;
 use super::pace::PaceStatus;
-use super::state::State;
+use super::people::Outlook;
+use super::state::{State, shard_of};
 use crate::clock::Moment;
 use crate::options::Light;
 
@@ -89,6 +90,8 @@ pub enum OrganizerState {
     Unreadable,
     /// An enrolment with her is unconfirmed. Her agent mends that by itself, if she still sends to this phone.
     Unconfirmed,
+    /// The phone cannot tell whether she still has an enrolment.
+    Unknown,
 }
 
 impl Status {
@@ -251,20 +254,17 @@ impl State {
         Some((run_status.reached_ms, Some(unmoved_ms)))
     }
 
-    /// The era that began with the last repair to make saved pages of her shard void.
-    fn voiding_era(&self) -> Option<Era> {
-        let shard = self.directories.latest().settings.shard_of(self.bucket())?;
-        let (by, _) =
-            (self.directories.repairs(shard)).rfind(|(by, _)| by.voids_pages.contains(&shard))?;
-        Some(Era::of(&self.directories, by.version, shard))
-    }
-
-    /// Whether the phone can count on reading the mark of a restore of hers. That takes a mark key, whole
-    /// columns and every page.
-    fn reads_marks_of(&self, id: OrganizerId) -> bool {
-        self.member.with(id).any(|it| it.mark_key.is_some())
-            && (self.progress.last_page.is_some() || self.directories.latest().layout.is_some())
-            && self.record.pruned_pages == 0
+    fn outlook(&self) -> Outlook {
+        let shard = shard_of(&self.member, &self.directories);
+        let repair =
+            (self.directories.repairs(shard)).rfind(|(by, _)| by.voids_pages.contains(&shard));
+        Outlook {
+            voiding: repair.map(|(by, _)| {
+                let era = Era::of(&self.directories, by.version, shard);
+                (era, by.settings.round_start_ms(by.activation))
+            }),
+            as_of_ms: self.as_of_ms().unwrap_or(0),
+        }
     }
 
     pub(super) fn organizer(&self, id: OrganizerId, now: Moment) -> OrganizerStatus {
@@ -277,22 +277,10 @@ impl State {
                 .find_map(|it| it.organizer(id))
         });
         let enrolments = self.member.with(id);
-        let voiding_era = self.voiding_era();
-        // Until the mark, one person's notice of a restore may just be later than another's.
-        let awaits_mark = self.reads_marks_of(id);
-        let status_of = |it: &Enrolment| {
-            let mut status = self.member.status_of(it);
-            let has_heard =
-                voiding_era.is_none_or(|era| self.member.people.has_heard_in(it.number, era));
-            // Pruned pages may have held the notice.
-            let read_ms = self.as_of_ms().filter(|_| self.record.pruned_pages == 0);
-            let is_sure = has_heard
-                && (awaits_mark || !self.member.people.may_be_forgotten(it.number))
-                && !read_ms.is_some_and(|ms| self.member.people.lacks_welcome(it.number, ms));
-            if status.state == EnrolmentState::Enrolled && !is_sure {
-                status.state = EnrolmentState::Unconfirmed;
-            }
-            status
+        let outlook = self.outlook();
+        let status_of = |it: &Enrolment| EnrolmentStatus {
+            state: self.member.people.standing(it.number, outlook),
+            ..self.member.status_of(it)
         };
         let states = enrolments.clone().map(|it| status_of(it).state);
         let any = |state| states.clone().any(|it| it == state);
@@ -315,6 +303,7 @@ impl State {
                     OrganizerState::Unreadable
                 }
                 _ if any(EnrolmentState::Unconfirmed) => OrganizerState::Unconfirmed,
+                _ if any(EnrolmentState::Unknown) => OrganizerState::Unknown,
                 _ if any(EnrolmentState::Enrolled) => OrganizerState::Active,
                 _ if any(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ => OrganizerState::Unenrolled,

@@ -112,7 +112,10 @@ impl Reading {
             self.cursor = Some(Cursor::starting_at(oldest.number));
         }
         if !missed.is_empty() {
-            self.report(Report::Pruned(missed));
+            self.report(Report::Pruned(
+                missed,
+                self.settings().round_start_ms(oldest.round),
+            ));
         }
         Ok(())
     }

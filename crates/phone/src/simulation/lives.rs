@@ -10,7 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::people::{Household, SOMEONE_ELSE, alert, correction, notice, same_as};
-use super::restores::mark;
+use super::restores::{mark, miss_a_page};
 use super::world::{BEGINS_MS, World};
 use super::{at, seeds};
 use crate::store::Store;
@@ -181,8 +181,12 @@ impl Life {
             }
             // The warning of one that is in doubt stands for those that it replaced.
             let is_hers = |it: &&EnrolmentStatus| self.owners[&it.number].0 == *human;
-            let doubted =
-                (all.iter().filter(is_hers)).find(|it| it.state == EnrolmentState::Unconfirmed);
+            let doubted = (all.iter().filter(is_hers)).find(|it| {
+                matches!(
+                    it.state,
+                    EnrolmentState::Unconfirmed | EnrolmentState::Unknown
+                )
+            });
             let warned = doubted.unwrap_or(it).number;
             assert_eq!(warnings.contains(&warned), !is_reached(*human), "{it:?}");
         }
@@ -269,6 +273,8 @@ fn live(household: fn() -> Household) {
         let newest_ms = standings.map(|it| it.serial.restored_ms).max();
         if life.phone.state.record.pruned_pages == 0 {
             mark(&mut life.phone, newest_ms.unwrap());
+        } else {
+            miss_a_page(&mut life.phone);
         }
         life.judge_standings();
         life.judge_inbox();

@@ -8,7 +8,8 @@ use super::people::{
     Household, MARK_KEY, SOMEONE_ELSE, alert, correction, in_any_order, notice, said, same_as,
 };
 use super::world::{BEGINS_MS, World};
-use crate::{EnrolmentState as Is, Event};
+use crate::report::Report;
+use crate::{EnrolmentState as Is, Event, OrganizerState};
 
 /// Later than alert 100, even when that is sent again, and earlier than alert 300,000.
 const RESTORED_MS: u64 = BEGINS_MS + 200_000;
@@ -56,13 +57,16 @@ fn an_enrolment_that_has_not_heard_of_a_restore_that_another_has_is_in_doubt_fro
 }
 
 #[test]
-fn a_phone_with_no_mark_key_goes_by_what_its_other_enrolments_heard() {
+fn a_phone_with_no_mark_key_cannot_tell_whether_a_restore_has_her_until_her_notice_comes() {
     let history = [(1, after_a_restore(7, Removed)), (2, alert(100, "Before"))];
     in_any_order(
         &[(Some(7), None), (None, SOMEONE_ELSE)],
         &history,
-        |phone| {
-            assert_eq!(states(&phone), [Is::Removed, Is::Unconfirmed]);
+        |mut phone| {
+            assert_eq!(states(&phone), [Is::Removed, Is::Unknown]);
+            assert_eq!(phone.status().state, OrganizerState::Unknown);
+            phone.read(2, after_a_restore(8, Enrolled));
+            assert_eq!(states(&phone), [Is::Removed, Is::Enrolled]);
         },
     );
 }
@@ -101,6 +105,70 @@ fn mark_the_restore(phone: &mut Household) {
         phone.read_page();
     }
     mark(phone, RESTORED_MS);
+}
+
+/// The relays drop the next page before the phone has read it.
+pub(super) fn miss_a_page(phone: &mut Household) {
+    let number = phone.world.pages.len() as u64;
+    phone.world.publish(1);
+    let now_ms = phone.world.now_ms();
+    let report = Report::Pruned(number..number + 1, now_ms);
+    (phone.state.apply(report, at(now_ms), &mut Vec::new())).unwrap();
+}
+
+#[test]
+fn a_mark_proves_nothing_to_a_phone_that_has_missed_pages_since_the_restore() {
+    for (is_missed_after, standing) in [(false, Is::Unconfirmed), (true, Is::Unknown)] {
+        let mut phone = Household::new();
+        phone.join(Some(7), None).unwrap();
+        phone.read(1, said(7, Enrolled, 1, "Ana"));
+        miss_a_page(&mut phone);
+        while phone.world.now_ms() < RESTORED_MS {
+            phone.read_page();
+        }
+        if is_missed_after {
+            miss_a_page(&mut phone);
+        }
+        assert_eq!(mark(&mut phone, RESTORED_MS), [(1, standing)]);
+        assert_eq!(states(&phone), [standing]);
+        phone.read(1, alert(300_000, "After"));
+        assert_eq!(states(&phone), [Is::Enrolled]);
+    }
+}
+
+#[test]
+fn a_household_awaits_the_mark_only_if_it_has_missed_no_page_since_the_restore() {
+    let mut phone = Household::new();
+    for (number, id) in [(1, 7), (2, 8)] {
+        phone.join(Some(id), SOMEONE_ELSE).unwrap();
+        phone.read(number, said(id, Enrolled, 1, "Ana"));
+    }
+    miss_a_page(&mut phone);
+    while phone.world.now_ms() < RESTORED_MS {
+        phone.read_page();
+    }
+    phone.read(1, after_a_restore(7, Enrolled));
+    assert_eq!(states(&phone), [Is::Enrolled; 2]);
+    miss_a_page(&mut phone);
+    assert_eq!(states(&phone), [Is::Enrolled, Is::Unknown]);
+}
+
+#[test]
+fn a_mark_key_that_came_after_the_mark_vouches_for_nobody() {
+    let mut phone = Household::new();
+    phone.join(None, None).unwrap();
+    phone.read(1, alert(100, "Before"));
+    mark_the_restore(&mut phone);
+    phone.join(Some(8), SOMEONE_ELSE).unwrap();
+    let sent_ms = phone.world.now_ms();
+    phone.read(
+        2,
+        Content {
+            sent_ms,
+            ..after_a_restore(8, Enrolled)
+        },
+    );
+    assert_eq!(states(&phone), [Is::Unknown, Is::Enrolled]);
 }
 
 fn news(events: Vec<Event>) -> Vec<(u32, Is)> {
@@ -153,7 +221,7 @@ fn an_enrolment_whose_agent_died_between_its_first_alert_and_its_notice_does_not
         while phone.world.now_ms() < BEGINS_MS + 620_000 {
             phone.read_page();
         }
-        assert_eq!(states(&phone), [Is::Unconfirmed]);
+        assert_eq!(states(&phone), [Is::Unknown]);
         phone.read(1, said(7, Enrolled, 1, "Ana"));
         assert_eq!(states(&phone), [Is::Enrolled]);
     }

@@ -1,4 +1,4 @@
-//! Open bugs that make a subscriber late.
+//! What could make a subscriber late.
 
 use super::*;
 use crate::keeper::State;
@@ -6,7 +6,6 @@ use crate::simulation::pieces::run_stored;
 use crate::simulation::storage::stored_phone;
 
 #[test]
-#[should_panic(expected = "open bug: withheld-backlog")]
 fn a_front_that_withholds_old_pages_does_not_make_them_late() {
     let longest_wait_ms = |pages| {
         let mut world = with_pages(1, pages);
@@ -23,14 +22,10 @@ fn a_front_that_withholds_old_pages_does_not_make_them_late() {
     };
     assert!(longest_wait_ms(20) <= PROMISED_MS);
     let wait_ms = longest_wait_ms(200);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: withheld-backlog, {wait_ms} ms"
-    );
+    assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
 }
 
 #[test]
-#[should_panic(expected = "open bug: quick-joins")]
 fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
     const JOINS: u32 = 12;
     let longest_wait_ms = |apart_ms: u64| {
@@ -53,10 +48,8 @@ fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
             .max()
             .unwrap()
     };
-    assert!(longest_wait_ms(20_000) <= PROMISED_MS);
-    let wait_ms = longest_wait_ms(3000);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: quick-joins, {wait_ms} ms"
-    );
+    for apart_ms in [20_000, 3000, 1000] {
+        let wait_ms = longest_wait_ms(apart_ms);
+        assert!(wait_ms <= PROMISED_MS, "{apart_ms} ms apart: {wait_ms} ms");
+    }
 }

@@ -73,7 +73,7 @@ fn people(enrolments: &[OldEnrolment], tokens: &Tokens) -> People {
                 || (token.is_some() && (it.organizer, token_of(it)) == (old.organizer, token))
         };
         let notice = match old.state {
-            EnrolmentState::Waiting | EnrolmentState::Unconfirmed => None,
+            EnrolmentState::Waiting | EnrolmentState::Unconfirmed | EnrolmentState::Unknown => None,
             EnrolmentState::Enrolled => old.notice_ms.and(Some(Notice::Enrolled)),
             EnrolmentState::Removed => Some(Notice::Removed),
             EnrolmentState::Replaced => Some(Notice::Replaced),
