@@ -7,7 +7,6 @@ use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::open::Vouched;
 use crate::pair::{Day, DayKey};
 use crate::proof::COHORT_MEMBERS;
 use crate::symmetric::{Secret, hash};
@@ -81,12 +80,12 @@ pub(crate) struct HeldKey {
 
 impl HeldKey {
     /// The key that a member's own record gives her, if it gives one.
-    pub fn read(vouched: &Vouched, day: Day, page: u64) -> Option<Self> {
-        let (&[KEY_FLAGS, high, low, first], chain) = vouched.data.split_first_chunk()? else {
+    pub fn read(message: &[u8], record: usize, day: Day, page: u64) -> Option<Self> {
+        let (&[KEY_FLAGS, high, low, first], chain) = message.split_first_chunk()? else {
             return None;
         };
-        let position = usize::from(first) + vouched.index;
-        (vouched.link.is_none() && position < COHORT_MEMBERS).then_some(Self {
+        let position = usize::from(first) + record;
+        (position < COHORT_MEMBERS).then_some(Self {
             key: CohortKey {
                 label: u16::from_be_bytes([high, low]),
                 day,

@@ -35,6 +35,8 @@ pub struct Contact {
     opened: Opened,
     #[serde(skip)]
     ahead: Option<Box<Ahead>>,
+    #[serde(skip)]
+    is_ahead: bool,
 }
 
 /// Derived once for an era, a day and a device.
@@ -82,6 +84,7 @@ impl Contact {
             keys: None,
             opened: Opened::default(),
             ahead: None,
+            is_ahead: false,
         }
     }
 
@@ -93,6 +96,7 @@ impl Contact {
     pub fn pending(&self) -> usize {
         self.stored.long.0.len()
             + self.stored.unvouched.len()
+            + self.stored.stream.waiting()
             + self
                 .stored
                 .pending
@@ -159,6 +163,7 @@ impl Contact {
             .0
             .retain(|it| it.day.last_of_wait() >= today);
         self.stored.unvouched.forget_before(today);
+        self.stored.stream.forget_before(today);
         self.opened.forget_before(self.stored.pair.ratchet.day);
     }
 
@@ -209,9 +214,28 @@ impl Contact {
             }
         }
         let bundles = keys.bundles(page, &self.opened);
+        let mut verified = Vec::new();
+        if page.layout.is_stream() {
+            let others = window.clone().skip(1);
+            for it in (self.stored.stream).scan(&keys.holders, device, page, others, !self.is_ahead)
+            {
+                if let Some(key) =
+                    HeldKey::read(&it.message, it.record, it.day, number).filter(|_| !it.of_cohort)
+                {
+                    self.stored.cohorts.add(key);
+                    self.keys = None;
+                } else if let Some(content) =
+                    crate::Content::decode(&it.message, it.fields.as_deref())
+                {
+                    verified.push(Verified::new(content, it.pseudonym, page.time_ms()));
+                }
+            }
+        }
         self.advance(device, page, window.clone());
         for (vouched, of_cohort) in found {
-            if let Some(key) = HeldKey::read(&vouched, day, number).filter(|_| !of_cohort) {
+            if let Some(key) = HeldKey::read(&vouched.data, vouched.index, day, number)
+                .filter(|_| !of_cohort && vouched.link.is_none())
+            {
                 self.stored.cohorts.add(key);
                 self.keys = None;
             } else {
@@ -221,7 +245,8 @@ impl Contact {
             }
         }
         self.scan_bundles(bundles, device, page, window);
-        self.finish(page.time_ms())
+        verified.extend(self.finish(page.time_ms()));
+        verified
     }
 
     /// As [`Contact::scan`], for a page whose own records have been dealt with. It may still hold text

@@ -45,6 +45,19 @@ impl Layout {
         }
     }
 
+    /// What a column of a stream has after its salt.
+    pub fn payload_bytes(self) -> usize {
+        self.column_bytes - crate::stream::column::SALT_BYTES
+    }
+
+    pub(crate) fn cells(self) -> usize {
+        self.payload_bytes() / crate::stream::column::CELL_BYTES
+    }
+
+    pub(crate) fn is_stream(self) -> bool {
+        self.format >= RecordFormat::Revised
+    }
+
     pub(crate) fn slots(self) -> usize {
         (self.digest_bytes() - SALT_BYTES) / SLOT_BYTES
     }

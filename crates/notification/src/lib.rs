@@ -39,8 +39,10 @@ mod proof;
 mod room;
 mod seal;
 mod segment;
+mod size;
 mod spacing;
 mod standing;
+mod stream;
 mod symmetric;
 mod tags;
 #[cfg(test)]
@@ -49,6 +51,7 @@ mod text;
 mod unvouched;
 mod verified;
 mod want;
+mod writer;
 
 pub use alert::{Alert, AlertId, Content, Kind, MAX_OUTRANKED};
 pub use code::{Code, Found, find_codes};
@@ -76,3 +79,4 @@ pub use tags::{Columns, Starts};
 pub use text::MAX_TEXT_BYTES;
 pub use verified::Verified;
 pub use want::{PartOdds, Want};
+pub use writer::{ColumnId, Turn, Writer};

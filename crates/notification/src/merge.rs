@@ -1,14 +1,15 @@
-//! Merged texts: a bucket gets the template once, and each recipient only her own fields.
+//! Merged texts: a channel gets the template once, and each recipient only her own fields.
 
 use crate::alert::{Alert, Content};
 use crate::error::Error;
 use crate::fields::{FIRST_PLACEHOLDER, Fields, MAX_FIELDS};
 use crate::layout::Layout;
-use crate::room::Packing;
-use crate::segment::MAX_FIELD_BYTES;
+use crate::spacing::Spacing;
+use crate::stream::column::CELL_BYTES;
+use crate::stream::shape::most_field_bytes;
 
 /// Room above the longest of a sample, for those who were not in it.
-const SPARE_FIELD_BYTES: usize = 3;
+const SPARE_FIELD_BYTES: usize = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Piece<'a> {
@@ -37,41 +38,29 @@ impl Alert {
             }
         }
         let mut alert = Self::with_text(content, &text, 0)?;
-        let Some(longest) = sample.iter().map(|fields| fields.bytes()).max() else {
-            return Ok(None);
-        };
-        let whole_columns = alert.estimated_columns(1, layout);
-        // In parts of a column that every count of records divides closely enough.
-        let cost = |&field_bytes: &usize| {
-            let (all, each) = (1000 * layout.slots(), members(field_bytes, layout));
-            let cost = |fields: &Fields| match fields.bytes() <= field_bytes && each > 0 {
-                true => all / each,
-                false => all * whole_columns,
+        let whole_bytes = alert.stream_bytes(1, layout, Spacing::NONE);
+        let cost = |&field_bytes: &usize| -> usize {
+            let cost = |fields: &Fields| match fields.bytes() <= field_bytes {
+                true => CELL_BYTES + field_bytes,
+                false => whole_bytes + fields.bytes(),
             };
-            sample.iter().map(cost).sum::<usize>()
+            sample.iter().map(cost).sum()
         };
-        let lengths = (0..=MAX_FIELD_BYTES.min(longest + SPARE_FIELD_BYTES)).rev();
-        alert.field_bytes = lengths.min_by_key(cost).unwrap_or(0);
-        Ok((cost(&alert.field_bytes) < cost(&0)).then_some(alert))
+        let most = most_field_bytes(layout);
+        let best = (0..=most).min_by_key(cost).unwrap_or(0);
+        alert.field_bytes = most.min(best + SPARE_FIELD_BYTES);
+        Ok((best > 0).then_some(alert))
     }
 
     /// Whether these fields can go with this merged alert in columns of this layout.
     pub fn takes(&self, fields: &Fields, layout: Layout) -> bool {
-        fields.bytes() <= self.field_bytes && members(self.field_bytes, layout) > 0
+        (fields.bytes()..=most_field_bytes(layout)).contains(&self.field_bytes)
     }
 }
 
 impl Fields {
     /// Whether any merged alert could take them in columns of this layout.
     pub fn fit(&self, layout: Layout) -> bool {
-        self.bytes() <= MAX_FIELD_BYTES && members(self.bytes(), layout) > 0
-    }
-}
-
-/// How many go in a column. None do unless a follower holds one, since an express alert has no bundles.
-fn members(field_bytes: usize, layout: Layout) -> usize {
-    match Packing::new(layout, field_bytes, false).members() {
-        0 => 0,
-        _ => Packing::new(layout, field_bytes, true).members(),
+        self.bytes() <= most_field_bytes(layout)
     }
 }

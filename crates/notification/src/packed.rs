@@ -23,6 +23,12 @@ pub enum Role {
     Key,
 }
 
+impl Role {
+    pub(crate) fn is_of_alert(self) -> bool {
+        matches!(self, Self::Show | Self::Follow)
+    }
+}
+
 /// One copy of a packed column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PackedId {

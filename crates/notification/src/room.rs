@@ -149,15 +149,6 @@ impl Packing {
         Room::new(self.layout).records(self.whole(0).follower())
     }
 
-    /// The most members' own records that a column holds.
-    pub fn members(self) -> usize {
-        if self.has_bundles {
-            self.bundled()
-        } else {
-            self.followers()
-        }
-    }
-
     /// The vouchers that a segment of this shape can have.
     pub fn vouchers(self, shape: Shape) -> usize {
         Room::new(self.layout).records(Shape {

@@ -23,8 +23,6 @@ pub(crate) type Commitment = [u8; 8];
 
 pub(crate) const MAX_RECORDS: usize = 31;
 pub(crate) const MAX_DATA_BYTES: usize = u8::MAX as usize;
-/// The extra byte counts cohorts up to [`MAX_RECORDS`], and bytes of fields above that.
-pub(crate) const MAX_FIELD_BYTES: usize = u8::MAX as usize - MAX_RECORDS;
 
 const COUNT_SHIFT: u32 = 3;
 const LINKED: u8 = 4;

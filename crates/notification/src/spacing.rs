@@ -52,6 +52,11 @@ impl Spacing {
         }
     }
 
+    /// The most columns of a run up to the end of its proof. A quarter of the reach is left for lost turns and for alerts that cut in.
+    pub(crate) fn run_columns(self) -> usize {
+        (1 + self.reach * 3 / 4).min(crate::stream::shape::MAX_COLUMNS)
+    }
+
     /// Whether a text with so many tails would be out of reach before it was due to be repeated.
     pub(crate) fn is_wide(self, tails: usize) -> bool {
         (LOADS_PER_REPEAT + 1) * (tails + 1) > self.reach

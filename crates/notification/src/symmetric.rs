@@ -48,12 +48,17 @@ impl<const N: usize> fmt::Debug for Secret<N> {
 /// Under one label at most one field may vary in length, or two inputs could share an encoding.
 pub(crate) fn hash<const N: usize>(label: &str, fields: &[&[u8]]) -> [u8; N] {
     const { assert!(N <= 32) };
+    let digest = hasher(label, fields).finalize();
+    std::array::from_fn(|index| digest[index])
+}
+
+/// The start of a [`hash`].
+pub(crate) fn hasher(label: &str, fields: &[&[u8]]) -> Sha256 {
     let mut hasher = Sha256::new();
     for field in [b"lantern1 ", label.as_bytes(), &[0]].iter().chain(fields) {
         hasher.update(field);
     }
-    let digest = hasher.finalize();
-    std::array::from_fn(|index| digest[index])
+    hasher
 }
 
 pub(crate) fn block_cipher(key: &Secret<16>) -> Aes128Enc {

@@ -10,6 +10,7 @@ use lantern_protocol::RecordFormat;
 use crate::era::Era;
 use crate::layout::{Layout, NONCE_BYTES, SALT_BYTES, SLOT_BYTES, WIDTHS, slot_offset};
 use crate::polynomial::Polynomials;
+use crate::stream::column::{Digest, digest};
 use crate::symmetric::{Secret, block_cipher, counter_block};
 
 const BLOCK_SLOTS: usize = size_of::<Block>() / SLOT_BYTES;
@@ -25,6 +26,7 @@ pub struct Columns {
     pub(crate) layout: Layout,
     bytes: Bytes,
     pub(crate) tags: Arc<Tags>,
+    digests: Arc<std::sync::OnceLock<Box<[Digest]>>>,
 }
 
 impl Columns {
@@ -40,6 +42,7 @@ impl Columns {
             layout,
             bytes,
             tags,
+            digests: Arc::default(),
         }
     }
 
@@ -60,8 +63,13 @@ impl Columns {
         self.time_ms
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> + Clone {
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
         self.bytes.chunks_exact(self.layout.column_bytes)
+    }
+
+    pub(crate) fn digests(&self) -> &[Digest] {
+        self.digests
+            .get_or_init(|| self.iter().map(digest).collect())
     }
 
     /// Formats 2 and 3 have segments that can link to each other.

@@ -18,6 +18,7 @@ pub(super) struct Ahead {
     unvouched: Unvouched,
     long: long::Waiting,
     opened: Opened,
+    stream: crate::stream::read::Reader,
 }
 
 impl Contact {
@@ -30,6 +31,7 @@ impl Contact {
                 unvouched: self.stored.unvouched.clone(),
                 long: self.stored.long.clone(),
                 opened: self.opened.clone(),
+                stream: self.stored.stream.clone(),
             })
         });
         self.swap(&mut other);
@@ -48,6 +50,8 @@ impl Contact {
         swap(&mut self.stored.pending, &mut other.pending);
         swap(&mut self.stored.unvouched, &mut other.unvouched);
         swap(&mut self.stored.long, &mut other.long);
+        swap(&mut self.stored.stream, &mut other.stream);
+        self.is_ahead ^= true;
         swap(&mut self.opened, &mut other.opened);
     }
 }

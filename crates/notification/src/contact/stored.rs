@@ -12,10 +12,12 @@ use crate::cohort::HeldKeys;
 use crate::long;
 use crate::pair::Pair;
 use crate::pending::{MAX_PENDING, Pending};
+use crate::stream::read::Reader;
 use crate::unvouched::Unvouched;
 
 const WITH_COHORTS: usize = MAX_PENDING + 1;
 const WITH_BUNDLES: usize = MAX_PENDING + 2;
+const WITH_STREAM: usize = MAX_PENDING + 3;
 
 #[derive(Clone)]
 pub(crate) struct Stored {
@@ -24,6 +26,7 @@ pub(crate) struct Stored {
     pub pending: Vec<Pending>,
     pub unvouched: Unvouched,
     pub long: long::Waiting,
+    pub stream: Reader,
 }
 
 impl Stored {
@@ -34,6 +37,7 @@ impl Stored {
             pending: Vec::new(),
             unvouched: Unvouched::default(),
             long: long::Waiting::default(),
+            stream: Reader::default(),
         }
     }
 }
@@ -42,11 +46,12 @@ impl Serialize for Stored {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (
             &self.pair,
-            WITH_BUNDLES,
+            WITH_STREAM,
             &self.long.0,
             &self.pending,
             &self.cohorts,
             &self.unvouched,
+            &self.stream,
         )
             .serialize(serializer)
     }
@@ -75,12 +80,15 @@ impl<'de> Visitor<'de> for Fields {
                     contact.long.0.push(next(&mut fields)?);
                 }
             }
-            form @ (WITH_COHORTS | WITH_BUNDLES) => {
+            form @ (WITH_COHORTS | WITH_BUNDLES | WITH_STREAM) => {
                 contact.long.0 = next(&mut fields)?;
                 contact.pending = next(&mut fields)?;
                 contact.cohorts = next(&mut fields)?;
-                if form == WITH_BUNDLES {
+                if form >= WITH_BUNDLES {
                     contact.unvouched = next(&mut fields)?;
+                }
+                if form >= WITH_STREAM {
+                    contact.stream = next(&mut fields)?;
                 }
             }
             _ => return Err(A::Error::custom("a later release stored this contact")),

@@ -16,6 +16,7 @@ mod randomness;
 mod repeats;
 mod review;
 mod spans;
+mod stream;
 mod turns;
 mod vectors;
 
@@ -76,7 +77,7 @@ fn content(id: u64, text: &str) -> Content {
 }
 
 #[derive(Clone)]
-struct Member {
+pub struct Member {
     key: MemberKey,
     /// The organizer's copy.
     pair: Pair,

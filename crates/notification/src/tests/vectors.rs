@@ -81,9 +81,10 @@ fn example(layout: Layout) -> Value {
         Piece::Field(0),
     ];
     let fields = [["7Q2K", "Ben"], ["X91B", "Ana Díaz"]].map(|it| Fields::new(&it).unwrap());
-    let merged = Alert::merged(&content(7, ""), &template, &fields, world.layout)
+    let mut merged = Alert::merged(&content(7, ""), &template, &fields, world.layout)
         .unwrap()
         .unwrap();
+    merged.field_bytes += 2;
     let recipients = (0..2).map(|index| (index as u64, &world.members[index].pair, &fields[index]));
     world
         .packer
@@ -239,8 +240,9 @@ fn a_contact_that_release_0_3_0_stored_keeps_its_audience_keys() {
         postcard::to_stdvec(contact).unwrap(),
         postcard::to_stdvec(contact.pair()).unwrap(),
     );
-    // Its form was one lower, and it did not end with a count of bundles.
-    stored[pair.len()] -= 1;
+    // Its form was two lower, and it did not end with a count of bundles and a stream's three.
+    stored[pair.len()] -= 2;
+    stored.truncate(stored.len() - 3);
     *stored.last_mut().unwrap() = 77;
     let (contact, next): (Contact, u8) = postcard::from_bytes(&stored).unwrap();
     assert_eq!((contact.audience_keys(), next), (1, 77));

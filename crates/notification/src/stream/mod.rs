@@ -1,0 +1,10 @@
+//! Record format 4: a channel is a stream of *runs*, each with one alert's records, text and proof.
+//!
+//! docs/notifications.md specifies the bytes, and has the security argument.
+
+pub(crate) mod column;
+pub(crate) mod proof;
+pub(crate) mod read;
+pub(crate) mod rest;
+pub(crate) mod seal;
+pub(crate) mod shape;

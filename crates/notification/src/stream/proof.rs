@@ -1,0 +1,110 @@
+//! One Schnorr proof of knowledge of the secrets of all of a run's pseudonyms.
+//!
+//! This is the batch protocol of Gennaro, Leigh, Sundaram and Yerazunis (2004), made
+//! non-interactive with a 128-bit challenge `c`: the response is `r + c x1 + c² x2 + ...`. Each
+//! pseudonym is the device key times a blind, so both sides fold the blinds into one scalar.
+
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256, Sha512};
+use zeroize::Zeroizing;
+
+use super::column::{Name, Pad, Salt, prefix};
+use super::shape::Shape;
+use crate::symmetric::{Secret, hash, hasher, mask};
+
+/// The most members of a cohort. Its record encodes this many pseudonyms, whatever its size.
+pub const COHORT_MEMBERS: usize = 64;
+
+/// The challenge (16) and the response (32).
+pub(crate) type Proof = [u8; 48];
+type Challenge = [u8; 16];
+/// Little-endian, and never clamped.
+pub(crate) type Blind = [u8; 32];
+
+/// Stands for a recipient in a proof. Only her day key gives this pad in this place.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Spot {
+    pub salt: Salt,
+    pub cell: u8,
+    pub pad: Pad,
+}
+
+/// Everything that a proof is about, as far as the run has got.
+#[derive(Clone)]
+pub(crate) struct Statement {
+    hasher: Sha256,
+    pseudonyms: usize,
+}
+
+impl Statement {
+    /// The body begins with the shape, and so says its own length.
+    pub fn new(device: &VerifyingKey, name: &Name, shape: Shape, body: &[u8]) -> Self {
+        Self {
+            hasher: hasher("run", &[device.as_bytes(), &name.0, body]),
+            pseudonyms: shape.pseudonyms_before(shape.records),
+        }
+    }
+
+    pub fn add(&mut self, spot: &Spot) {
+        self.hasher.update(spot.salt);
+        self.hasher.update([spot.cell]);
+        self.hasher.update(spot.pad);
+    }
+
+    /// Recipients know the blinds, so one repeated nonce would give them the device key. Hashing in the
+    /// statement rules that out even if the generator repeats itself.
+    pub fn prove(&self, device: &SigningKey, rng: &mut impl CryptoRng) -> Proof {
+        let (secret, (statement, blinds)) = (Zeroizing::new(device.to_scalar()), self.finish());
+        let nonce = Sha512::new_with_prefix(b"lantern1 run nonce\0")
+            .chain_update(secret.as_bytes())
+            .chain_update(Secret::<32>::generate(rng).0)
+            .chain_update(statement);
+        let nonce = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&nonce.finalize().into()));
+        let challenge = challenge(&statement, EdwardsPoint::mul_base(&nonce));
+        let response = *nonce + fold(&challenge, &blinds) * *secret;
+        prefix(&[&challenge[..], response.as_bytes()].concat())
+    }
+
+    /// The blinds of the pseudonyms, if the proof holds. `device` must have prime order.
+    pub fn verify(&self, device: &VerifyingKey, proof: &Proof) -> Option<Vec<Blind>> {
+        let ((statement, blinds), (found, response)) = (self.finish(), proof.split_first_chunk()?);
+        let commitment = commitment(device, found, &blinds, prefix(response))?;
+        (challenge(&statement, commitment) == *found).then_some(blinds)
+    }
+
+    fn finish(&self) -> ([u8; 32], Vec<Blind>) {
+        let statement: [u8; 32] = self.hasher.clone().finalize().into();
+        let mut blinds = vec![Blind::default(); self.pseudonyms];
+        let key = Secret(hash("run blinds", &[&statement]));
+        mask(&key, &[0; 8], blinds.as_flattened_mut());
+        (statement, blinds)
+    }
+}
+
+/// The commitment to which this is the right response, if it is a reduced scalar.
+pub(crate) fn commitment(
+    device: &VerifyingKey,
+    challenge: &Challenge,
+    blinds: &[Blind],
+    response: [u8; 32],
+) -> Option<EdwardsPoint> {
+    let response = Scalar::from_canonical_bytes(response).into_option()?;
+    let (folded, point) = (-fold(challenge, blinds), device.to_edwards());
+    Some(EdwardsPoint::vartime_double_scalar_mul_basepoint(
+        &folded, &point, &response,
+    ))
+}
+
+/// `c b1 + c² b2 + ...`
+fn fold(challenge: &Challenge, blinds: &[Blind]) -> Scalar {
+    let challenge = Scalar::from(u128::from_le_bytes(*challenge));
+    let step = |sum, blind: &Blind| (sum + Scalar::from_bytes_mod_order(*blind)) * challenge;
+    blinds.iter().rfold(Scalar::ZERO, step)
+}
+
+fn challenge(statement: &[u8; 32], commitment: EdwardsPoint) -> Challenge {
+    hash("run challenge", &[statement, &commitment.compress().0])
+}

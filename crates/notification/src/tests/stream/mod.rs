@@ -1,0 +1,9 @@
+//! The writer against the reader.
+
+mod cohorts;
+mod lives;
+mod vectors;
+pub(super) mod world;
+
+use super::*;
+use world::{World, stream};

@@ -1,0 +1,239 @@
+//! What becomes of columns once they are offered.
+//!
+//! A piece counts only if a page has it after the piece that it follows. A lost column and one whose fate
+//! is unknown are alike: the run goes on from its last piece that counts, under a new salt.
+
+use std::collections::BTreeSet;
+
+use super::job::{BatchId, Piece};
+use super::{Column, ColumnId, Writer};
+use crate::pair::Day;
+use crate::stream::seal::Cursor;
+use crate::{AlertId, LOOKBACK_PAGES};
+
+/// Of the offers that have no receipt, so many of the oldest are kept, and as many of the newest.
+const KEPT_OFFERS: usize = 4;
+
+pub(super) struct Offered {
+    pub column: Column,
+    round: u64,
+    /// When its round is taken for lost, if there is still no receipt.
+    pub overdue_ms: u64,
+}
+
+impl Writer {
+    /// These columns went in an offer for `round`. From `overdue_ms` on, what they hold is sealed again,
+    /// though their receipt still counts if it comes.
+    pub fn offered(
+        &mut self,
+        ids: impl IntoIterator<Item = ColumnId>,
+        round: u64,
+        overdue_ms: u64,
+    ) {
+        for id in ids {
+            for columns in [&mut self.ready, &mut self.aside] {
+                let taken = columns.extract_if(.., |it| it.id == id);
+                self.offered.extend(taken.map(|column| Offered {
+                    column,
+                    round,
+                    overdue_ms,
+                }));
+            }
+        }
+        let mut offers = self
+            .offered
+            .chunk_by(|a, b| a.round == b.round)
+            .skip(KEPT_OFFERS);
+        if let Some(middle) = offers
+            .next()
+            .map(|it| it[0].round)
+            .filter(|_| offers.count() >= KEPT_OFFERS)
+        {
+            self.discard_offers(|round| round == middle);
+        }
+    }
+
+    /// Takes the receipt of `round`, whose page starts at `page_ms`. Each column that was offered up to then is
+    /// in that page, in the order of its offer, or is missed. Returns the alert and token of all who can now be shown theirs.
+    pub fn settle(
+        &mut self,
+        round: u64,
+        page: u64,
+        page_ms: u64,
+        is_published: impl Fn(&[u8]) -> bool,
+    ) -> Vec<(AlertId, u64)> {
+        let (mut saved, day) = (Vec::new(), Day::at(page_ms));
+        if self.jobs.is_empty() {
+            return saved;
+        }
+        self.requeue_out_of_reach(page, day);
+        for Offered { column, .. } in
+            Vec::from_iter(self.offered.extract_if(.., |it| it.round <= round))
+        {
+            let is_published = is_published(&column.bytes);
+            for piece in column.pieces {
+                // Readers try only the keys of the page's day.
+                match is_published && (piece.day == day || !piece.has_records) {
+                    true => self.count(piece, page, &mut saved),
+                    false => self.doubt(&piece),
+                }
+            }
+        }
+        self.requeue_out_of_reach(page + 1, day);
+        self.tidy();
+        saved
+    }
+
+    /// Gives up the offers that a wrong clock made in rounds after `last`, which no receipt will reach for as long as it was wrong by.
+    pub fn discard_offers_after(&mut self, last: u64) {
+        self.discard_offers(|round| round > last);
+    }
+
+    /// For when this process may have been resumed from a snapshot, and has offered its ready columns in
+    /// another life. Every run begins again, since that life went on with it too.
+    pub fn discard_ready(&mut self) {
+        for id in Vec::from_iter(self.batches.keys().rev().copied()) {
+            let mut offered = self.offered.iter().flat_map(|it| &it.column.pieces);
+            if !offered.any(|it| it.batch == id && it.is_last()) {
+                self.requeue(id);
+            }
+        }
+        let ready = std::mem::take(&mut self.ready);
+        ready
+            .iter()
+            .flat_map(|it| &it.pieces)
+            .for_each(|it| self.doubt(it));
+        self.aside.extend(ready);
+    }
+
+    pub fn next_overdue_ms(&self, now_ms: u64) -> Option<u64> {
+        self.offered
+            .iter()
+            .map(|it| it.overdue_ms)
+            .filter(|it| *it > now_ms)
+            .min()
+    }
+
+    /// The alerts, keys and marks in the offers that have no receipt, with their rounds. Some may repeat.
+    pub fn unanswered(&self) -> impl Iterator<Item = (AlertId, u64)> {
+        (self.offered.iter()).flat_map(|it| self.alerts_of(&it.column).map(|id| (id, it.round)))
+    }
+
+    /// Those that have a part in a column that is ready or unanswered.
+    pub fn alerts_in(&self, id: ColumnId) -> impl Iterator<Item = AlertId> {
+        self.columns()
+            .filter(move |it| it.id == id)
+            .flat_map(|it| self.alerts_of(it))
+    }
+
+    /// The tokens of those whom the columns could show an alert to: all columns, or only those that relays may have.
+    pub fn could_show(&self, only_offered: bool) -> impl Iterator<Item = u64> {
+        let count = if only_offered {
+            self.offered.len()
+        } else {
+            usize::MAX
+        };
+        let pieces = self.columns().take(count).flat_map(|it| &it.pieces);
+        let batches = BTreeSet::from_iter(pieces.filter(|it| it.could_show()).map(|it| it.batch));
+        batches
+            .into_iter()
+            .filter_map(|it| self.batches.get(&it))
+            .flat_map(|it| it.tokens())
+    }
+
+    /// The tokens of those who, since the last call, may have been shown their alert, or may yet be by a
+    /// column that was missed. [`settle`](Self::settle) may have reported some of them since.
+    pub fn take_unsure(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.unsure)
+    }
+
+    fn alerts_of(&self, column: &Column) -> impl Iterator<Item = AlertId> {
+        let open = column
+            .pieces
+            .iter()
+            .filter(|it| self.batches.contains_key(&it.batch));
+        open.map(|it| self.jobs[&it.batch.0].id)
+    }
+
+    fn discard_offers(&mut self, is_chosen: impl Fn(u64) -> bool) {
+        let chosen = Vec::from_iter(self.offered.extract_if(.., |it| is_chosen(it.round)));
+        if !chosen.is_empty() {
+            chosen
+                .iter()
+                .flat_map(|it| &it.column.pieces)
+                .for_each(|it| self.doubt(it));
+            self.tidy();
+        }
+    }
+
+    /// `page` has the piece.
+    fn count(&mut self, piece: Piece, page: u64, saved: &mut Vec<(AlertId, u64)>) {
+        let Some(batch) = self.batches.get(&piece.batch) else {
+            return;
+        };
+        let (job, before) = (&self.jobs[&piece.batch.0], batch.saved.as_ref());
+        let (is_next, first_page) = (
+            piece.after == before.map(|it| it.0.column),
+            before.map_or(page, |it| it.1),
+        );
+        if is_next && piece.is_last() && !job.is_void {
+            saved.extend(batch.tokens().map(|token| (job.id, token)));
+            self.batches.remove(&piece.batch);
+            return;
+        }
+        self.doubt(&piece);
+        if let Some(batch) = self.batches.get_mut(&piece.batch).filter(|_| is_next) {
+            batch.saved = Some((piece, first_page));
+        }
+    }
+
+    /// A page may have the piece, now or later, and it saves nobody.
+    fn doubt(&mut self, piece: &Piece) {
+        let batch = self
+            .batches
+            .get(&piece.batch)
+            .filter(|_| piece.could_show());
+        self.unsure
+            .extend(batch.into_iter().flat_map(|it| it.tokens()));
+    }
+
+    /// Ends the runs that readers would no longer finish in this page.
+    fn requeue_out_of_reach(&mut self, page: u64, day: Day) {
+        let late = self.batches.iter().rev().filter_map(|(id, batch)| {
+            let (last, first_page) = batch.saved.as_ref()?;
+            match last.cursor.as_ref().is_none_or(Cursor::is_proved) {
+                _ if day > last.day.last_of_wait() => Some((*id, batch.columns)),
+                false if page > first_page + LOOKBACK_PAGES => {
+                    Some((*id, last.sent_bytes / self.layout.payload_bytes() / 2))
+                }
+                _ => None,
+            }
+        });
+        for (id, columns) in Vec::from_iter(late) {
+            self.job_mut(id.0).most_columns = columns.max(1);
+            self.requeue(id);
+        }
+    }
+
+    /// Gives the batch's recipients back to their job. Its columns count for nothing from now on.
+    pub(super) fn requeue(&mut self, id: BatchId) {
+        let Some(batch) = self.batches.remove(&id) else {
+            return;
+        };
+        if self
+            .columns()
+            .flat_map(|it| &it.pieces)
+            .any(|it| it.batch == id && it.could_show())
+        {
+            self.unsure.extend(batch.tokens());
+        }
+        let job = self.job_mut(id.0);
+        if !job.is_cancelled {
+            batch
+                .recipients
+                .into_iter()
+                .rev()
+                .for_each(|it| job.queue.push_front(it));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! What a writer has to send: a *job* for each text, and a *batch* for the recipients of each run.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+
+use ed25519_dalek::VerifyingKey;
+
+use super::ColumnId;
+use crate::pair::{Day, DayKey, Ratchet};
+use crate::stream::column::{Digest, Nonce};
+use crate::stream::seal::Cursor;
+use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, Shape};
+use crate::symmetric::hash;
+use crate::{Alert, AlertId, COHORT_MEMBERS, CohortKey, Layout, Mark, Priority, Role, Spacing};
+
+/// Jobs go by role, by priority, and then in order of arrival.
+pub(super) type Order = (Role, Priority, u64);
+pub(super) type BatchId = (Order, u64);
+
+pub(super) struct Job {
+    pub id: AlertId,
+    pub cargo: Cargo,
+    /// Those who are in no batch.
+    pub queue: VecDeque<Recipient>,
+    /// Once a run has been too slow for the look-back, half of the columns that it got in.
+    pub most_columns: usize,
+    pub is_cancelled: bool,
+    /// Its columns save nobody.
+    pub is_void: bool,
+}
+
+pub(super) enum Cargo {
+    Alert(Alert),
+    /// With the position of the first member.
+    Key(CohortKey, u8),
+    Mark(Mark),
+}
+
+pub(super) struct Recipient {
+    pub token: u64,
+    pub to: To,
+    pub fields: Box<[u8]>,
+}
+
+pub(super) enum To {
+    Member(Ratchet),
+    /// With the count of its members.
+    Cohort(CohortKey, usize),
+    /// A mark has no records.
+    Channel,
+}
+
+pub(super) struct Batch {
+    /// Cohorts first.
+    pub recipients: Vec<Recipient>,
+    /// The most that its run may take up to the end of the proof.
+    pub columns: usize,
+    /// The last of the pieces that pages have in order, and the page of the first.
+    pub saved: Option<(Piece, u64)>,
+    /// Those that the salts of its columns have had.
+    pub nonces: Vec<Nonce>,
+}
+
+/// What one column has of a batch. A batch's pieces form a tree, since each may be written several times.
+#[derive(Clone)]
+pub(super) struct Piece {
+    pub batch: BatchId,
+    pub column: ColumnId,
+    pub digest: Digest,
+    /// The column of the piece before it.
+    pub after: Option<ColumnId>,
+    /// That of the keys of its run's records.
+    pub day: Day,
+    pub has_records: bool,
+    /// The payload that it and those before it take.
+    pub sent_bytes: usize,
+    /// `None` for a mark.
+    pub cursor: Option<Cursor>,
+}
+
+impl Job {
+    pub fn new(id: AlertId, cargo: Cargo) -> Self {
+        Self {
+            id,
+            cargo,
+            queue: VecDeque::new(),
+            most_columns: MAX_COLUMNS,
+            is_cancelled: false,
+            is_void: false,
+        }
+    }
+
+    pub fn takes(&self, alert: &Alert) -> bool {
+        !self.is_cancelled
+            && matches!(&self.cargo, Cargo::Alert(own) if own.address() == alert.address())
+    }
+
+    /// As [`Batch::columns`], for its next batch.
+    pub fn columns(&self, spacing: Spacing) -> usize {
+        self.most_columns.min(spacing.run_columns())
+    }
+
+    /// Takes as many from the queue as fit a run that starts at `cell`.
+    pub fn cut(&mut self, columns: usize, cell: usize, layout: Layout) -> Batch {
+        let mut pseudonyms = 0;
+        let is_provable = |it: &&Recipient| {
+            pseudonyms += if it.is_cohort() { COHORT_MEMBERS } else { 1 };
+            pseudonyms <= MAX_PSEUDONYMS
+        };
+        let all = self
+            .cargo
+            .shape(self.queue.iter().take_while(is_provable).count(), layout);
+        let count = all.most_records(columns, cell, layout).max(1);
+        let mut recipients = Vec::from_iter(self.queue.drain(..count));
+        recipients.sort_by_key(|it| !it.is_cohort());
+        self.queue.shrink_to(2 * self.queue.len());
+        Batch {
+            recipients,
+            columns,
+            saved: None,
+            nonces: Vec::new(),
+        }
+    }
+}
+
+impl Cargo {
+    pub fn message(&self, day: Day, layout: Layout) -> Cow<'_, [u8]> {
+        match self {
+            Self::Alert(alert) => alert.message(layout).into(),
+            Self::Key(key, position) => key.message(day, *position).into(),
+            Self::Mark(_) => Cow::default(),
+        }
+    }
+
+    /// That of one run with all of it.
+    pub fn shape(&self, records: usize, layout: Layout) -> Shape {
+        match self {
+            Self::Alert(alert) => alert.shape(records, layout),
+            _ => Shape::whole(records, 0, self.message(Day(0), layout).len()),
+        }
+    }
+
+    pub fn stream_bytes(&self, records: usize, columns: usize, layout: Layout) -> usize {
+        match self {
+            Self::Alert(alert) => alert.shape(records, layout).stream_bytes(columns, layout),
+            _ => records.min(1) * layout.payload_bytes(),
+        }
+    }
+}
+
+impl Recipient {
+    pub fn new(token: u64, to: To) -> Self {
+        let fields = Box::default();
+        Self { token, to, fields }
+    }
+
+    pub fn is_cohort(&self) -> bool {
+        matches!(self.to, To::Cohort(..))
+    }
+
+    pub fn cohort_members(&self) -> usize {
+        match self.to {
+            To::Cohort(_, members) => members,
+            _ => 0,
+        }
+    }
+
+    pub fn key(&self, day: Day, device: &VerifyingKey) -> DayKey {
+        match &self.to {
+            To::Member(ratchet) => ratchet.key(day),
+            To::Cohort(key, _) => key.day_key(day, device),
+            To::Channel => unreachable!("a mark is no run"),
+        }
+    }
+}
+
+impl Batch {
+    pub fn tokens(&self) -> impl Iterator<Item = u64> {
+        self.recipients.iter().map(|it| it.token)
+    }
+
+    /// One that it has not had, drawn from a secret `seed`.
+    pub fn fresh_nonce(&mut self, seed: &[u8]) -> Nonce {
+        let mut drawn = (0u32..).map(|nth| hash("fresh nonce", &[&nth.to_be_bytes(), seed]));
+        let fresh = drawn.find(|it| !self.nonces.contains(it));
+        *self
+            .nonces
+            .push_mut(fresh.expect("a batch uses few of them"))
+    }
+}
+
+impl Piece {
+    pub fn is_last(&self) -> bool {
+        self.cursor.as_ref().is_none_or(Cursor::is_finished)
+    }
+
+    /// Whether someone may see the alert once it is published. Whoever knows the text can add a rest.
+    pub fn could_show(&self) -> bool {
+        self.batch.0.0.is_of_alert() && self.cursor.as_ref().is_some_and(Cursor::is_proved)
+    }
+}
