@@ -1,4 +1,4 @@
-//! Two ends of a link that has its keys, so that QUIC packets and notes are opened. The input sends
+//! Two ends of a link that has its keys, so that QUIC packets are opened. The input sends
 //! messages, and loses, delays, repeats and edits the datagrams.
 #![no_main]
 
@@ -106,7 +106,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, u8, Splice)>| {
         match (action % 8, pair.flying.get(nth).cloned()) {
             (kind @ 0..3, _) => {
                 let (order, bytes) =
-                    [(Order::Note, 1), (Order::Any, 20), (Order::Within(0), 1)][usize::from(kind)];
+                    [(Order::Any, 1), (Order::Any, 20), (Order::Within(0), 1)][usize::from(kind)];
                 let mut message = serial.to_be_bytes().to_vec();
                 message.resize(4 + bytes * usize::from(number), 0);
                 let (end, message) = (

@@ -1,13 +1,11 @@
-//! A link's session against any frames over TCP and any datagrams, and a stream's assembly against any
-//! chunks and parity. quinn has fuzz targets of its own for what is inside its packets.
+//! A link's session against any frames over TCP and any datagrams. quinn has fuzz targets of its own
+//! for what is inside its packets.
 #![no_main]
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use lantern_link::session::{
-    Assembly, LinkId, Part, Port, Room, Route, Session, Side, TcpFrame, Uplink,
-};
+use lantern_link::session::{LinkId, Port, Room, Route, Session, Side, TcpFrame, Uplink};
 use lantern_link::{Credentials, Order};
 use lantern_protocol::Identity;
 
@@ -29,12 +27,11 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
     };
     let mut port = Port::new(&CREDENTIALS, accepts, 1, [0; 32]);
     let mut session = Session::new(now, LinkId(0), ME.public_key(), side, &Uplink::new(now));
-    let mut assembly = Assembly::default();
     session.limit_messages(MAX_MESSAGE_BYTES);
     session.begin(now, true);
     for (action, number, mut bytes, padding) in steps {
         bytes.resize(bytes.len() + usize::from(padding % 1232), 0);
-        match action % 7 {
+        match action % 5 {
             0 => {
                 if let Some((_, arrival)) = port.sort(now, Route { peer, local }, &bytes) {
                     session.handle_datagram(now, &mut port, arrival);
@@ -50,16 +47,8 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
                 session.push(now, Room::Live, order, vec![0; number.into()].into());
             }
             3 => now += Duration::from_millis(number.into()),
-            4 => _ = assembly.add_chunk(number.into(), &bytes),
-            5 => assembly.add_part(&Part {
-                stream: 0,
-                length: number.into(),
-                number: (action / 16).into(),
-                bytes: &bytes,
-            }),
             _ => while session.poll_tcp(now).is_some() {},
         }
-        assembly.take_mended();
         session.poll(now, Some(&mut port), &mut |_, _| {});
         while let Ok(Some(message)) = session.poll_message() {
             assert!(message.len() <= MAX_MESSAGE_BYTES);

@@ -98,9 +98,9 @@ async fn serve(listener: TcpListener, acceptor: Acceptor) {
             } else {
                 vec![
                     (0, Order::Any, 16, false),
-                    (300 + nth % 3 * 400, Order::Note, 4, false),
+                    (300 + nth % 3 * 400, Order::Any, 4, false),
                     (RECEIPT_MS, Order::Within(1), 650, false),
-                    (3000 + nth % 3 * 400, Order::Note, 4, false),
+                    (3000 + nth % 3 * 400, Order::Any, 4, false),
                 ]
             };
             tokio::spawn(play(link, script));

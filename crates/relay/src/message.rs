@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lantern_feed::{Load, follower};
 use lantern_link::Order;
 use lantern_protocol::{Release, Shard};
-use lantern_relay_core::{Body, ToPeer};
+use lantern_relay_core::ToPeer;
 use serde::{Deserialize, Serialize};
 
 pub const PING_PERIOD: Duration = Duration::from_secs(2);
@@ -47,14 +47,9 @@ impl Call {
         match self {
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
-            Self::Round(ToPeer {
-                body: Body::Committee(message),
-                ..
-            }) if message.is_early() => Order::Early,
             Self::Ping { .. } | Self::Round(_) => Order::Any,
-            // Every replica says these, and says them again within two rounds.
             Self::Follow(_, follower::Message::Has { .. } | follower::Message::Word(_)) => {
-                Order::Note
+                Order::Any
             }
             // Older pages chain only to the one that was sent before them.
             Self::Follow(shard, _) => Order::Within(FOLLOWING + u32::from(shard.0)),

@@ -10,7 +10,7 @@ use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Identity, PublicKey, RelayId, fresh};
 use lantern_relay_core::{Core, Input, Output};
 use lantern_replica::{Proposal, Refusal};
-use lantern_round::{Invite, Task, ToAgent};
+use lantern_round::ToAgent;
 use lantern_serve::Server;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -131,15 +131,7 @@ impl Driver {
         handles.counters.count(&output);
         match output {
             Output::Agent(agent, message) => {
-                // An invite has over a second to spare, and two of three will do.
-                let order = match message {
-                    ToAgent::Invite(Invite {
-                        task: Task::Committee(_),
-                        ..
-                    }) => Order::Note,
-                    _ => Order::Any,
-                };
-                (self.agents.get(&agent)).map(|link| link.push(order, encode(&message)));
+                (self.agents.get(&agent)).map(|link| link.push(Order::Any, encode(&message)));
             }
             Output::Agents(message) => {
                 let order = match message {

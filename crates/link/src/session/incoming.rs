@@ -10,8 +10,6 @@ use super::kinds::{Fault, LEAST_COST_BYTES, MAX_FRAME_BYTES, Traffic};
 pub struct Incoming {
     /// Every message up to this one has been delivered.
     floor: u64,
-    /// The same for the other direction, as the peer last said.
-    pub peer_has: u64,
     delivered_above: BTreeSet<u64>,
     /// By the number that each waits for, and its own.
     waiting: BTreeMap<(u64, u64), Bytes>,
@@ -25,7 +23,6 @@ impl Default for Incoming {
     fn default() -> Self {
         Self {
             floor: 0,
-            peer_has: 0,
             delivered_above: BTreeSet::new(),
             waiting: BTreeMap::new(),
             waiting_bytes: 0,
@@ -37,10 +34,6 @@ impl Default for Incoming {
 }
 
 impl Incoming {
-    pub fn floor(&self) -> u64 {
-        self.floor
-    }
-
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }
@@ -76,7 +69,6 @@ impl Incoming {
         if message.len() > self.max_message_bytes {
             return Err(Fault::TooLong);
         }
-        self.peer_has = self.peer_has.max(header.has);
         let after = match header.back {
             0 => 0,
             back => header.number.checked_sub(back).ok_or(Fault::Malformed)?,

@@ -13,20 +13,14 @@ pub const LEAST_COST_BYTES: usize = 256;
 pub enum Order {
     /// Delivered as soon as it is whole.
     Any,
-    /// As `Any`, for what is not needed until some round trips later, and so gets no parity ahead of it.
-    Early,
     /// Delivered after the earlier messages of this sequence, and waits for no others.
     Within(u32),
-    /// As `Any`, at a fraction of the cost if it is short and the peer sends messages too. But if its
-    /// packet is lost it waits for the link's next note, or for up to 3 s.
-    Note,
 }
 
 /// What a link carries. Both ends must say the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
-    /// An agent's uplink may be thin, and its messages make one trip, so they get parity only once
-    /// they are late.
+    /// All of a dialler's such links share one uplink, which may be thin.
     Agent,
     Relay,
 }
@@ -50,7 +44,7 @@ pub enum Fault {
 pub struct Stats {
     /// `None` until the peer has answered something.
     pub round_trip: Option<Duration>,
-    /// With packets' headers, parity and repeats.
+    /// With packets' headers and repeats.
     pub sent_bytes: u64,
     /// Messages that the peer is not known to have.
     pub queued_bytes: usize,

@@ -7,15 +7,12 @@
 //! After `begin`, `push` or any `handle_*`, call `poll`, take what TCP is owed from `poll_tcp`, and
 //! call `poll` again by `next_wake`. End with `close`.
 
-mod assembly;
 mod attempts;
 mod frame;
 mod health;
 mod incoming;
 mod kinds;
-mod notes;
 mod outgoing;
-mod parity;
 mod port;
 mod quic;
 mod reader;
@@ -29,17 +26,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lantern_protocol::PublicKey;
 
-pub use assembly::Assembly;
 pub use attempts::Side;
 use attempts::{Attempts, Context};
 pub use frame::{Header, MOST_HEADER_BYTES, TcpFrame, encode};
 use health::{Health, Limits, QuicState, Verdict};
 use incoming::Incoming;
 pub use kinds::{Fault, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Order, Stats, Traffic};
-use notes::{MOST_NOTE_BYTES, Unconfirmed};
 use outgoing::Outgoing;
 pub use outgoing::Room;
-pub use parity::Part;
 use port::Kind;
 pub use port::{Arrival, LinkId, Port, Route};
 pub use quic::Outlet;
@@ -52,7 +46,6 @@ const TURN_PERIOD: Duration = Duration::from_millis(20);
 pub struct Session {
     traffic: Traffic,
     outgoing: Outgoing,
-    notes: Unconfirmed,
     incoming: Incoming,
     health: Health,
     attempts: Attempts,
@@ -74,7 +67,6 @@ impl Session {
         Self {
             traffic: Traffic::Agent,
             outgoing: Outgoing::new(uplink.claim()),
-            notes: Unconfirmed::default(),
             incoming: Incoming::default(),
             health: Health::new(now, limits),
             attempts: Attempts::new((id, peer), side),
@@ -125,22 +117,9 @@ impl Session {
 
     /// False if there is no room, or the message is too long for any link.
     pub fn push(&mut self, now: Instant, room: Room, order: Order, message: Bytes) -> bool {
-        if self.fault.is_some() || message.len() > MAX_FRAME_BYTES {
-            return false;
-        }
-        let order = match order {
-            Order::Note if message.len() > MOST_NOTE_BYTES || !self.takes_notes(now) => Order::Any,
-            _ => order,
-        };
-        let message = (self.incoming.floor(), message);
-        let number = (self.outgoing).push(now, self.traffic, (room, order), message);
-        if let (Some(number), Order::Note) = (number, order) {
-            self.notes.add(now, number);
-        }
-        if self.outgoing.is_filling(self.traffic) {
-            self.notes.recall(now, &mut self.outgoing);
-        }
-        number.is_some()
+        self.fault.is_none()
+            && message.len() <= MAX_FRAME_BYTES
+            && (self.outgoing).push(now, self.traffic, (room, order), message)
     }
 
     pub fn has_backlog_room(&self) -> bool {
@@ -178,7 +157,6 @@ impl Session {
         match (kind, &mut self.quic) {
             (Kind::Packet(event), Some(quic)) => quic.handle_packet(event),
             (Kind::Packet(_), None) => {}
-            (Kind::Notes(opened), _) => self.handle_notes(now, opened.into()),
             (Kind::Handshake(incoming), _) => {
                 let link = context(self.traffic, &self.outgoing, &self.health);
                 self.quic = self
@@ -253,7 +231,6 @@ impl Session {
             self.receive(now);
             self.health.handle_quic_state(now, self.quic_state());
         }
-        (self.notes).settle(now, self.incoming.peer_has, &mut self.outgoing);
         let verdict = self.health.poll(now);
         if verdict == Some(Verdict::Dead) {
             self.fault = self.fault.or(Some(Fault::Silent));
@@ -267,9 +244,6 @@ impl Session {
         } else {
             if verdict == Some(Verdict::Ping) {
                 quic.ping();
-            }
-            if let Some(notes) = self.notes.take_new(&self.outgoing) {
-                quic.send_notes(notes, port, outlet);
             }
             if !quic.is_due(now) && !self.outgoing.has_unsent() {
                 return;
@@ -315,25 +289,6 @@ impl Session {
         self.owed.push_back(frame);
     }
 
-    fn takes_notes(&self, now: Instant) -> bool {
-        self.notes.has_room(now) && self.carrier().is_some_and(Quic::takes_notes)
-    }
-
-    /// One that finds no room is not confirmed, so it comes again.
-    fn handle_notes(&mut self, now: Instant, opened: Bytes) {
-        self.health.handle_heard(now);
-        for (number, bytes) in notes::parse(&opened) {
-            if self.incoming.has_room(self.traffic, 0) {
-                let header = Header {
-                    number,
-                    ..Header::default()
-                };
-                let outcome = (self.incoming).handle_message(header, opened.slice_ref(bytes));
-                self.fault = self.fault.or(outcome.err());
-            }
-        }
-    }
-
     fn receive(&mut self, now: Instant) {
         let Some(quic) = &mut self.quic else { return };
         match quic.receive(now, (&mut self.incoming, &mut self.outgoing), self.traffic) {
@@ -350,7 +305,6 @@ impl Session {
             self.fault = self.fault.or(quic.abandon(port, &mut self.incoming).err());
         }
         self.outgoing.recall();
-        self.notes.recall(now, &mut self.outgoing);
         self.attempts.handle_failure(now, port, began);
     }
 

@@ -11,10 +11,10 @@ use foldhash::{HashMap, HashMapExt};
 
 use super::frame::Header;
 use super::kinds::{Order, Traffic};
-use super::uplink::{Claim, Pool};
+use super::uplink::Claim;
 
-/// Shorter messages overtake longer ones at these lengths: a round's trips pass its forwards, and
-/// those pass a replica's catching up.
+/// Shorter messages overtake longer ones at these lengths: confirmations pass pages, and those pass
+/// the light pace's entries and a replica's catching up.
 const CLASS_BYTES: [usize; 2] = [32 << 10, 256 << 10];
 
 /// Which of the two allowances a message counts against.
@@ -51,9 +51,7 @@ pub struct Message {
     pub header: Header,
     pub bytes: Bytes,
     pub rank: Rank,
-    pub is_early: bool,
     room: Room,
-    pool: Pool,
     cost_bytes: usize,
     state: State,
 }
@@ -62,8 +60,6 @@ pub struct Message {
 enum State {
     Unsent,
     Flying,
-    /// Sent as a note. It is charged to the uplink only if it is recalled.
-    Noted,
     Arrived,
 }
 
@@ -102,36 +98,31 @@ impl Outgoing {
         self.used_bytes[Room::Backlog as usize] < traffic.backlog_bytes()
     }
 
-    /// Whether what waits behind unconfirmed notes could soon leave no room.
-    pub fn is_filling(&self, traffic: Traffic) -> bool {
-        let [live_bytes, backlog_bytes] = self.used_bytes;
-        2 * live_bytes > traffic.queue_bytes() || 2 * backlog_bytes > traffic.backlog_bytes()
-    }
-
-    /// The message's number, or `None` if there is no room. `has` is for its header.
+    /// False if there is no room.
     pub fn push(
         &mut self,
         now: Instant,
         traffic: Traffic,
         (room, order): (Room, Order),
-        (has, bytes): (u64, Bytes),
-    ) -> Option<u64> {
+        bytes: Bytes,
+    ) -> bool {
         let (used, cost_bytes) = (self.used_bytes[room as usize], traffic.cost(bytes.len()));
         let fits = match room {
             Room::Live => used + cost_bytes <= traffic.queue_bytes(),
             Room::Backlog => self.has_backlog_room(traffic),
         };
-        fits.then_some(())?;
+        if !fits {
+            return false;
+        }
         self.used_bytes[room as usize] += cost_bytes;
         self.queued_bytes += bytes.len();
         let number = self.retired + self.queue.len() as u64 + 1;
-        let (pool, after) = match order {
-            Order::Any | Order::Early | Order::Note => (Pool::Unordered, None),
-            Order::Within(sequence) => (Pool::Ordered, self.last_within.insert(sequence, number)),
+        let after = match order {
+            Order::Any => None,
+            Order::Within(sequence) => self.last_within.insert(sequence, number),
         };
-        let is_note = order == Order::Note;
         let own_rank = Rank {
-            is_bulk: !is_note && !self.claim.charge(now, pool, bytes.len()),
+            is_bulk: !self.claim.charge(now, bytes.len()),
             class: CLASS_BYTES.partition_point(|limit| *limit < bytes.len()) as u8,
         };
         let earlier = after.and_then(|after| self.message(after));
@@ -139,16 +130,14 @@ impl Outgoing {
         self.unsent.extend((!is_note).then_some((rank, number)));
         let back = after.map_or(0, |after| number - after);
         self.queue.push_back(Message {
-            header: Header { number, back, has },
+            header: Header { number, back },
             bytes,
             rank,
-            is_early: order == Order::Early,
             room,
-            pool,
             cost_bytes,
-            state: if is_note { State::Noted } else { State::Unsent },
+            state: State::Unsent,
         });
-        Some(number)
+        true
     }
 
     pub fn may_take_oldest(&mut self) -> bool {
@@ -204,9 +193,7 @@ impl Outgoing {
             self.claim.end_turn();
         }
         self.queued_bytes -= std::mem::take(&mut message.bytes).len();
-        if state != State::Noted {
-            self.claim.settle(now, message.pool);
-        }
+        self.claim.settle(now);
         while let Some(message) = self.queue.pop_front_if(|it| it.state == State::Arrived) {
             self.used_bytes[message.room as usize] -= message.cost_bytes;
             self.retired += 1;
@@ -221,16 +208,6 @@ impl Outgoing {
         }
         self.flying_bytes = [0; 2];
         self.claim.end_turn();
-    }
-
-    pub fn recall_note(&mut self, now: Instant, number: u64) {
-        let at = self
-            .position(number)
-            .expect("a note stays until it is settled");
-        let message = &mut self.queue[at];
-        message.state = State::Unsent;
-        message.rank.is_bulk = !self.claim.charge(now, message.pool, message.bytes.len());
-        self.unsent.insert((message.rank, number));
     }
 
     pub fn message(&self, number: u64) -> Option<&Message> {

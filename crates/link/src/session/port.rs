@@ -20,7 +20,6 @@ use rand::{RngExt, SeedableRng};
 
 use super::frame::Ticket;
 use super::kinds::{MAX_DATAGRAM_BYTES, Traffic};
-use super::notes::{self, NoteId, Opener};
 use super::window::Window;
 use crate::Credentials;
 
@@ -30,7 +29,6 @@ const CONNECTION_ID_BYTES: usize = 4;
 const PACKETS_PER_ACK: u32 = 16;
 /// One acknowledgement covers an offer whose packets come this far apart. A lost tail waits for it too.
 const ACK_DELAY: Duration = Duration::from_millis(12);
-const PARITY_QUEUE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
@@ -48,7 +46,6 @@ pub struct Arrival(pub(super) Kind);
 pub(super) enum Kind {
     Packet(ConnectionEvent),
     Handshake(Incoming),
-    Notes(Vec<u8>),
 }
 
 pub struct Port {
@@ -56,7 +53,6 @@ pub struct Port {
     me: Credentials,
     links: HashMap<ConnectionHandle, LinkId>,
     tickets: HashMap<Ticket, LinkId>,
-    openers: HashMap<NoteId, (LinkId, Opener)>,
     pub(super) rng: StdRng,
     /// For datagrams on their way out.
     pub(super) buffer: Vec<u8>,
@@ -75,7 +71,6 @@ impl Port {
             me: me.clone(),
             links: HashMap::new(),
             tickets: HashMap::new(),
-            openers: HashMap::new(),
             rng,
             buffer: Vec::new(),
             most_segments,
@@ -88,12 +83,6 @@ impl Port {
         from: Route,
         datagram: &[u8],
     ) -> Option<(LinkId, Arrival)> {
-        // A connection may have the same id by chance, so quinn gets whatever does not open.
-        if let Some((link, opener)) = notes::id_of(datagram).and_then(|id| self.openers.get_mut(id))
-            && let Some(opened) = opener.open(datagram)
-        {
-            return Some((*link, Arrival(Kind::Notes(opened))));
-        }
         self.buffer.clear();
         let (Route { peer, local }, unsent) = (from, &mut self.buffer);
         match (self.endpoint).handle(now, peer, local, None, datagram.into(), unsent)? {
@@ -156,25 +145,7 @@ impl Port {
         Some(made)
     }
 
-    /// `None` if another link's notes have that id. This one's then time out, and go as messages.
-    pub(super) fn take_notes(
-        &mut self,
-        handle: ConnectionHandle,
-        opener: Opener,
-    ) -> Option<NoteId> {
-        let (id, link) = (opener.id, *self.links.get(&handle)?);
-        (!self.openers.contains_key(&id)).then_some(())?;
-        self.openers.insert(id, (link, opener));
-        Some(id)
-    }
-
-    #[cfg(test)]
-    pub(super) fn forget_notes(&mut self) {
-        self.openers.clear();
-    }
-
-    pub(super) fn forget(&mut self, handle: ConnectionHandle, notes: Option<NoteId>) {
-        notes.and_then(|id| self.openers.remove(&id));
+    pub(super) fn forget(&mut self, handle: ConnectionHandle) {
         self.links.remove(&handle);
         self.endpoint.handle_event(handle, EndpointEvent::drained());
     }
@@ -219,7 +190,6 @@ pub(super) fn transport(
         .max_concurrent_uni_streams(traffic.streams().into())
         .receive_window(window_bytes.into())
         .stream_receive_window((window_bytes / 4).into())
-        .datagram_receive_buffer_size(Some(PARITY_QUEUE_BYTES))
-        .datagram_send_buffer_size(PARITY_QUEUE_BYTES);
+        .datagram_receive_buffer_size(None);
     config
 }

@@ -9,7 +9,6 @@ use quinn_proto::{
 
 use super::incoming::Incoming;
 use super::kinds::{Fault, Traffic};
-use super::notes::{self, NoteId, Sealer};
 use super::outgoing::Outgoing;
 use super::port::Port;
 use super::reader::Reader;
@@ -50,9 +49,6 @@ pub struct Quic {
     pub keyed_at: Instant,
     /// How many probes quinn's timeouts had sent when last looked at.
     probes: u64,
-    sealer: Option<Sealer>,
-    /// That of the peer's notes.
-    note_id: Option<NoteId>,
     /// When quinn next has something to do. Its state is large and seldom in the cache, so it is left
     /// alone until then.
     wake: Option<Instant>,
@@ -77,8 +73,6 @@ impl Quic {
             began: now,
             keyed_at: now,
             probes: 0,
-            sealer: None,
-            note_id: None,
             wake: None,
             has_news: true,
         }
@@ -115,22 +109,6 @@ impl Quic {
         self.has_news || self.has_unread() || self.wake.is_some_and(|at| at <= now)
     }
 
-    pub fn takes_notes(&self) -> bool {
-        self.sealer.as_ref().is_some_and(Sealer::is_usable)
-    }
-
-    pub fn send_notes<'a>(
-        &mut self,
-        notes: impl Iterator<Item = (u64, &'a [u8])>,
-        port: &mut Port,
-        outlet: Outlet<'_>,
-    ) {
-        let sealer = self.sealer.as_mut().filter(|it| it.is_usable());
-        if let Some(transmit) = sealer.and_then(|it| it.seal(notes, &mut port.buffer)) {
-            outlet(transmit, &port.buffer);
-        }
-    }
-
     /// Takes in what has arrived. True if the peer has sent any of a message.
     pub fn receive(
         &mut self,
@@ -160,11 +138,6 @@ impl Quic {
                     }
                 }
                 Event::Stream(StreamEvent::Stopped { .. }) => return Err(Fault::Malformed),
-                Event::DatagramReceived => {
-                    while let Some(datagram) = self.connection.datagrams().recv() {
-                        self.reader.handle_parity(&datagram, incoming, traffic);
-                    }
-                }
                 Event::ConnectionLost { reason } => lost = Some(reason),
                 _ => {}
             }
@@ -205,7 +178,6 @@ impl Quic {
         (outgoing, traffic): (&mut Outgoing, Traffic),
         outlet: Outlet<'_>,
     ) {
-        self.prepare_notes(port);
         let is_due = self.connection.poll_timeout().is_some_and(|at| at <= now);
         if is_due {
             self.connection.handle_timeout(now);
@@ -221,15 +193,10 @@ impl Quic {
             self.keyed_at = now;
             self.connection.force_key_update();
         }
-        let mut has_parity = false;
         if self.stage == Stage::Carrying && outgoing.has_unsent() {
-            let with_parity = traffic == Traffic::Relay && self.window.parity_helps(now);
-            has_parity = (self.writer).begin(&mut self.connection, outgoing, traffic, with_parity);
+            (self.writer).begin(&mut self.connection, outgoing, traffic);
         }
         self.window.set_flying(outgoing.flying_bytes());
-        if has_parity {
-            self.transmit(now, port, outlet);
-        }
         self.writer.write(&mut self.connection);
         self.transmit(now, port, outlet);
         if is_due
@@ -237,21 +204,11 @@ impl Quic {
             && self.has_sent_probes()
             && !self.window.loses_much()
         {
-            self.writer.probe(&mut self.connection, outgoing);
+            self.writer.repeat(&mut self.connection, outgoing);
             self.transmit(now, port, outlet);
         }
         let wakes = self.connection.poll_timeout().into_iter();
         (self.wake, self.has_news) = (wakes.chain(self.proof_due()).min(), false);
-    }
-
-    fn prepare_notes(&mut self, port: &mut Port) {
-        if let Some(sealer) = &mut self.sealer {
-            sealer.follow(&self.connection);
-        } else if self.stage != Stage::Handshake
-            && let Some((sealer, opener)) = notes::keys(&self.connection)
-        {
-            (self.sealer, self.note_id) = (Some(sealer), port.take_notes(self.handle, opener));
-        }
     }
 
     fn has_sent_probes(&mut self) -> bool {
@@ -274,7 +231,7 @@ impl Quic {
 
     /// The peer will not send again what quinn has acknowledged, so all of that is read first.
     pub fn abandon(mut self, port: &mut Port, incoming: &mut Incoming) -> Result<(), Fault> {
-        port.forget(self.handle, self.note_id);
+        port.forget(self.handle);
         self.reader.read(&mut self.connection, incoming, None)
     }
 
@@ -285,6 +242,6 @@ impl Quic {
             self.connection.close(now, code.into(), Bytes::new());
             self.transmit(now, port, outlet);
         }
-        port.forget(self.handle, self.note_id);
+        port.forget(self.handle);
     }
 }

@@ -1,30 +1,26 @@
-//! Messages from a QUIC connection: a stream for each, and parity in datagrams.
+//! Messages from a QUIC connection: a stream for each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 
-use super::assembly::Assembly;
 use super::frame::MOST_HEADER_BYTES;
 use super::incoming::Incoming;
 use super::kinds::{Fault, Traffic};
-use super::parity::Part;
 
 #[derive(Default)]
 pub struct Reader {
     /// By index, each stream that has begun and not ended.
-    streams: BTreeMap<u64, Assembly>,
+    streams: BTreeMap<u64, Vec<u8>>,
     /// Those with news.
     unread: BTreeSet<u64>,
-    accepted: u64,
     held_bytes: usize,
 }
 
 impl Reader {
     pub fn handle_opened(&mut self, connection: &mut Connection) {
         while let Some(stream) = connection.streams().accept(Dir::Uni) {
-            self.accepted = stream.index() + 1;
             self.streams.entry(stream.index()).or_default();
             self.unread.insert(stream.index());
         }
@@ -32,25 +28,6 @@ impl Reader {
 
     pub fn handle_readable(&mut self, stream: StreamId) {
         self.unread.insert(stream.index());
-    }
-
-    /// Parity may come before its stream. It is dropped if there is no room, or no more need.
-    pub fn handle_parity(&mut self, datagram: &[u8], incoming: &Incoming, traffic: Traffic) {
-        let Ok(part) = postcard::from_bytes::<Part<'_>>(datagram) else {
-            return;
-        };
-        if !incoming.has_room(traffic, self.held_bytes) {
-            return;
-        }
-        if (self.accepted..self.accepted + u64::from(traffic.streams())).contains(&part.stream) {
-            self.streams.entry(part.stream).or_default();
-        }
-        if let Some(assembly) = self.streams.get_mut(&part.stream) {
-            self.held_bytes -= assembly.held_bytes();
-            assembly.add_part(&part);
-            self.held_bytes += assembly.held_bytes();
-            self.unread.insert(part.stream);
-        }
     }
 
     pub fn has_unread(&self) -> bool {
@@ -83,30 +60,28 @@ impl Reader {
         index: u64,
         most_bytes: usize,
     ) -> Result<Option<Bytes>, Fault> {
-        let Some(assembly) = self.streams.get_mut(&index) else {
+        let Some(bytes) = self.streams.get_mut(&index) else {
             return Ok(None);
         };
-        self.held_bytes -= assembly.held_bytes();
-        if index < self.accepted {
-            let id = StreamId::new(!connection.side(), Dir::Uni, index);
-            let mut stream = connection.recv_stream(id);
-            let mut chunks = stream.read(false).or(Err(Fault::Malformed))?;
-            loop {
-                match chunks.next(usize::MAX) {
-                    Ok(Some(it)) if it.offset + it.bytes.len() as u64 > most_bytes as u64 => {
-                        return Err(Fault::TooLong);
-                    }
-                    Ok(Some(chunk)) => assembly.add_chunk(chunk.offset as usize, &chunk.bytes)?,
-                    Ok(None) => {
-                        return Ok(self.streams.remove(&index).and_then(|mut it| it.take()));
-                    }
-                    Err(ReadError::Blocked) => break,
-                    Err(ReadError::Reset(_)) => return Err(Fault::Malformed),
+        let id = StreamId::new(!connection.side(), Dir::Uni, index);
+        let mut stream = connection.recv_stream(id);
+        let mut chunks = stream.read(true).or(Err(Fault::Malformed))?;
+        loop {
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) if bytes.len() + chunk.bytes.len() > most_bytes => {
+                    return Err(Fault::TooLong);
                 }
+                Ok(Some(chunk)) => {
+                    self.held_bytes += chunk.bytes.len();
+                    bytes.extend_from_slice(&chunk.bytes);
+                }
+                Ok(None) => {
+                    self.held_bytes -= bytes.len();
+                    return Ok(self.streams.remove(&index).map(Bytes::from));
+                }
+                Err(ReadError::Blocked) => return Ok(None),
+                Err(ReadError::Reset(_)) => return Err(Fault::Malformed),
             }
         }
-        let mended = assembly.take_mended();
-        self.held_bytes += assembly.held_bytes();
-        Ok(mended)
     }
 }

@@ -24,19 +24,12 @@ const TURN_BYTES: usize = 256 << 10;
 /// is back from an outage makes 48, while TCP carries her offers on the same thin link.
 const HANDSHAKE_GAP: Duration = Duration::from_millis(150);
 
-/// Each has its own allowance, so a replica's catching up leaves a committee's messages theirs.
-#[derive(Clone, Copy)]
-pub enum Pool {
-    Unordered,
-    Ordered,
-}
-
 #[derive(Clone)]
 pub struct Uplink(Arc<Mutex<Shared>>);
 
 struct Shared {
     cubic: Box<dyn Controller>,
-    spent_bytes: [usize; 2],
+    spent_bytes: usize,
     claims: u64,
     /// The claims with bulk to send. It is the first one's turn.
     turns: VecDeque<u64>,
@@ -47,11 +40,11 @@ struct Shared {
 pub struct Claim {
     pub uplink: Uplink,
     id: u64,
-    bursts: [Burst; 2],
+    burst: Burst,
     turn_bytes: usize,
 }
 
-/// A pool's messages since the link last rested.
+/// The messages since the link last rested.
 #[derive(Default)]
 struct Burst {
     spent_bytes: usize,
@@ -63,7 +56,7 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self(Arc::new(Mutex::new(Shared {
             cubic: Arc::new(CubicConfig::default()).build(now, MAX_DATAGRAM_BYTES as u16),
-            spent_bytes: [0; 2],
+            spent_bytes: 0,
             claims: 0,
             turns: VecDeque::new(),
             last_handshake: now,
@@ -76,7 +69,7 @@ impl Uplink {
         Claim {
             uplink: self.clone(),
             id: shared.claims,
-            bursts: Default::default(),
+            burst: Burst::default(),
             turn_bytes: 0,
         }
     }
@@ -94,11 +87,11 @@ impl Uplink {
 
 impl Claim {
     /// Whether a new message is part of a burst. Either way, `settle` it when it has arrived.
-    pub fn charge(&mut self, now: Instant, pool: Pool, bytes: usize) -> bool {
+    pub fn charge(&mut self, now: Instant, bytes: usize) -> bool {
         self.refund_rested(now);
-        let burst = &mut self.bursts[pool as usize];
+        let burst = &mut self.burst;
         (burst.unsettled, burst.settled_at) = (burst.unsettled + 1, None);
-        let spent_bytes = &mut self.uplink.0.lock().spent_bytes[pool as usize];
+        let spent_bytes = &mut self.uplink.0.lock().spent_bytes;
         let fits = *spent_bytes + bytes <= BURST_BYTES;
         if fits {
             *spent_bytes += bytes;
@@ -107,17 +100,15 @@ impl Claim {
         fits
     }
 
-    pub fn settle(&mut self, now: Instant, pool: Pool) {
-        let burst = &mut self.bursts[pool as usize];
+    pub fn settle(&mut self, now: Instant) {
+        let burst = &mut self.burst;
         burst.unsettled -= 1;
         burst.settled_at = (burst.unsettled == 0).then_some(now);
     }
 
     pub fn refund_rested(&mut self, now: Instant) {
-        for (pool, burst) in self.bursts.iter_mut().enumerate() {
-            if burst.settled_at.is_some_and(|at| now >= at + REST) {
-                self.uplink.0.lock().spent_bytes[pool] -= std::mem::take(burst).spent_bytes;
-            }
+        if self.burst.settled_at.is_some_and(|at| now >= at + REST) {
+            self.uplink.0.lock().spent_bytes -= std::mem::take(&mut self.burst).spent_bytes;
         }
     }
 
@@ -143,9 +134,7 @@ impl Claim {
     /// Takes its unsettled messages along.
     pub fn move_to(&mut self, uplink: &Uplink) {
         let mut moved = uplink.claim();
-        for (new, old) in moved.bursts.iter_mut().zip(&self.bursts) {
-            new.unsettled = old.unsettled;
-        }
+        moved.burst.unsettled = self.burst.unsettled;
         *self = moved;
     }
 
@@ -158,9 +147,6 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.end_turn();
-        let mut shared = self.uplink.0.lock();
-        for (spent_bytes, burst) in shared.spent_bytes.iter_mut().zip(&self.bursts) {
-            *spent_bytes -= burst.spent_bytes;
-        }
+        self.uplink.0.lock().spent_bytes -= self.burst.spent_bytes;
     }
 }

@@ -5,7 +5,7 @@
 //! shrinks it, because on a relay's uplink that queue is mostly pages, which should give way to rounds.
 //!
 //! CUBIC hears of every loss that comes thick or with a queue, so bulk shares a bottleneck as TCP
-//! does, and is not held to 2 Mbit/s by a path that merely loses 1%. See journal/quic.md.
+//! does, and is not held to 2 Mbit/s by a path that merely loses 1%. See journal/plain-quinn.md.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use super::uplink::Uplink;
 
 const PACKET_BYTES: u64 = MAX_DATAGRAM_BYTES as u64;
 const LEAST_BYTES: u64 = 4 * PACKET_BYTES;
-/// quinn paces at 1.25 windows a round trip, so a forward of 180 KB leaves in a third of one.
+/// A country's entry of 1.1 MB takes three round trips.
 const BURST_WINDOW_BYTES: u64 = 416 << 10;
 
 /// Losses are counted over this many packets.
@@ -33,10 +33,6 @@ const LOSS_MEMORY: f32 = 1.0 - 1.0 / SAMPLE_PACKETS as f32;
 const LONG_QUEUE: Duration = Duration::from_millis(25);
 /// More than the peer's delay of its acknowledgements explains.
 const SHORT_QUEUE: Duration = Duration::from_millis(15);
-
-/// Random loss of 1% leaves a gap this long less than once in a hundred.
-const CLEAN_PACKETS: u64 = 500;
-const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
 
 /// Packets since the connection began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,7 +54,6 @@ struct State {
     flying_bytes: [u64; 2],
     tally: Tally,
     sample: Tally,
-    acked_at_last_loss: u64,
     /// The quickest acknowledgement in this half of a round trip and in the one before, and when this began.
     quickest: [Duration; 2],
     quickest_since: Option<Instant>,
@@ -79,7 +74,6 @@ impl Window {
             flying_bytes: [0; 2],
             tally: Tally::default(),
             sample: Tally::default(),
-            acked_at_last_loss: 0,
             quickest: [Duration::ZERO; 2],
             quickest_since: None,
             quickest_full: Duration::MAX,
@@ -102,13 +96,6 @@ impl Window {
     /// that the path is full.
     pub fn loses_much(&self) -> bool {
         self.state.lock().loss_rate * SAMPLE_PACKETS as f32 > QUEUED_LOSSES as f32
-    }
-
-    /// Parity is waste on a path that loses nothing, and harm on one that is full.
-    pub fn parity_helps(&self, now: Instant) -> bool {
-        let state = self.state.lock();
-        let congested = (state.congested_at).is_some_and(|at| now < at + CONGESTION_MEMORY);
-        state.tally.acked - state.acked_at_last_loss < CLEAN_PACKETS && !congested
     }
 }
 
@@ -153,7 +140,6 @@ impl Controller for Window {
         let (state, lost) = (&mut *self.state.lock(), bytes.div_ceil(PACKET_BYTES));
         state.tally.lost += lost;
         state.loss_rate = 1.0 - (1.0 - state.loss_rate) * LOSS_MEMORY.powf(lost as f32);
-        state.acked_at_last_loss = state.tally.acked;
         if state.is_current(sent) {
             state.sample.lost += lost;
         } else {

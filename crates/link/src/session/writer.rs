@@ -1,4 +1,4 @@
-//! Messages onto a QUIC connection: a stream for each, and parity in datagrams.
+//! Messages onto a QUIC connection: a stream for each.
 
 use std::collections::BTreeMap;
 
@@ -7,15 +7,15 @@ use quinn_proto::{Connection, Dir, StreamId};
 
 use super::frame::{Header, encode};
 use super::kinds::{MAX_DATAGRAM_BYTES, Traffic};
-use super::outgoing::{Message, Outgoing, Rank};
-use super::parity::{self, Part};
+use super::outgoing::{Outgoing, Rank};
 
 /// No message has this number, so the peer takes a trial for one that it has had.
 pub const TRIAL: u64 = 0;
 /// With half of all packets lost, these and the peer's all arrive once in 250 trials.
 const TRIAL_BYTES: usize = 4 * (MAX_DATAGRAM_BYTES - 64);
-/// A timeout sends parity for this many streams at most.
-const MOST_PROBED: usize = 2;
+/// A timeout repeats this many messages at most, and none that is longer than a few packets.
+const MOST_REPEATED: usize = 2;
+const MOST_REPEATED_BYTES: usize = 4 * MAX_DATAGRAM_BYTES;
 
 #[derive(Default)]
 pub struct Writer {
@@ -27,8 +27,8 @@ pub struct Writer {
 
 struct Flying {
     number: u64,
-    /// Whether a timeout should send parity for its last block.
-    may_probe: bool,
+    /// Whether a timeout should send the message again.
+    may_repeat: bool,
 }
 
 impl Writer {
@@ -48,46 +48,32 @@ impl Writer {
         }
     }
 
-    /// Opens a stream for each message that may go. True if it queued parity, which should be sent
-    /// before `write`, so that it shares no packet with what it protects.
+    /// Opens a stream for each message that may go.
     pub fn begin(
         &mut self,
         connection: &mut Connection,
         outgoing: &mut Outgoing,
         traffic: Traffic,
-        with_parity: bool,
-    ) -> bool {
-        let mut has_parity = false;
+    ) {
         while let Some((stream, message)) =
             outgoing.take_next(traffic, || connection.streams().open(Dir::Uni))
         {
-            let Message {
-                header,
-                bytes,
-                rank,
-                ..
-            } = message;
-            let priority = priority(*rank, stream);
+            let (rank, bytes) = (message.rank, message.bytes.clone());
+            let priority = priority(rank, stream);
             connection.send_stream(stream).set_priority(priority).ok();
-            let with_parity = with_parity && !message.is_early;
-            if with_parity && !rank.is_bulk {
-                send_parity(connection, stream.index(), message, false);
-                has_parity = true;
-            }
-            let may_probe = !with_parity && *rank == Rank::default();
-            self.enqueue((*rank, stream), (*header, bytes.clone()), may_probe);
+            let may_repeat = rank == Rank::default() && bytes.len() <= MOST_REPEATED_BYTES;
+            self.enqueue((rank, stream), (message.header, bytes), may_repeat);
         }
-        has_parity
     }
 
     fn enqueue(
         &mut self,
         place: (Rank, StreamId),
         (header, bytes): (Header, Bytes),
-        may_probe: bool,
+        may_repeat: bool,
     ) {
         let number = header.number;
-        (self.flying).insert(place.1.index(), Flying { number, may_probe });
+        (self.flying).insert(place.1.index(), Flying { number, may_repeat });
         self.unwritten.insert(place, [encode(&header), bytes]);
     }
 
@@ -103,16 +89,20 @@ impl Writer {
         });
     }
 
-    /// At a timeout quinn only asks what has arrived, so a lost tail would cost two more trips. Parity
-    /// mends it in one, whichever packet it was.
-    pub fn probe(&mut self, connection: &mut Connection, outgoing: &Outgoing) {
-        let unprobed = self.flying.iter_mut().filter(|(_, it)| it.may_probe);
-        for (index, flying) in unprobed.take(MOST_PROBED) {
-            flying.may_probe = false;
-            if let Some(message) = outgoing.message(flying.number) {
-                send_parity(connection, *index, message, true);
+    /// At a timeout quinn only asks what has arrived, so a lost tail would cost two more trips, and an
+    /// offer might miss its turn. A second copy takes one, and the peer delivers only the first.
+    pub fn repeat(&mut self, connection: &mut Connection, outgoing: &Outgoing) {
+        let unrepeated = self.flying.values_mut().filter(|it| it.may_repeat);
+        for flying in unrepeated.take(MOST_REPEATED) {
+            flying.may_repeat = false;
+            if let Some(message) = outgoing.message(flying.number)
+                && let Some(stream) = connection.streams().open(Dir::Uni)
+            {
+                let chunks = [encode(&message.header), message.bytes.clone()];
+                self.unwritten.insert((message.rank, stream), chunks);
             }
         }
+        self.write(connection);
     }
 
     /// The number of the stream's message.

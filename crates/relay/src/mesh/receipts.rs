@@ -44,7 +44,7 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Re
     let mut feed = Feed::new(wanted, archive.pages());
     let order = match wanted {
         Wanted::Receipts(_) => in_shard_order(shard),
-        Wanted::Numbers => Order::Note,
+        Wanted::Numbers => Order::Any,
     };
     loop {
         let progress = changes.borrow_and_update().clone();

@@ -1,6 +1,4 @@
 mod faults;
-mod mending;
-mod notes;
 mod path;
 
 use rand::{Rng, RngExt, SeedableRng};
@@ -35,8 +33,7 @@ fn every_message_arrives_once_and_in_its_order_whatever_the_path_does() {
             let mut message = vec![0; 1 + rng.random_range(0..1 << bits)];
             rng.fill_bytes(&mut message);
             message[0] = sequence;
-            let loose = [Order::Any, Order::Note][step % 2];
-            let order = [loose, Order::Within(1), Order::Within(2)][usize::from(sequence)];
+            let order = [Order::Any, Order::Within(1), Order::Within(2)][usize::from(sequence)];
             if path.push(order, message.clone()) {
                 sent[usize::from(sequence)].push(message);
             }
@@ -98,38 +95,10 @@ fn a_lost_tail_costs_little_more_than_a_round_trip() {
 }
 
 #[test]
-fn parity_spares_relays_the_round_trip() {
-    for (length, packets) in [(30, 2), (1500, 4), (5_000, 7)] {
-        for lost in 0..packets {
-            let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
-            path.lose(&[lost]);
-            assert_eq!(path.time_ms(length), 30, "{length} {lost}");
-        }
-    }
-    // One packet of each of three blocks. Pacing adds a millisecond.
-    let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
-    path.lose(&[8, 16, 24]);
-    assert_eq!(path.time_ms(25_000), 31);
-}
-
-#[test]
-fn a_path_that_loses_nothing_gets_no_parity() {
-    let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
-    path.time_ms(1 << 20);
-    let before = path.ends[0].trace.len();
-    path.push(Order::Any, vec![0; 1000]);
-    assert_eq!(path.ends[0].trace.len(), before + 1);
-}
-
-#[test]
-fn an_early_message_gets_parity_only_when_it_is_overdue() {
-    let mut path = Path::new(0, Traffic::Relay, wide_area(0.0));
-    let before = path.ends[0].trace.len();
-    path.lose(&[0]);
-    path.push(Order::Early, vec![0; 1000]);
-    assert_eq!(path.ends[0].trace.len(), before + 1);
-    path.run_ms(200);
-    assert_eq!(lengths(&path), [1000]);
+fn a_countrys_entry_crosses_a_lossy_path_within_half_a_second() {
+    let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
+    let times = Vec::from_iter((0..20).map(|_| path.time_ms(1_100_000)));
+    assert!(times.iter().all(|ms| *ms < 500), "{times:?}");
 }
 
 #[test]
@@ -195,14 +164,7 @@ fn a_peer_that_withholds_one_message_cannot_pile_up_others() {
     let (now, session) = (path.now, &mut path.ends[1].session);
     session.limit_messages(10_000);
     let taken = (2..10_000).take_while(|&number| {
-        let frame = TcpFrame::Message(
-            Header {
-                number,
-                back: 1,
-                has: 0,
-            },
-            vec![0; 10_000].into(),
-        );
+        let frame = TcpFrame::Message(Header { number, back: 1 }, vec![0; 10_000].into());
         session.handle_tcp(now, None, frame);
         session.poll_message() == Ok(None)
     });
