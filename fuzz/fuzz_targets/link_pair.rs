@@ -75,7 +75,10 @@ impl Pair {
                     end.is_closed = true;
                     break;
                 };
-                assert!(other.unread.remove(&message), "altered, or read twice");
+                assert!(
+                    other.unread.remove(&message.bytes),
+                    "altered, or read twice"
+                );
             }
         }
     }

@@ -51,7 +51,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Step>)| {
         }
         session.poll(now, Some(&mut port), &mut |_, _| {});
         while let Ok(Some(message)) = session.poll_message() {
-            assert!(message.len() <= MAX_MESSAGE_BYTES);
+            assert!(message.bytes.len() <= MAX_MESSAGE_BYTES);
         }
     }
 });

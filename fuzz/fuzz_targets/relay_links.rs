@@ -1,4 +1,4 @@
-//! Calls, replies and an agent's requests, sent on real links to a running relay.
+//! Calls, replies, an agent's requests and detours' frames, sent on real links to a running relay.
 //!
 //! The federation has two relays, and this is the other one. After each input the relay must still
 //! answer a ping.
@@ -8,7 +8,7 @@ use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_link::{Acceptor, Credentials, Link, connect};
+use lantern_link::{Acceptor, Credentials, Link, Order, connect};
 use lantern_protocol::{Budget, DirectoryStore};
 use lantern_relay::{Call, Home, Options, Reply};
 use lantern_round::ToRelay;
@@ -79,10 +79,10 @@ impl Peer {
         }
     }
 
-    async fn send(&mut self, kind: usize, frame: Bytes) {
+    async fn send(&mut self, (kind, order): (usize, Order), frame: Bytes) {
         loop {
             if let Some(link) = &mut self.links[kind]
-                && link.sender.send_encoded(frame.clone()).await.is_ok()
+                && link.sender.feed(order, frame.clone()).await
             {
                 return;
             }
@@ -93,7 +93,8 @@ impl Peer {
 
     async fn ping(&mut self) {
         loop {
-            self.send(0, lantern_link::encode(&PING)).await;
+            self.send((0, Order::Within(0)), lantern_link::encode(&PING))
+                .await;
             let link = self.links[0].as_mut().unwrap();
             while let Ok(reply) = link.receiver.receive().await {
                 if matches!(reply, Reply::Pong { .. }) {
@@ -114,11 +115,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((kind, frame)) = data.split_first() else {
         return;
     };
+    let is_piped = *kind >= 240;
+    let order = [Order::Within(0), Order::Piped(0)][usize::from(is_piped)];
     let kind = usize::from(kind % 3);
-    if [decodes::<Call>, decodes::<Reply>, decodes::<ToRelay>][kind](frame) {
+    if is_piped || [decodes::<Call>, decodes::<Reply>, decodes::<ToRelay>][kind](frame) {
         let mut peer = PEER.lock().unwrap();
         let exchange = async {
-            peer.send(kind, Bytes::copy_from_slice(frame)).await;
+            peer.send((kind, order), Bytes::copy_from_slice(frame))
+                .await;
             peer.ping().await;
         };
         let answered = RUNTIME.block_on(async { timeout(TIMEOUT, exchange).await });

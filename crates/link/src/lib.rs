@@ -13,7 +13,9 @@ pub mod tls;
 mod web_certificate;
 
 #[cfg(feature = "async")]
-pub use endpoint::{Acceptor, Dialler, Link, Meter, Receiver, Sender, connect, is_displaced};
+pub use endpoint::{
+    Acceptor, Dialler, GoBetween, Link, Meter, Receiver, Sender, connect, is_displaced,
+};
 #[cfg(feature = "async")]
 pub use session::{MAX_FRAME_BYTES, Order, Stats, Traffic, encode};
 pub use tls::Credentials;

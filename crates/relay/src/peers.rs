@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lantern_feed::Load;
-use lantern_link::{Sender, Stats, encode};
+use lantern_link::{Sender, encode};
 use lantern_protocol::{Directory, RelayId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,6 +22,7 @@ pub struct Peer {
     /// Its clock minus ours, give or take the time that a frame takes.
     pub clock_offset_ms: i64,
     pub load: Load,
+    pub is_detour: bool,
 }
 
 impl Peers {
@@ -32,16 +33,20 @@ impl Peers {
         }
     }
 
-    /// The round trip and the bytes sent on the link that this relay dialled, if it is up.
-    pub fn stats(&self, relay: RelayId) -> Option<Stats> {
-        Some(self.sender(relay)?.stats())
+    /// The relays that are linked directly, and that datagrams do not reach.
+    pub fn over_tcp(&self) -> usize {
+        let direct = |peer: &Peer| (!peer.is_detour).then(|| peer.sender.clone());
+        let links = Vec::from_iter(self.linked.lock().values().filter_map(direct));
+        links.iter().filter(|it| !it.stats().over_udp).count()
     }
 
-    /// The linked relays that datagrams do not reach.
-    pub fn over_tcp(&self) -> usize {
-        let linked: Vec<RelayId> = self.linked.lock().keys().copied().collect();
-        let stats = linked.into_iter().filter_map(|relay| self.stats(relay));
-        stats.filter(|stats| !stats.over_udp).count()
+    /// The relays that are linked only through another.
+    pub fn by_detour(&self) -> usize {
+        self.linked
+            .lock()
+            .values()
+            .filter(|it| it.is_detour)
+            .count()
     }
 
     /// For each linked relay, how far its clock is ahead of ours.
@@ -71,6 +76,13 @@ impl Peers {
 
     pub fn insert(&self, relay: RelayId, peer: Peer) {
         self.linked.lock().insert(relay, peer);
+    }
+
+    /// A link has taken the place of one that had not ended, so the relay stays linked.
+    pub fn move_to(&self, relay: RelayId, sender: &Sender) {
+        if let Some(peer) = self.linked.lock().get_mut(&relay) {
+            peer.sender = sender.clone();
+        }
     }
 
     /// Whether it was linked.

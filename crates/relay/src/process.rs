@@ -139,7 +139,12 @@ impl Relay {
         tasks.spawn(rounds::run(self.rounds(&server), inputs));
         tasks.spawn(self.sums.clone().keep());
         tasks.spawn(self.contacts.clone().keep_saved());
-        tasks.spawn(mesh::listen(mesh.clone(), tcp, acceptor));
+        tasks.spawn(mesh::listen(
+            mesh.clone(),
+            tcp,
+            acceptor,
+            dialler.go_between(),
+        ));
         tasks.spawn(mesh::dial_all(
             mesh,
             dialler,

@@ -22,6 +22,8 @@ use crate::prober::{self, Prober};
 use crate::relay::{Alteration, Relay};
 
 const STEP_MS: u64 = 10;
+/// The direct path's head start, and five trips through a go-between.
+const DETOUR_MS: u64 = 650;
 /// Forty seconds before a midnight, when every pair's keys change.
 pub(crate) const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
 
@@ -61,6 +63,8 @@ pub struct World {
     stopped: BTreeMap<Party, (u64, bool)>,
     /// The agents and relays that cannot reach each other.
     severed: BTreeSet<(Party, Party)>,
+    /// When each of those agents will have tried a detour.
+    detours: Vec<(u64, usize, RelayId)>,
 }
 
 impl Default for Plan {
@@ -128,6 +132,7 @@ impl World {
             network: Network::new(plan.conditions, StdRng::from_rng(rng)),
             stopped: BTreeMap::new(),
             severed: BTreeSet::new(),
+            detours: Vec::new(),
             keys,
         };
         (0..plan.lanes.len()).for_each(|agent| world.relink(Party::Agent(agent)));
@@ -263,13 +268,28 @@ impl World {
         }
     }
 
-    /// Ends one link for good, and both ends notice.
+    /// Cuts one path for good, and both ends notice. The link comes back if a detour is possible.
     pub fn sever(&mut self, agent: usize, relay: RelayId) {
         let ends = (Party::Agent(agent), relay.into());
         self.severed.extend([ends, (ends.1, ends.0)]);
         let key = self.keys.organizers[agent].public_key();
         self.relays[usize::from(relay.0)].tell(Input::AgentUnlinked(key), self.now_ms);
         self.agents[agent].handle_unlinked(relay);
+        self.detours.push((self.now_ms + DETOUR_MS, agent, relay));
+    }
+
+    /// Stands in for the links' detours, which their own tests and those on real processes cover.
+    fn make_detours(&mut self) {
+        let (now_ms, directory) = (self.now_ms, self.directories.at_time(self.now_ms));
+        for (_, agent, relay) in self.detours.extract_if(.., |it| it.0 <= now_ms) {
+            let ends = (Party::Agent(agent), relay.into());
+            let mut fellows =
+                (directory.shards_held_by(relay)).flat_map(|it| directory.replicas(it));
+            if fellows.any(|it| !self.severed.contains(&(ends.0, (*it).into()))) {
+                (self.severed).retain(|it| ![ends, (ends.1, ends.0)].contains(it));
+                self.relays[usize::from(relay.0)].handle_link(agent, now_ms);
+            }
+        }
     }
 
     /// Each frame's time, ends and size.
@@ -303,6 +323,7 @@ impl World {
 
     fn step(&mut self) {
         self.now_ms += STEP_MS;
+        self.make_detours();
         let now_ms = self.now_ms;
         let due = self
             .stopped

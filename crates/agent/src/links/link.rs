@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lantern_link::{Dialler, Link, Receiver, Sender, is_displaced};
@@ -32,16 +33,22 @@ pub struct RelayLink {
 
 impl RelayLink {
     pub async fn run(self) {
-        let (never, carry) = (Notify::new(), |link| self.carry(link));
+        let is_up = AtomicBool::new(false);
+        let (never, carry) = (Notify::new(), |link| self.carry(link, &is_up));
         (self
             .dialler
             .keep_linked(&self.address, self.key, &never, carry))
         .await;
     }
 
-    async fn carry(&self, link: Link) -> io::Error {
+    async fn carry(&self, link: Link, is_up: &AtomicBool) -> io::Error {
+        // A detour takes the place of a link that has not ended, and so does the way back from one.
+        if is_up.swap(true, Ordering::Relaxed) {
+            self.report(LinkEvent::Down).await;
+        }
         self.report(LinkEvent::Up(link.sender)).await;
         let Err(cause) = self.read(link.receiver).await;
+        is_up.store(false, Ordering::Relaxed);
         if is_displaced(&cause) {
             self.report(LinkEvent::Displaced).await;
         }

@@ -68,6 +68,7 @@ impl Peers {
         });
         let open = || Dialler::new(&self.credentials, self.proxy.clone(), None).staggered();
         let dialler = self.dialler.get_or_insert_with(open);
+        dialler.set_directories(directories.current_and_coming(now_ms()));
         for (id, relay) in wanted {
             self.peers.entry(id).or_insert_with(|| {
                 let link = RelayLink {

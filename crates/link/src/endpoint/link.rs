@@ -1,6 +1,7 @@
 //! A mutually authenticated link that carries postcard messages.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -10,20 +11,22 @@ use futures_util::StreamExt;
 use lantern_protocol::PublicKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::io::InspectReader;
+use tokio_util::sync::CancellationToken;
 
 use super::links::Endpoint;
 use super::links::{Entry, Key};
 use crate::session::{
     Fault, MAX_FRAME_BYTES, MOST_HEADER_BYTES, Order, Room, Side, Stats, TcpFrame, Traffic, encode,
 };
-use crate::tls;
+use crate::tls::{self, Credentials};
 
+pub(super) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A link that carried a batch once would otherwise hold a buffer of that size for ever.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// A link is dead when what its stream was sent has gone unacknowledged for this long.
@@ -37,12 +40,19 @@ const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 const STREAM_OVERHEAD_BYTES: usize = 74;
 const STREAM_PACKET_BYTES: usize = 1448;
 
-type Stream = TlsStream<TcpStream>;
+/// TCP, or a detour's pipe, or TLS over either.
+pub(super) trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Duplex for T {}
+
+type Stream = Box<dyn Duplex>;
+type Piped = Box<dyn FnMut(Bytes) -> Result<(), Fault> + Send + Sync>;
 type Watcher = Box<dyn FnMut(&[u8]) + Send + Sync>;
 
 pub struct Link {
     /// The key that the other end proved.
     pub peer: PublicKey,
+    /// The relay that it passes through, if it is a detour.
+    pub go_between: Option<PublicKey>,
     pub sender: Sender,
     pub receiver: Receiver,
 }
@@ -58,6 +68,8 @@ pub struct Sender {
 pub struct Receiver {
     link: Sender,
     frames: FramedRead<InspectReader<ReadHalf<Stream>, Watcher>, LengthDelimitedCodec>,
+    /// Takes the frames of detours, which are otherwise dropped.
+    pub(super) piped: Option<Piped>,
 }
 
 /// Whether a link ended because the peer took a newer one with the same key.
@@ -65,15 +77,40 @@ pub fn is_displaced(cause: &io::Error) -> bool {
     cause.get_ref().and_then(|it| it.downcast_ref()) == Some(&Fault::Displaced)
 }
 
+pub(super) fn tune(tcp: TcpStream) -> io::Result<TcpStream> {
+    tcp.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(&tcp);
+        socket.set_tcp_user_timeout(Some(STREAM_LIMIT))?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    }
+    Ok(tcp)
+}
+
 impl Link {
-    pub(super) fn new(endpoint: &Endpoint, stream: Stream, side: Side) -> io::Result<Self> {
+    pub(super) async fn dial(
+        endpoint: &Endpoint,
+        (me, server): (&Credentials, PublicKey),
+        stream: impl Duplex,
+        over_udp: Option<SocketAddr>,
+    ) -> io::Result<Self> {
+        let handshake = TlsConnector::from(me.client(server)).connect(tls::server_name(), stream);
+        let stream = Box::new(timeout(HANDSHAKE_LIMIT, handshake).await??);
+        Ok(Self::new(endpoint, server, stream, Side::Dialler(over_udp)))
+    }
+
+    pub(super) async fn accept(
+        endpoint: &Endpoint,
+        tls: &TlsAcceptor,
+        stream: impl Duplex,
+    ) -> io::Result<Self> {
+        let stream = Box::new(timeout(HANDSHAKE_LIMIT, tls.accept(stream)).await??);
         let peer = tls::peer_key(stream.get_ref().1).ok_or(io::ErrorKind::PermissionDenied)?;
-        #[cfg(target_os = "linux")]
-        {
-            let socket = socket2::SockRef::from(stream.get_ref().0);
-            socket.set_tcp_user_timeout(Some(STREAM_LIMIT))?;
-            socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
-        }
+        Ok(Self::new(endpoint, peer, stream, Side::Acceptor))
+    }
+
+    fn new(endpoint: &Endpoint, peer: PublicKey, stream: Stream, side: Side) -> Self {
         let sender = Sender {
             endpoint: endpoint.clone(),
             key: endpoint.links.insert(peer, side),
@@ -88,13 +125,15 @@ impl Link {
         let mut receiver = Receiver {
             link: sender.clone(),
             frames: FramedRead::with_capacity(reader, LengthDelimitedCodec::new(), 256),
+            piped: None,
         };
         receiver.limit_frames(MAX_FRAME_BYTES);
-        Ok(Self {
+        Self {
             peer,
+            go_between: None,
             sender,
             receiver,
-        })
+        }
     }
 
     /// A link is taken for an agent's until this says otherwise, which it must before the first read.
@@ -154,6 +193,24 @@ impl Sender {
     pub fn displace(&self) {
         self.key.displaced.store(true, Ordering::Relaxed);
         self.close();
+    }
+
+    pub(super) fn traffic(&self) -> Traffic {
+        (self.inspect(|entry| entry.session.traffic())).unwrap_or(Traffic::Agent)
+    }
+
+    /// Whether the peer's answer is overdue, or the link has ended.
+    pub(super) fn is_doubtful(&self) -> bool {
+        self.inspect(|entry| entry.session.is_doubtful(Instant::now())) != Some(false)
+    }
+
+    /// Returns when the link has been doubtful.
+    pub(super) async fn doubted(&self) {
+        self.key.doubted.notified().await;
+    }
+
+    pub(super) fn closed(&self) -> CancellationToken {
+        self.key.closed.clone()
     }
 
     fn close(&self) {
@@ -243,7 +300,13 @@ impl Receiver {
             let polled = self.link.endpoint.links.poll_message(&self.link.key);
             let polled = polled.ok_or(io::ErrorKind::ConnectionAborted)?;
             if let Some(message) = polled.map_err(io::Error::other)? {
-                return Ok(message);
+                match &mut self.piped {
+                    _ if !message.is_piped => return Ok(message.bytes),
+                    Some(handle) => handle(message.bytes).map_err(io::Error::other)?,
+                    None => {}
+                }
+                tokio::task::consume_budget().await;
+                continue;
             }
             let next = self.link.endpoint.links.between_pauses(self.frames.next());
             let frame = tokio::select! {

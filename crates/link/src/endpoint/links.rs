@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
 use futures_util::future::OptionFuture;
 use lantern_protocol::PublicKey;
@@ -20,7 +19,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::socket::{Held, Socket};
 use crate::Credentials;
-use crate::session::{Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Uplink};
+use crate::session::{
+    Delivery, Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Uplink,
+};
 
 /// Unread datagrams may hold the acknowledgements that a timer waits for, so they go first. A flood
 /// of them delays timers by this much.
@@ -81,6 +82,7 @@ pub struct Key {
     pub readable: Notify,
     pub stream_owed: Notify,
     pub room: Notify,
+    pub doubted: Notify,
     pub closed: CancellationToken,
     pub displaced: AtomicBool,
 }
@@ -117,6 +119,7 @@ impl Links {
             readable: Notify::new(),
             stream_owed: Notify::new(),
             room: Notify::new(),
+            doubted: Notify::new(),
             closed: CancellationToken::new(),
             displaced: AtomicBool::new(false),
         });
@@ -167,7 +170,7 @@ impl Links {
         });
     }
 
-    pub fn poll_message(&self, key: &Key) -> Option<Result<Option<Bytes>, Fault>> {
+    pub fn poll_message(&self, key: &Key) -> Option<Result<Option<Delivery>, Fault>> {
         self.change(key, |entry, port, now| {
             let must_flush = entry.session.begin(now, port.is_some()) || entry.session.has_unread();
             let polled = entry.session.poll_message();
@@ -239,6 +242,9 @@ impl Links {
         }
         if session.owes_tcp() {
             key.stream_owed.notify_one();
+        }
+        if session.is_doubtful(now) {
+            key.doubted.notify_one();
         }
         if session.has_backlog_room() {
             key.room.notify_waiters();
@@ -354,6 +360,10 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
+    pub(super) fn without_udp(me: &Credentials) -> Self {
+        Self::new(Links::new(me, Role::Acceptor, None, None))
+    }
+
     pub(super) fn new(links: Links) -> Self {
         let links = Arc::new(links);
         Self {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::kinds::Fault;
 
 /// The most that a frame, or a QUIC stream, adds to its message.
-pub const MOST_HEADER_BYTES: usize = 21;
+pub const MOST_HEADER_BYTES: usize = 22;
 
 /// The connection id with which a dialler may begin one QUIC handshake.
 pub type Ticket = [u8; 16];
@@ -18,6 +18,8 @@ pub struct Header {
     pub number: u64,
     /// How many messages back is the one that it must follow. 0 if there is none.
     pub back: u64,
+    /// It is a frame of a detour.
+    pub is_piped: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

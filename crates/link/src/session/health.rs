@@ -20,6 +20,8 @@ const WINNING_SCORE: u32 = 16;
 const QUEUE: Duration = Duration::from_millis(10);
 /// A link is never dropped sooner after an echo, in case it was this process that had stopped.
 const LEAST_ANSWER_WAIT: Duration = Duration::from_secs(2);
+/// With four round trips, more than TCP takes to mend a lost echo.
+const LEAST_DOUBT: Duration = Duration::from_millis(500);
 
 /// After how long with nothing heard the peer is asked, and after how long it is taken for dead.
 #[derive(Clone, Copy)]
@@ -192,6 +194,12 @@ impl Health {
             Echo::Owed | Echo::Sent => self.dead_at(),
         };
         self.ping_at().map_or(at, |ping_at| ping_at.min(at))
+    }
+
+    /// When an unanswered echo is overdue, if nothing else is heard.
+    pub fn doubt_at(&self) -> Option<Instant> {
+        let wait = LEAST_DOUBT.max(4 * self.tcp_round_trip.unwrap_or(LEAST_DOUBT));
+        (self.echo != Echo::Answered).then(|| self.heard_at.max(self.echo_sent_at) + wait)
     }
 
     fn timeout(&self) -> Duration {

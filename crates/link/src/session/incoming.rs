@@ -7,14 +7,20 @@ use bytes::Bytes;
 use super::frame::Header;
 use super::kinds::{Fault, LEAST_COST_BYTES, MAX_FRAME_BYTES, Traffic};
 
+#[derive(Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub is_piped: bool,
+    pub bytes: Bytes,
+}
+
 pub struct Incoming {
     /// Every message up to this one has been delivered.
     floor: u64,
     delivered_above: BTreeSet<u64>,
     /// By the number that each waits for, and its own.
-    waiting: BTreeMap<(u64, u64), Bytes>,
+    waiting: BTreeMap<(u64, u64), Delivery>,
     waiting_bytes: usize,
-    ready: VecDeque<Bytes>,
+    ready: VecDeque<Delivery>,
     ready_bytes: usize,
     pub max_message_bytes: usize,
 }
@@ -38,11 +44,12 @@ impl Incoming {
         !self.ready.is_empty()
     }
 
+    /// The next message, unless it is a detour's.
     pub fn peek(&self) -> Option<&Bytes> {
-        self.ready.front()
+        Some(&self.ready.front().filter(|it| !it.is_piped)?.bytes)
     }
 
-    pub fn pop(&mut self) -> Option<Bytes> {
+    pub fn pop(&mut self) -> Option<Delivery> {
         let message = self.ready.pop_front()?;
         self.ready_bytes -= cost(&message);
         Some(message)
@@ -65,10 +72,14 @@ impl Incoming {
             && self.held_bytes() + partial_bytes < self.most_held_bytes(traffic)
     }
 
-    pub fn handle_message(&mut self, header: Header, message: Bytes) -> Result<(), Fault> {
-        if message.len() > self.max_message_bytes {
+    pub fn handle_message(&mut self, header: Header, bytes: Bytes) -> Result<(), Fault> {
+        if bytes.len() > self.max_message_bytes {
             return Err(Fault::TooLong);
         }
+        let message = Delivery {
+            is_piped: header.is_piped,
+            bytes,
+        };
         let after = match header.back {
             0 => 0,
             back => header.number.checked_sub(back).ok_or(Fault::Malformed)?,
@@ -87,7 +98,7 @@ impl Incoming {
     }
 
     /// Then delivers those that waited for it.
-    fn deliver(&mut self, number: u64, message: Bytes) {
+    fn deliver(&mut self, number: u64, message: Delivery) {
         let (mut next, mut freed) = (Some((number, message)), Vec::new());
         while let Some((number, message)) = next.take().or_else(|| freed.pop()) {
             if self.is_delivered(number) {
@@ -111,6 +122,6 @@ impl Incoming {
     }
 }
 
-fn cost(message: &Bytes) -> usize {
-    message.len().max(LEAST_COST_BYTES)
+fn cost(message: &Delivery) -> usize {
+    message.bytes.len().max(LEAST_COST_BYTES)
 }

@@ -9,12 +9,14 @@ pub const MAX_DATAGRAM_BYTES: usize = 1232;
 /// What the shortest message counts for, which bounds their number.
 pub const LEAST_COST_BYTES: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Order {
     /// Delivered as soon as it is whole.
     Any,
     /// Delivered after the earlier messages of this sequence, and waits for no others.
     Within(u32),
+    /// The same, for the frames of detours, which the link's reader does not see.
+    Piped(u8),
 }
 
 /// What a link carries. Both ends must say the same.

@@ -30,6 +30,7 @@ pub use attempts::Side;
 use attempts::{Attempts, Context};
 pub use frame::{Header, MOST_HEADER_BYTES, TcpFrame, encode};
 use health::{Health, Limits, QuicState, Verdict};
+pub use incoming::Delivery;
 use incoming::Incoming;
 pub use kinds::{Fault, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Order, Stats, Traffic};
 use outgoing::Outgoing;
@@ -97,6 +98,15 @@ impl Session {
         is_first
     }
 
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// Whether the peer has been silent for long enough to look for another way to it.
+    pub fn is_doubtful(&self, now: Instant) -> bool {
+        self.health.doubt_at().is_some_and(|at| at <= now)
+    }
+
     /// Leaves `sent_bytes` to whoever sends them.
     pub fn stats(&self) -> Stats {
         let quic_state = self.carrier().and(self.health.quic_state);
@@ -143,7 +153,7 @@ impl Session {
         }
     }
 
-    pub fn poll_message(&mut self) -> Result<Option<Bytes>, Fault> {
+    pub fn poll_message(&mut self) -> Result<Option<Delivery>, Fault> {
         let message = self.incoming.pop();
         (self.fault.filter(|_| message.is_none())).map_or(Ok(message), Err)
     }
@@ -257,9 +267,9 @@ impl Session {
     pub fn next_wake(&self, now: Instant) -> Option<Instant> {
         let wakes = [
             Some(self.health.next_wake()),
+            self.health.doubt_at().filter(|at| *at > now),
             self.attempts.next_wake(),
             self.quic.as_ref().and_then(|quic| quic.next_wake()),
-            self.notes.next_wake(),
             self.outgoing.awaits_turn().then(|| now + TURN_PERIOD),
         ];
         (wakes.into_iter().flatten().min()).filter(|_| self.has_begun && self.fault.is_none())

@@ -37,7 +37,7 @@ pub struct Outgoing {
     queue: VecDeque<Message>,
     /// How many messages have left the queue.
     retired: u64,
-    last_within: HashMap<u32, u64>,
+    last_within: HashMap<Order, u64>,
     /// Those that no path has been given.
     unsent: BTreeSet<(Rank, u64)>,
     used_bytes: [usize; 2],
@@ -119,7 +119,7 @@ impl Outgoing {
         let number = self.retired + self.queue.len() as u64 + 1;
         let after = match order {
             Order::Any => None,
-            Order::Within(sequence) => self.last_within.insert(sequence, number),
+            Order::Within(_) | Order::Piped(_) => self.last_within.insert(order, number),
         };
         let own_rank = Rank {
             is_bulk: !self.claim.charge(now, bytes.len()),
@@ -127,10 +127,14 @@ impl Outgoing {
         };
         let earlier = after.and_then(|after| self.message(after));
         let rank = earlier.map_or(own_rank, |earlier| own_rank.max(earlier.rank));
-        self.unsent.extend((!is_note).then_some((rank, number)));
+        self.unsent.insert((rank, number));
         let back = after.map_or(0, |after| number - after);
         self.queue.push_back(Message {
-            header: Header { number, back },
+            header: Header {
+                number,
+                back,
+                is_piped: matches!(order, Order::Piped(_)),
+            },
             bytes,
             rank,
             room,

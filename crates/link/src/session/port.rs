@@ -185,7 +185,6 @@ pub(super) fn transport(
         .mtu_discovery_config(None)
         .max_idle_timeout(None)
         .allow_spin(false)
-        .send_fairness(false)
         .max_concurrent_bidi_streams(0u32.into())
         .max_concurrent_uni_streams(traffic.streams().into())
         .receive_window(window_bytes.into())

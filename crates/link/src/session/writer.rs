@@ -116,17 +116,3 @@ fn priority(rank: Rank, stream: StreamId) -> i32 {
     let rank = 4 * i32::from(rank.is_bulk) + i32::from(rank.class);
     -(rank << 28 | (stream.index() % (1 << 28)) as i32)
 }
-
-fn send_parity(connection: &mut Connection, stream: u64, message: &Message, last_only: bool) {
-    let whole = [&encode(&message.header)[..], &message.bytes].concat();
-    for (number, bytes) in parity::parts(&whole, if last_only { whole.len() - 1 } else { 0 }) {
-        let part = Part {
-            stream,
-            length: whole.len() as u32,
-            number,
-            bytes: &bytes,
-        };
-        // The stream arrives without it, so a full queue may drop it.
-        connection.datagrams().send(encode(&part), true).ok();
-    }
-}

@@ -36,6 +36,7 @@ pub async fn dial_all(mesh: Arc<Mesh>, dialler: Dialler, addresses: BTreeMap<Rel
     loop {
         review.tick().await;
         let directories = mesh.versions.get();
+        dialler.set_directories(directories.current_and_coming(now_ms()));
         let mut wanted = BTreeMap::new();
         for relay in directories
             .current_and_coming(now_ms())
@@ -71,6 +72,11 @@ async fn keep_linked(mesh: Arc<Mesh>, dialler: Dialler, target: Target) {
 
 async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
     link.carry(Traffic::Relay);
+    let is_detour = link.go_between.is_some();
+    if is_detour {
+        tracing::info!(%relay, "reached a relay only through another");
+    }
+    mesh.peers.move_to(relay, &link.sender);
     let pings = async {
         loop {
             ping(mesh, &link.sender);
@@ -78,7 +84,7 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
         }
     };
     let Err(cause) = tokio::select! {
-        ending = read_replies(mesh, relay, link.receiver, &link.sender) => ending,
+        ending = read_replies(mesh, (relay, is_detour), link.receiver, &link.sender) => ending,
         never = pings => never,
     };
     if mesh.peers.remove(relay) {
@@ -96,7 +102,7 @@ fn ping(mesh: &Mesh, sender: &Sender) {
 
 async fn read_replies(
     mesh: &Mesh,
-    relay: RelayId,
+    (relay, is_detour): (RelayId, bool),
     mut link: Receiver,
     sender: &Sender,
 ) -> io::Result<Infallible> {
@@ -108,6 +114,7 @@ async fn read_replies(
                     sender: sender.clone(),
                     clock_offset_ms: clock_ms.wrapping_sub(now_ms()) as i64,
                     load,
+                    is_detour,
                 };
                 mesh.peers.insert(relay, peer);
             }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lantern_link::{Acceptor, Link, Sender, Traffic};
+use lantern_link::{Acceptor, GoBetween, Link, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, PublicKey, RelayId};
 use lantern_relay_core::Input;
@@ -39,6 +39,7 @@ struct Admitted {
 struct Listener {
     mesh: Arc<Mesh>,
     acceptor: Acceptor,
+    go_between: GoBetween,
     handshakes: JoinSet<io::Result<Link>>,
     oldest_first: VecDeque<AbortHandle>,
     sessions: JoinSet<PublicKey>,
@@ -48,9 +49,15 @@ struct Listener {
     reviewed_version: u32,
 }
 
-pub async fn listen(mesh: Arc<Mesh>, socket: TcpListener, acceptor: Acceptor) {
+pub async fn listen(
+    mesh: Arc<Mesh>,
+    socket: TcpListener,
+    acceptor: Acceptor,
+    go_between: GoBetween,
+) {
     let mut listener = Listener {
         acceptor,
+        go_between,
         mesh,
         handshakes: JoinSet::new(),
         oldest_first: VecDeque::new(),
@@ -74,6 +81,7 @@ pub async fn listen(mesh: Arc<Mesh>, socket: TcpListener, acceptor: Acceptor) {
                     listener.admit(link).await;
                 }
             }
+            link = listener.go_between.accept() => listener.admit(link).await,
             Some(ended) = listener.sessions.join_next_with_id() => {
                 if let Ok((task, key)) = ended {
                     listener.forget(task, key).await;
@@ -96,7 +104,7 @@ impl Listener {
             .push_back(self.handshakes.spawn(handshake));
     }
 
-    async fn admit(&mut self, link: Link) {
+    async fn admit(&mut self, mut link: Link) {
         let key = link.peer;
         let Some(caller) = identify(&self.mesh, &self.mesh.versions.get(), &key) else {
             self.see_off(link);
@@ -106,6 +114,7 @@ impl Listener {
             Caller::Relay(_) => Traffic::Relay,
             Caller::Agent => Traffic::Agent,
         });
+        self.go_between.serve(&mut link);
         self.mesh.contacts.note_link(key);
         let sender = link.sender.clone();
         if caller == Caller::Agent {

@@ -20,6 +20,7 @@ type Label = [(&'static str, String); 1];
 pub(crate) struct Counters {
     pub agents: Gauge,
     pub relays_over_tcp: Gauge,
+    pub relays_by_detour: Gauge,
     pub mesh_sent_bytes: Counter,
     invites: Counter,
     refused: Family<Label, Counter>,
@@ -77,6 +78,11 @@ impl Counters {
             "relays_over_tcp",
             "Linked relays that UDP does not reach",
             over_tcp,
+        );
+        registry.register(
+            "relays_by_detour",
+            "Relays that are linked only through another",
+            self.relays_by_detour.clone(),
         );
         registry.register("offers_refused", "Offers refused", self.refused.clone());
     }

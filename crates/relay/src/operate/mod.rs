@@ -37,6 +37,7 @@ pub(crate) async fn serve(
         counters
             .relays_over_tcp
             .set(monitor.peers.over_tcp() as i64);
+        (counters.relays_by_detour).set(monitor.peers.by_detour() as i64);
         let text = metrics::render(&counters, &Status::of(&monitor), server.stats());
         ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
     };

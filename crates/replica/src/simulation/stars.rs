@@ -1,8 +1,9 @@
 //! Followers that reach their leader, and not each other.
+//!
+//! Cuts here are those that no detour mends. `regressions/replication/cuts.rs` in the CLI has the others.
 
 use rand::RngExt;
 
-use super::liveness::stuck_by;
 use super::scenarios::running_among;
 use super::world::{ROUND_MS, World};
 use super::{assert_each_passes, seeds};
@@ -83,24 +84,6 @@ fn a_bare_majority_that_could_not_sign_goes_on_once_its_cuts_heal() {
         world.publish(40, 25_000)?;
         world.settle()
     });
-}
-
-#[test]
-#[should_panic(expected = "open bug: star-majority")]
-fn three_of_five_publish_while_two_followers_are_cut_apart() {
-    stuck_by(
-        "star-majority",
-        bare_majority(5, &[2], 1).publish(8, 60_000),
-    );
-}
-
-#[test]
-#[should_panic(expected = "open bug: star-majority")]
-fn four_of_six_publish_while_a_follower_reaches_only_the_leader() {
-    stuck_by(
-        "star-majority",
-        bare_majority(6, &[2, 3], 1).publish(8, 60_000),
-    );
 }
 
 /// Twice the leader reaches only two, of which replica 1 reaches nobody else. The second time, the other is the first leader.

@@ -29,7 +29,7 @@ fn pages_in(world: &mut World, rounds: u64) -> usize {
 }
 
 #[test]
-fn an_agent_that_cannot_reach_a_rotas_leader_gets_another() {
+fn an_agent_that_cannot_reach_the_leader_directly_is_served() {
     let mut world = one_shard(3, Selection::Rota);
     world.sever(0, first_leader(&world));
     let wait_ms = lone_wait_ms(&mut world, 0);
@@ -41,7 +41,7 @@ fn an_agent_that_cannot_reach_a_rotas_leader_gets_another() {
 }
 
 #[test]
-fn replicas_that_each_lack_an_agent_take_turns() {
+fn agents_that_are_each_cut_from_another_replica_are_all_served() {
     let mut world = one_shard(3, Selection::Rota);
     (0..3).for_each(|it| world.sever(it, RelayId(it as u16)));
     for agent in [0, 1, 2, 2, 1, 0] {

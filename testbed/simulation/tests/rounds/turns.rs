@@ -114,15 +114,8 @@ fn gaps_when_the_leader_lacks_an_agent() -> (u64, u64) {
 }
 
 #[test]
-fn a_leader_that_lacks_an_agent_costs_her_one_turn_at_most_and_the_others_none() {
+fn a_path_that_is_cut_between_an_agent_and_the_leader_costs_nobody_a_turn() {
     let (hers, others) = gaps_when_the_leader_lacks_an_agent();
-    assert!(hers <= 2 * CYCLE + 2, "{hers} pages");
+    assert!(hers <= CYCLE + 2, "{hers} pages");
     assert!(others <= CYCLE + 2, "{others} pages");
-}
-
-#[test]
-#[should_panic(expected = "open bug: leader-lacks-an-agent")]
-fn a_leader_that_lacks_an_agent_costs_her_no_turn() {
-    let (hers, _) = gaps_when_the_leader_lacks_an_agent();
-    assert!(hers <= CYCLE + 2, "open bug: leader-lacks-an-agent");
 }

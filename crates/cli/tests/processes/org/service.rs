@@ -1,8 +1,7 @@
 //! The agent as a service, and behind a proxy.
 
 use std::fs;
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
@@ -55,30 +54,6 @@ fn an_installed_agent_waits_for_its_passphrase_at_each_start() {
     }
 }
 
-/// Serves one SOCKS5 connection to a port on loopback: RFC 1928.
-fn relay_socks(mut client: TcpStream) -> io::Result<u64> {
-    let take = |mut from: &TcpStream, count: usize| {
-        let mut bytes = vec![0; count];
-        from.read_exact(&mut bytes).map(|()| bytes)
-    };
-    take(&client, take(&client, 2)?[1].into())?;
-    client.write_all(&[5, 0])?;
-    let address_bytes = match take(&client, 4)?[3] {
-        1 => 4,
-        _ => take(&client, 1)?[0].into(),
-    };
-    let port = u16::from_be_bytes(
-        take(&client, address_bytes + 2)?[address_bytes..]
-            .try_into()
-            .unwrap(),
-    );
-    let mut server = TcpStream::connect(("127.0.0.1", port))?;
-    client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
-    let (mut from, mut to) = (client.try_clone()?, server.try_clone()?);
-    thread::spawn(move || io::copy(&mut from, &mut to));
-    io::copy(&mut server, &mut client)
-}
-
 #[test]
 fn a_proxy_is_used_remembered_and_never_gone_round() {
     let world = World::new();
@@ -90,7 +65,7 @@ fn a_proxy_is_used_remembered_and_never_gone_round() {
     thread::spawn(move || {
         for client in proxy.incoming().flatten() {
             counted.fetch_add(1, Ordering::Relaxed);
-            thread::spawn(|| relay_socks(client));
+            thread::spawn(|| crate::support::socks::serve(client, |_| true));
         }
     });
     let (agent, client) = world.start("first", &["--proxy", &address]);

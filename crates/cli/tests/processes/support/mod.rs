@@ -2,6 +2,7 @@
 
 pub mod organizer;
 mod room;
+pub mod socks;
 
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};

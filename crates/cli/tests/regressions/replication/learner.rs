@@ -36,7 +36,7 @@ fn follower_cut_from_the_leader() -> (World, Client, UdpSocket) {
     )
 }
 
-fn role(world: &World, relay: &str) -> serde_json::Value {
+pub fn role(world: &World, relay: &str) -> serde_json::Value {
     let status = world.run(&format!("relay --dir {relay} status --json"));
     let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
     status["shards"][0]["role"].clone()
@@ -62,15 +62,11 @@ fn it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: new-replica-drops-followed-pages")]
 fn it_still_serves_them_once_it_is_a_replica() {
     let (world, mut client, _silent) = follower_cut_from_the_leader();
     let (page, version) = (world.pages(RelayId(0)).len() as u64, world.newest().version);
     world.wait_for("a new page", || serves(&mut client, page));
     give_it_the_shard(&world, 2);
     world.wait_for_page_after(version);
-    assert!(
-        serves(&mut client, page),
-        "open bug: new-replica-drops-followed-pages"
-    );
+    assert!(serves(&mut client, page));
 }

@@ -1,5 +1,6 @@
 //! Shards under faults.
 
+mod cuts;
 mod learner;
 mod old_image;
 mod stalls;

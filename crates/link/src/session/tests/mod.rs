@@ -104,9 +104,13 @@ fn a_countrys_entry_crosses_a_lossy_path_within_half_a_second() {
 #[test]
 fn the_window_outlasts_idleness_and_random_loss() {
     let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
-    let mut times: Vec<u128> = (0..100).map(|_| path.time_ms(180_000)).collect();
-    times.sort();
-    assert!(times[84] < 60 && times[98] < 120, "{times:?}");
+    for _ in 0..100 {
+        path.conditions.loss = 0.01;
+        path.time_ms(180_000);
+        path.conditions.loss = 0.0;
+        let took_ms = path.time_ms(180_000);
+        assert!(took_ms < 60, "{took_ms}");
+    }
 }
 
 #[test]
@@ -164,7 +168,14 @@ fn a_peer_that_withholds_one_message_cannot_pile_up_others() {
     let (now, session) = (path.now, &mut path.ends[1].session);
     session.limit_messages(10_000);
     let taken = (2..10_000).take_while(|&number| {
-        let frame = TcpFrame::Message(Header { number, back: 1 }, vec![0; 10_000].into());
+        let frame = TcpFrame::Message(
+            Header {
+                number,
+                back: 1,
+                is_piped: false,
+            },
+            vec![0; 10_000].into(),
+        );
         session.handle_tcp(now, None, frame);
         session.poll_message() == Ok(None)
     });

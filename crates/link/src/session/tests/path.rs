@@ -211,7 +211,7 @@ impl Path {
                 match end.reading.then(|| end.session.poll_message()) {
                     None => break,
                     Some(Err(fault)) => end.fault = Some((now, fault)),
-                    Some(Ok(Some(message))) => end.delivered.push((now, message.into())),
+                    Some(Ok(Some(message))) => end.delivered.push((now, message.bytes.into())),
                     Some(Ok(None)) => match end.tcp.pop_front_if(is_due) {
                         Some((_, frame)) => end.session.handle_tcp(now, Some(&mut end.port), frame),
                         None => break,

@@ -1,0 +1,69 @@
+//! Paths that are cut while both ends reach a third relay.
+
+use std::net::{TcpListener, UdpSocket};
+use std::thread;
+
+use lantern_protocol::{RelayId, Shard};
+
+use crate::federation_world::World;
+use crate::support::socks;
+
+/// The last two replicas are down, and the second reaches only the first.
+fn assert_a_star_publishes(mut world: World) {
+    let replicas = world.newest().replicas(Shard(0)).to_vec();
+    let (up, down) = replicas.split_at(replicas.len() - 2);
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let cut = |to: &RelayId| format!(" --peer-address {}={}", to.0, silent.local_addr().unwrap());
+    for (nth, relay) in up.iter().enumerate().skip(1) {
+        let others = if nth == 1 { &up[2..] } else { &up[1..2] };
+        let (name, cuts) = (
+            format!("r{}", relay.0),
+            String::from_iter(others.iter().map(cut)),
+        );
+        world.kill(&name);
+        world.start(&name, &format!("relay --dir {name} run{cuts}"));
+        world.wait_until_clean();
+    }
+    down.iter().for_each(|it| world.kill(&format!("r{}", it.0)));
+    let goal = world.pages(up[0]).len() + 8;
+    world.wait_for("all to serve new pages", || {
+        up.iter().all(|it| world.pages(*it).len() >= goal)
+    });
+    world.deliver("ana", "star");
+}
+
+#[test]
+fn four_of_six_publish_while_one_of_them_reaches_only_the_leader() {
+    assert_a_star_publishes(World::founded_with(6, "--buckets 1"));
+}
+
+#[test]
+fn three_of_five_publish_while_two_followers_are_cut_apart() {
+    assert_a_star_publishes(World::founded_earlier(5, 5, "--buckets 1"));
+}
+
+#[test]
+fn an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader() {
+    let mut world = World::founded_with(6, "--buckets 1");
+    let (directory, proxy) = (world.newest(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (replicas, address) = (directory.replicas(Shard(0)), proxy.local_addr().unwrap());
+    let reached = &directory.relay(replicas[5]).unwrap().mesh_address;
+    let reached: u16 = reached.rsplit_once(':').unwrap().1.parse().unwrap();
+    thread::spawn(move || {
+        for client in proxy.incoming().flatten() {
+            thread::spawn(move || socks::serve(client, |port| port == reached));
+        }
+    });
+    world.kill("ana");
+    world.start(
+        "ana",
+        &format!("org --dir ana run --listen 127.0.0.1:0 --proxy {address}"),
+    );
+    world.wait_for("offers", || {
+        world.run("org --dir ana status").status.success()
+    });
+    world.wait_for("the first replica to lead", || {
+        super::learner::role(&world, &format!("r{}", replicas[0].0)) == "leader"
+    });
+    world.deliver("ana", "detour");
+}
