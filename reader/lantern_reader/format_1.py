@@ -1,4 +1,4 @@
-"""Notifications in older pages (docs/record-format-1.md)."""
+"""Notifications in older pages (docs/older-formats.md)."""
 
 import hashlib
 from collections.abc import Iterable, Iterator

@@ -1,4 +1,4 @@
-"""The worked examples that docs/notifications.md and docs/record-format-1.md link to."""
+"""The worked examples that docs/notifications.md and docs/older-formats.md link to."""
 
 import json
 from dataclasses import asdict, replace

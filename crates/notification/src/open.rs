@@ -18,7 +18,7 @@ const MAX_CANDIDATES: usize = 12;
 pub(crate) struct Holder {
     pub key: DayKey,
     pub tag_key: Secret<16>,
-    pub pad_key: Secret<16>,
+    pub records: crate::stream::record::RecordKey,
     /// Her place in the cohort, if the key is a cohort's.
     pub position: Option<u8>,
 }
@@ -46,7 +46,7 @@ impl Holder {
     pub fn new(key: DayKey, position: Option<u8>) -> Self {
         Self {
             tag_key: key.tag_key(),
-            pad_key: key.pad_key(),
+            records: crate::stream::record::RecordKey::to_open(&key),
             key,
             position,
         }

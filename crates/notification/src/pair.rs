@@ -91,10 +91,6 @@ impl DayKey {
         Secret(hash("tags", &[&self.0.0]))
     }
 
-    pub fn pad_key(&self) -> Secret<16> {
-        Secret(hash("pads", &[&self.0.0]))
-    }
-
     /// A secret for one record.
     pub fn derive<const N: usize>(&self, label: &str, salt: &Salt, slot: usize) -> Secret<N> {
         Secret(hash(label, &[&self.0.0, salt, &[slot as u8]]))

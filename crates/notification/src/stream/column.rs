@@ -29,8 +29,6 @@ pub(crate) type Nonce = [u8; 2];
 pub(crate) type Digest = [u8; 14];
 /// A run's key. It is the pad of the first recipient, who therefore needs no record.
 pub(crate) type Name = Secret<CELL_BYTES>;
-/// A record is a pad XOR the name.
-pub(crate) type Pad = [u8; CELL_BYTES];
 
 pub(crate) fn split(column: &[u8]) -> (&Salt, &[u8]) {
     column.split_first_chunk().expect("a column has a salt")
@@ -55,11 +53,6 @@ pub(crate) fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
 fn encrypted(cipher: &Aes128Enc, mut block: Block) -> Block {
     cipher.encrypt_block(&mut block);
     block
-}
-
-pub(crate) fn pad(pad_key: &Secret<16>, salt: &Salt, cell: usize) -> Pad {
-    let cipher = Aes128Enc::new((&pad_key.0).into());
-    prefix(&encrypted(&cipher, block(salt, cell as u8)))
 }
 
 /// What masks the run's bytes in a payload, place for place.

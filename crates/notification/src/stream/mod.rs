@@ -5,6 +5,7 @@
 pub(crate) mod column;
 pub(crate) mod proof;
 pub(crate) mod read;
+pub(crate) mod record;
 pub(crate) mod rest;
 pub(crate) mod seal;
 pub(crate) mod shape;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
 use zeroize::Zeroizing;
 
-use super::column::{Name, Pad, Salt, prefix};
+use super::column::{Name, Salt, prefix};
+use super::record::Record;
 use super::shape::Shape;
 use crate::symmetric::{Secret, hash, hasher, mask};
 
@@ -24,12 +25,13 @@ type Challenge = [u8; 16];
 /// Little-endian, and never clamped.
 pub(crate) type Blind = [u8; 32];
 
-/// Stands for a recipient in a proof. Only her day key gives this pad in this place.
+/// Stands for a recipient in a proof. Only her day key takes the name from this record in this place.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Spot {
     pub salt: Salt,
     pub cell: u8,
-    pub pad: Pad,
+    /// Zeros for a run's first.
+    pub record: Record,
 }
 
 /// Everything that a proof is about, as far as the run has got.
@@ -51,7 +53,7 @@ impl Statement {
     pub fn add(&mut self, spot: &Spot) {
         self.hasher.update(spot.salt);
         self.hasher.update([spot.cell]);
-        self.hasher.update(spot.pad);
+        self.hasher.update(spot.record);
     }
 
     /// Recipients know the blinds, so one repeated nonce would give them the device key. Hashing in the

@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{self, Back, CELL_BYTES, Name, Sign, Signs, block, prefix};
 use super::proof::{Blind, Spot, Statement};
+use super::record::{Record, number};
 use super::rest::Link;
 use super::seal::{fields_key, mask_fields};
 use super::shape::{MAX_COLUMNS, Progress, Shape};
 use crate::alert::MAX_MESSAGE_BYTES;
 use crate::open::Holder;
 use crate::pair::Day;
-use crate::symmetric::{Secret, block_cipher, xor};
+use crate::symmetric::{Secret, xor};
 use crate::verified::Key;
 use crate::{Columns, LOOKBACK_PAGES, Layout};
 
@@ -37,6 +38,7 @@ const BATCH_CELLS: usize = 16;
 /// What a member keeps between pages.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Reader {
+    /// Her own come first, since anyone in a cohort can make more of its.
     sightings: Vec<Sighting>,
     waiting: Vec<Waiting>,
     /// Each with its record's day and its proof's page.
@@ -145,14 +147,17 @@ impl Reader {
         // More than the runs that fit a column. Her own key comes first.
         let mut most = cells.len() / 4 + 4;
         for holder in holders {
-            let cipher = block_cipher(&holder.pad_key);
+            let cipher = holder.records.cipher();
             for (first, batch) in (0..).step_by(BATCH_CELLS).zip(cells.chunks(BATCH_CELLS)) {
                 let mut pads: [Block; BATCH_CELLS] =
                     std::array::from_fn(|at| block(salt, (first + at) as u8));
                 cipher.encrypt_blocks(&mut pads);
                 pads.iter_mut().for_each(|it| it[CELL_BYTES] = 0);
                 let mut names = [pads, pads];
-                (names[1].iter_mut().zip(batch)).for_each(|(name, record)| xor(name, record));
+                for (name, record) in names[1].iter_mut().zip(batch) {
+                    let shift = holder.records.times(number(record)) << 8;
+                    name.0 = (u128::from_be_bytes(name.0) ^ shift).to_be_bytes();
+                }
                 let mut found = names;
                 signs.0.encrypt_blocks(found.as_flattened_mut());
                 for (at, cell) in (first..first + batch.len()).enumerate() {
@@ -169,7 +174,7 @@ impl Reader {
                             spot: Spot {
                                 salt: *salt,
                                 cell: cell as u8,
-                                pad: prefix(&pads[at]),
+                                record: [Record::default(), batch[at]][way],
                             },
                             position: holder.position,
                             fields_key: fields_key(&holder.key, &name),
@@ -187,7 +192,11 @@ impl Reader {
     fn note(&mut self, new: Sighting) {
         match (self.sightings.iter_mut()).find(|it| it.spot == new.spot && it.name == new.name) {
             Some(held) => held.page = held.page.max(new.page),
-            None => self.sightings.push(new),
+            None if new.position.is_some() => self.sightings.push(new),
+            None => (self.sightings).insert(
+                self.sightings.partition_point(|it| it.position.is_none()),
+                new,
+            ),
         }
     }
 
@@ -327,12 +336,12 @@ impl Run {
             let part = shape.advance(&mut progress, std::mem::take(&mut cell), layout);
             body.extend(part.places().map(|it| plain[it]));
             for cell in part.cells {
-                let mut pad = name.0;
-                if !spots.is_empty() {
-                    xor(&mut pad, &payload[cell * CELL_BYTES..]);
-                }
+                let record = match spots.len() {
+                    0 => Record::default(),
+                    _ => prefix(&payload[cell * CELL_BYTES..]),
+                };
                 let cell = cell as u8;
-                spots.push(Spot { salt, cell, pad });
+                spots.push(Spot { salt, cell, record });
             }
         }
         let proof = body.split_off(shape.body_bytes());

@@ -7,6 +7,7 @@ use rand::CryptoRng;
 
 use super::column::{self, Back, CELL_BYTES, Digest, Name, Nonce, START_BYTES, Salt, Signs};
 use super::proof::{Proof, Spot, Statement};
+use super::record::RecordKey;
 use super::rest;
 use super::shape::{Progress, Shape};
 use crate::Layout;
@@ -49,7 +50,7 @@ impl Cursor {
         key: impl Fn(usize) -> DayKey,
         fields: impl Fn(usize) -> &'a [u8],
     ) -> Self {
-        let name = Secret(column::pad(&key(0).pad_key(), &draft.salt, cell));
+        let name = RecordKey::to_seal(&key(0)).pad(&draft.salt, cell);
         let mut body = shape.encode().to_vec();
         for record in (0..shape.records).filter(|_| shape.field_bytes > 0) {
             body.extend(fields(record));
@@ -63,6 +64,7 @@ impl Cursor {
             .unzip();
         body.extend(start);
         body.extend(link.iter().flat_map(rest::Link::encode));
+        body.resize(shape.body_bytes(), 0);
         Self {
             statement: Statement::new(draft.device.as_ref(), &name, shape, &body),
             progress: Progress::default(),
@@ -142,16 +144,15 @@ impl Cursor {
         }
         let before = self.progress;
         let part = shape.advance(&mut self.progress, cell, draft.layout);
-        for (record, cell) in (before.records..).zip(part.cells.clone()) {
-            let pad = column::pad(&key(record).pad_key(), &salt, cell);
-            let place = &mut draft.payload[cell * CELL_BYTES..][..CELL_BYTES];
-            place.copy_from_slice(&pad);
-            xor(place, &name.0);
-            if record == 0 {
-                place[..START_BYTES].copy_from_slice(&Signs::new(&salt).of(name).start());
+        for (nth, cell) in (before.records..).zip(part.cells.clone()) {
+            let record = RecordKey::to_seal(&key(nth)).seal(&salt, cell, name);
+            let place = &mut draft.payload[cell * CELL_BYTES..];
+            match nth {
+                0 => place[..START_BYTES].copy_from_slice(&Signs::new(&salt).of(name).start()),
+                _ => place[..CELL_BYTES].copy_from_slice(&record),
             }
             let cell = cell as u8;
-            self.statement.add(&Spot { salt, cell, pad });
+            self.statement.add(&Spot { salt, cell, record });
         }
         if self.progress.records == shape.records && self.proof.is_none() {
             self.proof = Some(self.statement.prove(draft.device, rng));

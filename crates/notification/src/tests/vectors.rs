@@ -39,121 +39,20 @@ pub(super) fn enrolled(layout: Layout) -> (World, Value) {
     (world, enrolment)
 }
 
-fn example(layout: Layout) -> Value {
-    let (mut world, enrolment) = enrolled(layout);
-    let key = world.cohort(513, 0..3);
-    let mut columns = Vec::from_iter(world.pages[0].iter().map(<[u8]>::to_vec));
-    let long: Vec<String> = (0..260)
-        .map(|number| format!("Flat №{}.", number * number))
-        .collect();
-    let correction = Content {
-        outranks: vec![258, 7],
-        kind: Kind::Vote,
-        urgent: true,
-        expires_ms: Some(NOW_MS + 3_600_000),
-        revision: Some(NOW_MS - 60_000),
-        corrects: Some(AlertId(1)),
-        ..content(
-            2,
-            "The vote is on Tuesday at the library, not on Monday. Голосование во вторник.",
-        )
-    };
-    world.push(&content(1, "Q7"), Priority::Bulk, 0..3);
-    world.push(&correction, Priority::Bulk, [1]);
-    world.push(
-        &content(
-            5,
-            "Codes: 8f3ak2zq 91xx0c7d Q7-b64/Zz 44e1p0vv k2m9t7rr 0d5hw3ne",
-        ),
-        Priority::Bulk,
-        [1],
-    );
-    world.push(&content(3, "for someone else"), Priority::Bulk, [0]);
-    world.push(&content(4, &long.join(" ")), Priority::Bulk, [2, 1]);
-    world.push(
-        &Content::notice(AlertId(6), Notice::Enrolled, NOW_MS, "Ana"),
-        Priority::Bulk,
-        [1],
-    );
-    let template = [
-        Piece::Field(1),
-        Piece::Text(": your code is "),
-        Piece::Field(0),
-    ];
-    let fields = [["7Q2K", "Ben"], ["X91B", "Ana Díaz"]].map(|it| Fields::new(&it).unwrap());
-    let mut merged = Alert::merged(&content(7, ""), &template, &fields, world.layout)
-        .unwrap()
-        .unwrap();
-    merged.field_bytes += 2;
-    let recipients = (0..2).map(|index| (index as u64, &world.members[index].pair, &fields[index]));
-    world
-        .packer
-        .push_merged(&merged, Priority::Bulk, recipients);
-    // No own records follow this one, so that a reader must use the cohort's key.
-    let to_all = Alert::new(content(8, "To the whole cohort.")).unwrap();
-    world
-        .packer
-        .push_cohort(&to_all, Priority::Bulk, COHORT, &key, 3);
-    let crowd = [0; 12].into_iter().chain([1]);
-    world.push(
-        &content(9, "Her record links to this text."),
-        Priority::Bulk,
-        crowd,
-    );
-    // She is in slot 0 of one bundle, and further on in one whose voucher is not in the head.
-    let bundles = [(10, 0), (11, 107)]
-        .into_iter()
-        .filter(|_| layout.has_bundles());
-    for (id, place) in bundles.clone() {
-        let crowd = (0..place + 20).map(|it| usize::from(it == place));
-        world.push(
-            &content(id, "She is in a bundle. 今晚停水。"),
-            Priority::Bulk,
-            crowd,
-        );
-    }
-    let standing = Some(Standing {
-        person: PERSON,
-        serial: Serial {
-            restored_ms: 258,
-            changed_ms: NOW_MS,
-        },
-        mark_key: Some(crate::MarkKey([5; 16])),
-    });
-    let renewed = Content::notice(AlertId(12), Notice::Renewed, NOW_MS, "");
-    world.push(
-        &Content {
-            standing,
-            ..renewed
-        },
-        Priority::Bulk,
-        [1],
-    );
-    let packed_columns = world.pack_all();
-    world.publish(joined(&packed_columns));
-    columns.extend(packed_columns.into_iter().map(|packed| packed.column));
-    assert_eq!(world.members[1].inbox.len(), 9 + bundles.count());
-    json!({
-        "enrolment": enrolment,
-        "page_time_ms": NOW_MS,
-        "columns": Vec::from_iter(columns.iter().map(hex::encode)),
-        "shown": world.members[1].inbox,
-    })
-}
-
-/// After a deliberate change of format, run this with `REWRITE_VECTORS=1`.
 #[test]
-fn committed_vectors_are_current() {
-    for (name, layout) in ["vectors.json", "vectors-format-3.json"]
-        .into_iter()
-        .zip(layouts())
-    {
-        let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join(name);
-        if std::env::var_os("REWRITE_VECTORS").is_some() {
-            std::fs::write(&path, format!("{:#}\n", example(layout))).unwrap();
-        }
-        let committed: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-        assert_eq!(committed, example(layout));
+fn columns_in_formats_2_and_3_are_still_read() {
+    let files = [
+        include_str!("../../vectors.json"),
+        include_str!("../../vectors-format-3.json"),
+    ];
+    for (file, layout) in files.into_iter().zip(layouts()) {
+        let file: Value = serde_json::from_str(file).unwrap();
+        let hex = |column: &Value| hex::decode(column.as_str().unwrap()).unwrap();
+        let columns = Vec::from_iter(file["columns"].as_array().unwrap().iter().map(hex));
+        let (mut world, _) = enrolled(layout);
+        world.publish(columns[0].clone());
+        world.publish(columns[1..].concat());
+        assert_eq!(json!(world.members[1].inbox), file["shown"]);
     }
 }
 

@@ -124,7 +124,7 @@ fn example() -> Value {
         "enrolment": enrolment,
         "page_time_ms": NOW_MS,
         "day_key": hex::encode(day_key.0.0),
-        "pad_key": hex::encode(day_key.pad_key().0),
+        "pad_key": hex::encode(crate::stream::record::RecordKey::to_seal(&day_key).pad_key.0),
         "pages": Vec::from_iter(world.pages.iter().map(page)),
         "shown": world.members[1].inbox,
     })
