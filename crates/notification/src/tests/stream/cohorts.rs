@@ -160,6 +160,34 @@ fn a_cohorts_record_that_lacks_its_text_is_never_counted_as_waiting() {
     assert_eq!(world.have(1), 12);
 }
 
+#[test]
+fn former_member_sees_nothing_of_the_cohort_that_replaced_his() {
+    let mut world = World::new(2, 20);
+    world.cohort(1, 0..20);
+    let key = world.cohort(1, 1..20);
+    world.push_cohort(&alert(1), &key, 1..20);
+    world.drain();
+    assert_eq!(
+        (world.members[0].contact.audience_keys(), world.have(1)),
+        (1, 19)
+    );
+    assert_eq!(world.members[0].inbox, []);
+}
+
+/// A pair's day key needs the new device's secret. A cohort's needs only its public key, so the
+/// agent must discard every cohort when the device changes.
+#[test]
+fn a_new_device_does_not_by_itself_shut_a_thief_out_of_a_cohort() {
+    let mut world = World::new(3, 20);
+    let stolen = world.cohort(1, 0..20);
+    world.device = Arc::new(SigningKey::from_bytes(&[6; 32]));
+    world.writer = Writer::new(world.device.clone(), world.layout);
+    world.members[0].key = MemberKey::generate(&mut world.rng);
+    world.push_cohort(&alert(1), &stolen, 0..20);
+    world.drain();
+    assert_eq!([0, 1].map(|it| world.members[it].inbox.len()), [1, 2]);
+}
+
 /// In a surge, following records wait until all texts have gone.
 #[test]
 fn after_a_lost_round_no_cohort_waits_for_following_records() {
