@@ -178,35 +178,33 @@ impl Shape {
         }
     }
 
-    /// How many of its records one run can take.
-    pub fn most_records(self, columns: usize, cell: usize, layout: Layout) -> usize {
-        let fits = |&records: &usize| {
-            Self { records, ..self }
-                .within(columns, cell, layout)
-                .is_some()
-        };
+    /// How many of its records to put in a run of so many columns. A list that must be cut anyway keeps a short text whole.
+    pub fn most_records(self, columns: usize, layout: Layout) -> usize {
+        let cut = |records| Self { records, ..self }.within(columns, 0, layout);
         let most = self.records.min(MAX_RECORDS).min(columns * layout.cells());
-        (1..=most).rfind(fits).unwrap_or(0)
+        let most = (1..=most).rfind(|it| cut(*it).is_some()).unwrap_or(0);
+        let is_whole = |it: &usize| cut(*it).is_some_and(|it| !it.has_rest);
+        match most < self.records {
+            true => (most / 2 + 1..=most).rfind(is_whole).unwrap_or(most),
+            false => most,
+        }
     }
 
     /// The bytes of payload that it takes, when it is cut into runs of so many columns.
     pub fn stream_bytes(self, columns: usize, layout: Layout) -> usize {
+        let (payload, most) = (layout.payload_bytes(), self.most_records(columns, layout));
         let run = |records| {
-            let cut =
-                (records > 0).then(|| Self { records, ..self }.within(columns, 0, layout))??;
-            let rest = rest::stream_bytes(self.message_bytes - cut.message_bytes, layout);
-            let end = cut.end(0, layout) + rest;
-            let (full, last) = (
-                end - end % layout.payload_bytes(),
-                end % layout.payload_bytes(),
-            );
-            Some(
-                full + last
-                    .next_multiple_of(CELL_BYTES)
-                    .min(layout.payload_bytes()),
-            )
+            let cut = Self { records, ..self }.within(columns, 0, layout);
+            let rest = |it: Self| rest::stream_bytes(self.message_bytes - it.message_bytes, layout);
+            let end = cut.map_or(0, |it| it.end(0, layout) + rest(it));
+            end - end % payload + (end % payload).next_multiple_of(CELL_BYTES).min(payload)
         };
-        let most = self.most_records(columns, 0, layout).max(1);
-        self.records / most * run(most).unwrap_or(0) + run(self.records % most).unwrap_or(0)
+        let each = match most {
+            0 => return 0,
+            MAX_RECORDS => run(most),
+            _ => run(most).next_multiple_of(payload),
+        };
+        let full = (self.records - 1) / most;
+        full * each + run(self.records - full * most)
     }
 }

@@ -100,8 +100,8 @@ impl Job {
         self.most_columns.min(spacing.run_columns())
     }
 
-    /// Takes as many from the queue as fit a run that starts at `cell`.
-    pub fn cut(&mut self, columns: usize, cell: usize, layout: Layout) -> Batch {
+    /// Takes as many from the queue as fit a run.
+    pub fn cut(&mut self, columns: usize, layout: Layout) -> Batch {
         let mut pseudonyms = 0;
         let is_provable = |it: &&Recipient| {
             pseudonyms += if it.is_cohort() { COHORT_MEMBERS } else { 1 };
@@ -110,7 +110,7 @@ impl Job {
         let all = self
             .cargo
             .shape(self.queue.iter().take_while(is_provable).count(), layout);
-        let count = all.most_records(columns, cell, layout).max(1);
+        let count = all.most_records(columns, layout).max(1);
         let mut recipients = Vec::from_iter(self.queue.drain(..count));
         recipients.sort_by_key(|it| !it.is_cohort());
         self.queue.shrink_to(2 * self.queue.len());

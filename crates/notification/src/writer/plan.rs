@@ -17,8 +17,6 @@ use crate::{Priority, Role};
 
 /// Stands for the batch that a job will cut next.
 const UNCUT: u64 = u64::MAX;
-/// A run of so few columns has too little room to start late in one, unless all of it fits.
-const SHORT_RUN_COLUMNS: usize = 2;
 /// A batch that has used so many begins again, long before it could run out.
 const MOST_NONCES: usize = 4096;
 
@@ -171,7 +169,7 @@ impl Writer {
                 Some(_) if cell > 0 => break false,
                 Some((head, cursor)) => (cursor.next_end(layout), Step::GoOn(head.clone().into())),
                 None if batch.1 == UNCUT => {
-                    self.cut(batch.0, cell);
+                    self.cut(batch.0);
                     continue;
                 }
                 None => match self.shape(batch, cell) {
@@ -192,10 +190,9 @@ impl Writer {
         (!planned.is_empty()).then_some((planned, has_room))
     }
 
-    fn cut(&mut self, order: Order, cell: usize) {
+    fn cut(&mut self, order: Order) {
         let (columns, layout) = (self.jobs[&order].columns(self.spacing), self.layout);
-        let cell = if columns > SHORT_RUN_COLUMNS { cell } else { 0 };
-        let batch = self.job_mut(order).cut(columns, cell, layout);
+        let batch = self.job_mut(order).cut(columns, layout);
         self.serial += 1;
         self.batches.insert((order, self.serial), batch);
     }
@@ -209,8 +206,7 @@ impl Writer {
                 .cargo
                 .shape(batch.recipients.len(), self.layout)
         };
-        (whole.within(batch.columns, cell, self.layout))
-            .filter(|it| *it == whole || cell == 0 || batch.columns > SHORT_RUN_COLUMNS)
+        (whole.within(batch.columns, cell, self.layout)).filter(|it| *it == whole || cell == 0)
     }
 
     fn seal(

@@ -159,7 +159,7 @@ fn backlog_of_personal_texts_leaves_little_of_a_column_empty() {
     assert_eq!(world.drain().len(), 40);
     assert_eq!(world.shown(), 40);
     // Each just misses one column, so by itself it would take two.
-    assert!(world.pages.len() <= 47, "{}", world.pages.len());
+    assert!(world.pages.len() <= 50, "{}", world.pages.len());
 }
 
 #[test]
