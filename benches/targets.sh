@@ -3,16 +3,22 @@
 #
 #     benches/targets.sh LANTERN ROW... [-- options of `replay`]
 #
-# With no row it lists them. `-- --selection committee` plays any other row with a committee.
+# With no row it lists them.
 # The `city-` rows have rosters that overlap. `-- --pace-for light` plays them at the light pace.
-# SLICE=8 plays an eighth of the city, with the same load in each bucket.
+# The `country-` rows have 5,000,000 members, 2,000 organizers and 120 relays, at the light pace.
+# ORGANIZERS changes their number, and BUCKETS the 256 buckets of any row.
+# SLICE=8 plays an eighth of the buckets and relays, with the same load in each bucket.
+# RELAYS sets the relays, of which a slice has at least 8.
 # Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
 # PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
 # KEEP names a folder for the workloads and results.
 set -euo pipefail
 
 slice=${SLICE:-1}
-relays=$((48 / slice > 8 ? 48 / slice : 8))
+all_buckets=${BUCKETS:-256}
+buckets=$((all_buckets / slice))
+sliced_relays() { echo "${RELAYS:-$(($1 / slice > 8 ? $1 / slice : 8))}"; }
+relays=$(sliced_relays 48)
 groups="citywide --groups --probes 100"
 one="citywide --senders one --busy-members 0 --probes 100"
 full="--lossy --full-uplinks --mesh-mbit ${MESH_MBIT:-30}"
@@ -20,6 +26,7 @@ silent="--kill ${DEAD:-5} --silent --restart-after 35"
 returning="--after 40 --reconnect-percent 33 --offline-for 60 --faults-at 59 --kill 1 --silent --restart-after 35"
 # Lone alerts of one column and of two.
 city="--overlap 1.5 --probes $((400 / slice)) --probe-bytes 160-560"
+country="$city --organizers ${ORGANIZERS:-2000}"
 lone_sender="--senders one --busy-members 0 --probes-by-first"
 # The first two replicas of the first shard.
 two_silent="--kill-relays 0,$((relays / 6)) --silent --faults-at 5 --restart-after 35"
@@ -34,6 +41,10 @@ rows=(
     "city-quiet      | silence $city --probes-over 60 | --cold"
     "city-silent     | citywide $city --probes-over 48 $two_silent | --cold"
     "city-slow-pages | citywide $city --probes-over 48 | --cold --pace-for light --page-seconds 12"
+    "country-everyone | everyone $country --probes-over 24 | --cold --pace-for light"
+    "country-groups  | everyone $country --probes-over 16 | --pace-for light"
+    "country-lists   | citywide $country --probes-over 16 | --cold --pace-for light"
+    "country-quiet   | silence $country --probes-over 24 | --cold --pace-for light"
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"
     "two-groups      | $groups --two-groups-less 3 |"
@@ -59,7 +70,6 @@ rows=(
     "silence         | silence --probes 300 | --cold"
     "silent-groups   | citywide --groups --probes 300 $silent |"
     "five-dead       | citywide --probes 300 --kill 5 | --cold"
-    "committee       | citywide --probes 100 | --cold --selection committee"
     "600-organizers  | citywide --organizers 600 --probes 100 | --cold"
     "lossy           | citywide --probes 300 | --cold --lossy"
     "lossy-groups    | $groups | --lossy"
@@ -107,13 +117,15 @@ for name in "${names[@]}"; do
     IFS='|' read -r _ load options <<<"${row:?there is no row $name}"
     read -ra load <<<"$load"
     read -ra options <<<"$options"
-    "$lantern" workload "${load[@]}" --members $((2000000 / slice)) --relays $relays \
+    members=2000000 relays=$(sliced_relays 48)
+    [[ $name != country-* ]] || members=5000000 relays=$(sliced_relays 120)
+    "$lantern" workload "${load[@]}" --members $((members * buckets / all_buckets)) --relays "$relays" \
         --out "$folder/$name" >/dev/null
     # These keep enough live phones beside their lone alerts.
-    [[ $name == city-* ]] && phones=4000 || phones=$((2000 / slice))
+    [[ $name == city-* || $name == country-* ]] && phones=4000 || phones=$((2000 / slice))
     echo "== $name"
     "$lantern" replay "$folder/$name" --out "$folder/$name/result" "${options[@]}" "$@" \
-        --relays $relays --buckets $((256 / slice)) --peak $((600000 / slice)) \
+        --relays "$relays" --buckets $buckets --peak $((600000 / slice)) \
         --phones "${PHONES:-$phones}" --bystanders $((50000 / slice)) |
         tee "$folder/$name/printed" || status=1
     figures+=("$name: $(tail -n 1 "$folder/$name/printed" | grep . || echo failed)")

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use lantern_fuzz::FEDERATION;
-use lantern_protocol::{Changes, Directory, Round, SignedDirectory};
+use lantern_protocol::{Changes, Directories, Directory, Round, SignedDirectory};
 
 /// What revokes an organizer.
 static CHANGES: LazyLock<Vec<u8>> = LazyLock::new(|| {
@@ -32,6 +32,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let rebuild = |changes: &[u8]| Changes::apply(changes, &FEDERATION.directory);
     if let Ok(rebuilt) = rebuild(&edit(CHANGES.clone(), data)) {
         assert_eq!(rebuilt.bytes(), rebuild(&CHANGES).unwrap().bytes());
+    }
+    let first = Directories::new(FEDERATION.directory.clone()).unwrap();
+    let run = edit([&CHANGES[..], &CHANGES].join(&b'\n'), data);
+    assert!(first.read_run(&run).len() <= 1);
+    for stored in [data, &edit([&[0], &CHANGES[..]].concat(), data)] {
+        let _ = Directories::restore([&FEDERATION.directory.bytes()[..], stored], false);
     }
     let json = edit(serde_json::to_vec(&*FEDERATION.directory).unwrap(), data);
     let edited = serde_json::from_slice::<Directory>(&json).ok();

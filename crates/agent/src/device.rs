@@ -2,7 +2,7 @@
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::ReplyKey;
-use lantern_protocol::{Directories, Identity, PublicKey, SignedDirectory};
+use lantern_protocol::{Directories, Identity, PublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -123,10 +123,8 @@ pub(crate) fn save_directories_from(
     first: u32,
 ) -> Result<(), Error> {
     let saved = store.next_number::<DirectoryFile>()?.min(first);
-    let mut new = directories
-        .iter()
-        .filter(|directory| directory.version >= saved);
-    let save = |new: &SignedDirectory| store.put(new.version, &DirectoryFile(new.bytes().clone()));
+    let mut new = (1..).zip(directories.stored()).filter(|it| it.0 >= saved);
+    let save = |(version, stored)| store.put(version, &DirectoryFile(stored));
     store.transaction(|| new.try_for_each(save))
 }
 
@@ -142,6 +140,5 @@ pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
             false => Error::NoDirectory,
         });
     }
-    let versions = files.into_iter().map(|file| SignedDirectory::parse(file.0));
-    Directories::from_versions(versions).or(Err(DAMAGED))
+    Directories::restore(files.into_iter().map(|it| it.0), true).or(Err(DAMAGED))
 }

@@ -94,16 +94,28 @@ impl Folder {
         self.set_aside_from(first).map_err(self.failed())?;
         for directory in directories.iter().skip(first as usize - 1).rev() {
             self.store().save(directory)?;
-            // It is public, and a copy made with sudo must still be readable by the relay's user.
-            let readable = Permissions::from_mode(0o644);
-            fs::set_permissions(self.path(directory.version), readable).map_err(self.failed())?;
+            make_public(&self.path(directory.version)).map_err(self.failed())?;
+        }
+        self.store_runs(directories).map_err(self.failed())
+    }
+
+    /// Writes those that are missing. Without one, a new phone fetches whole files.
+    fn store_runs(&self, directories: &Directories) -> io::Result<()> {
+        for first in 2..=directories.latest().version {
+            let path = self.store().run_path(first);
+            if !path.exists()
+                && let Some(run) = directories.run_from(first)
+            {
+                files::replace(&path, &run)?;
+                make_public(&path)?;
+            }
         }
         Ok(())
     }
 
     /// Sets aside every version after these.
     pub fn set_aside_after(&self, kept: &Directories) -> Result<(), Error> {
-        (self.set_aside_from(kept.latest().version + 1)).map_err(self.failed())
+        self.store_from(kept.latest().version + 1, kept)
     }
 
     fn set_aside_from(&self, first: u32) -> io::Result<()> {
@@ -112,11 +124,15 @@ impl Folder {
             .into_iter()
             .flatten()
         {
-            let name = file?.file_name();
-            let number = name
-                .to_str()
-                .and_then(|name| name.strip_suffix(".directory"));
-            present.extend(number.and_then(|number| number.parse::<u32>().ok()));
+            let path = file?.path();
+            let name = path.file_name().and_then(|it| it.to_str()?.split_once('.'));
+            match name.map(|(number, kind)| (number.parse::<u32>(), kind)) {
+                Some((Ok(version), "directory")) => present.push(version),
+                Some((Ok(from), "changes")) if Directories::run_span(from).end > first => {
+                    fs::remove_file(&path)?;
+                }
+                _ => {}
+            }
         }
         present.sort_unstable();
         for version in present.into_iter().filter(|version| *version >= first) {
@@ -150,6 +166,11 @@ impl Folder {
     fn store(&self) -> DirectoryStore {
         DirectoryStore::new(self.0.join("directories"))
     }
+}
+
+/// A copy made with sudo must still be readable by the relay's user.
+fn make_public(path: &Path) -> io::Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(0o644))
 }
 
 /// Makes a key in a file that must not exist.

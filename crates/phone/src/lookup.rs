@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use lantern_notification::Invitation;
-use lantern_protocol::{Directories, PublicKey, RelayEntry, RelayId, SignedDirectory};
+use lantern_protocol::{Directories, PublicKey, RelayEntry, RelayId, SignedDirectory, sizing};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -24,6 +24,8 @@ pub struct Lookup {
     /// The last is being asked. While there is none, the app's address is.
     asked: Vec<RelayId>,
     confirmations: usize,
+    /// The next version's changes did not come, or will not do.
+    needs_file: bool,
     is_over: bool,
 }
 
@@ -51,6 +53,7 @@ impl Lookup {
                 can_reach,
                 asked: Vec::new(),
                 confirmations: 0,
+                needs_file: known.is_none(),
                 is_over: false,
             })),
         }
@@ -62,15 +65,22 @@ impl Lookup {
         let version = latest.map_or(1, |it| it.version + 1);
         let mut versions = self.directories.iter().flat_map(|it| it.iter().rev());
         let relay = (self.asked.last()).and_then(|id| versions.find_map(|it| it.relay(*id)));
-        let path = match relay {
-            Some(_) => format!("/v1/directory/{version}"),
-            None => format!("/directories/{version}.directory"),
+        let format = sizing::FORMAT as u8;
+        let path = match (relay, self.needs_file) {
+            (Some(_), false) => format!("/v1/directory/{version}?changes=1&format={format}"),
+            (Some(_), true) => format!("/v1/directory/{version}"),
+            (None, false) => format!("/directories/{version}.changes"),
+            (None, true) => format!("/directories/{version}.directory"),
         };
         (!self.is_over).then_some(Question { relay, path })
     }
 
     pub fn answer(&mut self, answer: Result<Bytes, Trouble>, rng: &mut impl Rng) {
-        let Err(trouble) = answer.and_then(|file| self.add(file)) else {
+        // A folder from an earlier release has no runs. A relay that has a version has its changes.
+        let may_have_file = answer.is_ok() || self.asked.is_empty();
+        let outcome = answer.and_then(|answer| self.add(answer));
+        self.needs_file = outcome.is_err() && may_have_file && !self.needs_file;
+        let (Err(trouble), false) = (outcome, self.needs_file) else {
             return;
         };
         self.confirmations +=
@@ -94,8 +104,10 @@ impl Lookup {
             self.directories = Some(Directories::new(first)?);
             return Ok(());
         };
-        let next = Pool::NONE.next_directory(directories, file.into())?;
-        (directories.add(next)?.then_some(())).ok_or(Trouble::Malformed)
+        for next in Pool::NONE.next_directory(directories, file.into())? {
+            (directories.add(next)?.then_some(())).ok_or(Trouble::Malformed)?;
+        }
+        Ok(())
     }
 }
 
@@ -141,12 +153,38 @@ mod tests {
         let (second, mut lagging) = (second.sign(&local.federation).unwrap(), None);
         let found = look_up(&local, |it| match (&*it.path, it.relay.map(|it| it.id)) {
             ("/directories/1.directory", None) => Ok(local.directory.bytes().clone()),
-            ("/v1/directory/2", Some(id)) if *lagging.get_or_insert(id) != id => {
+            ("/v1/directory/2?changes=1&format=4", Some(id))
+                if *lagging.get_or_insert(id) != id =>
+            {
                 Ok(second.bytes().clone())
             }
             _ => Err(Trouble::Status(404)),
         });
-        assert_eq!(found, (Some(2), 5));
+        assert_eq!(found, (Some(2), 6));
+    }
+
+    #[test]
+    fn a_long_history_comes_as_one_file_and_a_few_runs_or_else_as_files() {
+        let local = federation(1);
+        let mut history = Directories::new(local.directory.clone()).unwrap();
+        for round in 1..40 {
+            let next = history.latest().successor(Round(round));
+            history.add(next.sign(&local.federation).unwrap()).unwrap();
+        }
+        for (has_runs, questions) in [(true, 1 + 5 + 4), (false, 1 + 2 * 39 + 4)] {
+            let found = look_up(&local, |it| {
+                let name = it.path.strip_prefix("/directories/");
+                let answer = match name.and_then(|it| it.split_once('.')) {
+                    Some((version, "directory")) => history
+                        .version(version.parse().unwrap())
+                        .map(|it| it.file()),
+                    Some((version, _)) if has_runs => history.run_from(version.parse().unwrap()),
+                    _ => None,
+                };
+                answer.ok_or(Trouble::Status(404))
+            });
+            assert_eq!(found, (Some(40), questions));
+        }
     }
 
     #[test]
@@ -154,6 +192,6 @@ mod tests {
         let (ours, other) = (federation(1), federation(2));
         let always = |it: &Local| look_up(&ours, |_| Ok(it.directory.bytes().clone()));
         assert_eq!(always(&other), (None, 1));
-        assert_eq!(always(&ours), (Some(1), 2 + MOST_RELAYS));
+        assert_eq!(always(&ours), (Some(1), 3 + 2 * MOST_RELAYS));
     }
 }

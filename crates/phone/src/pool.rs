@@ -7,8 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Changes, Directories, Hash, PageNumber, Shard,
-    SignedDirectory, Word,
+    Bucket, Certificate, CertifiedPage, Directories, Hash, PageNumber, Shard, SignedDirectory, Word,
 };
 use parking_lot::Mutex;
 
@@ -30,7 +29,7 @@ struct Known {
     /// How many entries were left when the dead ones were last removed.
     swept_pages: usize,
     /// By the version before, and the answer that led on from it.
-    directories: HashMap<(Hash, Vec<u8>), SignedDirectory>,
+    directories: HashMap<(Hash, Vec<u8>), Vec<SignedDirectory>>,
     /// The latest that have passed, each with the directory that it passed against.
     words: HashMap<Shard, VecDeque<(Hash, Word)>>,
 }
@@ -96,19 +95,21 @@ impl Pool {
         verifies
     }
 
-    /// From its changes, or from its whole file.
+    /// One version or more, from a run of changes or from a whole file.
     pub(crate) fn next_directory(
         &self,
         directories: &Directories,
         answer: Vec<u8>,
-    ) -> Result<SignedDirectory, Trouble> {
+    ) -> Result<Vec<SignedDirectory>, Trouble> {
         let key = (directories.latest().id(), answer);
         let known = self.0.as_ref();
         if let Some(next) = known.and_then(|it| it.lock().directories.get(&key).cloned()) {
             return Ok(next);
         }
-        let rebuilt = Changes::apply(&key.1, directories.latest());
-        let next = rebuilt.or_else(|_| directories.verify(key.1.clone().into()))?;
+        let mut next = directories.read_run(&key.1);
+        if next.is_empty() {
+            next.push(directories.verify(key.1.clone().into())?);
+        }
         if let Some(known) = known {
             known.lock().directories.insert(key, next.clone());
         }

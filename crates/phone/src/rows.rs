@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Directories, Hash, SignedDirectory};
+use bytes::Bytes;
+use lantern_protocol::{Directories, Hash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -57,7 +58,7 @@ pub(crate) struct Parts<'a> {
     pub inbox: &'a Inbox,
     pub announcements: &'a Announcements,
     pub forks: &'a [Fork],
-    pub directories: Vec<&'a [u8]>,
+    pub directories: Vec<Bytes>,
 }
 
 impl Rows {
@@ -69,7 +70,7 @@ impl Rows {
             inbox: &state.inbox,
             announcements: &state.announcements,
             forks: &state.forks,
-            directories: state.directories.iter().map(|it| &it.bytes()[..]).collect(),
+            directories: state.directories.stored().collect(),
         };
         let mut rows = Self::of_parts(&parts);
         rows.0.extend([
@@ -97,8 +98,8 @@ impl Rows {
             (ERASURE, encode(&parts.record.erasure)),
             (NEEDED_FORMAT, encode(&parts.record.needed_format)),
         ]);
-        for (version, file) in (1..).zip(&parts.directories) {
-            rows.insert((DIRECTORY, version), file.to_vec().into());
+        for (version, stored) in (1..).zip(&parts.directories) {
+            rows.insert((DIRECTORY, version), stored.to_vec().into());
         }
         for held in parts.inbox.iter() {
             let hash = Hash::of(&[&encode(&held.0.identity())]).0;
@@ -121,9 +122,8 @@ impl Rows {
 
     /// What is missing is left at its default. Directories stop at the first that is.
     pub fn state(&self) -> Result<State, Error> {
-        let files = (1..).map_while(|version| self.0.get(&(DIRECTORY, version)));
-        let versions = files.map(|file| SignedDirectory::parse_for_phone(file.to_vec().into()));
-        let directories = Directories::from_versions(versions).or(Err(Error::Damaged))?;
+        let stored = (1..).map_while(|version| self.0.get(&(DIRECTORY, version)));
+        let directories = Directories::restore(stored, self.is_whole()).or(Err(Error::Damaged))?;
         let (member, preferences) = self.get(MEMBER).ok_or(Error::Damaged)?;
         let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
         state.preferences = preferences;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::directory::Edition;
+use crate::signed::Signatures;
 use crate::{
     CHANNEL_MEMBERS, Directory, DirectoryError, Layout, OrganizerId, RelayId, Signature,
     SignedDirectory,
@@ -31,8 +31,16 @@ pub struct Changes {
 impl Directory {
     pub(crate) fn abridged(&self) -> Self {
         let mut abridged = self.clone();
-        let relays = abridged.relays.iter_mut().map(|it| &mut it.sealed_key);
-        let organizers = abridged.organizers.iter_mut().map(|it| &mut it.sealed_key);
+        let relays = abridged
+            .relays
+            .iter_mut()
+            .filter(|it| it.sealed_key.is_some());
+        let relays = relays.map(|it| &mut it.sealed_key);
+        let organizers = abridged
+            .organizers
+            .iter_mut()
+            .filter(|it| it.sealed_key.is_some());
+        let organizers = organizers.map(|it| &mut it.sealed_key);
         relays.chain(organizers).flatten().for_each(String::clear);
         abridged
     }
@@ -50,7 +58,7 @@ impl Directory {
 impl Changes {
     /// `None` if the federation signed no abridged edition of `next`.
     pub fn between(previous: &Directory, next: &SignedDirectory) -> Option<Self> {
-        let signature = next.abridged_signature()?;
+        let signature = next.signatures.abridged()?;
         let (previous, mut next) = (previous.basis_of(next), next.abridged());
         let relays = previous.relays.iter().map(|relay| relay.id);
         let removed_relays = relays.filter(|id| next.relay(*id).is_none()).collect();
@@ -88,6 +96,15 @@ impl Changes {
 
     /// Rebuilds the version after `previous` from encoded changes, and checks its signature.
     pub fn apply(encoded: &[u8], previous: &Directory) -> Result<SignedDirectory, DirectoryError> {
+        Self::apply_unchecked(encoded, previous, None)?.checked()
+    }
+
+    /// Given the signature of the `whole` file, it rebuilds that edition.
+    pub(crate) fn apply_unchecked(
+        encoded: &[u8],
+        previous: &Directory,
+        whole: Option<Signature>,
+    ) -> Result<SignedDirectory, DirectoryError> {
         let changes: Self = serde_json::from_slice(encoded).map_err(DirectoryError::Malformed)?;
         let (mut previous, mut next) = (previous.basis_of(&changes.next), changes.next);
         merge(
@@ -102,7 +119,9 @@ impl Changes {
             changes.removed_organizers,
             |entry| entry.id,
         );
-        if let Some(other) = changes.channels {
+        if changes.channels.as_ref().is_some_and(Vec::is_empty) && previous.layout.is_some() {
+            next.layout = previous.layout;
+        } else if let Some(other) = changes.channels {
             let mut counts = expected_channels(&previous, &next);
             counts.extend(other);
             let layout = Layout::new(counts.into_iter().filter(|(_, count)| *count > 0));
@@ -111,8 +130,11 @@ impl Changes {
         if next.shards.is_empty() {
             next.shards = previous.shards;
         }
-        let json = serde_json::to_vec(&next).map_err(DirectoryError::Malformed)?;
-        SignedDirectory::parse_for_phone(Edition::ABRIDGED.file(&changes.signature, &json))
+        let signatures = match whole {
+            Some(whole) => Signatures::Whole(whole, Some(changes.signature)),
+            None => Signatures::Abridged(changes.signature),
+        };
+        Ok(SignedDirectory::unchecked(next, signatures))
     }
 }
 
@@ -129,6 +151,7 @@ fn expected_channels(previous: &Directory, next: &Directory) -> BTreeMap<Organiz
 fn merge<T, Id: Ord>(changed: &mut Vec<T>, old: Vec<T>, mut gone: Vec<Id>, id: impl Fn(&T) -> Id) {
     gone.extend(changed.iter().map(&id));
     gone.sort();
+    changed.reserve_exact(old.len());
     changed.extend((old.into_iter()).filter(|entry| gone.binary_search(&id(entry)).is_err()));
     changed.sort_by_key(id);
 }

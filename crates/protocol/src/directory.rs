@@ -1,53 +1,16 @@
 //! The federation's signed list of relays, organizers, shards and settings.
-//!
-//! The file is one line, `lantern-directory-2 SIGNATURE`, and then the JSON that was signed.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::index::Index;
 use crate::{
-    Card, Hash, Identity, Layout, OrganizerId, PublicKey, RecordFormat, RelayId, Repair, Round,
-    Selection, Settings, Shard, Signature,
+    Hash, Layout, OrganizerEntry, OrganizerId, PublicKey, RelayEntry, RelayId, Repair, Round,
+    Selection, Settings, Shard, SignedDirectory,
 };
 
 /// A committee has four seats, and one more cooperative lets it carry on when one is down.
 const COMMITTEE_COOPERATIVES: usize = 5;
-
-/// The two kinds of file. Neither's signature passes for the other's.
-pub(crate) struct Edition {
-    prefix: &'static [u8],
-    purpose: &'static str,
-}
-
-/// The JSON of a file.
-#[derive(Serialize)]
-struct Contents<'a> {
-    #[serde(flatten)]
-    directory: &'a Directory,
-    abridged_signature: Signature,
-}
-
-/// What a file has beside the directory. It is read in a pass of its own, since reading a flattened
-/// field buffers every unknown value.
-#[derive(Deserialize)]
-struct Extras {
-    abridged_signature: Option<Signature>,
-}
-
-/// All that every later release must leave where it is, so that this one can tell that it is too old.
-#[derive(Deserialize)]
-struct Outline {
-    settings: Format,
-}
-
-#[derive(Deserialize)]
-struct Format {
-    record_format: u8,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -99,60 +62,6 @@ pub struct Keys {
     pub recovery: Option<PublicKey>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RelayEntry {
-    pub id: RelayId,
-    pub cooperative: String,
-    /// `host:port` for agents and other relays.
-    pub mesh_address: String,
-    /// `host:port` for phones.
-    pub public_address: String,
-    pub card: Card,
-    /// Unused: see [`Directory::drop_unused`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) sealed_key: Option<String>,
-    /// It is handing over its shards, and stays listed until it has.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub retiring: bool,
-    /// It may link, and has no duty, since it may not have been started. If it is retiring too, it
-    /// was silent, and has been relieved of its duties.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub joining: bool,
-    /// `None` is the federation's usual uplink: see [`Directory::uplink_kbit`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub uplink_kbit: Option<u32>,
-    /// What browsers put before `/v1/`. They cannot reach a relay that has none.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub web_address: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OrganizerEntry {
-    pub id: OrganizerId,
-    pub name: String,
-    /// The keys of her current device.
-    pub card: Card,
-    /// Her columns for each bucket: in every cycle of a rota, or in every round of a committee.
-    pub lanes: u16,
-    /// The members that she is sized for. Releases up to 0.5.0 listed only her lanes.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub roster: Option<u32>,
-    /// Unused: see [`Directory::drop_unused`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(crate) sealed_key: Option<String>,
-}
-
-/// A directory whose signature and rules have been checked, with the bytes that were signed.
-#[derive(Clone, Debug)]
-pub struct SignedDirectory {
-    directory: Arc<Directory>,
-    pub(crate) index: Arc<Index>,
-    file: Bytes,
-    is_abridged: bool,
-    abridged_signature: Option<Signature>,
-    id: Hash,
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
     #[error("this is not a Lantern directory file, or it needs a newer release")]
@@ -183,56 +92,6 @@ pub enum DirectoryError {
     OtherHistory(u32),
     #[error("{0}: {1}")]
     Io(std::path::PathBuf, std::io::Error),
-}
-
-impl Edition {
-    const WHOLE: Self = Self {
-        prefix: b"lantern-directory-2 ",
-        purpose: "lantern directory",
-    };
-    /// Before record format 4. Releases that know only this line say that the other needs a newer one.
-    const EARLY: Self = Self {
-        prefix: b"lantern-directory-1 ",
-        ..Self::WHOLE
-    };
-    pub const ABRIDGED: Self = Self {
-        prefix: b"lantern-abridged-directory-1 ",
-        purpose: "lantern abridged directory",
-    };
-
-    fn whole(format: RecordFormat) -> &'static Self {
-        match format < RecordFormat::Revised {
-            true => &Self::EARLY,
-            false => &Self::WHOLE,
-        }
-    }
-
-    fn of_whole(file: &[u8]) -> &'static Self {
-        match file.starts_with(Self::EARLY.prefix) {
-            true => &Self::EARLY,
-            false => &Self::WHOLE,
-        }
-    }
-
-    pub fn file(&self, signature: &Signature, json: &[u8]) -> Bytes {
-        let digits = hex::encode(signature.0);
-        [self.prefix, digits.as_bytes(), b"\n", json, b"\n"]
-            .concat()
-            .into()
-    }
-
-    /// A file's signature, and the JSON that it covers.
-    fn split<'a>(&self, file: &'a [u8]) -> Result<(Signature, &'a [u8]), DirectoryError> {
-        if file.len() > SignedDirectory::MAX_BYTES {
-            return Err(DirectoryError::TooLarge);
-        }
-        let (digits, json) = file
-            .strip_prefix(self.prefix)
-            .and_then(|rest| rest.split_at_checked(128))
-            .ok_or(DirectoryError::NotADirectory)?;
-        let signature = hex::FromHex::from_hex(digits).or(Err(DirectoryError::BadSignature))?;
-        Ok((Signature(signature), json.trim_ascii()))
-    }
 }
 
 impl Directory {
@@ -298,10 +157,14 @@ impl Directory {
     pub fn drop_unused(&mut self) {
         (self.settings.parcel_buckets, self.settings.ticket_format) = (None, None);
         for relay in &mut self.relays {
-            (relay.sealed_key, relay.card.sealing) = (None, None);
+            if relay.sealed_key.is_some() || relay.card.sealing.is_some() {
+                (relay.sealed_key, relay.card.sealing) = (None, None);
+            }
         }
         for entry in &mut self.organizers {
-            (entry.sealed_key, entry.card.sealing) = (None, None);
+            if entry.sealed_key.is_some() || entry.card.sealing.is_some() {
+                (entry.sealed_key, entry.card.sealing) = (None, None);
+            }
         }
     }
 
@@ -353,20 +216,7 @@ impl Directory {
         self.settings.replicas >= 3 && self.cooperatives() >= COMMITTEE_COOPERATIVES
     }
 
-    /// Checks the rules and signs.
-    pub fn sign(&self, federation: &Identity) -> Result<SignedDirectory, DirectoryError> {
-        let abridged = serde_json::to_vec(&self.abridged()).map_err(DirectoryError::Malformed)?;
-        let signature = federation.sign(Edition::ABRIDGED.purpose, &abridged);
-        let contents = Contents {
-            directory: self,
-            abridged_signature: signature,
-        };
-        let json = serde_json::to_vec(&contents).map_err(DirectoryError::Malformed)?;
-        let signature = federation.sign(Edition::WHOLE.purpose, &json);
-        SignedDirectory::parse(Edition::whole(self.settings.record_format).file(&signature, &json))
-    }
-
-    fn check(&self) -> Result<(), &'static str> {
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
         self.settings.check()?;
         self.check_layout()?;
         if self.version == 0 {
@@ -430,120 +280,5 @@ impl Directory {
             return Err("a shard's replicas must be listed relays of different cooperatives");
         }
         Ok(())
-    }
-}
-
-impl SignedDirectory {
-    pub const MAX_BYTES: usize = 16 << 20;
-
-    /// Checks the file against the key that it names as its signer. Only [`crate::Directories::add`]
-    /// can tell whether that key may sign.
-    pub fn parse(file: Bytes) -> Result<Self, DirectoryError> {
-        Self::parse_as(Edition::of_whole(&file), file)
-    }
-
-    /// Takes the abridged edition too. A relay must not, as it could not pass on its changes.
-    pub fn parse_for_phone(file: Bytes) -> Result<Self, DirectoryError> {
-        match file.starts_with(Edition::ABRIDGED.prefix) {
-            true => Self::parse_as(&Edition::ABRIDGED, file),
-            false => Self::parse(file),
-        }
-    }
-
-    /// Parses nothing unless one of `keys` signed the file.
-    pub fn parse_signed_by(file: Bytes, keys: &[PublicKey]) -> Result<Self, DirectoryError> {
-        let (signature, json) = Edition::of_whole(&file).split(&file)?;
-        let signed = |key: &PublicKey| key.verifies(Edition::WHOLE.purpose, json, &signature);
-        match keys.iter().any(signed) {
-            true => Self::parse(file),
-            false => Err(DirectoryError::NotSigned),
-        }
-    }
-
-    fn parse_as(edition: &Edition, file: Bytes) -> Result<Self, DirectoryError> {
-        let (signature, json) = edition.split(&file)?;
-        let directory: Directory = serde_json::from_slice(json).map_err(|error| {
-            later_format(json).map_or(
-                DirectoryError::Malformed(error),
-                DirectoryError::LaterFormat,
-            )
-        })?;
-        if !(directory.keys().signed_by).verifies(edition.purpose, json, &signature) {
-            return Err(DirectoryError::BadSignature);
-        }
-        let is_abridged = edition.prefix == Edition::ABRIDGED.prefix;
-        if !is_abridged && edition.prefix != Edition::whole(directory.settings.record_format).prefix
-        {
-            return Err(DirectoryError::NotADirectory);
-        }
-        let Extras { abridged_signature } =
-            serde_json::from_slice(json).map_err(DirectoryError::Malformed)?;
-        directory.check().map_err(DirectoryError::Invalid)?;
-        Ok(Self {
-            index: Index::new(
-                directory.selection(),
-                directory.organizers.iter().map(|it| it.card.signing),
-            )
-            .into(),
-            directory: Arc::new(directory),
-            is_abridged,
-            id: Hash::of(&[&abridged_signature.unwrap_or(signature).0]),
-            abridged_signature,
-            file,
-        })
-    }
-
-    /// The file, for storing or passing on.
-    pub fn bytes(&self) -> &Bytes {
-        &self.file
-    }
-
-    /// Names this version, alike in both editions: the hash of the abridged edition's signature, or
-    /// of the file's if there is no such edition.
-    pub fn id(&self) -> Hash {
-        self.id
-    }
-
-    /// A copy to edit into the next version, which can follow only this one.
-    pub fn successor(&self, activation: Round) -> Directory {
-        self.successor_with(self.taking_effect(activation))
-    }
-
-    /// The next version, with the activation and the lists and settings of `contents`.
-    pub fn successor_with(&self, contents: Directory) -> Directory {
-        Directory {
-            version: self.version + 1,
-            previous: Some(self.id),
-            keys: self.keys.map(|keys| Keys {
-                signed_by: keys.signing,
-                ..keys
-            }),
-            ..contents
-        }
-    }
-
-    pub(crate) fn abridged_signature(&self) -> Option<Signature> {
-        self.abridged_signature
-    }
-
-    /// Whether the two say the same, as far as both go.
-    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
-        match self.is_abridged || other.is_abridged {
-            true => self.abridged() == other.abridged(),
-            false => self.directory == other.directory,
-        }
-    }
-}
-
-fn later_format(json: &[u8]) -> Option<u8> {
-    let outline: Outline = serde_json::from_slice(json).ok()?;
-    Some(outline.settings.record_format).filter(|it| *it > crate::sizing::FORMAT as u8)
-}
-
-impl std::ops::Deref for SignedDirectory {
-    type Target = Directory;
-
-    fn deref(&self) -> &Directory {
-        &self.directory
     }
 }

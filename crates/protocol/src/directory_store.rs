@@ -29,7 +29,12 @@ impl DirectoryStore {
     /// Writes one version durably. Add it to [`Directories`] first, which checks it.
     pub fn save(&self, directory: &SignedDirectory) -> Result<(), DirectoryError> {
         let path = self.path(directory.version);
-        files::replace(&path, directory.bytes()).map_err(|error| DirectoryError::Io(path, error))
+        files::replace(&path, &directory.file()).map_err(|error| DirectoryError::Io(path, error))
+    }
+
+    /// Where the administrator's folder has [the run](Directories::run_from) from a version, for new phones.
+    pub fn run_path(&self, first: u32) -> PathBuf {
+        self.0.join(format!("{first}.changes"))
     }
 
     pub fn path(&self, version: u32) -> PathBuf {

@@ -5,16 +5,28 @@
 //! of it disagree about what is in force, so nothing about a certified page may depend on that: the
 //! version that the page names decides.
 
+mod changes;
+
+use std::sync::{Arc, OnceLock};
+
 use bytes::Bytes;
 
+use crate::signed::Signatures;
 use crate::{
     Directory, DirectoryError, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
     SignedDirectory,
 };
 
+/// So many of the latest versions keep their files and indexes in memory.
+const UNSHRUNK: usize = 4;
+
 /// Versions 1 to the latest, without gaps. Cloning copies no directory.
 #[derive(Clone, Debug)]
-pub struct Directories(Vec<SignedDirectory>);
+pub struct Directories {
+    versions: Vec<SignedDirectory>,
+    /// For each, the encoded changes that lead to it, once they have been needed.
+    changes: Vec<Arc<OnceLock<Option<Bytes>>>>,
+}
 
 /// Why a page cannot be checked against the version that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,7 +41,10 @@ impl Directories {
     /// Trusts the federation key of `first`, which must be version 1.
     pub fn new(first: SignedDirectory) -> Result<Self, DirectoryError> {
         match first.version {
-            1 => Ok(Self(vec![first])),
+            1 => Ok(Self {
+                versions: vec![first],
+                changes: vec![Arc::default()],
+            }),
             _ => Err(DirectoryError::Missing(1)),
         }
     }
@@ -49,12 +64,17 @@ impl Directories {
     /// Reads a file that anyone may have sent. None of its JSON is parsed unless the federation
     /// signed it. Pass the result to [`Self::add`].
     pub fn verify(&self, file: Bytes) -> Result<SignedDirectory, DirectoryError> {
-        if let Some(known) = self.iter().find(|known| *known.bytes() == file) {
+        let claimed = Signatures::claimed_by(&file);
+        let known = claimed.and_then(|it| {
+            self.iter()
+                .find(|known| known.signatures.whole() == Some(it))
+        });
+        if let Some(known) = known.filter(|known| known.file() == file) {
             return Ok(known.clone());
         }
         let keys = self.latest().keys();
         let may_sign = Vec::from_iter([keys.signing].into_iter().chain(keys.recovery));
-        match SignedDirectory::parse_signed_by(file.clone(), &may_sign) {
+        let mut next = match SignedDirectory::parse_signed_by(file.clone(), &may_sign) {
             // The key before may have signed a rival to the latest version, and has no other say.
             Err(DirectoryError::NotSigned) if keys.signed_by != keys.signing => {
                 SignedDirectory::parse_signed_by(file, &[keys.signed_by]).map_err(|error| {
@@ -65,11 +85,13 @@ impl Directories {
                 })
             }
             parsed => parsed,
-        }
+        }?;
+        next.share_with(self.latest());
+        Ok(next)
     }
 
     /// Adds the next version. `false` if it was already here.
-    pub fn add(&mut self, next: SignedDirectory) -> Result<bool, DirectoryError> {
+    pub fn add(&mut self, mut next: SignedDirectory) -> Result<bool, DirectoryError> {
         let latest = self.latest();
         if next.federation != latest.federation {
             return Err(DirectoryError::OtherFederation);
@@ -82,7 +104,12 @@ impl Directories {
             }
             None => self.check_next(&next)?,
         }
-        self.0.push(next);
+        next.share_with(self.latest());
+        self.versions.push(next);
+        self.changes.push(Arc::default());
+        if let Some(old) = self.versions.iter_mut().nth_back(UNSHRUNK) {
+            old.shrink();
+        }
         Ok(true)
     }
 
@@ -94,10 +121,12 @@ impl Directories {
         let shared = pairs.take_while(|(a, b)| a.id() == b.id()).count();
         let keys = |it: &SignedDirectory| (it.keys().signing, it.keys().recovery);
         if shared > 0
-            && given.0.len() > self.0.len()
-            && (self.0[shared..].iter()).all(|it| keys(it) == keys(&self.0[shared - 1]))
+            && given.versions.len() > self.versions.len()
+            && (self.versions[shared..].iter())
+                .all(|it| keys(it) == keys(&self.versions[shared - 1]))
         {
-            self.0.truncate(shared);
+            self.versions.truncate(shared);
+            self.changes.truncate(shared);
         }
         let first = self.latest().version + 1;
         (given.iter()).try_for_each(|version| self.add(version.clone()).map(drop))?;
@@ -119,7 +148,7 @@ impl Directories {
             was.is_some_and(|was| was.card.signing != relay.card.signing)
         };
         let mut shards = replaced.shards.iter().zip(&next.shards);
-        let broken = if next.activation <= self.0[0].activation {
+        let broken = if next.activation <= self.versions[0].activation {
             "a version must take effect after the first"
         } else if next.settings.fixed() != replaced.settings.fixed() {
             "buckets, shards and the round cannot change"
@@ -140,7 +169,7 @@ impl Directories {
 
     /// The newest version, which may not be in force yet.
     pub fn latest(&self) -> &SignedDirectory {
-        self.0.last().expect("there is always version 1")
+        self.versions.last().expect("there is always version 1")
     }
 
     /// The version that a page or receipt of `round` names, which decides everything about it.
@@ -171,13 +200,13 @@ impl Directories {
     }
 
     pub fn version(&self, version: u32) -> Option<&SignedDirectory> {
-        self.0.get((version as usize).checked_sub(1)?)
+        self.versions.get((version as usize).checked_sub(1)?)
     }
 
     /// The version in force in `round`.
     pub fn at(&self, round: Round) -> &SignedDirectory {
         let activated = self.iter().rfind(|known| known.activation <= round);
-        activated.unwrap_or(&self.0[0])
+        activated.unwrap_or(&self.versions[0])
     }
 
     pub fn at_time(&self, unix_ms: u64) -> &SignedDirectory {
@@ -190,7 +219,7 @@ impl Directories {
         unix_ms: u64,
     ) -> impl DoubleEndedIterator<Item = &SignedDirectory> + Clone {
         let current = self.at_time(unix_ms);
-        let later = self.0[current.version as usize..].iter();
+        let later = self.versions[current.version as usize..].iter();
         let coming = later.filter(|it| self.at(it.activation).version == it.version);
         [current].into_iter().chain(coming)
     }
@@ -198,7 +227,7 @@ impl Directories {
     pub fn iter(
         &self,
     ) -> impl DoubleEndedIterator<Item = &SignedDirectory> + ExactSizeIterator + Clone {
-        self.0.iter()
+        self.versions.iter()
     }
 }
 

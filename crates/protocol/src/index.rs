@@ -6,27 +6,14 @@ use std::sync::{Mutex, OnceLock};
 use crate::turns::Mark;
 use crate::{PublicKey, Round, Selection, Share};
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Index {
-    pub selection: Selection,
+    pub selection: OnceLock<Selection>,
     /// Each key's place among the organizers.
-    pub organizers: HashMap<PublicKey, usize>,
+    pub organizers: OnceLock<HashMap<PublicKey, usize>>,
     /// For the rounds that were last new.
     pub shuffles: Mutex<VecDeque<(Round, Vec<usize>)>>,
     pub turns: OnceLock<Vec<usize>>,
     pub marks: OnceLock<Vec<Mark>>,
     pub shares: OnceLock<Vec<Share>>,
-}
-
-impl Index {
-    pub fn new(selection: Selection, keys: impl Iterator<Item = PublicKey>) -> Self {
-        Self {
-            selection,
-            organizers: keys.zip(0..).collect(),
-            shuffles: Mutex::default(),
-            turns: OnceLock::new(),
-            marks: OnceLock::new(),
-            shares: OnceLock::new(),
-        }
-    }
 }

@@ -1,6 +1,7 @@
 //! Whose each column of a page is at the light pace, and which of them a member reads.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ pub const CHANNEL_MEMBERS: u32 = 32;
 /// who is gone, and lack one who is new.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<(OrganizerId, u16)>", into = "Vec<(OrganizerId, u16)>")]
-pub struct Layout(Vec<(OrganizerId, Range<u16>)>);
+pub struct Layout(Arc<[(OrganizerId, Range<u16>)]>);
 
 /// A hash of all that decides what a place in a page means: the layout and the column's width.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,16 +29,16 @@ pub struct ChannelKey(pub u64);
 impl Layout {
     /// From each organizer's number of channels.
     pub fn new(counts: impl IntoIterator<Item = (OrganizerId, u16)>) -> Result<Self, &'static str> {
-        let mut layout = Self(Vec::new());
+        let mut layout: Vec<(OrganizerId, Range<u16>)> = Vec::new();
         for (organizer, count) in counts {
-            let start = layout.channels();
+            let start = layout.last().map_or(0, |last| last.1.end);
             let end = (start.checked_add(count)).ok_or("a layout has at most 65,535 channels")?;
-            if count == 0 || layout.0.last().is_some_and(|last| last.0 >= organizer) {
+            if count == 0 || layout.last().is_some_and(|last| last.0 >= organizer) {
                 return Err("a layout names organizers in rising order, each with a channel");
             }
-            layout.0.push((organizer, start..end));
+            layout.push((organizer, start..end));
         }
-        Ok(layout)
+        Ok(Self(layout.into()))
     }
 
     /// Each organizer's number of channels.

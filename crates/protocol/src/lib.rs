@@ -18,6 +18,7 @@ mod directory;
 mod directory_store;
 mod duty;
 pub mod egress;
+mod entries;
 pub mod feed;
 #[cfg(unix)]
 pub mod files;
@@ -48,6 +49,7 @@ mod release;
 mod repair;
 pub mod reply_drop;
 mod settings;
+mod signed;
 pub mod sizing;
 mod turns;
 mod word;
@@ -56,9 +58,10 @@ pub use abridged::Changes;
 pub use budget::Budget;
 pub use certificate::{Certificate, CertificateError};
 pub use contact::{LastContact, Pass};
-pub use directory::{Directory, DirectoryError, Keys, OrganizerEntry, RelayEntry, SignedDirectory};
+pub use directory::{Directory, DirectoryError, Keys};
 #[cfg(unix)]
 pub use directory_store::DirectoryStore;
+pub use entries::{OrganizerEntry, RelayEntry};
 pub use hash::Hash;
 pub use history::{Directories, NamingError};
 pub use identity::{Card, Identity, PublicKey, Signature};
@@ -71,5 +74,6 @@ pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey}
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
 pub use settings::{PaceFor, RecordFormat, Selection, Settings};
+pub use signed::SignedDirectory;
 pub use turns::{NextTurn, Share};
 pub use word::Word;

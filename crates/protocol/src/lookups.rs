@@ -14,7 +14,10 @@ const KEPT_ROUNDS: usize = 4;
 
 impl SignedDirectory {
     pub fn selection(&self) -> Selection {
-        self.index.selection
+        *self
+            .index
+            .selection
+            .get_or_init(|| Directory::selection(self))
     }
 
     pub fn organizer_with_key(&self, key: &PublicKey) -> Option<&OrganizerEntry> {
@@ -23,7 +26,8 @@ impl SignedDirectory {
 
     /// Where the organizer with this key stands among the organizers.
     pub fn place_in_list(&self, key: &PublicKey) -> Option<usize> {
-        self.index.organizers.get(key).copied()
+        let places = || (self.organizers.iter().map(|it| it.card.signing).zip(0..)).collect();
+        self.index.organizers.get_or_init(places).get(key).copied()
     }
 
     pub fn turns(&self) -> &[usize] {
@@ -39,7 +43,7 @@ impl SignedDirectory {
     /// One of [`Directory::shares`]. A device that is not listed is taken to have one lane.
     pub fn share(&self, key: &PublicKey) -> Share {
         let shares = self.index.shares.get_or_init(|| self.shares());
-        (self.index.organizers.get(key)).map_or(Share::whole(1), |place| shares[*place])
+        (self.place_in_list(key)).map_or(Share::whole(1), |place| shares[place])
     }
 
     pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {

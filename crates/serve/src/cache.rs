@@ -1,6 +1,5 @@
 //! What every phone asks for at once, kept in memory in front of the relay's archive.
 
-use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,8 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_feed::route::Held;
 use lantern_feed::{Pages, Recent, Refusal};
-use lantern_protocol::{Bucket, Changes, PageNumber, Word};
-use parking_lot::Mutex;
+use lantern_protocol::{Bucket, PageNumber, Word};
 use tokio::sync::watch;
 
 use crate::source::Source;
@@ -18,8 +16,6 @@ pub(crate) struct PageCache {
     pub source: Arc<dyn Source>,
     /// Indexed by bucket.
     recent: Vec<watch::Sender<Recent>>,
-    /// By the version of the directory that they lead to.
-    changes: Mutex<HashMap<u32, Option<Bytes>>>,
 }
 
 impl Pages for PageCache {
@@ -46,24 +42,7 @@ impl PageCache {
         Self {
             source,
             recent: (0..buckets).map(|_| Default::default()).collect(),
-            changes: Mutex::default(),
         }
-    }
-
-    /// A version's file, or its changes if those are wanted and can be had.
-    pub fn directory(&self, version: u32, as_changes: bool) -> Option<Bytes> {
-        let directories = self.source.directories();
-        let directory = directories.version(version)?;
-        let changes = directories.version(version - 1).filter(|_| as_changes);
-        let changes = changes.and_then(|previous| {
-            let encode = || Some(Changes::between(previous, directory)?.encode().into());
-            self.changes
-                .lock()
-                .entry(version)
-                .or_insert_with(encode)
-                .clone()
-        });
-        changes.or_else(|| Some(directory.bytes().clone()))
     }
 
     pub fn servable(&self, bucket: Bucket) -> Result<Held, Refusal> {

@@ -8,6 +8,7 @@
 mod admission;
 mod browser;
 mod cache;
+mod directory;
 mod fanout;
 mod light;
 mod listen;

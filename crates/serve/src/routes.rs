@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::browser::WebSocket;
+use crate::directory;
 use crate::light::{self, Light};
 use crate::reply_drop::ReplyDrop;
 use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
@@ -129,17 +130,9 @@ async fn route(
         }
         (&Method::GET, ["v1", "directory", version]) => {
             let as_changes = parameter("changes")? == Some(1);
-            let version = number(version)?;
             let readable = parameter("format")?.unwrap_or(RecordFormat::Bundled as u64);
-            let directories = source.directories();
-            let format = directories
-                .version(version)
-                .map(|it| it.settings.record_format as u64);
-            if as_changes && format > Some(readable) {
-                return Err(Refusal::LaterFormat);
-            }
-            let body = shared.cache.directory(version, as_changes);
-            binary(body.ok_or(Refusal::NotFound("no such version"))?, IMMUTABLE)
+            let body = directory::body(shared, number(version)?, as_changes.then_some(readable));
+            binary(body?, IMMUTABLE)
         }
         (&Method::POST, ["v1", "directory"]) => {
             uploads.accept(body).await?;

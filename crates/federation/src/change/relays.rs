@@ -90,8 +90,9 @@ pub fn replace(
     let asking = request::relay(old, request, &next.relays)?;
     if asking.card == was.card {
         let moved = entry(next, old)?;
-        moved.cooperative = asking.cooperative;
-        (moved.mesh_address, moved.public_address) = (asking.mesh_address, asking.public_address);
+        moved.cooperative = asking.cooperative.clone();
+        moved.mesh_address = asking.mesh_address.clone();
+        moved.public_address = asking.public_address.clone();
         moved.uplink_kbit = uplink.map(|it| it.0).or(was.uplink_kbit);
         outline.remarks.push(Remark::RestartRelay(old));
         return uplink.map_or(Ok(()), |_| tuning::refit(next));
@@ -100,8 +101,8 @@ pub fn replace(
     if let Some(sibling) = sibling.filter(|it| it.cooperative != was.cooperative) {
         outline.doubts.push(Doubt::OtherCooperative {
             relay: old,
-            run_by: was.cooperative,
-            asking: asking.cooperative,
+            run_by: was.cooperative.clone(),
+            asking: asking.cooperative.clone(),
             sibling: sibling.id,
         });
     }

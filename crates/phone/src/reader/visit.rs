@@ -314,7 +314,7 @@ impl Reading {
             self.directory_failures += 1;
             self.fetch_directory(self.source).await?;
             self.directory_failures = 0;
-            if self.directories.latest().version == up_to {
+            if self.directories.latest().version >= up_to {
                 // No page names a change that is only announced, and the member may have to agree to it.
                 self.look_for_directories(self.source).await;
             }
@@ -367,7 +367,7 @@ impl Reading {
         true
     }
 
-    /// Fetches the version after the newest that the phone has.
+    /// Fetches the version after the newest that the phone has, and perhaps more.
     async fn fetch_directory(&mut self, source: Source) -> Result<(), Trouble> {
         for as_changes in [true, false] {
             let answer = self.get_next_directory(source, as_changes).await;
@@ -395,7 +395,8 @@ impl Reading {
             Err(Trouble::TooOld(format)) => self.report(Report::LaterFormat(format)),
             _ => {}
         }
-        self.add_directory(parsed?).map(|()| true)
+        (parsed?.into_iter()).try_for_each(|it| self.add_directory(it))?;
+        Ok(true)
     }
 
     fn add_directory(&mut self, directory: SignedDirectory) -> Result<(), Trouble> {

@@ -71,7 +71,10 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
             inbox: &inbox,
             announcements: &Default::default(),
             forks: &decode(&values("forks")?)?,
-            directories: directories.iter().map(|file| &file[..]).collect(),
+            directories: directories
+                .iter()
+                .map(|file| file.to_vec().into())
+                .collect(),
         };
         let mut rows = Rows::of_parts(&parts);
         rows.seal(0);

@@ -6,6 +6,7 @@ mod request;
 
 pub use request::{Request, RequestError, Role};
 
+use crate::entries::{ListedOrganizer, ListedRelay};
 use crate::{
     Card, Directory, Identity, OrganizerEntry, OrganizerId, RelayEntry, RelayId, Round, Selection,
     Settings,
@@ -13,7 +14,7 @@ use crate::{
 
 impl RelayEntry {
     pub fn new(id: RelayId, cooperative: String, card: Card, mesh: String, public: String) -> Self {
-        Self {
+        Self::from(ListedRelay {
             id,
             cooperative,
             mesh_address: mesh,
@@ -24,20 +25,20 @@ impl RelayEntry {
             joining: false,
             uplink_kbit: None,
             web_address: None,
-        }
+        })
     }
 }
 
 impl OrganizerEntry {
     pub fn new(id: OrganizerId, name: String, card: Card, lanes: u16) -> Self {
-        Self {
+        Self::from(ListedOrganizer {
             id,
             name,
             card: card.signing.into(),
             lanes,
             roster: None,
             sealed_key: None,
-        }
+        })
     }
 }
 

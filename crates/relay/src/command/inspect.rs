@@ -56,7 +56,7 @@ pub fn begun_shards(home: &Home) -> anyhow::Result<Vec<Shard>> {
 
 pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Result<ExitCode> {
     let (directories, mut me) = home.listing()?;
-    me.public_address = address.unwrap_or(me.public_address);
+    me.public_address = address.unwrap_or_else(|| me.public_address.clone());
     let answer = Runtime::new()?.block_on(probe::status(&me));
     let (status, _) = answer.with_context(|| {
         format!(

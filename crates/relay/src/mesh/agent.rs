@@ -112,7 +112,7 @@ pub async fn tell_of_removal(versions: Versions, removal: u32, mut link: Link) -
     };
     let directories = versions.get();
     for next in (known + 1..=removal).filter_map(|it| directories.version(it)) {
-        let frame = encode(&ToAgent::Directory(next.bytes().clone()));
+        let frame = encode(&ToAgent::Directory(next.file()));
         link.sender.feed(IN_ORDER, frame).await;
     }
     // Closing the link would drop what it has yet to send.
@@ -159,7 +159,7 @@ async fn feed_directories(versions: Versions, mut known: u32, sender: Sender) {
     let mut changes = versions.watch();
     loop {
         while let Some(next) = versions.get().version(known.saturating_add(1)) {
-            let frame = encode(&ToAgent::Directory(next.bytes().clone()));
+            let frame = encode(&ToAgent::Directory(next.file()));
             sender.feed(IN_ORDER, frame).await;
             known = next.version;
         }

@@ -30,7 +30,7 @@ pub async fn read_calls(
                     }),
                 );
                 if let Some(next) = mesh.versions.get().version(directory.saturating_add(1)) {
-                    sender.push(IN_ORDER, encode(&Reply::Directory(next.bytes().clone())));
+                    sender.push(IN_ORDER, encode(&Reply::Directory(next.file())));
                 }
             }
             Call::Raft { shard, message } => mesh.shards.deliver(relay, shard, message),
