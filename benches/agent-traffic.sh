@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Counts the IP bytes of two agents of a city with committees: one with the most lanes, and one with
+# Counts the IP bytes of two agents of a city: one with the most lanes, and one with
 # the fewest. It runs 48 relays, which need about four cores. Needs root and iproute2.
 #
 # Other organizers add nothing to an agent's traffic unless they are absent, which costs her a bit each in a receipt.
 # Relays that are short of processor time skip rounds, which lowers the figures, so use a quiet machine.
 #
 #     benches/agent-traffic.sh LANTERN [OPTION OF `replay prepare`]...
+#
+# Give `--pace-for light` for the light pace.
 #
 # SECONDS_TO_RUN   How long it counts.
 set -euo pipefail
@@ -24,7 +26,7 @@ mkdir "$scratch/load"
 echo '{"at_ms":0,"organizer":1,"to":[1],"kind":"safety","urgent":true,"text":"The water is off."}' \
     >"$scratch/load/sends.jsonl"
 
-found_relays "$lantern" "$scratch" --selection committee "$@"
+found_relays "$lantern" "$scratch" "$@"
 start=$(($(date +%s) + 25))
 for who in 0 1; do
     new_host "o$who"

@@ -12,6 +12,7 @@
 # Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
 # PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
 # KEEP names a folder for the workloads and results.
+# HOSTS=a,b,... plays nothing, and prepares KEEP/ROW for benches/machine.sh, with a relay on each host.
 set -euo pipefail
 
 slice=${SLICE:-1}
@@ -108,6 +109,7 @@ if [[ ${#names[@]} -eq 0 ]]; then
     exit
 fi
 
+[[ -z ${HOSTS:-} ]] || : "${KEEP:?HOSTS needs a folder}"
 folder=${KEEP:-$(mktemp -d)}
 [[ -n ${KEEP:-} ]] || trap 'rm -rf "$folder"' EXIT
 
@@ -124,9 +126,14 @@ for name in "${names[@]}"; do
     # These keep enough live phones beside their lone alerts.
     [[ $name == city-* || $name == country-* ]] && phones=4000 || phones=$((2000 / slice))
     echo "== $name"
-    "$lantern" replay "$folder/$name" --out "$folder/$name/result" "${options[@]}" "$@" \
-        --relays "$relays" --buckets $buckets --peak $((600000 / slice)) \
-        --phones "${PHONES:-$phones}" --bystanders $((50000 / slice)) |
+    options+=("$@" --relays "$relays" --buckets "$buckets" --peak $((600000 / slice))
+        --phones "${PHONES:-$phones}" --bystanders $((50000 / slice)))
+    if [[ -n ${HOSTS:-} ]]; then
+        "$lantern" replay prepare "$folder/$name" --stage "$folder/$name/stage" --hosts "$HOSTS" "${options[@]}"
+        figures+=("$name: prepared")
+        continue
+    fi
+    "$lantern" replay "$folder/$name" --out "$folder/$name/result" "${options[@]}" |
         tee "$folder/$name/printed" || status=1
     figures+=("$name: $(tail -n 1 "$folder/$name/printed" | grep . || echo failed)")
 done

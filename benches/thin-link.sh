@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plays 41 lone alerts from each of several organizers, each behind a thin link of her own, to one
-# federation of the city's size with committees, which ask the most of a link.
+# federation of the city's size at the light pace, which asks the most of a link.
 # Prints how many were saved, and how soon. Needs root, iproute2 and nftables.
 #
 #     benches/thin-link.sh LANTERN CASE...
@@ -40,7 +40,7 @@ for who in "${!cases[@]}"; do
     done
 done
 
-found_relays "$lantern" "$scratch" --selection committee
+found_relays "$lantern" "$scratch" --pace-for light
 
 # lose WHO CONDITION: drops the packets that meet it, as they arrive at either end of her link.
 lose() {
