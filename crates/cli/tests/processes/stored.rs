@@ -88,6 +88,7 @@ impl Stores {
         let last = store.load().unwrap().latest().clone();
         let mut next = last.successor(last.settings.round_at(now_ms()));
         for relay in &mut next.relays {
+            let relay = &mut **relay;
             for address in [&mut relay.mesh_address, &mut relay.public_address] {
                 let port = ReservedPort::new().unwrap();
                 *address = port.address.to_string();
