@@ -1,4 +1,4 @@
-//! Genuine columns with the input XORed over them, so that a member's scan gets past the tags.
+//! Genuine columns with the input XORed over them, so that a member's scan finds her record.
 #![no_main]
 
 use std::sync::Arc;
@@ -35,16 +35,14 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
         corrects: None,
         text,
     };
-    let mut packer = Packer::new(Arc::new(device.clone()), layout);
-    packer.push(
+    let mut writer = Writer::new(Arc::new(device.clone()), layout);
+    writer.push(
         &Alert::new(content.clone()).unwrap(),
         Priority::Bulk,
-        // Over a dozen go in bundles.
         (0..=u64::from(copies % 32)).map(|token| (token, &pair)),
     );
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let packed_columns = std::iter::from_fn(|| packer.pack(0, &mut rng));
-    let mut page: Vec<u8> = packed_columns.flat_map(|packed| packed.column).collect();
+    let mut page = writer.write_page(99, 0, 0, &mut rng).0.concat();
     let (key, restored_ms) = (MarkKey([1; 16]), 500);
     if copies % 2 == 1 {
         page.splice(

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use rand::CryptoRng;
+
 use super::job::{BatchId, Piece};
-use super::{Column, ColumnId, Writer};
+use super::{Column, ColumnId, Turn, Writer};
 use crate::pair::Day;
 use crate::stream::seal::Cursor;
 use crate::{AlertId, LOOKBACK_PAGES};
@@ -82,6 +84,26 @@ impl Writer {
         self.requeue_out_of_reach(page + 1, day);
         self.tidy();
         saved
+    }
+
+    /// For a simulator that plays the relays too: up to so many columns for `page`, and what they save.
+    pub fn write_page(
+        &mut self,
+        lanes: usize,
+        page: u64,
+        time_ms: u64,
+        rng: &mut impl CryptoRng,
+    ) -> (Vec<Vec<u8>>, Vec<(AlertId, u64)>) {
+        let turn = Turn {
+            lanes,
+            start_ms: time_ms,
+            now_ms: time_ms,
+        };
+        self.fill(turn, rng);
+        let (ids, columns): (Vec<_>, _) =
+            self.ready(turn).map(|(id, it)| (id, it.to_vec())).unzip();
+        self.offered(ids, page, u64::MAX);
+        (columns, self.settle(page, page, time_ms, |_| true))
     }
 
     /// Gives up the offers that a wrong clock made in rounds after `last`, which no receipt will reach for as long as it was wrong by.

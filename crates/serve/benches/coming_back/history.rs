@@ -13,7 +13,7 @@ use ed25519_dalek::SigningKey;
 use lantern_link::Credentials;
 use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
-    Alert, AlertId, Content, Kind, Layout, MemberKey, Packer, Pair, Priority,
+    Alert, AlertId, Content, Kind, Layout, MemberKey, Pair, Priority, Writer,
 };
 use lantern_phone::Member;
 use lantern_protocol::clock::now_ms;
@@ -69,7 +69,7 @@ impl History {
             .collect::<io::Result<Vec<_>>>()?;
         let mut settings = Settings::sized_for(6, 1);
         (settings.buckets, settings.shards, settings.pace) = (1, 1, pace);
-        settings.set_columns(RecordFormat::Short, 224);
+        settings.set_columns(RecordFormat::Revised, 224);
         let local = founding::local(settings, &addresses, &[1], &mut rand::rng())?;
         let history = Arc::new(Self::new(&local, away_pages)?);
         let start = |(identity, listener)| {
@@ -105,7 +105,7 @@ impl History {
             Pair::from_shared_secret(&[1; 32], key.public(), &device.verifying_key(), first_ms)
         };
         let pairs: Vec<_> = keys.iter().map(pair).collect();
-        let mut packer = Packer::new(Arc::new(device.clone()), Layout::of(settings));
+        let mut writer = Writer::new(Arc::new(device.clone()), Layout::of(settings));
         let mut history = Self {
             directories: Arc::new(Directories::new(directory.clone())?),
             pages: Vec::new(),
@@ -125,7 +125,7 @@ impl History {
             if [0, away_pages - 1].contains(&number) || stayed && number % 7 == 0 {
                 let alert = Alert::new(Content::new(AlertId(number), Kind::Safety, time_ms, TEXT))?;
                 let others = pairs[2..].iter().map(|pair| (1, pair));
-                packer.push(
+                writer.push(
                     &alert,
                     Priority::Bulk,
                     others.chain([(0, &pairs[usize::from(stayed)])]),
@@ -133,19 +133,13 @@ impl History {
             }
             let mut body = vec![0; usize::from(settings.pace * settings.column_bytes)];
             rng.fill_bytes(&mut body);
-            for column in body.chunks_mut(settings.column_bytes.into()) {
-                let Some(packed) = packer.pack(time_ms, rng) else {
-                    break;
-                };
-                column.copy_from_slice(&packed.column);
-                let hers = packer
-                    .saved(packed.id, number, time_ms)
-                    .into_iter()
-                    .filter(|it| it.1 == 0);
-                history
-                    .alerts
-                    .extend(hers.map(|(id, _)| (id, number as usize)));
-            }
+            let (columns, saved) = writer.write_page(settings.pace.into(), number, time_ms, rng);
+            let columns = columns.concat();
+            body[..columns.len()].copy_from_slice(&columns);
+            let hers = saved.into_iter().filter(|it| it.1 == 0);
+            history
+                .alerts
+                .extend(hers.map(|(id, _)| (id, number as usize)));
             let header = Header {
                 bucket: BUCKET,
                 number: PageNumber(number),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{
-    Alert, AlertId, CohortKey, Content, Fields, Kind, Layout, Packer, Pair, Piece, Priority,
+    Alert, AlertId, CohortKey, Content, Fields, Kind, Layout, Pair, Piece, Priority, Writer,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -38,12 +38,12 @@ impl Sealer<'_> {
     /// The columns of a random text for one of two members, and what her phone would show.
     pub fn alert(&mut self, form: Form, member: usize, text_bytes: usize) -> (Columns, String) {
         let content = content(self.letters(text_bytes), now_ms(), self.rng);
-        let (mut packer, pairs) = self.packer();
+        let (mut writer, pairs) = self.writer();
         let mut shown = content.text.clone();
         let plain = Alert::new(content.clone()).expect("the text is short enough");
         match form {
-            Form::Plain => packer.push(&plain, Priority::Express, [(0, &pairs[member])]),
-            Form::Cohort(key) => packer.push_cohort(&plain, Priority::Express, 0, key, 1),
+            Form::Plain => writer.push(&plain, Priority::Express, [(0, &pairs[member])]),
+            Form::Cohort(key) => writer.push_cohort(&plain, Priority::Express, 0, key, 1),
             Form::Merged => {
                 let values = [self.letters(8), self.letters(8)];
                 let fields = (values.each_ref()).map(|one| Fields::new(&[one]).expect("one line"));
@@ -51,19 +51,19 @@ impl Sealer<'_> {
                 let alert = Alert::merged(&content, &template, &fields, self.layout());
                 let alert = alert.ok().flatten().expect("the fields are short");
                 let both = [0, 1].map(|one| (one as u64, &pairs[one], &fields[one]));
-                packer.push_merged(&alert, Priority::Express, both);
+                writer.push_merged(&alert, Priority::Express, both);
                 shown += &values[member];
             }
         }
-        (self.drain(packer), shown)
+        (self.drain(writer), shown)
     }
 
     /// A new cohort's key, and the column that gives it to the member.
     pub fn key(&mut self, member: usize) -> (CohortKey, Columns) {
         let key = CohortKey::generate(self.rng.random(), now_ms(), self.rng);
-        let (mut packer, pairs) = self.packer();
-        packer.push_key(AlertId(0), &key, 0, [(0, &pairs[member])]);
-        (key, self.drain(packer))
+        let (mut writer, pairs) = self.writer();
+        writer.push_key(AlertId(0), &key, 0, [(0, &pairs[member])]);
+        (key, self.drain(writer))
     }
 
     fn letters(&mut self, count: usize) -> String {
@@ -76,17 +76,16 @@ impl Sealer<'_> {
         Layout::of(&self.testbed.directory().settings)
     }
 
-    fn packer(&self) -> (Packer, [Pair; 2]) {
+    fn writer(&self) -> (Writer, [Pair; 2]) {
         let identity = &self.testbed.cluster.federation().organizers[self.signer];
         let device = Arc::new(SigningKey::from_bytes(identity.seed()));
         let pair = |member| (self.testbed.members).pair(0, member, &device.verifying_key());
         let pairs = [0, 1].map(pair);
-        (Packer::new(device, self.layout()), pairs)
+        (Writer::new(device, self.layout()), pairs)
     }
 
-    fn drain(&mut self, mut packer: Packer) -> Columns {
-        let packed_columns = std::iter::from_fn(|| packer.pack(self.time_ms, self.rng));
-        packed_columns.map(|packed| packed.column).collect()
+    fn drain(&mut self, mut writer: Writer) -> Columns {
+        writer.write_page(usize::MAX, 0, self.time_ms, self.rng).0
     }
 }
 

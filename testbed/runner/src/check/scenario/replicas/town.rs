@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use ed25519_dalek::SigningKey;
 use lantern_fronts::{Archive, REPLICAS, Simulation};
 use lantern_local_federation::founding;
-use lantern_notification::{Alert, Layout, Packer, Pair, Priority};
+use lantern_notification::{Alert, Layout, Pair, Priority, Writer};
 use lantern_phone::{Member, VerifiedPage, Window};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, ChannelKey, Directories, OrganizerId, PaceFor, Page,
@@ -95,12 +95,12 @@ impl Town {
             .chain(self.life.is_alerted.then_some(self.life.organizer));
         for sender in senders.filter(|_| self.pages.len() == ALERTS_PAGE) {
             let identity = &self.relays.archive.local.organizers[sender];
-            let mut packer = Packer::new(
+            let mut writer = Writer::new(
                 Arc::new(SigningKey::from_bytes(identity.seed())),
                 Layout::of(settings),
             );
             let alert = Alert::new(content(format!("From organizer {sender}"), now_ms, rng))?;
-            packer.push(
+            writer.push(
                 &alert,
                 Priority::Express,
                 [(0, &self.pair(self.victim_id(), sender))],
@@ -111,7 +111,7 @@ impl Town {
             );
             let place = usize::from(channel.context("no channel")?) * width;
             body[place..][..width]
-                .copy_from_slice(&packer.pack(now_ms, rng).context("no column")?.column);
+                .copy_from_slice(&writer.write_page(1, 0, now_ms, rng).0.concat());
         }
         let places = Places::new(
             0,
