@@ -2,7 +2,11 @@
 //!
 //! The organizers have more lanes than fit in a page, and all send at once. Hers offers columns that she
 //! can recognise, and counts those that a page leaves out. The relays put together all that each was
-//! sent. A rota must show them nothing. A committee shows both, and is the control.
+//! sent. They must learn nothing.
+//!
+//! The control has one leak for her and one for them, in two of every three trials with the alert. One
+//! of her columns gives way to other bytes, as in any page that organizers share by need. And one
+//! column of an agent's starts as an earlier one did.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
@@ -20,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 
 use super::interceptor::{self, Arrival, Arrivals, Fate, Interceptor, Meddling};
+use super::leaks::{Leak, START_BYTES};
 use super::rogue;
 use super::twin::{Setting, Twin, Workload, both};
 use super::twins::next_trial_ms;
@@ -46,6 +51,8 @@ struct Insiders {
     interceptor: Interceptor,
     probes: Arc<Mutex<Probes>>,
     probing: JoinHandle<Result<()>>,
+    /// In the control.
+    leaks: Option<[Leak; 2]>,
     arrivals: Arrivals,
     /// When each trial began, and what was seen of it from outside.
     trials: Vec<(u64, View)>,
@@ -53,27 +60,31 @@ struct Insiders {
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     let trials = options.trials(1).max(FEWEST_TRIALS);
-    compare(&options.plain().on(Selection::Rota), folder, trials)
+    compare(&options.plain().on(Selection::Rota), folder, trials, false)
 }
 
 pub fn control(options: &Options, folder: &Path) -> Result<Record> {
     let options = Options {
         relays: 6,
-        ..options.plain().on(Selection::Committee)
+        ..options.plain().on(Selection::Rota)
     };
-    let mut record = compare(&options, folder, 40)?;
+    let mut record = compare(&options, folder, FEWEST_TRIALS, true)?;
     // Only their guesses may count as catching it, and not alerts that a busy machine held up.
     (record.comparisons.iter_mut()).for_each(|it| it.alerts = it.alerts_published);
     Ok(record)
 }
 
-fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
-    let start = |name| Insiders::start(options, &folder.join(name));
+fn compare(options: &Options, folder: &Path, trials: usize, is_leaky: bool) -> Result<Record> {
+    let start = |name| Insiders::start(options, &folder.join(name), is_leaky);
     let (mut left, mut right) = both(|| start("left"), || start("right"))?;
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let coins = Vec::from_iter((0..trials).map(|_| usize::from(rng.random::<bool>())));
-    for &coin in &coins {
+    for (trial, &coin) in coins.iter().enumerate() {
         let start_ms = next_trial_ms(options);
+        if trial % 3 != 0 {
+            let leaks = [&left, &right][coin].leaks.iter().flatten();
+            leaks.for_each(|leak| leak.arm(start_ms));
+        }
         both(
             || left.trial(WORKLOADS[coin], start_ms),
             || right.trial(WORKLOADS[1 - coin], start_ms),
@@ -103,7 +114,10 @@ fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
     for ((pages, all), coin) in pages.zip(all).zip(coins) {
         let mut pages: [View; 2] = pages.into();
         let mut all: [View; 2] = all.into();
-        (all.iter_mut().zip(&pages)).for_each(|(all, pages)| all.extend(pages.clone()));
+        // In the control the relays must find their own leak, without hers.
+        if !is_leaky {
+            (all.iter_mut().zip(&pages)).for_each(|(all, pages)| all.extend(pages.clone()));
+        }
         pages.swap(0, coin);
         all.swap(0, coin);
         hers.trials.push(pages);
@@ -118,16 +132,28 @@ fn compare(options: &Options, folder: &Path, trials: usize) -> Result<Record> {
 }
 
 impl Insiders {
-    fn start(options: &Options, folder: &Path) -> Result<Self> {
+    fn start(options: &Options, folder: &Path, is_leaky: bool) -> Result<Self> {
         let mut twin = Twin::found(options, folder, Setting::Crowded)?;
         let interceptor = Interceptor::start(&twin.testbed, Some(PASSING))?;
+        let [displacing, repeating] = [Leak::default(), Leak::default()];
+        let leaks = is_leaky.then(|| {
+            interceptor.plant(repeating.as_reused_nonce());
+            [displacing.clone(), repeating]
+        });
         twin.start()?;
         let probes = Arc::new(Mutex::new(Probes::new()));
         let (federation, offered) = (twin.testbed.cluster.federation().clone(), probes.clone());
         let probing = rogue::play(federation, move |federation, inviter, task| {
-            let column = rogue::random_column(federation);
+            let mut column = rogue::random_column(federation);
             if task.shard().0 < SHARDS {
                 (offered.lock()).insert((task.shard(), task.round()), column.clone());
+            }
+            if displacing.strikes(
+                federation
+                    .directory
+                    .offer_time_ms(task.shard(), task.round()),
+            ) {
+                column = rogue::random_column(federation);
             }
             match task {
                 Task::Rota { .. } => vec![(inviter, Offer::Columns(column.into()))],
@@ -142,6 +168,7 @@ impl Insiders {
             twin,
             interceptor,
             probes,
+            leaks,
             arrivals: Arrivals::new(),
             trials: Vec::new(),
         })
@@ -226,7 +253,7 @@ fn add_offers(
     for offer in arrivals.chunk_by(|a, b| a.agent == b.agent) {
         for (class, column) in interceptor::lanes(offer, column_bytes) {
             let ones: u32 = column.iter().map(|it| it.count_ones()).sum();
-            let is_new = seen.insert(column[..16].to_vec());
+            let is_new = seen.insert(column[..START_BYTES].to_vec());
             for (what, count) in [
                 ("lanes", 1.0),
                 ("classes", class.map_or(0.0, f64::from)),

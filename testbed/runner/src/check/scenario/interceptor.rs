@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::committee::Seats;
-use lantern_protocol::{CertifiedReceipt, RelayEntry, RelayId, Round, Shard};
+use lantern_protocol::{CertifiedReceipt, Columns, RelayEntry, RelayId, Round, Shard};
 use lantern_round::{Invite, Offer, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -54,6 +54,9 @@ pub enum Fate {
     Withheld,
 }
 
+/// Changes the columns of an agent's offer that is due at this time, before any relay has them.
+pub type Flaw = Box<dyn FnMut(usize, u64, &mut Bytes) + Send>;
+
 pub struct Interceptor {
     shared: Arc<Shared>,
     pub runtime: Runtime,
@@ -62,6 +65,7 @@ pub struct Interceptor {
 struct Shared {
     federation: Local,
     meddling: Option<Meddling>,
+    flaw: Mutex<Option<Flaw>>,
     links: Mutex<HashMap<(RelayId, usize), Sender>>,
     arrivals: Mutex<Arrivals>,
     invites: Mutex<Invites>,
@@ -74,6 +78,7 @@ impl Interceptor {
         let shared = Arc::new(Shared {
             federation: testbed.cluster.federation().clone(),
             meddling,
+            flaw: Mutex::default(),
             links: Mutex::default(),
             arrivals: Mutex::default(),
             invites: Mutex::default(),
@@ -122,6 +127,10 @@ impl Interceptor {
         let _ = link.map(|mut link| self.runtime.block_on(link.send(frame)));
     }
 
+    pub fn plant(&self, flaw: Flaw) {
+        *self.shared.flaw.lock() = Some(flaw);
+    }
+
     pub fn take_arrivals(&self) -> Arrivals {
         std::mem::take(&mut self.shared.arrivals.lock())
     }
@@ -151,7 +160,7 @@ impl Shared {
             let due = held.front().map(|(due, _)| *due);
             tokio::select! {
                 frame = near.receiver.receive() => {
-                    let frame = frame?;
+                    let frame = self.flawed(agent, frame?);
                     if self.note(relay.id, agent, &frame) {
                         far.sender.send(&frame).await?;
                     }
@@ -187,6 +196,24 @@ impl Shared {
         let due_ms =
             directory.offer_time_ms(shard, round) + u64::from(directory.settings.round_ms) / 2;
         Duration::from_millis(due_ms.saturating_sub(now_ms()))
+    }
+
+    fn flawed(&self, agent: usize, mut frame: ToRelay) -> ToRelay {
+        if let Some(flaw) = &mut *self.flaw.lock()
+            && let ToRelay::Offer {
+                shard,
+                round,
+                offer,
+            } = &mut frame
+            && let Offer::Columns(bytes) | Offer::Channels(Columns { bytes, .. }) = offer
+        {
+            flaw(
+                agent,
+                self.federation.directory.offer_time_ms(*shard, *round),
+                bytes,
+            );
+        }
+        frame
     }
 
     /// Returns whether the frame goes on.

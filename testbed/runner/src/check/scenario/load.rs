@@ -2,16 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 
-use crate::check::testbed::{Observer, Organizer, POLL, Testbed, Withheld};
+use crate::check::testbed::{History, Observer, Organizer, POLL, Testbed};
 use lantern_judge::record::Node;
-
-/// An organizer stops waiting for her backlog once none of it has been saved for this long. Under a
-/// budget it is the time in which as many columns are published as at the full pace.
-const STUCK: Duration = Duration::from_secs(45);
 
 /// Each organizer calls her own `habit` five times a second until `work` returns, and then waits
 /// for her backlog. Returns the organizers, whose sends are in the record by then, in order.
@@ -25,10 +21,10 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
     let mut organizers: Vec<Organizer> = indexes
         .map(|index| Organizer::new(testbed, index))
         .collect();
-    let done = AtomicBool::new(false);
+    let (done, history) = (AtomicBool::new(false), testbed.history.clone());
     thread::scope(|scope| {
         for organizer in &mut organizers {
-            scope.spawn(|| organize(organizer, habit(), &done, &observer.withheld));
+            scope.spawn(|| organize(organizer, habit(), &done, &history));
         }
         let worked = work(testbed);
         done.store(true, Relaxed);
@@ -47,20 +43,20 @@ fn organize(
     organizer: &mut Organizer,
     mut habit: impl FnMut(&mut Organizer),
     done: &AtomicBool,
-    withheld: &Withheld,
+    history: &History,
 ) {
     while !done.load(Relaxed) {
         habit(organizer);
         organizer.tick();
         thread::sleep(POLL);
     }
-    let (mut moved, mut mark) = (Instant::now(), withheld.mark());
-    while organizer.backlog() > 0 && moved.elapsed() < STUCK + withheld.since(&mark) {
+    let (mut moved, directories) = (Instant::now(), history.get());
+    while organizer.backlog() > 0 && moved.elapsed() < organizer.patience(directories.latest()) {
         let before = organizer.backlog();
         thread::sleep(POLL);
         organizer.tick();
         if organizer.backlog() < before {
-            (moved, mark) = (Instant::now(), withheld.mark());
+            moved = Instant::now();
         }
     }
 }

@@ -7,6 +7,7 @@ mod faults;
 mod forgery;
 mod impostors;
 mod interceptor;
+mod leaks;
 mod liars;
 mod load;
 mod overload;

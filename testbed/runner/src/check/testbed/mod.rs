@@ -9,11 +9,11 @@ mod members;
 mod observer;
 mod opener;
 mod organizer;
+mod patience;
 mod readback;
 mod screens;
 mod seizure;
 mod shape;
-mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -44,7 +44,6 @@ pub use opener::Opener;
 pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL};
 pub use screens::Screens;
 pub use shape::Shape;
-pub use withheld::Withheld;
 
 use crate::check::Options;
 use crate::network::{BEHIND_PROXY, CONTROL, Host, Proxy};

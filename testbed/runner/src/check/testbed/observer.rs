@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use lantern_protocol::PublicKey;
 use serde::Deserialize;
 
-use super::{History, Withheld};
+use super::History;
 use crate::http::relay_client;
 use lantern_judge::page::Page;
 use lantern_judge::record::{self, Head, Record, Sha256};
@@ -159,7 +159,6 @@ impl Replica {
 
 /// Reads every bucket from every relay while a run goes on.
 pub struct Observer {
-    pub withheld: Withheld,
     history: History,
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<(Vec<Head>, Vec<record::Page>)>>,
@@ -168,14 +167,12 @@ pub struct Observer {
 impl Observer {
     pub fn start(history: &History) -> Result<Self> {
         let stop = Arc::new(AtomicBool::new(false));
-        let (withheld, mut threads) = (Withheld::default(), Vec::new());
+        let mut threads = Vec::new();
         for relay in 0..history.machines() {
             let (replica, stop) = (Replica::new(history, relay)?, stop.clone());
-            let withheld = withheld.clone();
-            threads.push(thread::spawn(move || follow(replica, &stop, &withheld)));
+            threads.push(thread::spawn(move || follow(replica, &stop)));
         }
         Ok(Self {
-            withheld,
             history: history.clone(),
             stop,
             threads,
@@ -210,11 +207,7 @@ impl Drop for Observer {
 
 /// A relay that is down or refuses is simply asked again. Pages count whether or not the replica
 /// calls itself current, and one that was away is also read again from its first page.
-fn follow(
-    mut replica: Replica,
-    stop: &AtomicBool,
-    withheld: &Withheld,
-) -> (Vec<Head>, Vec<record::Page>) {
+fn follow(mut replica: Replica, stop: &AtomicBool) -> (Vec<Head>, Vec<record::Page>) {
     let (mut heads, mut pages) = (Vec::new(), Vec::new());
     let mut positions: HashMap<usize, Position> = HashMap::new();
     let mut rereads: HashMap<usize, Position> = HashMap::new();
@@ -237,12 +230,7 @@ fn follow(
                 next,
             }));
             let position = positions.entry(bucket).or_default();
-            let _ = replica.pull(bucket, position, next, |seen, page| {
-                if let Some(directory) = replica.history.get().version(page.directory) {
-                    withheld.note(page, &directory.settings);
-                }
-                pages.push(seen);
-            });
+            let _ = replica.pull(bucket, position, next, |page, _| pages.push(page));
             if let Some(reread) = rereads.get_mut(&bucket) {
                 let _ = replica.pull(bucket, reread, next, |page, _| pages.push(page));
                 if reread.next >= position.next {
