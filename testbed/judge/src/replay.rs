@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::record::{Node, Outage, OutageKind, Outcome, Page, Recipient, Record, Send, Shown};
+use crate::rules::reach::majority_windows;
 use crate::{Rule, Run, sha256};
 
 /// What the judge takes from summary.json.
@@ -23,6 +24,8 @@ pub struct Facts {
     /// The live members whose phones sleep so long, unless all do.
     pub dozing_members: Option<BTreeSet<Id>>,
     pub alarms: Vec<String>,
+    /// Pages that were made ahead of the clock. Logs are judged from the next one on.
+    pub past_pages: u64,
 }
 
 #[derive(Deserialize)]
@@ -63,7 +66,7 @@ pub fn judge(workload: &Workload, result: &Path, facts: Facts) -> Result<Run> {
     let page = |row: PageRow| Page {
         relay: row.relay,
         bucket: row.bucket,
-        number: row.page,
+        number: row.page.wrapping_sub(facts.past_pages),
         round: row.round,
         directory: row.directory.unwrap_or(1),
         bytes: row.bytes,
@@ -94,6 +97,12 @@ pub fn judge(workload: &Workload, result: &Path, facts: Facts) -> Result<Run> {
         rules.extend((facts.live_phones != Some(0)).then_some(Rule::Timely));
     }
     Ok(Run::judged("replay", &record, &rules))
+}
+
+/// The last time that these replicas had a majority again after losing it, if they did.
+pub fn majority_regained_ms(workload: &Workload, replicas: &[usize]) -> Option<u64> {
+    let (from_ms, _) = *majority_windows(&outages(workload), replicas).last()?;
+    (from_ms > 0).then_some(from_ms)
 }
 
 fn replicas(pages: &[Page]) -> Vec<Vec<usize>> {
@@ -177,7 +186,9 @@ fn outages(workload: &Workload) -> Vec<Outage> {
             }
         }
         match fault.fault {
-            FaultKind::Kill | FaultKind::Silence => outages.extend(each(OutageKind::Killed)),
+            FaultKind::Kill | FaultKind::Silence | FaultKind::PowerLoss => {
+                outages.extend(each(OutageKind::Killed))
+            }
             FaultKind::Wipe | FaultKind::Rollback => outages.extend(each(OutageKind::Wiped)),
             FaultKind::Pause => outages.extend(each(OutageKind::Stalled)),
             FaultKind::Partition => outages.push(begin(OutageKind::Hindered, relays.clone())),

@@ -2,13 +2,17 @@
 
 use std::fmt;
 use std::io::{Read, Write};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use lantern_link::tls;
 use lantern_protocol::PublicKey;
+use serde_json::Value;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
 use ureq::config::{Config, ConfigBuilder};
+use ureq::http::{Method, Request, StatusCode, header};
 use ureq::typestate::AgentScope;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
@@ -29,6 +33,26 @@ pub fn plain_client() -> Agent {
 pub fn relay_client(relay: PublicKey) -> Agent {
     let connector = TcpConnector::default().chain(Pinned(tls::anonymous_client(relay)));
     Agent::with_parts(config().build(), connector, DefaultResolver::default())
+}
+
+/// Calls the interface of the agent that runs in `folder`, wherever that listens now.
+pub fn ask_agent(
+    http: &Agent,
+    folder: &Path,
+    (method, path): (Method, &str),
+    body: &Value,
+) -> anyhow::Result<(StatusCode, Value)> {
+    let endpoint: Value = serde_json::from_slice(&std::fs::read(folder.join("endpoint.json"))?)?;
+    let field = |name| endpoint[name].as_str().context("a bad endpoint file");
+    let url = format!("{}/v1/{path}", field("url")?.trim_end_matches('/'));
+    let request = Request::builder()
+        .method(method)
+        .uri(url)
+        .header(header::AUTHORIZATION, format!("Bearer {}", field("token")?))
+        .header(header::CONTENT_TYPE, "application/json");
+    let (head, answer) = http.run(request.body(body.to_string())?)?.into_parts();
+    let answer = answer.into_with_config().read_to_vec()?;
+    Ok((head.status, serde_json::from_slice(&answer)?))
 }
 
 fn config() -> ConfigBuilder<AgentScope> {

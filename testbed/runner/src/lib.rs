@@ -12,6 +12,7 @@ mod command;
 mod http;
 mod members;
 pub mod network;
+mod program;
 mod replay;
 pub mod shim;
 mod time;

@@ -118,9 +118,21 @@ pub struct Recipe {
     /// The killed relays answer nothing, where their hosts would send resets.
     #[arg(long)]
     pub silent: bool,
+    /// They are silent, and also lose the writes that were not synced.
+    #[arg(long, conflicts_with = "silent")]
+    pub power_loss: bool,
+    /// They lose their logs.
+    #[arg(long, conflicts_with_all = ["silent", "power_loss"])]
+    pub wipe: bool,
+    /// They are killed in so many turns, each a second after the last has restarted.
+    #[arg(long, default_value_t = 1, requires = "restart_after", value_parser = clap::value_parser!(u16).range(1..))]
+    pub waves: u16,
+    /// Kill the agent of the first organizer, who is the largest or the lone sender.
+    #[arg(long)]
+    pub kill_agent: bool,
     #[arg(long, default_value_t = 48)]
     pub relays: u16,
-    /// Restart the killed relays this many seconds later [default: never]
+    /// Restart what was killed this many seconds later [default: never]
     #[arg(long, value_name = "SECONDS")]
     pub restart_after: Option<u32>,
     /// This percentage of the recipients' phones go offline, all at once.

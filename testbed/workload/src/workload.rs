@@ -120,6 +120,9 @@ pub struct Fault {
     pub fault: FaultKind,
     #[serde(default)]
     pub relays: Vec<usize>,
+    /// Those whose agents are killed or restarted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub organizers: Vec<Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +133,9 @@ pub enum FaultKind {
     Rollback,
     /// Crashes, and every packet to or from the relay is lost until it restarts.
     Silence,
+    /// The same, and its memory and its unsynced writes are lost.
+    #[serde(rename = "power-loss")]
+    PowerLoss,
     Restart,
     Pause,
     Resume,

@@ -208,21 +208,30 @@ impl Writer<'_> {
     fn add_kills(&mut self) {
         let (relays, kill) = (self.recipe.relays.into(), self.recipe.kill.into());
         let relays: Vec<usize> = match (kill, &self.recipe.kill_relays[..]) {
-            (0, []) => return,
+            (0, []) if !self.recipe.kill_agent => return,
             (0, named) => named.iter().copied().map(usize::from).collect(),
             _ => index::sample(&mut self.rng, relays, kill).into_vec(),
         };
-        let kill = match self.recipe.silent {
-            true => Some((0, FaultKind::Silence)),
-            false => Some((0, FaultKind::Kill)),
+        let recipe = self.recipe;
+        let kill = match (recipe.silent, recipe.power_loss, recipe.wipe) {
+            (true, ..) => FaultKind::Silence,
+            (_, true, _) => FaultKind::PowerLoss,
+            (.., true) => FaultKind::Wipe,
+            _ => FaultKind::Kill,
         };
-        let restart = (self.recipe.restart_after).map(|after| (after, FaultKind::Restart));
-        for (after, fault) in kill.into_iter().chain(restart) {
-            self.workload.faults.push(Fault {
-                at_ms: (u64::from(self.recipe.faults_at) + u64::from(after)) * 1000,
-                fault,
-                relays: relays.clone(),
-            });
+        let (waves, down_s) = (recipe.waves.into(), recipe.restart_after.map(u64::from));
+        for wave in 0..waves {
+            let at_s = u64::from(recipe.faults_at) + wave as u64 * (down_s.unwrap_or(0) + 1);
+            let restart = down_s.map(|down_s| (at_s + down_s, FaultKind::Restart));
+            let its_own = wave * relays.len() / waves..(wave + 1) * relays.len() / waves;
+            for (at_s, fault) in [(at_s, kill)].into_iter().chain(restart) {
+                self.workload.faults.push(Fault {
+                    at_ms: at_s * 1000,
+                    fault,
+                    relays: relays[its_own.clone()].to_vec(),
+                    organizers: Vec::from_iter((recipe.kill_agent && wave == 0).then_some(0)),
+                });
+            }
         }
     }
 

@@ -5,7 +5,7 @@ mod delivery;
 mod order;
 mod overload;
 mod privacy;
-mod reach;
+pub(crate) mod reach;
 #[cfg(test)]
 mod tests;
 

@@ -111,7 +111,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
     })?;
     eprintln!("Seed {seed}. The evidence goes to {}.", folder.display());
     let options = Options {
-        lantern: super::program::lantern()?,
+        lantern: crate::program::lantern()?,
         upgrade_from: (args.upgrade_from.as_ref().map(fs::canonicalize).transpose())
             .context("cannot find the binary to upgrade from")?,
         seed: seed.into(),

@@ -1,7 +1,6 @@
 //! The `lantern-testbed` program, to which `lantern` hands `check`, `replay` and `workload`.
 
 mod check;
-mod program;
 mod replay;
 mod workload;
 

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use crate::network::router::{self, Paths};
 use crate::replay::{self, Ending, Host, Part, Record, Setup, Stage, Summary, Times};
 use anyhow::{Context, Result};
+use lantern_protocol::Shard;
 use lantern_workload::{Fault, FaultKind, Workload};
 
 #[derive(clap::Args)]
@@ -49,6 +50,9 @@ enum Step {
     Organizers(Player),
     /// Run a part of the phones, and write its record.
     Phones(Player),
+    /// Run by a replay with --past.
+    #[command(hide = true)]
+    Past { stage: PathBuf, shard: u16 },
     /// Judge the records of all parts, and write the result.
     Merge {
         #[command(flatten)]
@@ -95,6 +99,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Some(Step::Organizers(player)) => player.play(replay::organizers::play),
         Some(Step::Phones(player)) => player.play(replay::phones::play),
+        Some(Step::Past { stage, shard }) => {
+            replay::past::fill(&stage, Shard(shard)).map(|()| ExitCode::SUCCESS)
+        }
         Some(Step::Merge {
             folders,
             out,
@@ -108,7 +115,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn whole(args: Args) -> Result<Summary> {
     let (workload, out) = args.workload.zip(args.out).expect("clap requires both");
-    let is_silenced = |fault: &Fault| fault.fault == FaultKind::Silence;
+    let is_silenced =
+        |fault: &Fault| matches!(fault.fault, FaultKind::Silence | FaultKind::PowerLoss);
     let has_silence = Workload::read_faults(&workload)?.iter().any(is_silenced);
     let is_routed = args.lossy || args.setup.full_uplinks || has_silence;
     if is_routed {
@@ -124,7 +132,7 @@ fn whole(args: Args) -> Result<Summary> {
     let choices = (&args.setup, args.ending, is_routed);
     let folders = (scratch.path(), out.as_path());
     let summary = replay::conduct(
-        &super::program::lantern()?,
+        &crate::program::lantern()?,
         &workload,
         choices,
         folders,

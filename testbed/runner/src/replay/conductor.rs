@@ -1,23 +1,28 @@
 //! A whole replay on one machine: founds the federation, starts the relays and the parts, plays the
 //! faults, decides when it is over and has the records judged.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use lantern_protocol::{RelayEntry, Round};
+use lantern_protocol::{RelayEntry, RelayId, Round};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
 use super::cues::{Clock, Milestone, POLL, page_ms, unix_ms};
 use super::meter::{Load, Meter, SentCount};
 use super::partitions::Partitions;
-use super::{Ending, Part, Record, Setup, Stage, Summary, merge};
+use super::restarts::{self, Restart};
+use super::{Ending, Part, Record, Setup, Stage, Summary, merge, past};
 use crate::network::{CONTROL, Host};
+use crate::shim::{Control, Loss, Shim};
 use lantern_cluster::{Cluster, ClusterError, ReservedPort};
 use lantern_workload::{Fault, FaultKind, Workload};
 
@@ -30,6 +35,8 @@ const FILES_SPARE: usize = 700;
 const MAX_FILES: u64 = 20_000;
 /// Agents in one process queue for its signers, as real ones never do: see journal/light-pace-targets.md.
 const AGENTS_IN_A_PROCESS: usize = 50;
+/// A disk in memory syncs at once, so that the power could never fail during a sync.
+const SYNC_MS: i64 = 20;
 
 struct Conductor<'a> {
     cluster: Cluster,
@@ -38,6 +45,9 @@ struct Conductor<'a> {
     /// Empty on plain loopback.
     hosts: Vec<Host>,
     admin_ports: Vec<ReservedPort>,
+    /// For the relays that are to lose power.
+    shims: BTreeMap<usize, Shim>,
+    restarts: BTreeMap<usize, Arc<Mutex<Restart>>>,
     players: Vec<Player>,
     milestones: Receiver<(usize, Milestone)>,
     last_progress_unix_ms: u64,
@@ -69,6 +79,7 @@ pub fn conduct(
     amended?;
     Stage::write(scratch, cluster.federation(), setup.shared)?;
     let stage = Stage::open(workload, scratch)?;
+    past::make(&cluster, scratch, stage.past_pages())?;
     let host = |relay: &RelayEntry| Host::of(relay, relay.uplink_kbit.map(u64::from));
     let routed = stage.directory().relays.iter().filter(|_| is_routed);
     let hosts: Vec<Host> = routed.map(host).collect::<Result<_>>()?;
@@ -102,6 +113,8 @@ pub fn conduct(
         partitions,
         hosts,
         admin_ports: ((0..setup.relays).map(|_| ReservedPort::new())).collect::<Result<_, _>>()?,
+        shims: shims(&stage.workload, scratch)?,
+        restarts: BTreeMap::new(),
         players,
         milestones,
         last_progress_unix_ms: 0,
@@ -113,6 +126,16 @@ pub fn conduct(
     merge(&stage, records, &relays, out)
 }
 
+fn shims(workload: &Workload, scratch: &Path) -> Result<BTreeMap<usize, Shim>> {
+    let losses = (workload.faults.iter()).filter(|it| it.fault == FaultKind::PowerLoss);
+    let shim = |&relay: &usize| {
+        let shim = Shim::new(&scratch.join(format!("shim-{relay}")), 0, 0)?;
+        shim.set(Control::SyncDelayMs, SYNC_MS)?;
+        Ok((relay, shim))
+    };
+    losses.flat_map(|it| &it.relays).map(shim).collect()
+}
+
 /// As few processes as [`AGENTS_IN_A_PROCESS`] and the limit on open files allow.
 fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES);
@@ -120,7 +143,8 @@ fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
         .saturating_sub(FILES_SPARE)
         .max(FILES_SPARE / 4);
     let directory = stage.directory();
-    let agent_files = directory.organizers.len() * (directory.relays.len() + FILES_FOR_AGENT);
+    let connections = directory.relays.len() * (1 + usize::from(stage.shared.drops));
+    let agent_files = directory.organizers.len() * (connections + FILES_FOR_AGENT);
     let members = stage.workload.rosters.values().map(Vec::len).sum();
     // A subscriber with many organizers has several fronts, and so has one whose check failed.
     let fronts = 1 + usize::from(directory.layout.is_some());
@@ -192,7 +216,7 @@ impl Conductor<'_> {
             self.attend(next_fault.min(POLL))?;
             let now_ms = clock.now_ms();
             while let Some(fault) = faults.next_if(|fault| fault.at_ms <= now_ms) {
-                self.apply(fault)?;
+                self.apply(fault, stage)?;
             }
             if now_ms >= sampled_ms + 1000 {
                 sampled_ms = now_ms;
@@ -206,7 +230,9 @@ impl Conductor<'_> {
                 .since_start_ms(self.last_progress_unix_ms)
                 .max(last_event_ms);
             let stuck = now_ms > progress_ms + ending.stuck_after_ms(&stage.workload);
-            let drained = self.all_reached(Some("organizers"), Milestone::Drained);
+            let fetches_past = stage.past_pages() > 0
+                && (self.restarts.values()).any(|it| it.lock().whole_ms.is_none());
+            let drained = self.all_reached(Some("organizers"), Milestone::Drained) && !fetches_past;
             if stop_ms.is_none() && now_ms >= at_least_ms && (drained || stuck) {
                 // A whole number of pages, so that every phone has read equally many.
                 let at_ms = (now_ms + 100).next_multiple_of(gap_ms);
@@ -221,6 +247,9 @@ impl Conductor<'_> {
                 meter.load.bytes_per_s = (pid == last_pid).then(|| after.per_s_since(before));
             }
         }
+        for (&relay, restart) in &self.restarts {
+            meters[relay].load.restart = Some(*restart.lock());
+        }
         Ok(meters.iter().map(|meter| meter.load).collect())
     }
 
@@ -234,7 +263,10 @@ impl Conductor<'_> {
             .map(|(peer, address)| format!("--peer-address={peer}={address}"));
         self.hosts.get(relay).inspect(|host| host.set_silent(false));
         let admin = format!("--admin-listen={}", self.admin(relay));
-        (self.cluster).start_with(relay, |command| _ = command.arg(admin).args(peers))
+        self.cluster.start_with(relay, |command| {
+            command.arg(admin).args(peers);
+            self.shims.get(&relay).inspect(|shim| shim.preload(command));
+        })
     }
 
     fn admin(&self, relay: usize) -> SocketAddr {
@@ -251,19 +283,28 @@ impl Conductor<'_> {
         (0..self.admin_ports.len()).map(count).collect()
     }
 
-    fn apply(&mut self, fault: &Fault) -> Result<()> {
-        tracing::info!(relays = ?fault.relays, "{:?}", fault.fault);
+    fn apply(&mut self, fault: &Fault, stage: &Stage) -> Result<()> {
+        tracing::info!(relays = ?fault.relays, agents = ?fault.organizers, "{:?}", fault.fault);
         let cluster = &mut self.cluster;
         let mut relays = fault.relays.iter().copied();
         match fault.fault {
             FaultKind::Kill => relays.try_for_each(|relay| cluster.kill(relay))?,
-            FaultKind::Silence => {
+            FaultKind::Silence | FaultKind::PowerLoss => {
                 (relays.clone()).for_each(|relay| self.hosts[relay].set_silent(true));
-                relays.try_for_each(|relay| cluster.kill(relay))?;
+                relays.clone().try_for_each(|relay| cluster.kill(relay))?;
+                let mut unplugged = relays.filter(|_| fault.fault == FaultKind::PowerLoss);
+                unplugged.try_for_each(|relay| self.lose_power(relay))?;
             }
             FaultKind::Wipe => relays.try_for_each(|relay| cluster.wipe(relay))?,
             FaultKind::Rollback => relays.try_for_each(|relay| cluster.rollback(relay))?,
-            FaultKind::Restart => relays.try_for_each(|relay| self.start_relay(relay))?,
+            FaultKind::Restart => {
+                for relay in relays {
+                    self.start_relay(relay)?;
+                    let shards = stage.directory().shards_held_by(RelayId(relay as u16));
+                    let restart = restarts::watch(self.admin(relay), shards.count());
+                    self.restarts.insert(relay, restart);
+                }
+            }
             FaultKind::Pause => relays.try_for_each(|relay| cluster.pause(relay))?,
             FaultKind::Resume => relays.try_for_each(|relay| cluster.resume(relay))?,
             FaultKind::Partition => self
@@ -275,11 +316,28 @@ impl Conductor<'_> {
         Ok(())
     }
 
+    /// For a relay that has been killed. The first of each file's unsynced writes is left half done.
+    fn lose_power(&mut self, relay: usize) -> Result<()> {
+        let memory = self.cluster.runtime_dir(relay);
+        if memory.exists() {
+            std::fs::remove_dir_all(memory)?;
+        }
+        let shim = self.shims.get_mut(&relay).context("it has no shim")?;
+        let writes = (shim.journal).lose_power(&self.cluster.relay_dir(relay), Loss::Torn)?;
+        tracing::info!(relay, writes, "lost what was not synced");
+        Ok(())
+    }
+
     fn finish(mut self, stage: &Stage) -> Result<Vec<Record>> {
         while !self.all_reached(Some("phones"), Milestone::Read) {
             self.attend(POLL)?;
         }
         (0..stage.directory().relays.len()).try_for_each(|relay| self.cluster.kill(relay))?;
+        for (&relay, restart) in &self.restarts {
+            if restart.lock().whole_ms.is_some() {
+                past::verify(&self.cluster, RelayId(relay as u16), stage.past_pages())?;
+            }
+        }
         while self.attend(POLL)? > 0 {}
         (self
             .players

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::restarts::Restart;
 use lantern_cluster::Usage;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub struct Load {
     pub written_bytes: u64,
     /// For a relay that ran throughout.
     pub bytes_per_s: Option<Sending>,
+    /// A relay's last.
+    pub restart: Option<Restart>,
 }
 
 /// What a relay sent.

@@ -5,14 +5,18 @@
 //! code, and leave a [`Record`]. [`merge`] turns the records into the result. [`conduct`] does all
 //! of it on one machine; on several, each part is started by hand with the same [`Times`].
 
+mod agent_process;
 mod conductor;
 mod cues;
+mod ledger;
 mod meter;
 mod options;
 pub mod organizers;
 mod partitions;
+pub mod past;
 pub mod phones;
 mod record;
+mod restarts;
 mod result;
 mod roster;
 mod sample;

@@ -93,9 +93,15 @@ pub struct Shared {
     /// Start the clock with no audience keys delivered.
     #[arg(long)]
     pub cold: bool,
+    /// Have agents fetch every drop, as real ones do. It doubles their connections.
+    #[arg(long)]
+    pub drops: bool,
     /// Restart every agent just before the clock starts.
     #[arg(long)]
     pub restart_agents: bool,
+    /// At the light pace, make so many seconds' pages ahead of the clock. Phones that are `away` missed them.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub past: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -204,6 +210,10 @@ impl Setup {
                 "faults.jsonl names relay {relay}, but there are only {relays}, counted from 0"
             );
         }
+        ensure!(
+            self.shared.past == 0 || self.shared.pace_for == PaceFor::Light,
+            "--past needs --pace-for light"
+        );
         let settings = self.settings()?;
         let rows = workload.rosters.values().map(Vec::len).sum::<usize>() as u64;
         let lanes = |roster: &Vec<_>| sizing::lanes_among(&settings, roster.len() as u32, rows);

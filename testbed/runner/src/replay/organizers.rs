@@ -1,20 +1,21 @@
 //! A part of the organizers: the product's agent for each, all in this process.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lantern_agent::{Agent, Event, Lock, Options, Status};
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::cues::{Clock, Milestone, page_ms};
-use super::record::{Answer, Record, Saves, Seen, Sent, add_counts};
+use super::agent_process::{AgentProcess, PASSPHRASE};
+use super::cues::{Clock, page_ms};
+use super::ledger::Ledger;
+use super::record::{Record, Seen, Sent, add_counts};
 use super::roster::{Roster, draft};
 use super::{Part, Stage, Times};
 use lantern_workload::{Id, Workload};
@@ -26,17 +27,6 @@ const KEYS_TIMEOUT: Duration = Duration::from_secs(1800);
 const KEYS_POLL: Duration = Duration::from_millis(500);
 /// Bounds the due sends that are handed over in one call.
 const SENDS_AT_ONCE: usize = 2000;
-
-/// What the agents of this process have answered so far.
-#[derive(Default)]
-struct Ledger {
-    answers: Mutex<Vec<(usize, Result<u64, String>)>>,
-    /// By organizer and alert, in Unix time.
-    saves: Mutex<HashMap<(Id, u64), Saves>>,
-    unanswered_sends: AtomicUsize,
-    accepted: AtomicU64,
-    saved: AtomicU64,
-}
 
 /// Plays this part's sends. The agents keep their stores in a folder inside `scratch`.
 pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Record> {
@@ -55,10 +45,12 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     };
     let mut organizers: Vec<_> = ids.par_iter().map(start).collect::<Result<_>>()?;
     let warm_up_ms = warm_up(&stage, &mut organizers, times)?;
+    let doomed = organizers.extract_if(.., |one| is_killed(&stage.workload, one.id));
+    let processes = Result::<Vec<_>>::from_iter(doomed.map(|one| one.into_process(&stage, times)))?;
     let agents = organizers.into_iter().map(|one| (one.id, one.agent));
     let agents: HashMap<Id, Agent> = agents.collect();
-    let queues = queues(&stage.workload, &agents);
-    (ledger.unanswered_sends).store(queues.values().map(Vec::len).sum(), Relaxed);
+    let queues = queues(&stage.workload, &ids.iter().map(|(_, id)| *id).collect());
+    ledger.await_answers(queues.values().map(Vec::len).sum());
 
     let clock = times.await_clock()?;
     let traffic = || -> Result<Vec<_>> {
@@ -68,12 +60,34 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     clock.sleep_until_before_start(page_ms(&stage.directory().settings));
     let traffic_before = traffic()?;
     clock.sleep_until_before_start(0);
-    for ((organizer, _), queue) in queues {
-        let (stage, agent, ledger) = (stage.clone(), agents[&organizer].clone(), ledger.clone());
-        runtime.spawn(send_in_time(stage, queue, agent, clock.clone(), ledger));
-    }
-    let mut reported = 0;
-    let load = clock.run_to_stop(|| ledger.report(times, &mut reported));
+    let load = thread::scope(|scope| {
+        let (workload, clock, ledger) = (&stage.workload, &clock, &ledger);
+        let faults = processes
+            .iter()
+            .map(|it| scope.spawn(|| it.play_faults(workload, clock)));
+        let mut threads = Vec::from_iter(faults);
+        for ((organizer, _), queue) in queues {
+            if let Some(it) = processes.iter().find(|it| it.organizer == organizer) {
+                threads
+                    .push(scope.spawn(move || it.send_in_time((workload, &queue), clock, ledger)));
+            } else {
+                let (stage, agent) = (stage.clone(), agents[&organizer].clone());
+                runtime.spawn(send_in_time(
+                    stage,
+                    queue,
+                    agent,
+                    clock.clone(),
+                    ledger.clone(),
+                ));
+            }
+        }
+        let mut reported = 0;
+        let load = clock.run_to_stop(|| ledger.report(times, &mut reported));
+        let mut ends = threads
+            .into_iter()
+            .map(|it| it.join().expect("it does not panic"));
+        ends.try_for_each(|end| end).map(|()| load)
+    })?;
 
     let mut sent = Sent {
         load,
@@ -151,13 +165,16 @@ impl<'a> Organizer<'a> {
         ledger: &Arc<Ledger>,
         runtime: &'a Handle,
     ) -> Result<Self> {
-        let lock = Lock::key(rand::random());
+        let lock = match is_killed(&stage.workload, id) {
+            true => Lock::passphrase(PASSPHRASE),
+            false => Lock::key(rand::random()),
+        };
         Agent::create(&dir, &stage.organizers[place], &stage.directories, &lock)?;
         let (events, received) = mpsc::unbounded_channel();
         runtime.spawn(note_saves(id, received, ledger.clone()));
         let options = Options {
             events: Some(events),
-            fetches_drops: false,
+            fetches_drops: stage.shared.drops,
             key_delay: (!stage.shared.cold).then_some(Duration::ZERO),
             ..Options::default()
         };
@@ -179,6 +196,14 @@ impl<'a> Organizer<'a> {
         self.runtime.block_on(self.agent.status()).is_ok_and(wanted)
     }
 
+    fn into_process(self, stage: &Stage, times: Times) -> Result<AgentProcess> {
+        self.runtime.block_on(self.agent.stop());
+        let process = AgentProcess::start(self.id, self.dir, !stage.shared.cold)?;
+        let relays = Some(stage.directory().relays.len());
+        times.await_ready(LINK_TIMEOUT, || process.relays_linked() == relays);
+        Ok(process)
+    }
+
     fn restart(&mut self) -> Result<()> {
         self.runtime.block_on(self.agent.stop());
         let start = Agent::start(&self.dir, &self.lock, self.options.clone());
@@ -187,12 +212,16 @@ impl<'a> Organizer<'a> {
     }
 }
 
+fn is_killed(workload: &Workload, organizer: Id) -> bool {
+    (workload.faults.iter()).any(|fault| fault.organizers.contains(&organizer))
+}
+
 /// Each agent's sends in time order. Urgent ones have a queue of their own, as an organizer would
 /// not wait for a large upload before raising an alarm.
-fn queues(workload: &Workload, agents: &HashMap<Id, Agent>) -> HashMap<(Id, bool), Vec<usize>> {
+fn queues(workload: &Workload, organizers: &HashSet<Id>) -> HashMap<(Id, bool), Vec<usize>> {
     let mut queues: HashMap<_, Vec<_>> = HashMap::new();
     for (index, send) in workload.sends.iter().enumerate() {
-        if agents.contains_key(&send.organizer) && workload.audience(send).next().is_some() {
+        if organizers.contains(&send.organizer) && workload.audience(send).next().is_some() {
             let queue = queues.entry((send.organizer, send.urgent));
             queue.or_default().push(index);
         }
@@ -223,14 +252,8 @@ async fn send_in_time(
             .map(|index| draft(workload, &workload.sends[*index]));
         let answers = agent.send_many(drafts.collect()).await;
         for (index, answer) in due.iter().zip(answers) {
-            let recipients = answer.as_ref().map_or(0, |accepted| accepted.recipients);
-            ledger.accepted.fetch_add(recipients, Relaxed);
-            let alert = answer
-                .map(|accepted| accepted.alert.0)
-                .map_err(|error| reason(&error));
-            ledger.answers.lock().push((*index, alert));
+            ledger.note_answer(*index, answer.map_err(|error| reason(&error)));
         }
-        ledger.unanswered_sends.fetch_sub(due.len(), Relaxed);
     }
 }
 
@@ -261,35 +284,7 @@ async fn note_saves(
         } = event
         {
             let members: Vec<Id> = people.iter().filter_map(|id| id.parse().ok()).collect();
-            let count = members.len() as u64;
-            (ledger.saves.lock().entry((organizer, alert.0)).or_default()).push((at_ms, members));
-            ledger.saved.fetch_add(count, Relaxed);
+            ledger.note_saved((organizer, alert.0), at_ms, members);
         }
-    }
-}
-
-impl Ledger {
-    fn report(&self, times: Times, reported: &mut u64) {
-        let answered = self.unanswered_sends.load(Relaxed) == 0;
-        let (accepted, saved) = (self.accepted.load(Relaxed), self.saved.load(Relaxed));
-        if answered && saved >= accepted {
-            times.announce(Milestone::Drained);
-        } else if std::mem::replace(reported, accepted + saved) != accepted + saved {
-            times.announce(Milestone::Progress);
-        }
-    }
-
-    fn answers(&self, workload: &Workload, clock: &Clock) -> Vec<Answer> {
-        let mut saves = self.saves.lock();
-        let answer = |(send, alert): (usize, Result<u64, String>)| {
-            let organizer = workload.sends[send].organizer;
-            let saved = (alert.as_ref().ok()).and_then(|alert| saves.remove(&(organizer, *alert)));
-            let mut saved = saved.unwrap_or_default();
-            for (at_ms, _) in &mut saved {
-                *at_ms = clock.since_start_ms(*at_ms);
-            }
-            Answer { send, alert, saved }
-        };
-        self.answers.lock().drain(..).map(answer).collect()
     }
 }

@@ -56,6 +56,9 @@ pub struct Answer {
 /// When the agent called which members' notifications saved.
 pub type Saves = Vec<(u64, Vec<Id>)>;
 
+/// The Unix times at which a cursor moved, each with the round that it reached.
+pub type Steps = Vec<(u64, u64)>;
+
 /// What the phones showed, and what the replicas held at the end.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Received {
@@ -64,6 +67,8 @@ pub struct Received {
     pub members: Vec<Member>,
     /// For light readers: when whole reads would have shown each alert, by member and alert id.
     pub with_whole_reads: Vec<((Id, u64), u64)>,
+    /// Of each live phone.
+    pub cursors: Vec<(Id, Bucket, Steps)>,
     /// All live phones' wire bytes in each second.
     pub wire_bytes: Vec<u64>,
     /// The part of all those that relays sent.

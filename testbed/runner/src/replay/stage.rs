@@ -11,7 +11,7 @@ use lantern_protocol::{Directories, Directory, DirectoryStore, Identity, files};
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
-use super::cues::unix_ms;
+use super::cues::{page_ms, unix_ms};
 use super::options::Shared;
 use crate::members::Population;
 use lantern_cluster::folder;
@@ -65,6 +65,7 @@ impl Stage {
     /// Draws up a federation with a relay on each of `hosts`. Each founds its logs there.
     pub fn prepare(workload: &Workload, root: &Path, setup: &Setup, hosts: &[Host]) -> Result<()> {
         ensure!(!root.exists(), "{} exists already", root.display());
+        ensure!(setup.shared.past == 0, "--past works only on one machine");
         let plan = setup.plan(workload)?;
         let (named, relays) = (hosts.len(), plan.relays);
         ensure!(
@@ -122,6 +123,11 @@ impl Stage {
                 .map(Identity::from_seed)
                 .collect(),
         })
+    }
+
+    /// Those of each bucket that are made ahead of the clock.
+    pub(super) fn past_pages(&self) -> u64 {
+        u64::from(self.shared.past) * 1000 / page_ms(&self.directory().settings)
     }
 
     pub(super) fn directory(&self) -> &Directory {

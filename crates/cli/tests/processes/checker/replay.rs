@@ -223,6 +223,45 @@ fn suffer_every_kind_of_fault(pace: &str) {
 }
 
 #[test]
+fn nothing_is_lost_with_the_power_a_disk_or_an_agent_while_phones_read_the_past() {
+    let folder = crate::support::folder();
+    let root = folder.path();
+    let recipe = "--members 600 --organizers 2 --over 8 --away-percent 50";
+    succeed(root, &format!("workload trickle {recipe} --out ."));
+    let faults = [
+        json!({"at_ms": 1000, "fault": "power-loss", "relays": [0]}),
+        json!({"at_ms": 1000, "fault": "kill", "organizers": [0]}),
+        json!({"at_ms": 1500, "fault": "wipe", "relays": [1]}),
+        json!({"at_ms": 3000, "fault": "restart", "relays": [0, 1], "organizers": [0]}),
+    ];
+    // Silence needs a network of its own, which not every machine allows.
+    let has_network = Command::new(env!("CARGO_BIN_EXE_lantern-testbed"))
+        .args(["lossy", "--", "true"])
+        .output()
+        .is_ok_and(|it| it.status.success());
+    write_lines(
+        &root.join("faults.jsonl"),
+        &faults[usize::from(!has_network)..],
+    );
+    succeed(
+        root,
+        &format!("replay . --out result --cold --phones 30 --past 200 {LIGHT_PACE} {SMALL}"),
+    );
+    let summary = summary(&root.join("result"));
+    assert_eq!(
+        (&summary["saved"], &summary["past_pages"]),
+        (&json!(180), &json!(200))
+    );
+    assert_eq!(summary["saved_to_shown"]["count"], 180);
+    for kind in ["backlog", "relay_whole", "agent_sends"] {
+        assert!(
+            summary["recovery"][kind]["max_ms"].is_u64(),
+            "{kind}: {summary}"
+        );
+    }
+}
+
+#[test]
 fn light_readers_get_everything_for_fewer_bytes_than_the_pages_hold() {
     let folder = crate::support::folder();
     let root = folder.path();

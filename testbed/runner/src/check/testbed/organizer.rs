@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use ureq::http::{Method, Request, StatusCode, header};
+use ureq::http::{Method, StatusCode};
 
 use super::Revoked;
 use super::Testbed;
@@ -34,7 +34,7 @@ pub const POLL: Duration = Duration::from_millis(200);
 
 /// One agent's interface. Its address changes whenever it restarts.
 pub struct AgentClient {
-    endpoint: PathBuf,
+    folder: PathBuf,
     http: ureq::Agent,
     organizer: usize,
     revoked: Revoked,
@@ -63,9 +63,8 @@ impl Testbed {
 
 impl AgentClient {
     pub fn new(testbed: &Testbed, organizer: usize) -> Self {
-        let endpoint = testbed.disk(Node::Agent(organizer)).join("endpoint.json");
         Self {
-            endpoint,
+            folder: testbed.disk(Node::Agent(organizer)),
             // In a shared pool her connections would push out those to relays, whose counters
             // would then be fetched later after an alert.
             http: crate::http::plain_client(),
@@ -75,17 +74,7 @@ impl AgentClient {
     }
 
     fn call(&self, method: Method, path: &str, body: &Value) -> Result<(StatusCode, Value)> {
-        let endpoint: Value = serde_json::from_slice(&std::fs::read(&self.endpoint)?)?;
-        let field = |name| endpoint[name].as_str().context("a bad endpoint file");
-        let url = format!("{}/v1/{path}", field("url")?.trim_end_matches('/'));
-        let request = Request::builder()
-            .method(method)
-            .uri(url)
-            .header(header::AUTHORIZATION, format!("Bearer {}", field("token")?))
-            .header(header::CONTENT_TYPE, "application/json");
-        let (head, answer) = self.http.run(request.body(body.to_string())?)?.into_parts();
-        let answer = answer.into_with_config().read_to_vec()?;
-        Ok((head.status, serde_json::from_slice(&answer)?))
+        crate::http::ask_agent(&self.http, &self.folder, (method, path), body)
     }
 
     pub fn status(&self) -> Result<Value> {

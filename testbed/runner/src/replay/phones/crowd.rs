@@ -63,8 +63,13 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
     let phones = seats.into_iter().map(|seat| {
         let (directories, pool) = (orders.directories.clone(), orders.pool.clone());
         let is_light = directories.latest().layout.is_some();
-        let mut phone =
-            SimulatedPhone::new(directories, seat.member, Some(PageNumber(0)), pool, began.1);
+        let mut phone = SimulatedPhone::new(
+            directories,
+            seat.member,
+            Some(PageNumber(seat.handset.first_page)),
+            pool,
+            began.1,
+        );
         if is_light && !seat.handset.subscribes {
             (phone.agree(Choice::WholeReads)).unwrap_or_else(|error| seat.handset.alarm(error));
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 use crate::replay::cues::unix_ms;
-use crate::replay::record::Alert;
+use crate::replay::record::{Alert, Steps};
 
 pub struct Handset {
     pub bucket: Bucket,
@@ -22,6 +22,9 @@ pub struct Handset {
     online: AtomicBool,
     /// The round of the last page that the cursor passed, or 0 before the first.
     pub round: AtomicU64,
+    pub steps: Mutex<Steps>,
+    /// Where its cursor starts.
+    pub first_page: u64,
     /// Whether it has caught up at least once.
     pub connected: AtomicBool,
     /// Whether this run's last word was that it is current, and not cut off.
@@ -32,7 +35,7 @@ pub struct Handset {
 }
 
 impl Handset {
-    pub fn new(bucket: Bucket, reads: Reads, subscribes: bool) -> Self {
+    pub fn new(bucket: Bucket, reads: Reads, subscribes: bool, first_page: u64) -> Self {
         Self {
             bucket,
             reads,
@@ -40,6 +43,8 @@ impl Handset {
             control: Control::default(),
             online: true.into(),
             round: AtomicU64::default(),
+            steps: Mutex::default(),
+            first_page,
             connected: AtomicBool::default(),
             current: AtomicBool::default(),
             shown: Mutex::default(),
@@ -59,7 +64,7 @@ impl Handset {
     pub fn note(&self, event: &Event) {
         match event {
             Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
-            Event::Page(page) => self.round.store(page.header().round.0, Relaxed),
+            Event::Page(page) => self.pass(page.header().round.0),
             Event::Current => {
                 self.connected.store(true, Relaxed);
                 self.current.store(true, Relaxed);
@@ -68,6 +73,13 @@ impl Handset {
             Event::Fork(fork) => self.alarm(format_args!("{fork:?}")),
             _ => {}
         }
+    }
+
+    fn pass(&self, round: u64) {
+        let (mut steps, now_ms) = (self.steps.lock(), unix_ms());
+        steps.pop_if(|(at_ms, _)| *at_ms == now_ms);
+        steps.push((now_ms, round));
+        self.round.store(round, Relaxed);
     }
 
     pub fn alarm(&self, what: impl std::fmt::Display) {

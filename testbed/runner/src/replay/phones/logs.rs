@@ -34,8 +34,9 @@ fn pull_relay(directory: &Directory, relay: &RelayEntry, watchers: &[Watcher]) -
         let shard = directory.settings.shard_of(bucket);
         shard.is_some_and(|shard| directory.replicas(shard).contains(&relay.id))
     };
-    let held = (watchers.iter()).filter(|it| holds(it.handset.bucket) && it.pages_passed() > 0);
-    let mut wanted: Vec<_> = held.map(|it| (it, 0..it.pages_passed())).collect();
+    let held =
+        (watchers.iter()).filter(|it| holds(it.handset.bucket) && !it.pages_passed().is_empty());
+    let mut wanted: Vec<_> = held.map(|it| (it, it.pages_passed())).collect();
     let mut client = Client::new(relay, REQUEST_TIMEOUT);
     let mut rows = Vec::new();
     let mut progressed = Instant::now();

@@ -8,7 +8,7 @@ mod logs;
 mod settle;
 mod watcher;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, Scope};
@@ -64,6 +64,8 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let mut swept = phones.sweep(&clock)?;
     let alarms = |phone: &Handset| phone.alarms.lock().clone();
     received.alarms.extend(phones.handsets().flat_map(alarms));
+    let steps = |(id, phone): (&Id, &Handset)| (*id, phone.bucket, phone.steps.lock().clone());
+    received.cursors = phones.live.iter().map(steps).collect();
     let mut alerts = HashMap::new();
     for (id, _, shown) in swept.extract_if(.., |(id, ..)| phones.sample.is_live(*id)) {
         let times = shown.iter().map(|(at_ms, alert)| ((id, alert.id), *at_ms));
@@ -117,7 +119,20 @@ impl<'a> Phones<'a> {
         let mine =
             (phones.sample.live.par_iter().enumerate()).filter(|(place, _)| part.has(*place));
         let bucket = |id| settings.bucket_of(&stage.population.key(id).public());
-        let handset = |id| Handset::new(bucket(id), shared.reads_of(id), shared.subscribes(id));
+        let (past, events) = (stage.past_pages(), stage.workload.phone_events.iter());
+        let missed_past = events.filter(|it| past > 0 && it.state == PhoneState::Away);
+        let missed_past: HashSet<&Id> = missed_past.flat_map(|it| &it.members).collect();
+        let handset = |id| {
+            let first = if missed_past.contains(&id) { 0 } else { past };
+            let handset = Handset::new(
+                bucket(id),
+                shared.reads_of(id),
+                shared.subscribes(id),
+                first,
+            );
+            handset.set_online(first == past);
+            handset
+        };
         phones.live = (mine.map(|(_, &id)| (id, handset(id)))).collect();
         // A bucket cannot be chosen, so draw keys until each has one.
         let mut taken: Vec<bool> = (0..settings.buckets).map(|b| !part.has(b.into())).collect();
@@ -125,7 +140,7 @@ impl<'a> Phones<'a> {
             let key = MemberKey::generate(&mut rand::rng());
             let bucket = settings.bucket_of(&key.public());
             if !std::mem::replace(&mut taken[usize::from(bucket.0)], true) {
-                let handset = Handset::new(bucket, Reads::Stream, shared.subscribes(0));
+                let handset = Handset::new(bucket, Reads::Stream, shared.subscribes(0), past);
                 (phones.watchers).push(Watcher::new(&stage.directories, handset, scratch)?);
                 phones.watchers_keys.push(key);
             }
@@ -188,7 +203,7 @@ impl<'a> Phones<'a> {
                 .name("phones".into())
                 .spawn_scoped(scope, run)?;
         }
-        let reading = |phone: &Handset| phone.connected.load(Relaxed);
+        let reading = |phone: &Handset| phone.connected.load(Relaxed) || !phone.is_online();
         times.await_ready(CONNECT_TIMEOUT, || self.handsets().all(reading));
         let events = self.stage.workload.phone_events.iter();
         for event in events.filter(|event| event.state == PhoneState::Away) {

@@ -28,7 +28,9 @@ impl Phones<'_> {
         let light = self.stage.shared.light();
         let fetching = light.map(|light| light.tick * TIMEOUT_COLUMNS / u32::from(light.columns));
         let page_gap = Duration::from_millis(page_ms(&self.stage.directory().settings));
-        let timeout = TIMEOUT + page_gap + fetching.unwrap_or(self.stage.shared.sleep());
+        // A crowd that reads the past shows nothing, and all of it finishes at about one time.
+        let past = Duration::from_secs(self.stage.shared.past.into()) / 8;
+        let timeout = TIMEOUT + page_gap + past + fetching.unwrap_or(self.stage.shared.sleep());
         let (stop_unix_ms, expected) = (unix_ms(), self.expected());
         let (mut shown, mut progressed, mut logged) = (0, Instant::now(), Instant::now());
         let mut fewest = usize::MAX;

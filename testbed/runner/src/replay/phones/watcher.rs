@@ -7,6 +7,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
@@ -47,8 +48,9 @@ impl Watcher {
         })
     }
 
-    pub fn pages_passed(&self) -> u64 {
-        self.pages.lock().arrivals.len() as u64
+    pub fn pages_passed(&self) -> Range<u64> {
+        let first = self.handset.first_page;
+        first..first + self.pages.lock().arrivals.len() as u64
     }
 
     pub fn note(&self, event: &Event) -> Result<()> {

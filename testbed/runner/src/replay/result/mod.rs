@@ -4,6 +4,7 @@ mod costs;
 mod deliveries;
 mod files;
 mod logs;
+mod recovery;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use costs::{AgentTraffic, Cost, Uplink};
 use deliveries::{Deliveries, Outcome};
 use lantern_workload::{Absences, Id};
 use logs::Logs;
+use recovery::Recovery;
 use summary::Counts;
 pub use summary::Summary;
 use waits::{
@@ -118,6 +120,7 @@ impl<'a> Evidence<'a> {
             replicas: Some(settings.all_shards().flat_map(replicas).collect()),
             live_phones: Some(members.filter(|member| member.live).count()),
             alarms: (self.received.iter().flat_map(|part| part.alarms.clone())).collect(),
+            past_pages: self.stage.past_pages(),
             phone_sleep_ms: self.stage.shared.sleep().as_millis() as u64,
         }
     }
@@ -177,6 +180,13 @@ impl<'a> Evidence<'a> {
         };
         let rates = self.sent.iter().flat_map(|part| &part.bytes_per_s);
         Summary {
+            past_pages: facts.past_pages,
+            recovery: Recovery::of(
+                (self.stage, facts.replicas.as_deref().unwrap_or_default()),
+                (self.start_unix_ms, &self.received, self.relays),
+                deliveries,
+                absences,
+            ),
             live_phones,
             swept_members: members.count() - live_phones,
             phone_wire_bytes_per_s: per_phone_s(|part| part.wire_bytes.iter().sum()),

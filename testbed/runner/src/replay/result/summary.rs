@@ -8,6 +8,7 @@ use lantern_workload::Id;
 use serde::Serialize;
 
 use super::costs::{AgentTraffic, Cost, Uplink};
+use super::recovery::Recovery;
 use super::waits::Waits;
 use crate::replay::options::{PaceFor, Reads};
 
@@ -16,6 +17,9 @@ const USUAL_MEMBERS: f64 = 6000.0 / 256.0;
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
+    /// Those of each bucket that were made ahead of the clock.
+    pub past_pages: u64,
+    pub recovery: Recovery,
     pub live_phones: usize,
     /// Members who were not live, and whose phone code ran on their bucket's pages afterwards.
     pub swept_members: usize,
@@ -206,6 +210,13 @@ impl fmt::Display for Summary {
         for (reads, waits) in by_reads.iter().filter(|_| by_reads.len() > 1) {
             writeln!(f, "  {reads}: {waits}")?;
         }
+        if let pages @ 1.. = self.past_pages {
+            writeln!(
+                f,
+                "made ahead of the clock: {pages} pages of cover in each bucket"
+            )?;
+        }
+        write!(f, "{}", self.recovery)?;
         writeln!(
             f,
             "{} live phones: {:.0} wire bytes/s each; pace {}; {} of {} rounds left no page",

@@ -58,6 +58,8 @@ fn stage() -> Stage {
             bystanders: 1,
             cold: false,
             restart_agents: false,
+            past: 0,
+            drops: false,
         },
         population: Population::new(1, 0),
         organizers: federation.organizers,
@@ -233,6 +235,7 @@ fn only_an_offline_phone_or_a_lost_majority_excuses_a_missing_notification() {
             at_ms: 950,
             fault: FaultKind::Kill,
             relays: vec![0, 1],
+            organizers: Vec::new(),
         });
     };
     let excuses: [&dyn Fn(&mut Run); 2] = [&offline, &no_majority];
@@ -263,6 +266,40 @@ fn what_is_late_or_pending_breaks_a_promise() {
     assert!(late.counts.late == 1 && late.broken[0].contains("in 10 s"));
     let pending = verdict(|run| run.sent.answers[0].saved[0].1.truncate(1)).0;
     assert!(pending.counts.pending == 1 && pending.broken[0].contains("saved or refused"));
+}
+
+#[test]
+fn a_phone_is_current_once_it_has_a_page_from_after_the_outage() {
+    let current_ms = |steps: &[(u64, u64)]| {
+        let (summary, _) = verdict(|run| {
+            let fault = |(at_ms, fault)| Fault {
+                at_ms,
+                fault,
+                relays: vec![0, 1],
+                organizers: Vec::new(),
+            };
+            let faults = [(2_000, FaultKind::Kill), (20_000, FaultKind::Restart)];
+            run.stage.workload.faults = faults.map(fault).into();
+            let start_ms = record(Seen::Organizers(Sent::default())).start_unix_ms;
+            let round = |made_ms| {
+                run.stage
+                    .directory()
+                    .settings
+                    .round_at(start_ms + made_ms)
+                    .0
+            };
+            let steps = steps
+                .iter()
+                .map(|(at_ms, made_ms)| (start_ms + at_ms, round(made_ms)));
+            run.received.cursors = vec![(1, Bucket(0), steps.collect())];
+        });
+        summary.recovery.phone_current.max_ms
+    };
+    assert_eq!(current_ms(&[(21_000, 1_000)]), None);
+    assert_eq!(
+        current_ms(&[(21_000, 1_000), (27_000, 26_000)]),
+        Some(7_000)
+    );
 }
 
 #[test]
