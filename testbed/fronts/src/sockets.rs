@@ -1,7 +1,7 @@
 //! Real servers on this machine, and a client for them.
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
 
 use lantern_link::{Credentials, tls};
@@ -11,7 +11,7 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{Reply, Request, UPGRADE};
 use lantern_subscription::wire::{self, Frame, HEAD_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -41,8 +41,18 @@ pub fn serve(
 }
 
 pub async fn dial(archive: &Archive, relay: usize) -> io::Result<TlsStream<TcpStream>> {
-    let entry = &archive.local.directory.relays[relay];
-    let socket = TcpStream::connect(&entry.public_address).await?;
+    dial_from(Ipv4Addr::LOCALHOST, archive, relay).await
+}
+
+async fn dial_from(
+    source: Ipv4Addr,
+    archive: &Archive,
+    relay: usize,
+) -> io::Result<TlsStream<TcpStream>> {
+    let (entry, socket) = (&archive.local.directory.relays[relay], TcpSocket::new_v4()?);
+    socket.bind((source, 0).into())?;
+    let address = entry.public_address.parse().map_err(io::Error::other)?;
+    let socket = socket.connect(address).await?;
     socket.set_nodelay(true)?;
     TlsConnector::from(tls::anonymous_client(entry.card.signing))
         .connect(tls::server_name(), socket)
@@ -68,7 +78,16 @@ pub async fn request(
 
 impl Connection {
     pub async fn open(archive: &Archive, front: usize, bucket: Bucket) -> io::Result<Self> {
-        let mut stream = dial(archive, front).await?;
+        Self::open_from(Ipv4Addr::LOCALHOST, archive, front, bucket).await
+    }
+
+    pub async fn open_from(
+        source: Ipv4Addr,
+        archive: &Archive,
+        front: usize,
+        bucket: Bucket,
+    ) -> io::Result<Self> {
+        let mut stream = dial_from(source, archive, front).await?;
         match request(
             &mut stream,
             &format!("/v1/buckets/{bucket}/subscription"),

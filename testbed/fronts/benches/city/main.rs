@@ -2,42 +2,53 @@
 //!
 //! Every relay is the front of as many subscriptions, and every answer is checked. Relay 0 is measured.
 //! The others' phones have 16 subscriptions to a connection, which spares this machine and changes nothing
-//! for relay 0. Pages come from memory, and the network has no delay.
+//! for relay 0. Its own make one handshake for each subscription, even where those share a connection.
+//! Pages come from memory. For delay and loss, run it under `lantern-testbed lossy --`.
 
 mod crowd;
+mod phone;
 mod relay;
 
 use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Parser;
 use lantern_fronts::{Archive, REPLICAS};
 use lantern_protocol::Bucket;
 use serde_json::Value;
 
-const BUCKETS: u16 = 32;
-const CHANNELS: u16 = 543;
 const PAGE_GAP: Duration = Duration::from_secs(4);
+const MINUTE_PAGES: u64 = 15;
 const NIGHT_PAGES: u64 = 7200;
 
-#[derive(Parser)]
+#[derive(Clone, Parser)]
 struct Options {
     /// At each front.
     #[arg(long, default_value_t = 45_000)]
     subscriptions: usize,
-    /// At relay 0. They share one address, so they need four thirds as many open files, and 2,500 more.
+    /// Connections at relay 0, which needs 2,500 more open files than that.
     #[arg(long, default_value_t = 41_667)]
     phones: usize,
     #[arg(long, default_value_t = 1000)]
     uplink_mbit: u64,
+    #[arg(long, default_value_t = 32)]
+    buckets: u16,
+    #[arg(long, default_value_t = 543)]
+    channels: u16,
     /// For the steady load.
     #[arg(long, default_value_t = 8)]
     pages: u32,
-    /// Leaves out the backlogs.
-    #[arg(long)]
-    steady: bool,
+    /// What is played after the steady load.
+    #[arg(long, value_delimiter = ',', num_args = 0.., default_value = "minute,restart,hour,night")]
+    scenes: Vec<Scene>,
+    /// A scene that takes longer fails the run.
+    #[arg(long, default_value_t = 600, value_name = "SECONDS")]
+    patience: u64,
+    /// What is missed in `hour`.
+    #[arg(long, default_value_t = 900)]
+    hour_pages: u64,
     #[arg(long, hide = true)]
     relay: Option<usize>,
     #[arg(long, hide = true)]
@@ -46,10 +57,24 @@ struct Options {
     bench: bool,
 }
 
+/// The pages that phones missed are made beforehand.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Scene {
+    /// A third of the phones return from a minute away.
+    Minute,
+    /// All subscribe afresh at once and lack a page, as when the relays have restarted.
+    Restart,
+    /// A third return from an hour away.
+    Hour,
+    /// A few read a night on 10 Mbit/s.
+    Night,
+}
+
 /// It answers each line with one.
 struct Process(Child, Lines<BufReader<ChildStdout>>);
 
 struct City {
+    patience: Duration,
     crowds: Vec<Process>,
     relays: Vec<Process>,
 }
@@ -64,36 +89,74 @@ fn main() -> Result<()> {
     let start =
         |role| Result::<Vec<_>>::from_iter((0..REPLICAS).map(|index| Process::start(role, index)));
     let mut city = City {
+        patience: Duration::from_secs(options.patience),
         relays: start("--relay")?,
         crowds: start("--crowd")?,
     };
     let addresses = Value::from(ask(&mut city.relays, "address")?).to_string();
     ask(&mut city.relays, &addresses)?;
     ask(&mut city.crowds, &addresses)?;
-    println!("all subscribe: {}", ask(&mut city.crowds, "join")?[0]);
-    city.publish(2)?;
-    city.report("warming up")?;
+    city.come_back("all subscribe", &options, 1, 0)?;
     city.publish(options.pages)?;
     city.report("steady")?;
-    if options.steady {
-        return Ok(());
+    for scene in &options.scenes {
+        match scene {
+            Scene::Minute => city.come_back(
+                "a third return from a minute away",
+                &options,
+                3,
+                MINUTE_PAGES,
+            )?,
+            Scene::Restart => city.come_back("all subscribe afresh", &options, 1, 1)?,
+            Scene::Hour => city.come_back(
+                "a third return from long away",
+                &options,
+                3,
+                options.hour_pages,
+            )?,
+            Scene::Night => {
+                city.during("one phone reads a night on 10 Mbit/s", "night 1", 1)?;
+                city.during(
+                    "20 at each front do, starting over 2 s",
+                    "night 20",
+                    REPLICAS,
+                )?;
+            }
+        }
     }
-    ask(&mut city.crowds, "leave")?;
-    city.publish(15)?;
-    city.report("a third are away")?;
-    city.during("a third return from a minute away", "return", REPLICAS)?;
-    city.during("one phone reads a night on 10 Mbit/s", "night 1", 1)?;
-    city.during(
-        "20 at each front do, starting over 2 s",
-        "night 20",
-        REPLICAS,
-    )
+    Ok(())
 }
 
-/// Bucket 0 has a night of pages.
-fn archive(addresses: &str) -> Result<Archive> {
-    let archive = Archive::new(&serde_json::from_str(addresses)?, BUCKETS, CHANNELS);
-    (0..NIGHT_PAGES).for_each(|_| _ = archive.grow_bucket(Bucket(0)));
+impl Options {
+    /// Those that are there at the start.
+    fn past_pages(&self, bucket: Bucket) -> u64 {
+        let needed = |scene: &Scene| match scene {
+            Scene::Night if bucket == Bucket(0) => NIGHT_PAGES,
+            Scene::Hour => self.hour_pages,
+            _ => MINUTE_PAGES,
+        };
+        self.scenes.iter().map(needed).max().unwrap_or(0)
+    }
+
+    /// What the bytes of a backlog need, in seconds of the whole uplink less what new pages take. A relay
+    /// sends a sum for each of its own subscriptions, and three times as many answers as a partner.
+    fn floor_s(&self, one_in: usize, pages: u64) -> f64 {
+        let in_packets = |bytes: f64| 8.0 * bytes * 1500.0 / 1448.0;
+        let page_bits = self.subscriptions as f64 * in_packets(447.0 + 3.0 * 430.0);
+        let spare = self.uplink_mbit as f64 * 1e6 - page_bits / PAGE_GAP.as_secs_f64();
+        pages as f64 * page_bits / one_in as f64 / spare
+    }
+}
+
+fn archive(addresses: &str, options: &Options) -> Result<Archive> {
+    let archive = Archive::new(
+        &serde_json::from_str(addresses)?,
+        options.buckets,
+        options.channels,
+    );
+    for bucket in (0..options.buckets).map(Bucket) {
+        (0..options.past_pages(bucket)).for_each(|_| _ = archive.grow_bucket(bucket));
+    }
     Ok(archive)
 }
 
@@ -120,10 +183,35 @@ impl City {
         Ok(())
     }
 
+    /// One phone in so many hangs up, and returns lacking these pages.
+    fn come_back(
+        &mut self,
+        title: &str,
+        options: &Options,
+        one_in: usize,
+        pages: u64,
+    ) -> Result<()> {
+        ask(&mut self.crowds, &format!("leave {one_in} {pages}"))?;
+        ask(&mut self.relays, "report")?;
+        self.during(title, "return", REPLICAS)?;
+        println!(
+            "  {pages} pages' bytes need {:.1} s",
+            options.floor_s(one_in, pages)
+        );
+        Ok(())
+    }
+
     /// Pages go on while so many of the crowds do as they are told.
     fn during(&mut self, title: &str, order: &str, crowds: usize) -> Result<()> {
         ask(&mut self.crowds[..crowds], order)?;
+        let began = Instant::now();
+        std::thread::sleep(PAGE_GAP / 4);
+        self.publish(1)?;
         while ask(&mut self.crowds, "busy")?.contains(&true.into()) {
+            if began.elapsed() > self.patience {
+                self.report(title)?;
+                bail!("the phones have not caught up");
+            }
             self.publish(1)?;
         }
         self.report(title)

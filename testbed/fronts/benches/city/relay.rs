@@ -11,7 +11,7 @@ use lantern_protocol::Bucket;
 use lantern_serve::{Limits, Server, Source};
 use serde_json::{Value, json};
 
-use crate::{BUCKETS, Options};
+use crate::Options;
 
 struct Usage {
     at: Instant,
@@ -23,7 +23,10 @@ struct Usage {
 pub fn run(index: usize, options: &Options) -> Result<()> {
     let (listener, mut lines) = (TcpListener::bind("127.0.0.1:0")?, std::io::stdin().lines());
     println!("{}", json!(listener.local_addr()?));
-    let archive = Arc::new(crate::archive(&lines.nth(1).context("no addresses")??)?);
+    let archive = Arc::new(crate::archive(
+        &lines.nth(1).context("no addresses")??,
+        options,
+    )?);
     let limits = Limits {
         uplink_bits_per_s: Some(options.uplink_mbit * 1_000_000),
         ..Limits::default()
@@ -33,7 +36,7 @@ pub fn run(index: usize, options: &Options) -> Result<()> {
     println!("null");
     for line in lines {
         if line? == "page" {
-            for bucket in (0..BUCKETS).map(Bucket) {
+            for bucket in (0..options.buckets).map(Bucket) {
                 let number = archive.grow_bucket(bucket);
                 server.publish(bucket, number, archive.read(bucket, number)?);
             }
