@@ -12,6 +12,6 @@ pub mod limits;
 mod partner;
 mod replica;
 
-pub use front::{Counts, Front, Output, PhoneId};
+pub use front::{Cost, Counts, Front, Output, PhoneId};
 pub use partner::{Done, Job, Lane, Partner, Prepared};
 pub use replica::{Now, Replica, fellow_replicas};

@@ -1,7 +1,7 @@
 //! What strangers, and other replicas, can make a relay hold and do. docs/http.md states these.
 
 use lantern_protocol::egress;
-use lantern_subscription::frames::Trouble;
+use lantern_subscription::frames::{MAX_FETCH_PAGES, Trouble};
 use lantern_subscription::{Sealed, answer_bytes};
 
 use crate::Replica;
@@ -13,7 +13,7 @@ pub const SUBSCRIPTIONS: usize = 80_000;
 pub const RECENT_PAGES: u64 = 40;
 /// The part of the uplink that subscriptions may take. The rest is for the mesh and handshakes.
 pub const UPLINK_PART: f64 = 0.9;
-/// What a sealed share takes of a front's time for requests: about what opening it takes of a processor.
+/// About what opening a sealed share takes of a processor.
 pub(crate) const OPEN_US: u64 = 40;
 /// For a published page that a following starts with, however fast the uplink is.
 const LEAST_PAGE_US: u64 = 20;
@@ -49,6 +49,14 @@ pub(crate) fn subscriptions(most: usize, replica: &impl Replica) -> usize {
     carried.map_or(most, |carried| {
         most.min((UPLINK_PART * carried as f64) as usize)
     })
+}
+
+/// The answers that a front has under way for fetches of one kind: what the uplink carries in half a
+/// second if every front asks for as many, and 14 MB at most. More would wait until they were given up.
+pub(crate) fn fetch_window(replica: &impl Replica) -> u64 {
+    const MOST: u64 = 32_768;
+    let carried = 500_000_000_u64.checked_div(most_shares(replica) as u64 * answer_ns(replica));
+    carried.unwrap_or(MOST).clamp(2 * MAX_FETCH_PAGES, MOST)
 }
 
 /// What one share's answer for a published page takes of a front's time for requests. It goes among the

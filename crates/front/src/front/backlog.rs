@@ -11,8 +11,6 @@ use lantern_protocol::Bucket;
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 use lantern_subscription::partner_frames::Ticket;
 
-/// Answers that are being worked out at one time: 14 MB.
-const WINDOW: u64 = 32_768;
 /// Fetches that take longer leave the window, so that those of a slow partner hold up no others.
 const LEASE_MS: u64 = 2000;
 
@@ -92,10 +90,10 @@ impl Backlog {
             .retain(|_, next| *next > self.turn && !self.waiting.is_empty());
     }
 
-    /// Those that begin now, each group in order of page.
-    pub fn begin(&mut self, now_ms: u64) -> Vec<Ticket> {
+    /// Those that begin now, each group in order of page, while fewer than `window` answers are under way.
+    pub fn begin(&mut self, now_ms: u64, window: u64) -> Vec<Ticket> {
         let mut begun = Vec::new();
-        while self.answers < WINDOW
+        while self.answers < window
             && self.leaders < self.most_leaders
             && let Some(&(turn, leader)) = self.by_turn.first()
         {
@@ -109,7 +107,7 @@ impl Backlog {
             let near = self.by_page.range(from..(*bucket, pages.end, Ticket(0)));
             let riders = near
                 .map(|(.., ticket)| *ticket)
-                .take((WINDOW / MAX_FETCH_PAGES) as usize);
+                .take((window / MAX_FETCH_PAGES) as usize);
             let riders =
                 riders.filter(|it| *it != leader && self.waiting[it].pages.end > pages.start);
             let mut group = Vec::from_iter(riders.chain([leader]));
@@ -154,6 +152,8 @@ impl Backlog {
 mod tests {
     use super::*;
 
+    const WINDOW: u64 = 32_768;
+
     fn add(backlog: &mut Backlog, ticket: u32, network: u32, block: u64) {
         backlog.add(
             Ticket(ticket),
@@ -166,28 +166,36 @@ mod tests {
     fn a_network_with_many_scans_holds_up_no_other() {
         let mut backlog = Backlog::new(1);
         (0..100).for_each(|ticket| add(&mut backlog, ticket, 0, ticket.into()));
-        assert_eq!(backlog.begin(0), [Ticket(0)]);
+        assert_eq!(backlog.begin(0, WINDOW), [Ticket(0)]);
         add(&mut backlog, 500, 1, 500);
-        assert_eq!(backlog.begin(0), []);
+        assert_eq!(backlog.begin(0, WINDOW), []);
         backlog.remove(Ticket(0));
-        assert_eq!(backlog.begin(0), [Ticket(500)]);
+        assert_eq!(backlog.begin(0, WINDOW), [Ticket(500)]);
     }
 
     #[test]
     fn a_scan_takes_along_all_who_wait_for_its_pages() {
         let mut backlog = Backlog::new(1);
         (0..6).for_each(|ticket| add(&mut backlog, ticket, ticket, (ticket % 2).into()));
-        let mut begun = backlog.begin(0);
+        let mut begun = backlog.begin(0, WINDOW);
         begun.sort();
         assert_eq!(begun, [0, 2, 4].map(Ticket));
+    }
+
+    #[test]
+    fn a_thin_uplink_begins_only_what_it_can_soon_carry() {
+        let mut backlog = Backlog::new(8);
+        (0..6).for_each(|ticket| add(&mut backlog, ticket, ticket, 0));
+        assert_eq!(backlog.begin(0, 256).len(), 2);
+        assert_eq!(backlog.begin(0, 256), []);
     }
 
     #[test]
     fn a_scan_that_is_not_answered_gives_up_its_place() {
         let mut backlog = Backlog::new(1);
         (0..2).for_each(|ticket| add(&mut backlog, ticket, 0, ticket.into()));
-        backlog.begin(0);
+        backlog.begin(0, WINDOW);
         backlog.handle_time(LEASE_MS);
-        assert_eq!(backlog.begin(LEASE_MS), [Ticket(1)]);
+        assert_eq!(backlog.begin(LEASE_MS, WINDOW), [Ticket(1)]);
     }
 }

@@ -53,6 +53,14 @@ pub struct Counts {
     pub silences: u64,
 }
 
+/// What a request takes of two things that work side by side.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Of the processors that open sealed shares.
+    pub opening_us: u64,
+    pub uplink_us: u64,
+}
+
 pub struct Front {
     me: RelayId,
     most_subscriptions: usize,

@@ -132,8 +132,9 @@ impl Front {
     }
 
     pub(super) fn begin_fetches(&mut self, replica: &impl Replica) {
-        let now_ms = replica.now().ms;
-        for ticket in [self.recent.begin(now_ms), self.scans.begin(now_ms)].concat() {
+        let (now_ms, window) = (replica.now().ms, limits::fetch_window(replica));
+        let begun = [&mut self.recent, &mut self.scans].map(|it| it.begin(now_ms, window));
+        for ticket in begun.concat() {
             let Some(Reading {
                 phone,
                 adding,

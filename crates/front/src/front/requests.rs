@@ -10,7 +10,7 @@ use lantern_subscription::frames::{
 use lantern_subscription::partner_frames::{ShareId, ToPartner};
 use lantern_subscription::{Sealed, Terms, answer_bytes};
 
-use super::{Following, Front, Holder, Output, Phone, PhoneId, Subscription};
+use super::{Cost, Following, Front, Holder, Output, Phone, PhoneId, Subscription};
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US};
 use crate::replica::{Replica, holds};
 
@@ -55,10 +55,10 @@ impl Front {
         }
     }
 
-    /// Pass requests on no faster than these times add up, from one network after another.
-    pub fn request_us(&self, phone: PhoneId, request: &Request, replica: &impl Replica) -> u64 {
+    /// Pass requests on no faster than each of these times adds up, from one network after another.
+    pub fn cost(&self, phone: PhoneId, request: &Request, replica: &impl Replica) -> Cost {
         let Some(Phone { bucket, .. }) = self.phones.get(&phone) else {
-            return 0;
+            return Cost::default();
         };
         let (least_us, page_us) = (
             limits::least_request_us(replica),
@@ -69,10 +69,10 @@ impl Front {
                 .pages(*bucket)
                 .map_or(0, |held| held.end.saturating_sub(from))
         };
-        let more_us = match request {
-            Request::Subscribe { partners, .. } => OPEN_US * (1 + partners.len() as u64),
+        let (shares, more_us) = match request {
+            Request::Subscribe { partners, .. } => (1 + partners.len() as u64, 0),
             Request::Follow { from, newest, .. } => {
-                page_us * back(*from).min(MAX_NEWEST.min(*newest).into())
+                (0, page_us * back(*from).min(MAX_NEWEST.min(*newest).into()))
             }
             Request::Replace { sharing, .. } if let Ok(share) = self.share_of(phone, *sharing) => {
                 let Subscription {
@@ -83,11 +83,17 @@ impl Front {
                     Following::Yes(ticket) => back(self.readings[ticket].adding.next),
                     Following::Stopped(next) => back(*next),
                 };
-                OPEN_US + page_us * pages.min(FOLLOW_WITHIN) + least_us * fetches.len() as u64
+                (
+                    1,
+                    page_us * pages.min(FOLLOW_WITHIN) + least_us * fetches.len() as u64,
+                )
             }
-            _ => 0,
+            _ => (0, 0),
         };
-        least_us + more_us
+        Cost {
+            opening_us: shares * OPEN_US,
+            uplink_us: least_us + more_us,
+        }
     }
 
     pub fn handle_request(&mut self, phone: PhoneId, request: Request, replica: &impl Replica) {

@@ -175,8 +175,11 @@ impl Front {
             .iter()
             .any(|it| !self.heard.contains(it));
         let is_late = |it: &Reading| {
-            it.since_ms
-                .is_some_and(|since_ms| now_ms >= since_ms + SILENT_WITHIN_MS / 2)
+            let least_ms = match &it.fetch {
+                Some(fetch) if !fetch.has_begun => FETCH_LIMIT_MS,
+                _ => SILENT_WITHIN_MS / 2,
+            };
+            (it.since_ms).is_some_and(|since_ms| now_ms >= since_ms + least_ms)
         };
         let doubtful = self
             .readings

@@ -8,10 +8,7 @@ use lantern_protocol::{Bucket, RelayId};
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{KeyId, Share, Terms};
 
-use super::job::{Lane, Unopened};
-
-/// Where readings wait for one job.
-pub(super) type Spot = (Lane, Bucket, u64);
+use super::job::{Lane, Spot, Unopened};
 
 pub(super) struct Client {
     pub front: RelayId,

@@ -8,10 +8,14 @@ use lantern_subscription::frames::Trouble;
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{Sealed, SealingKey, Share, Table, Terms};
 
+/// Where readings wait for one job.
+pub(super) type Spot = (Lane, Bucket, u64);
+
 /// A front's link, under a number that the next link from that front does not have.
 pub(super) type LinkId = u64;
 
-/// A kind of work. The kinds may run at once. Each that answers runs one job at a time, so that pages stay in order.
+/// A kind of work. The kinds may run at once. So that pages stay in order, `New` and `Recent` must each
+/// run one job at a time. `Old` may run several, which are then of different buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// New pages, for those who follow.
@@ -36,7 +40,7 @@ pub struct Job(pub(super) Work);
 pub(super) enum Work {
     Open(LinkId, Vec<Unopened>),
     /// Readers are in order of their links.
-    Sum(Bucket, u64, Vec<(Reader, Arc<Share>)>),
+    Sum(Spot, Vec<(Reader, Arc<Share>)>),
 }
 
 pub(super) struct Unopened {
@@ -55,8 +59,7 @@ pub struct Done(pub(super) Outcome);
 pub(super) enum Outcome {
     Opened(LinkId, Vec<(Unopened, Option<Share>)>),
     Summed {
-        bucket: Bucket,
-        page: u64,
+        spot: Spot,
         sums: Option<Sums>,
         refused: Vec<(Reader, Trouble)>,
     },
@@ -101,11 +104,10 @@ impl Job {
                 };
                 Outcome::Opened(link, unopened.into_iter().map(open).collect())
             }
-            Work::Sum(bucket, page, readers) => {
+            Work::Sum(spot @ (_, bucket, page), readers) => {
                 let (sums, refused) = sum(prepare(bucket, page).as_deref(), &readers);
                 Outcome::Summed {
-                    bucket,
-                    page,
+                    spot,
                     sums,
                     refused,
                 }

@@ -19,9 +19,9 @@ use rand::CryptoRng;
 
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
 use crate::replica::{Layouts, Replica, holds};
-use client::{Client, Held, Reading, Spot};
+use client::{Client, Held, Reading};
 pub use job::{Done, Job, Lane, Prepared};
-use job::{LinkId, Outcome, Reader, Sums, Unopened};
+use job::{LinkId, Outcome, Reader, Spot, Sums, Unopened};
 use keys::Keyring;
 
 const HERE_EVERY_MS: u64 = 500;
@@ -53,6 +53,8 @@ pub struct Partner {
     /// For each lane, what the front that it served last had used before that.
     turn: [u64; Lane::ALL.len()],
     scans_taken: u64,
+    /// The buckets that have a job of [`Lane::Old`] running.
+    scanning: BTreeSet<Bucket>,
     here_at_ms: u64,
     sweep_at_ms: u64,
     refusals: u64,
@@ -77,6 +79,7 @@ impl Partner {
             early: Vec::new(),
             turn: Default::default(),
             scans_taken: 0,
+            scanning: BTreeSet::new(),
             here_at_ms: 0,
             sweep_at_ms: 0,
             refusals: 0,
@@ -215,11 +218,13 @@ impl Partner {
                 }
             }
             Outcome::Summed {
-                bucket,
-                page,
+                spot: (lane, bucket, page),
                 sums,
                 refused,
             } => {
+                if lane == Lane::Old {
+                    self.scanning.remove(&bucket);
+                }
                 let first = replica.pages(bucket).map_or(0, |held| held.start);
                 for (reader, trouble) in refused {
                     self.stop(

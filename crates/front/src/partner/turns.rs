@@ -10,8 +10,8 @@ use lantern_subscription::Share;
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 
 use super::Partner;
-use super::client::{Client, Spot};
-use super::job::{Job, Lane, Reader, Work};
+use super::client::Client;
+use super::job::{Job, Lane, Reader, Spot, Work};
 
 const OPENS_IN_A_JOB: usize = 32;
 /// Use is counted in answers, and reading a page counts as so many.
@@ -43,7 +43,8 @@ impl Partner {
             };
             let readers = self.take_readers(spot);
             if !readers.is_empty() {
-                return Some(Job(Work::Sum(spot.1, spot.2, readers)));
+                self.scanning.extend((lane == Lane::Old).then_some(spot.1));
+                return Some(Job(Work::Sum(spot, readers)));
             }
         }
     }
@@ -51,7 +52,8 @@ impl Partner {
     fn next_fetch(&mut self, lane: Lane) -> Option<Spot> {
         let is_waited_at = |spot: &Spot| self.spots.contains_key(spot);
         let firsts = (self.clients.values_mut())
-            .filter_map(|it| Some((it.first_fetch(lane, is_waited_at)?, it)));
+            .filter_map(|it| Some((it.first_fetch(lane, is_waited_at)?, it)))
+            .filter(|((_, bucket, _), _)| lane != Lane::Old || !self.scanning.contains(bucket));
         let (spot @ (_, bucket, _), client) =
             firsts.min_by_key(|(_, it)| it.used[lane as usize])?;
         client.take_turn(lane, &mut self.turn, PAGE_USE);

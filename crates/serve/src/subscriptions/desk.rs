@@ -13,7 +13,7 @@ use lantern_subscription::wire::Frame;
 use parking_lot::{Condvar, Mutex};
 
 use super::SubscriptionCounts;
-use super::gate::Gate;
+use super::gate::Gates;
 use super::outbox::Outbox;
 use super::pacer::{Pacer, Rank};
 use crate::shared::Shared;
@@ -23,7 +23,7 @@ pub(super) struct Desk {
     pub identity: Identity,
     pub shared: Arc<Shared>,
     pub pacer: Pacer,
-    pub gate: Gate,
+    pub gates: Gates,
     /// When each partner last linked.
     pub linked_at_ms: Mutex<HashMap<RelayId, u64>>,
     front: Mutex<Side<Front>>,
@@ -51,7 +51,7 @@ impl Desk {
             identity: identity.clone(),
             shared,
             pacer: Pacer::default(),
-            gate: Gate::default(),
+            gates: Gates::default(),
             linked_at_ms: Mutex::default(),
             front: Side::new(Front::new(me, limit)).into(),
             partner: Side::new(Partner::new(me, identity.clone(), limit)).into(),

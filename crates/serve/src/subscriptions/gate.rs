@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lantern_feed::Network;
+use lantern_front::Cost;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -11,8 +12,28 @@ const QUEUES: usize = 4096;
 /// How far requests may run ahead of their time.
 const AT_ONCE: Duration = Duration::from_millis(500);
 
+/// Some requests wait for a processor while others use the uplink.
+#[derive(Default)]
+pub(super) struct Gates {
+    opening: Gate,
+    uplink: Gate,
+}
+
+impl Gates {
+    pub async fn pass(&self, network: Network, cost: Cost) {
+        for (gate, us) in [
+            (&self.opening, cost.opening_us),
+            (&self.uplink, cost.uplink_us),
+        ] {
+            if us > 0 {
+                gate.pass(network, Duration::from_micros(us)).await;
+            }
+        }
+    }
+}
+
 /// Its locks are fair, and only the first of each network's requests waits for the second.
-pub(super) struct Gate {
+struct Gate {
     networks: Vec<Mutex<()>>,
     paid_at: Mutex<Instant>,
 }
@@ -27,7 +48,7 @@ impl Default for Gate {
 }
 
 impl Gate {
-    pub async fn pass(&self, network: Network, cost: Duration) {
+    async fn pass(&self, network: Network, cost: Duration) {
         let _first_of_its_network = self.networks[network.0 as usize % QUEUES].lock().await;
         let mut paid_at = self.paid_at.lock().await;
         if *paid_at > Instant::now() + AT_ONCE {

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use hyper::header::{CONNECTION, HOST, UPGRADE};
@@ -19,6 +19,7 @@ use lantern_protocol::{RelayEntry, RelayId, Signature};
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
 use lantern_subscription::wire::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -107,6 +108,17 @@ pub(super) async fn accept(
     be_front(desk, partner, stream).await
 }
 
+/// A city's link carries over 20 Mbit/s. CUBIC takes every loss for congestion, and at 1% of it and a
+/// round trip of 60 ms sends a tenth of that. BBR goes by the rate that arrives.
+pub(super) fn bear_loss(socket: &TcpStream) {
+    static WARNING: Once = Once::new();
+    if let Err(error) = rustix::net::sockopt::set_tcp_congestion(socket, "bbr") {
+        WARNING.call_once(|| {
+            tracing::warn!(%error, "links to other replicas cannot use BBR, so lost packets will make subscribers late; run `modprobe tcp_bbr` as root, and restart the relay");
+        });
+    }
+}
+
 async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
     loop {
         let linked = async {
@@ -122,6 +134,7 @@ async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
 
 async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
     let socket = dial::tcp(&front.public_address, None, CONNECT_LIMIT).await?;
+    bear_loss(&socket);
     let connector = TlsConnector::from(tls::anonymous_client(front.card.signing));
     let stream = TokioIo::new(connector.connect(tls::server_name(), socket).await?);
     let signature = hex::encode(desk.identity.sign(PURPOSE, &front.card.signing.0).0);

@@ -92,10 +92,8 @@ async fn listen(
         // In a box, so that a phone that only listens takes less memory.
         Box::pin(async {
             let request = timeout(IDLE_LIMIT, read_frame(&mut stream, kind, most_bytes)).await??;
-            let cost = Duration::from_micros(
-                desk.front(|front, now| front.request_us(phone, &request, now)),
-            );
-            desk.gate.pass(network, cost).await;
+            let cost = desk.front(|front, now| front.cost(phone, &request, now));
+            desk.gates.pass(network, cost).await;
             desk.front(|front, now| front.handle_request(phone, request, now));
             io::Result::Ok(())
         })

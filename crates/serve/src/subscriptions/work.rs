@@ -32,6 +32,8 @@ pub(super) fn start(desk: &Arc<Desk>) -> io::Result<()> {
         (Lane::Opening, "unseal", 2),
         (Lane::Recent, "recent", 2),
         (Lane::Old, "scans", 4),
+        (Lane::Old, "scans", 4),
+        (Lane::Old, "scans", 4),
     ];
     for (lane, name, niceness) in threads {
         let (desk, tables) = (desk.clone(), tables.clone());
