@@ -7,6 +7,7 @@
 # The `city-` rows have rosters that overlap. `-- --pace-for light` plays them at the light pace.
 # The `country-` rows have 5,000,000 members, 2,000 organizers and 120 relays, at the light pace.
 # ORGANIZERS changes their number, and BUCKETS the 256 buckets of any row.
+# The `peak-` rows fail during a surge. Two make an hour of pages first, or PAST seconds: 150 GB, over SLICE.
 # SLICE=8 plays an eighth of the buckets and relays, with the same load in each bucket.
 # RELAYS sets the relays, of which a slice has at least 8.
 # Five dead of its 8 relays leave no majority, so those rows need the whole city, or fewer in DEAD.
@@ -31,6 +32,8 @@ country="$city --organizers ${ORGANIZERS:-2000}"
 lone_sender="--senders one --busy-members 0 --probes-by-first"
 # The first two replicas of the first shard.
 two_silent="--kill-relays 0,$((relays / 6)) --silent --faults-at 5 --restart-after 35"
+surge="citywide $city --probes-over 24"
+peak="--cold --pace-for light"
 # A name, the options of `workload`, and those of `replay`.
 rows=(
     "city-groups     | citywide $city --probes-over 16 --groups |"
@@ -46,6 +49,15 @@ rows=(
     "country-groups  | everyone $country --probes-over 16 | --pace-for light"
     "country-lists   | citywide $country --probes-over 16 | --cold --pace-for light"
     "country-quiet   | silence $country --probes-over 24 | --cold --pace-for light"
+    "peak            | $surge | $peak --lossy"
+    "peak-silent     | $surge --kill ${DEAD:-$(((relays + 9) / 10))} --silent --faults-at 3 --restart-after 35 | $peak --lossy"
+    "peak-minute     | $surge --after 52 --reconnect-percent 33 --offline-for 60 --faults-at 59 | $peak $full"
+    "peak-hour       | $surge --away-percent 33 --second-wave 30 | $peak $full --past ${PAST:-3600}"
+    "peak-restart    | $surge --kill $relays --silent --faults-at 3 --restart-after 10 | $peak --lossy"
+    "peak-waves      | $surge --kill $relays --faults-at 3 --restart-after 4 --waves 4 | $peak --lossy"
+    "peak-power      | $surge --kill-relays 0,$((relays / 6)) --power-loss --faults-at 4 --restart-after 15 | $peak --lossy"
+    "peak-wiped      | $surge --kill-relays 0 --wipe --faults-at 1 --restart-after 1 | $peak --lossy --past ${PAST:-3600} --patience 300"
+    "peak-agent      | $surge $lone_sender --kill-agent --faults-at 8 --restart-after 6 | $peak --lossy"
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"
     "two-groups      | $groups --two-groups-less 3 |"
