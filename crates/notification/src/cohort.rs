@@ -8,7 +8,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::pair::{Day, DayKey};
-use crate::proof::COHORT_MEMBERS;
+use crate::stream::proof::COHORT_MEMBERS;
 use crate::symmetric::{Secret, hash};
 
 /// A phone drops a key this many days after the day on which it came.

@@ -3,19 +3,15 @@
 use std::fmt;
 
 use ed25519_dalek::VerifyingKey;
-use lantern_protocol::{Hash, RecordFormat};
+use lantern_protocol::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::cohort::{HeldKey, HeldKeys};
-use crate::open::{self, Holder};
-use crate::opened::Opened;
+use crate::holder::{Holder, Keys};
 use crate::pair::Day;
-use crate::pending::{LOOKBACK_PAGES, MAX_PENDING, Pending};
-use crate::tags::Tags;
-use crate::unvouched::Bundle;
-use crate::verified::Key;
-use crate::want::Want;
-use crate::{Columns, Era, MemberKey, Pair, Starts, Verified, bundle};
+use crate::{
+    Columns, Content, Era, LOOKBACK_PAGES, MemberKey, Opened, Pair, Starts, Verified, Want,
+};
 
 mod ahead;
 pub(crate) mod stored;
@@ -32,49 +28,9 @@ pub struct Contact {
     #[serde(skip)]
     keys: Option<Keys>,
     #[serde(skip)]
-    opened: Opened,
-    #[serde(skip)]
     ahead: Option<Box<Ahead>>,
     #[serde(skip)]
     is_ahead: bool,
-}
-
-/// Derived once for an era, a day and a device.
-#[derive(Clone)]
-struct Keys {
-    era: Era,
-    day: Day,
-    /// Her own, and then her cohorts'.
-    holders: Box<[Holder]>,
-}
-
-impl Keys {
-    /// The columns that may be bundles with a record of hers, and repeat none that was vouched for.
-    fn tagged<'a>(
-        &self,
-        tags: &Tags,
-        start: impl Fn(usize) -> &'a [u8],
-        page: u64,
-        opened: &Opened,
-    ) -> Vec<usize> {
-        let mut tagged = tags.polynomials.matches(&self.holders[0].tag_key);
-        tagged.retain(|&index| !opened.has_bundle(start(index), page));
-        tagged
-    }
-
-    /// A polynomial does not say which slot is hers, so she tries each.
-    fn bundles(&self, page: &Columns, opened: &Opened) -> Vec<Bundle> {
-        let (own, number) = (&self.holders[0].key, page.number());
-        let tagged = self.tagged(&page.tags, |index| page.column(index), number, opened);
-        let open = |index| {
-            let slots = 0..page.layout.coefficients();
-            slots.filter_map(move |slot| bundle::open(own, page.column(index), slot))
-        };
-        let claimed = tagged.into_iter().flat_map(open);
-        claimed
-            .map(|it| Bundle::new(it, self.day, number))
-            .collect()
-    }
 }
 
 impl Contact {
@@ -82,7 +38,6 @@ impl Contact {
         Self {
             stored: Stored::new(pair),
             keys: None,
-            opened: Opened::default(),
             ahead: None,
             is_ahead: false,
         }
@@ -92,37 +47,24 @@ impl Contact {
         &self.stored.pair
     }
 
-    /// How many of her own records wait for their text or their voucher.
+    /// How many of her own records wait for their text.
     pub fn pending(&self) -> usize {
-        self.stored.long.0.len()
-            + self.stored.unvouched.len()
-            + self.stored.stream.waiting()
-            + self
-                .stored
-                .pending
-                .iter()
-                .filter(|it| !it.of_cohort)
-                .count()
+        self.stored.stream.waiting() + self.stored.old.waiting()
     }
 
-    /// Tells apart the records of her own that wait for their text.
+    /// Tells apart the records of her own, in older formats, that wait for their text.
     pub fn waiting_records(&self) -> impl Iterator<Item = Hash> {
-        let own = self.stored.pending.iter().filter(|it| !it.of_cohort);
-        let long = self.stored.long.0.iter().map(|it| &it.pseudonym);
-        let keys = own.map(|it| match &it.pseudonym {
-            Key::Sent(key) | Key::Encoded { blind: key, .. } => key,
-        });
-        keys.chain(long).map(|key| Hash::of(&[key]))
+        self.stored.old.waiting_records()
     }
 
-    /// It changes with every notification, where the contact's own stored form seldom does.
+    /// It changes with every notification in an older format, where the contact's own stored form seldom does.
     pub fn opened(&self) -> &Opened {
-        &self.opened
+        &self.stored.old.opened
     }
 
     /// Takes back what [`Contact::opened`] gave before a restart.
     pub fn restore_opened(&mut self, opened: Opened) {
-        self.opened = opened;
+        self.stored.old.opened = opened;
     }
 
     /// How many cohorts' keys she holds.
@@ -155,16 +97,8 @@ impl Contact {
     }
 
     fn forget_records_before(&mut self, today: Day) {
-        self.stored
-            .pending
-            .retain(|it| it.day.last_of_wait() >= today);
-        self.stored
-            .long
-            .0
-            .retain(|it| it.day.last_of_wait() >= today);
-        self.stored.unvouched.forget_before(today);
         self.stored.stream.forget_before(today);
-        self.opened.forget_before(self.stored.pair.ratchet.day);
+        (self.stored.old).forget_before(today, self.stored.pair.ratchet.day);
     }
 
     /// Returns the notifications that `page` completes.
@@ -191,61 +125,22 @@ impl Contact {
         ) else {
             return Vec::new();
         };
-        let (day, number) = (keys.day, page.number());
-        let matches = keys.holders.iter().flat_map(|holder| {
-            let matches = page.tags.matches(&holder.tag_key).into_iter();
-            matches.map(move |(index, slot)| (holder, page.column(index), slot))
-        });
-        if !page.is_short() {
-            let note =
-                |column: &[u8], slot| self.opened.note(page.layout, column, slot, day, number);
-            return self
-                .stored
-                .long
-                .scan(&keys.holders[0], device, day, window, note);
-        }
-        let mut found = Vec::new();
-        for (holder, column, slot) in matches {
-            if !self.opened.is_replay(page.layout, column, slot, number)
-                && let Some(vouched) = open::record(holder, device, page.layout, column, slot)
-            {
-                self.opened.note(page.layout, column, slot, day, number);
-                found.push((vouched, holder.position.is_some()));
-            }
-        }
-        let bundles = keys.bundles(page, &self.opened);
-        let mut verified = Vec::new();
+        let (mut verified, mut given) = (Vec::new(), Vec::new());
         if page.layout.is_stream() {
-            let others = window.clone().skip(1);
-            for it in (self.stored.stream).scan(&keys.holders, device, page, others, !self.is_ahead)
-            {
-                if let Some(key) =
-                    HeldKey::read(&it.message, it.record, it.day, number).filter(|_| !it.of_cohort)
-                {
-                    self.stored.cohorts.add(key);
-                    self.keys = None;
-                } else if let Some(content) =
-                    crate::Content::decode(&it.message, it.fields.as_deref())
-                {
+            let (others, is_in_order) = (window.clone().skip(1), !self.is_ahead);
+            for it in (self.stored.stream).scan(&keys.holders, device, page, others, is_in_order) {
+                if let Some(key) = HeldKey::read(&it.message, it.record, it.day, page.number()) {
+                    given.extend((!it.of_cohort).then_some(key));
+                } else if let Some(content) = Content::decode(&it.message, it.fields.as_deref()) {
                     verified.push(Verified::new(content, it.pseudonym, page.time_ms()));
                 }
             }
         }
-        self.advance(device, page, window.clone());
-        for (vouched, of_cohort) in found {
-            if let Some(key) = HeldKey::read(&vouched.data, vouched.index, day, number)
-                .filter(|_| !of_cohort && vouched.link.is_none())
-            {
-                self.stored.cohorts.add(key);
-                self.keys = None;
-            } else {
-                let mut pending = Pending::new(vouched, of_cohort, day, number);
-                pending.search(device, window.clone());
-                self.hold(pending);
-            }
+        verified.extend((self.stored.old).scan(keys, device, page, window, &mut given));
+        for key in given {
+            self.stored.cohorts.add(key);
+            self.keys = None;
         }
-        self.scan_bundles(bundles, device, page, window);
-        verified.extend(self.finish(page.time_ms()));
         verified
     }
 
@@ -257,81 +152,7 @@ impl Contact {
         page: &Columns,
         earlier: &(impl AsRef<[Columns]> + ?Sized),
     ) -> Vec<Verified> {
-        let window = window(page, earlier);
-        if !page.is_short() {
-            return self.stored.long.look_back(page, window);
-        }
-        self.advance(device, page, window);
-        self.finish(page.time_ms())
-    }
-
-    fn advance<'a>(
-        &mut self,
-        device: &VerifyingKey,
-        page: &Columns,
-        window: impl Iterator<Item = &'a Columns> + Clone,
-    ) {
-        for pending in &mut self.stored.pending {
-            if pending.advance(device, page) {
-                pending.search(device, window.clone());
-            }
-        }
-    }
-
-    /// Joins vouchers in `page` to bundles that wait, and its `new` bundles to vouchers in `window`.
-    fn scan_bundles<'a>(
-        &mut self,
-        new: Vec<Bundle>,
-        device: &VerifyingKey,
-        page: &Columns,
-        window: impl Iterator<Item = &'a Columns> + Clone,
-    ) {
-        let mut whole = self.stored.unvouched.take_vouched(device, page);
-        for bundle in new {
-            match window.clone().find_map(|page| bundle.vouched(device, page)) {
-                Some(vouched) => whole.push((bundle, vouched)),
-                None => self.stored.unvouched.hold(bundle),
-            }
-        }
-        for (bundle, vouched) in whole {
-            self.opened.note_bundle(&bundle);
-            self.stored.unvouched.drop_rivals(&bundle);
-            // `page` may hold a late copy of the voucher, from which the text would seem out of reach.
-            let mut pending = Pending::new(vouched, false, bundle.day, bundle.first_page);
-            pending.search(device, window.clone());
-            self.hold(pending);
-        }
-    }
-
-    /// Of two readings of one record, the one that has got further stays.
-    fn hold(&mut self, mut pending: Pending) {
-        match self
-            .stored
-            .pending
-            .iter_mut()
-            .find(|held| held.pseudonym == pending.pseudonym)
-        {
-            Some(held) => {
-                if pending.is_further_than(held) {
-                    std::mem::swap(held, &mut pending);
-                }
-                held.first_page = held.first_page.min(pending.first_page);
-            }
-            None => self.stored.pending.push(pending),
-        }
-    }
-
-    fn finish(&mut self, time_ms: u64) -> Vec<Verified> {
-        let finished = self.stored.pending.extract_if(.., |it| it.key().is_none());
-        let verified = finished.filter_map(|it| it.finish(time_ms)).collect();
-        while self.stored.pending.len() > MAX_PENDING {
-            let spare = self.stored.pending.iter().position(|it| it.of_cohort);
-            self.stored.pending.remove(spare.unwrap_or(0));
-        }
-        if self.stored.pending.is_empty() {
-            self.stored.pending = Vec::new();
-        }
-        verified
+        (self.stored.old).look_back(device, page, window(page, earlier))
     }
 
     /// Why each of a page's columns, by its index, may hold something for this member. A column that
@@ -350,61 +171,7 @@ impl Contact {
             device,
             (page.era, page.time_ms),
         );
-        let is_short = page.layout.format != RecordFormat::Long;
-        let is_new = |&(index, slot): &(usize, usize)| {
-            !(self.opened).may_be_replay(page.start(index), slot, page.number)
-        };
-        let mut wants = Vec::new();
-        for holder in keys.iter().flat_map(|keys| &keys.holders) {
-            let want = |(index, slot)| match holder.position {
-                None => Some((index, Want::Record { likely: slot == 0 })),
-                Some(_) => is_short.then_some((index, Want::Cohort { likely: slot == 0 })),
-            };
-            wants.extend(
-                page.tags
-                    .matches(&holder.tag_key)
-                    .into_iter()
-                    .filter(is_new)
-                    .filter_map(want),
-            );
-        }
-        if !is_short {
-            wants.extend(self.stored.long.wants(page));
-            return wants;
-        }
-        let tagged = |keys: &Keys| {
-            keys.tagged(
-                &page.tags,
-                |index| page.start(index),
-                page.number,
-                &self.opened,
-            )
-        };
-        let bundles = keys.into_iter().flat_map(tagged);
-        wants.extend(bundles.map(|index| (index, Want::Record { likely: false })));
-        wants.extend(self.stored.unvouched.wants(page));
-        let waiting = self
-            .stored
-            .pending
-            .iter()
-            .filter(|held| page.number >= held.first_page);
-        for (key, held) in waiting.filter_map(|held| Some((held.key()?, held))) {
-            let from_page = match held.first_page {
-                // The look-back was cut short by the log's start, so the record's page is not known.
-                0 => page.number.min(LOOKBACK_PAGES),
-                first_page => first_page.saturating_add(LOOKBACK_PAGES),
-            };
-            let want = match held.of_cohort {
-                true => Want::Cohort { likely: true },
-                false => Want::Linked { from_page },
-            };
-            let may_hold = |&(index, slot): &(usize, usize)| {
-                open::may_hold_part(key, page.layout, page.start(index), slot)
-            };
-            let marked = page.tags.matches(key).into_iter().filter(may_hold);
-            wants.extend(marked.map(|(index, _)| (index, want)));
-        }
-        wants
+        self.stored.old.wants(keys, page)
     }
 
     /// Nothing, if the device key is unsafe.
@@ -435,7 +202,7 @@ impl Contact {
     }
 }
 
-/// `page`, and then those of `earlier` in which a segment may lie whose link it gives.
+/// `page`, and then those of `earlier` that the look-back reaches.
 fn window<'a>(
     page: &'a Columns,
     earlier: &'a (impl AsRef<[Columns]> + ?Sized),

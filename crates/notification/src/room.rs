@@ -1,11 +1,12 @@
 //! How much fits in a column, and how many columns an alert takes.
 
-use crate::bundle;
-use crate::layout::{Layout, RECORD_BYTES, SALT_BYTES, SLOT_BYTES};
-use crate::pending::LOOKBACK_PAGES;
-use crate::segment::{Commitment, MAX_DATA_BYTES, Shape};
+use crate::columns::LOOKBACK_PAGES;
+use crate::layout::Layout;
+use crate::old::bundle;
+use crate::old::layout::{RECORD_BYTES, SALT_BYTES, SLOT_BYTES};
+use crate::old::segment::{Commitment, MAX_DATA_BYTES, Shape};
+use crate::old::unvouched::VOUCHER_PAGES;
 use crate::spacing::{LOADS_PER_REPEAT, Spacing};
-use crate::unvouched::VOUCHER_PAGES;
 
 /// The slots that a segment's marker and header take.
 const FINDABLE_SLOTS: usize = 2;

@@ -3,11 +3,12 @@
 use ed25519_dalek::SigningKey;
 use rand::CryptoRng;
 
-use crate::bundle;
-use crate::layout::{Layout, SALT_BYTES, SLOT_BYTES, record_range, slot_offset};
+use crate::layout::Layout;
+use crate::old::bundle;
+use crate::old::layout::{SALT_BYTES, SLOT_BYTES, record_range, slot_offset};
+use crate::old::proof::{Lead, Pad, Statement};
+use crate::old::segment::{Name, Response, Signed, Tail};
 use crate::pair::DayKey;
-use crate::proof::{Lead, Pad, Statement};
-use crate::segment::{Name, Response, Signed, Tail};
 use crate::symmetric::{Salt, Secret, hash, mask, xor};
 
 /// A segment before it is signed and masked.

@@ -3,7 +3,7 @@
 use lantern_protocol::Share;
 use lantern_protocol::feed::SPAN_PAGES;
 
-use crate::pending::LOOKBACK_PAGES;
+use crate::columns::LOOKBACK_PAGES;
 
 /// A text is repeated only after this many times its own columns.
 pub(crate) const LOADS_PER_REPEAT: usize = 6;

@@ -1,24 +1,18 @@
 //! Reading ahead of the pass in page order.
 //!
-//! A page out of order can use a bundle up, or move a record on to a segment in a page that has been
+//! A page out of order can use a record up, or move it on to a piece in a page that has been
 //! passed. So such pages work on a copy of all that waits, which is never stored. They can show a
 //! notification sooner, and cannot change what the pass in order finds.
 
 use std::mem::swap;
 
 use super::Contact;
-use crate::long;
-use crate::opened::Opened;
-use crate::pending::Pending;
-use crate::unvouched::Unvouched;
+use crate::{old, stream};
 
 #[derive(Clone)]
 pub(super) struct Ahead {
-    pending: Vec<Pending>,
-    unvouched: Unvouched,
-    long: long::Waiting,
-    opened: Opened,
-    stream: crate::stream::read::Reader,
+    stream: stream::read::Reader,
+    old: old::Reader,
 }
 
 impl Contact {
@@ -27,10 +21,7 @@ impl Contact {
     pub fn ahead<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
         let mut other = self.ahead.take().unwrap_or_else(|| {
             Box::new(Ahead {
-                pending: self.stored.pending.clone(),
-                unvouched: self.stored.unvouched.clone(),
-                long: self.stored.long.clone(),
-                opened: self.opened.clone(),
+                old: self.stored.old.clone(),
                 stream: self.stored.stream.clone(),
             })
         });
@@ -47,11 +38,8 @@ impl Contact {
     }
 
     fn swap(&mut self, other: &mut Ahead) {
-        swap(&mut self.stored.pending, &mut other.pending);
-        swap(&mut self.stored.unvouched, &mut other.unvouched);
-        swap(&mut self.stored.long, &mut other.long);
         swap(&mut self.stored.stream, &mut other.stream);
+        swap(&mut self.stored.old, &mut other.old);
         self.is_ahead ^= true;
-        swap(&mut self.opened, &mut other.opened);
     }
 }

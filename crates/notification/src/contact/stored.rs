@@ -9,11 +9,10 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::cohort::HeldKeys;
-use crate::long;
+use crate::old;
+use crate::old::pending::MAX_PENDING;
 use crate::pair::Pair;
-use crate::pending::{MAX_PENDING, Pending};
 use crate::stream::read::Reader;
-use crate::unvouched::Unvouched;
 
 const WITH_COHORTS: usize = MAX_PENDING + 1;
 const WITH_BUNDLES: usize = MAX_PENDING + 2;
@@ -23,9 +22,8 @@ const WITH_STREAM: usize = MAX_PENDING + 3;
 pub(crate) struct Stored {
     pub pair: Pair,
     pub cohorts: HeldKeys,
-    pub pending: Vec<Pending>,
-    pub unvouched: Unvouched,
-    pub long: long::Waiting,
+    /// Its records that were opened are stored apart.
+    pub old: old::Reader,
     pub stream: Reader,
 }
 
@@ -34,9 +32,7 @@ impl Stored {
         Self {
             pair,
             cohorts: HeldKeys::default(),
-            pending: Vec::new(),
-            unvouched: Unvouched::default(),
-            long: long::Waiting::default(),
+            old: old::Reader::default(),
             stream: Reader::default(),
         }
     }
@@ -47,10 +43,10 @@ impl Serialize for Stored {
         (
             &self.pair,
             WITH_STREAM,
-            &self.long.0,
-            &self.pending,
+            &self.old.long.0,
+            &self.old.pending,
             &self.cohorts,
-            &self.unvouched,
+            &self.old.unvouched,
             &self.stream,
         )
             .serialize(serializer)
@@ -77,15 +73,15 @@ impl<'de> Visitor<'de> for Fields {
         match next(&mut fields)? {
             count @ ..=MAX_PENDING => {
                 for _ in 0..count {
-                    contact.long.0.push(next(&mut fields)?);
+                    contact.old.long.0.push(next(&mut fields)?);
                 }
             }
             form @ (WITH_COHORTS | WITH_BUNDLES | WITH_STREAM) => {
-                contact.long.0 = next(&mut fields)?;
-                contact.pending = next(&mut fields)?;
+                contact.old.long.0 = next(&mut fields)?;
+                contact.old.pending = next(&mut fields)?;
                 contact.cohorts = next(&mut fields)?;
                 if form >= WITH_BUNDLES {
-                    contact.unvouched = next(&mut fields)?;
+                    contact.old.unvouched = next(&mut fields)?;
                 }
                 if form >= WITH_STREAM {
                     contact.stream = next(&mut fields)?;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::load::{Recipient, SavedAt, Textless};
+use crate::columns::LOOKBACK_PAGES;
+use crate::old::segment::Name;
+use crate::old::unvouched::VOUCHER_PAGES;
 use crate::packed::PackedId;
-use crate::pending::LOOKBACK_PAGES;
-use crate::segment::Name;
-use crate::unvouched::VOUCHER_PAGES;
 
 /// By the one copy of each that has a voucher.
 #[derive(Default)]

@@ -5,10 +5,10 @@
 
 use super::load::{Load, Recipient, SavedAt, Textless};
 use super::{Group, Head};
+use crate::columns::LOOKBACK_PAGES;
+use crate::old::segment::Name;
 use crate::packed::PackedId;
-use crate::pending::LOOKBACK_PAGES;
 use crate::seal::Named;
-use crate::segment::Name;
 
 /// What may yet become of a copy that will not be offered again.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use crate::cohort::CohortKey;
+use crate::old::segment::Name;
 use crate::packed::{PackedId, Role};
 use crate::pair::{Day, DayKey, Ratchet};
-use crate::segment::Name;
 
 pub(crate) enum Recipient {
     Cohort {

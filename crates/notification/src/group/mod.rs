@@ -20,11 +20,11 @@ use rand::CryptoRng;
 
 use crate::alert::Alert;
 use crate::layout::Layout;
+use crate::old::segment::{Name, Shape};
 use crate::packed::{PackedId, Role};
 use crate::pair::Day;
 use crate::room::{self, Packing, Room};
 use crate::seal::Plan;
-use crate::segment::{Name, Shape};
 use crate::spacing::{LOADS_PER_REPEAT, Spacing};
 use bundles::Bundles;
 pub(crate) use fates::Dropped;

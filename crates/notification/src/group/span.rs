@@ -11,9 +11,9 @@ use lantern_protocol::feed::SPAN_PAGES;
 
 use super::load::{Load, Textless};
 use super::{Group, Head, SHOWING};
+use crate::columns::LOOKBACK_PAGES;
+use crate::old::segment::Name;
 use crate::packed::PackedId;
-use crate::pending::LOOKBACK_PAGES;
-use crate::segment::Name;
 use crate::spacing::{LOADS_PER_REPEAT, SLACK_PAGES};
 
 impl Group {

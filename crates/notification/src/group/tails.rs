@@ -3,10 +3,10 @@
 use rand::CryptoRng;
 
 use super::load::{SavedAt, Textless};
-use crate::pending::LOOKBACK_PAGES;
+use crate::columns::LOOKBACK_PAGES;
+use crate::old::segment::{Name, Shape, Tail};
 use crate::room::Room;
 use crate::seal::Plan;
-use crate::segment::{Name, Shape, Tail};
 use crate::spacing::LOADS_PER_REPEAT;
 use crate::symmetric::Secret;
 

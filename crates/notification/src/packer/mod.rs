@@ -16,13 +16,13 @@ use crate::fields::Fields;
 use crate::group::{Group, Load, Recipient};
 use crate::layout::{Layout, WIDTHS};
 use crate::mark::Mark;
+use crate::old::segment::Shape;
 use crate::packed::{PackedColumn, PackedId, Priority, Role};
 use crate::pair::{Day, Pair, Ratchet};
-use crate::proof::COHORT_MEMBERS;
 use crate::room::Room;
 use crate::seal::{self, Named};
-use crate::segment::Shape;
 use crate::spacing::Spacing;
+use crate::stream::proof::COHORT_MEMBERS;
 
 /// How many of the next alerts are tried for what is left of a column.
 const CANDIDATES: usize = 8;

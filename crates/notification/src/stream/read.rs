@@ -15,7 +15,7 @@ use super::rest::Link;
 use super::seal::{fields_key, mask_fields};
 use super::shape::{MAX_COLUMNS, Progress, Shape};
 use crate::alert::MAX_MESSAGE_BYTES;
-use crate::open::Holder;
+use crate::holder::Holder;
 use crate::pair::Day;
 use crate::symmetric::{Secret, xor};
 use crate::verified::Key;

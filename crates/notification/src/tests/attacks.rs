@@ -5,11 +5,11 @@
 use curve25519_dalek::{EdwardsPoint, Scalar};
 
 use super::*;
-use crate::layout::{record_range, slot_offset};
+use crate::old::layout::{record_range, slot_offset};
+use crate::old::proof::{Pad, Statement};
+use crate::old::segment::{Name, Response, Segment, Signed, Tail};
 use crate::pair::{Day, DayKey};
-use crate::proof::{Pad, Statement};
 use crate::seal::Plan;
-use crate::segment::{Name, Response, Segment, Signed, Tail};
 use crate::symmetric::{Salt, Secret, xor};
 
 pub(super) fn day_key(world: &World, member: usize) -> DayKey {

@@ -6,8 +6,8 @@ use std::collections::HashSet;
 use super::attacks::day_key;
 use super::bundles::{false_bundles, packed_pair};
 use super::*;
-use crate::pending::MAX_PENDING;
-use crate::unvouched::VOUCHER_PAGES;
+use crate::old::pending::MAX_PENDING;
+use crate::old::unvouched::VOUCHER_PAGES;
 
 /// One member, who reads columns in any order.
 struct Reader<'a> {

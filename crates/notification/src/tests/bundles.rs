@@ -6,13 +6,13 @@ use std::collections::HashSet;
 
 use super::attacks::day_key;
 use super::*;
-use crate::bundle::{self, BundleSecret};
-use crate::layout::{CHECK_BYTES, SHAPE_BYTES, fields_offset};
+use crate::old::bundle::{self, BundleSecret};
+use crate::old::layout::{CHECK_BYTES, SHAPE_BYTES, fields_offset};
+use crate::old::pending::MAX_PENDING;
+use crate::old::unvouched::VOUCHER_PAGES;
 use crate::pair::Day;
-use crate::pending::MAX_PENDING;
 use crate::seal::Plan;
 use crate::symmetric::xor;
-use crate::unvouched::VOUCHER_PAGES;
 
 const WIDTH: usize = 204;
 const BUNDLED: usize = 12;

@@ -9,10 +9,10 @@ use super::*;
 #[test]
 fn every_field_arrives_at_every_length_and_width() {
     let widths = [
-        *layout::WIDTHS.start(),
+        *crate::layout::WIDTHS.start(),
         256,
         default_width(),
-        *layout::WIDTHS.end(),
+        *crate::layout::WIDTHS.end(),
     ];
     for layout in [widths.map(short), widths.map(bundled)].concat() {
         let mut world = World::of(1, 3, layout);

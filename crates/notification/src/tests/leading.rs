@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::attacks::{Opened, day_key, only_the_true_one_shows, opened};
 use super::*;
-use crate::proof::{Lead, Statement};
+use crate::old::proof::{Lead, Statement};
 use crate::seal::Plan;
 use crate::symmetric::{Secret, xor};
 

@@ -27,6 +27,7 @@ use lantern_protocol::{OrganizerId, RecordFormat};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::old::*;
 use crate::*;
 
 /// Noon on some day.

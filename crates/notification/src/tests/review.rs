@@ -240,7 +240,7 @@ fn a_new_device_does_not_by_itself_shut_a_thief_out_of_a_cohort() {
     let device = world.device.verifying_key();
     let opens = |key, position, slot| {
         open::record(
-            &open::Holder::new(key, position),
+            &crate::holder::Holder::new(key, position),
             &device,
             world.layout,
             &column,

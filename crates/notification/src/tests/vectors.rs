@@ -123,7 +123,8 @@ fn a_contact_that_release_0_2_0_stored_keeps_its_waiting_record() {
     let (device, Member { key, contact, .. }) =
         (world.device.verifying_key(), &mut world.members[1]);
     contact.scan(key, &device, &page(columns.pop().unwrap()), &[]);
-    let stored = postcard::to_stdvec(&(contact.pair(), &contact.stored.long.0, "next")).unwrap();
+    let stored =
+        postcard::to_stdvec(&(contact.pair(), &contact.stored.old.long.0, "next")).unwrap();
     let (mut contact, next): (Contact, &str) = postcard::from_bytes(&stored).unwrap();
     assert_eq!((contact.pending(), next), (1, "next"));
     let found = contact.scan(key, &device, &page(columns.concat()), &[]);

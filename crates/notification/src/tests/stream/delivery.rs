@@ -4,7 +4,12 @@ use super::*;
 
 #[test]
 fn every_field_arrives_at_every_length_and_width() {
-    let widths = [*layout::WIDTHS.start(), 256, 204, *layout::WIDTHS.end()];
+    let widths = [
+        *crate::layout::WIDTHS.start(),
+        256,
+        204,
+        *crate::layout::WIDTHS.end(),
+    ];
     for (layout, gap) in widths
         .into_iter()
         .flat_map(|it| [1, 200].map(|gap| (stream(it), gap)))

@@ -10,9 +10,9 @@ mod record;
 
 use ed25519_dalek::VerifyingKey;
 
-use crate::open::Holder;
+use crate::holder::Holder;
+use crate::old::pending::MAX_PENDING;
 use crate::pair::Day;
-use crate::pending::MAX_PENDING;
 use crate::{Columns, Starts, Verified, Want};
 use pending::Pending;
 
@@ -34,7 +34,7 @@ impl Waiting {
             return Vec::new();
         };
         self.advance(page, window.clone());
-        for (index, slot) in page.tags.matches(&own.tag_key) {
+        for (index, slot) in page.tags().matches(&own.tag_key) {
             let Some(vouched) = open::record(&own.key, device, page.column(index), slot) else {
                 continue;
             };

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Layout, record_range};
+use crate::layout::Layout;
+use crate::old::layout::record_range;
+use crate::old::polynomial::padded_nonce;
+use crate::old::unvouched::Bundle;
 use crate::pair::Day;
-use crate::polynomial::padded_nonce;
 use crate::symmetric::Salt;
-use crate::unvouched::Bundle;
 
 /// The records that a contact has opened with the keys that it still holds.
 ///

@@ -5,13 +5,16 @@ use std::collections::HashMap;
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::Claimed;
-use crate::open::{self, Holder, Vouched};
+use crate::columns::Columns;
+use crate::columns::LOOKBACK_PAGES;
+use crate::holder::Holder;
+use crate::old::bundle::Claimed;
+use crate::old::open::{self, Vouched};
+use crate::old::pending::MAX_PENDING;
+use crate::old::tags::Starts;
+use crate::old::want::Want;
 use crate::pair::{Day, DayKey};
-use crate::pending::{LOOKBACK_PAGES, MAX_PENDING};
 use crate::symmetric::Salt;
-use crate::tags::{Columns, Starts};
-use crate::want::Want;
 
 /// How long after a bundle a reader is sure to wait for its voucher. Fellow recipients can make false
 /// bundles that only the lack of a voucher tells apart, so nothing is dropped sooner, and this
@@ -54,7 +57,7 @@ impl Bundle {
     /// What the organizer vouches for in `page`, if the voucher is there.
     pub fn vouched(&self, device: &VerifyingKey, page: &Columns) -> Option<Vouched> {
         let holder = Holder::new(self.key.clone(), Some(self.slot));
-        let matches = page.tags.matches(&holder.tag_key).into_iter();
+        let matches = page.tags().matches(&holder.tag_key).into_iter();
         let mut vouched =
             matches
                 .filter(|_| page.layout.has_bundles())

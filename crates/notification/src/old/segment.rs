@@ -10,7 +10,8 @@
 
 use std::ops::Range;
 
-use crate::layout::{Layout, RECORD_BYTES, SALT_BYTES};
+use crate::layout::Layout;
+use crate::old::layout::{RECORD_BYTES, SALT_BYTES};
 use crate::symmetric::{Secret, hash};
 
 /// A record carries a segment's name.

@@ -14,15 +14,13 @@ use rand::CryptoRng;
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
-use crate::layout::RECORD_BYTES;
-use crate::segment::{Commitment, Name, Response, Signed};
+use crate::COHORT_MEMBERS;
+use crate::old::layout::RECORD_BYTES;
+use crate::old::segment::{Commitment, Name, Response, Signed};
 use crate::symmetric::{Salt, Secret, hash, mask};
 
 /// A record without the name that it carries. It comes from a day key, the salt and the slot.
 pub(crate) type Pad = Secret<RECORD_BYTES>;
-
-/// The most members of a cohort. Its record encodes this many pseudonyms, whatever its size.
-pub const COHORT_MEMBERS: usize = 64;
 
 const BLIND_BYTES: usize = 32;
 

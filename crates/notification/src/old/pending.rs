@@ -4,14 +4,11 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::alert::MAX_MESSAGE_BYTES;
-use crate::open::{self, Vouched};
+use crate::old::open::{self, Vouched};
+use crate::old::segment::Name;
 use crate::pair::Day;
-use crate::segment::Name;
 use crate::verified::Key;
-use crate::{Columns, Content, Verified};
-
-/// How far back a reader looks for a segment when it learns the link. The packer resends older ones.
-pub const LOOKBACK_PAGES: u64 = 128;
+use crate::{Columns, Content, LOOKBACK_PAGES, Verified};
 
 /// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
 /// can fill this, and that costs none but its own oldest notification. Replays cannot: see
@@ -73,7 +70,7 @@ impl Pending {
         };
         let read =
             |(index, slot)| open::part(key, name, device, page.layout, page.column(index), slot);
-        let Some(part) = page.tags.matches(key).into_iter().find_map(read) else {
+        let Some(part) = page.tags().matches(key).into_iter().find_map(read) else {
             return false;
         };
         self.wanted = part.next.map(|name| Wanted {

@@ -2,26 +2,17 @@
 
 use ed25519_dalek::VerifyingKey;
 
-use crate::layout::{Layout, SALT_BYTES, record_range, slot_offset};
-use crate::pair::DayKey;
-use crate::proof::{self, Pad, Statement};
-use crate::segment::{Name, Response, Segment, Signed};
+use crate::holder::Holder;
+use crate::layout::Layout;
+use crate::old::layout::{SALT_BYTES, record_range, slot_offset};
+use crate::old::proof::{self, Pad, Statement};
+use crate::old::segment::{Name, Response, Segment, Signed};
 use crate::symmetric::{Secret, mask, xor};
 use crate::verified::Key;
 
 /// Bounds the proofs that one forged column can have a reader check. The chance that this many
 /// false segments come before a true one is under 2⁻⁴⁸ at any width.
 const MAX_CANDIDATES: usize = 12;
-
-/// A day key that a member can find a record with.
-#[derive(Clone)]
-pub(crate) struct Holder {
-    pub key: DayKey,
-    pub tag_key: Secret<16>,
-    pub records: crate::stream::record::RecordKey,
-    /// Her place in the cohort, if the key is a cohort's.
-    pub position: Option<u8>,
-}
 
 /// The start of a message that the organizer has vouched for to this member. Only [`record`] makes one.
 #[non_exhaustive]
@@ -40,17 +31,6 @@ pub(crate) struct Part {
     pub next: Option<Name>,
     /// Whether the next is masked under its own name, and not under the same key as this one.
     pub rekeys: bool,
-}
-
-impl Holder {
-    pub fn new(key: DayKey, position: Option<u8>) -> Self {
-        Self {
-            tag_key: key.tag_key(),
-            records: crate::stream::record::RecordKey::to_open(&key),
-            key,
-            position,
-        }
-    }
 }
 
 /// Opens the record in `slot`, and verifies its proof under `device`, which has prime order.

@@ -13,13 +13,14 @@ use std::ops::Range;
 
 use subtle::ConstantTimeEq;
 
-use crate::galois::PAIR_BYTES;
-use crate::layout::{
-    BUNDLED_RECORD_BYTES, CHECK_BYTES, Layout, NONCE_BYTES, SALT_BYTES, SHAPE_BYTES, TRAILER_BYTES,
+use crate::layout::Layout;
+use crate::old::galois::PAIR_BYTES;
+use crate::old::layout::{
+    BUNDLED_RECORD_BYTES, CHECK_BYTES, NONCE_BYTES, SALT_BYTES, SHAPE_BYTES, TRAILER_BYTES,
     fields_offset,
 };
+use crate::old::polynomial;
 use crate::pair::DayKey;
-use crate::polynomial;
 use crate::symmetric::{Salt, Secret, hash, xor};
 
 /// It is the pad of slot 0, which therefore needs no record.

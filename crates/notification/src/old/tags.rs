@@ -1,86 +1,19 @@
 //! The search for a pair's tags, which is all that a phone does with almost every column.
 
-use std::sync::Arc;
-
 use aes::Block;
 use aes::cipher::BlockCipherEncrypt;
 use bytes::Bytes;
-use lantern_protocol::RecordFormat;
 
+use crate::columns::usable;
 use crate::era::Era;
-use crate::layout::{Layout, NONCE_BYTES, SALT_BYTES, SLOT_BYTES, WIDTHS, slot_offset};
-use crate::polynomial::Polynomials;
-use crate::stream::column::{Digest, digest};
+use crate::layout::Layout;
+use crate::old::layout::{NONCE_BYTES, SALT_BYTES, SLOT_BYTES, slot_offset};
+use crate::old::polynomial::Polynomials;
 use crate::symmetric::{Secret, block_cipher, counter_block};
 
 const BLOCK_SLOTS: usize = size_of::<Block>() / SLOT_BYTES;
 /// Blocks encrypted at a time, on the stack.
 const BATCH_BLOCKS: usize = 32;
-
-/// Some or all of one page's columns, indexed once for everyone who scans them.
-#[derive(Clone)]
-pub struct Columns {
-    number: u64,
-    time_ms: u64,
-    pub(crate) era: Era,
-    pub(crate) layout: Layout,
-    bytes: Bytes,
-    pub(crate) tags: Arc<Tags>,
-    digests: Arc<std::sync::OnceLock<Box<[Digest]>>>,
-}
-
-impl Columns {
-    /// `bytes` is whole columns back to back, and `time_ms` is the start of the page's round.
-    /// Columns of a width that no packer writes hold nothing.
-    pub fn new(number: u64, time_ms: u64, layout: Layout, bytes: Bytes) -> Self {
-        let (layout, bytes) = usable(layout, bytes);
-        let tags = Arc::new(Tags::new(layout, bytes.chunks_exact(layout.column_bytes)));
-        Self {
-            number,
-            time_ms,
-            era: Era::founding(layout.format),
-            layout,
-            bytes,
-            tags,
-            digests: Arc::default(),
-        }
-    }
-
-    /// For a federation that may have been upgraded or repaired.
-    pub fn in_era(self, era: Era) -> Self {
-        Self { era, ..self }
-    }
-
-    pub fn era(&self) -> Era {
-        self.era
-    }
-
-    pub fn number(&self) -> u64 {
-        self.number
-    }
-
-    pub fn time_ms(&self) -> u64 {
-        self.time_ms
-    }
-
-    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
-        self.bytes.chunks_exact(self.layout.column_bytes)
-    }
-
-    pub(crate) fn digests(&self) -> &[Digest] {
-        self.digests
-            .get_or_init(|| self.iter().map(digest).collect())
-    }
-
-    /// Formats 2 and 3 have segments that can link to each other.
-    pub(crate) fn is_short(&self) -> bool {
-        self.layout.format != RecordFormat::Long
-    }
-
-    pub(crate) fn column(&self, index: usize) -> &[u8] {
-        &self.bytes[index * self.layout.column_bytes..][..self.layout.column_bytes]
-    }
-}
 
 /// The digest of each of one page's columns, which is all that a light reader has of most.
 pub struct Starts {
@@ -123,20 +56,6 @@ impl Starts {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
         self.bytes.chunks_exact(self.layout.digest_bytes())
-    }
-}
-
-fn usable(layout: Layout, bytes: Bytes) -> (Layout, Bytes) {
-    let column_bytes = *WIDTHS.start();
-    match WIDTHS.contains(&layout.column_bytes) {
-        true => (layout, bytes),
-        false => (
-            Layout {
-                column_bytes,
-                ..layout
-            },
-            Bytes::new(),
-        ),
     }
 }
 

@@ -11,8 +11,9 @@
 use aes::Block;
 use aes::cipher::BlockCipherEncrypt;
 
-use crate::galois::{self, Factor, PAIR_BYTES};
-use crate::layout::{Layout, NONCE_BYTES};
+use crate::layout::Layout;
+use crate::old::galois::{self, Factor, PAIR_BYTES};
+use crate::old::layout::NONCE_BYTES;
 use crate::symmetric::{Salt, Secret, block_cipher, counter_block};
 
 /// Columns tested at a time. The default page is one batch.

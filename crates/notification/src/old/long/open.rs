@@ -10,8 +10,8 @@ use super::part::{GroupKey, Part};
 use super::proof::{Proof, Response};
 use super::record::{Place, Record};
 use crate::PartOdds;
+use crate::old::segment::take;
 use crate::pair::DayKey;
-use crate::segment::take;
 use crate::symmetric::mask;
 
 /// A segment as it was found. Anyone with the group key could have written it.
