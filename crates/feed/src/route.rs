@@ -55,6 +55,8 @@ pub struct Held {
     pub numbers: Range<u64>,
     /// Otherwise they are only the recent ones, and a replica has those before.
     is_replica: bool,
+    /// It is a replica whose copy is still empty, so older pages are yet to come.
+    is_filling: bool,
     is_current: bool,
 }
 
@@ -97,6 +99,7 @@ impl Held {
         recent: Option<Range<u64>>,
         mut is_current: bool,
     ) -> Result<Self, Refusal> {
+        let is_filling = archived == Err(Unavailable::CatchingUp);
         let (numbers, is_replica) = match (archived, recent) {
             (Err(Unavailable::NotHeld), Some(recent)) => (recent, false),
             // A relay that is to become a replica still follows the shard, and may be current by that alone.
@@ -105,12 +108,16 @@ impl Held {
                 let end = if is_current { recent.end } else { archived.end };
                 (archived.start..end, true)
             }
+            // Once it is a replica it follows no more, but keeps those pages until its copy has them.
+            (Ok(archived), Some(recent)) => (archived.start..archived.end.max(recent.end), true),
+            (Err(Unavailable::CatchingUp), Some(recent)) if !recent.is_empty() => (recent, false),
             (archived, _) => (archived?, true),
         };
         match is_replica || !numbers.is_empty() || is_current {
             true => Ok(Self {
                 numbers,
                 is_replica,
+                is_filling,
                 is_current,
             }),
             false => Err(Refusal::CatchingUp),
@@ -164,6 +171,7 @@ impl Held {
 
     fn within(&self, number: u64) -> Result<u64, Refusal> {
         match within(&self.numbers, number) {
+            Err(Refusal::Pruned { .. }) if self.is_filling => Err(Refusal::CatchingUp),
             Err(Refusal::Pruned { .. }) if !self.is_replica => {
                 Err(Refusal::NotFound("only a replica keeps that page"))
             }
@@ -190,4 +198,20 @@ pub fn parameter(query: &str, name: &str) -> Result<Option<u64>, Refusal> {
 
 pub fn number<T: FromStr>(text: &str) -> Result<T, Refusal> {
     (text.parse()).map_err(|_| Refusal::BadRequest("expected a number in range".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_replica_serves_the_pages_that_it_followed_until_its_copy_has_them() {
+        for copy in [Err(Unavailable::CatchingUp), Ok(0..4), Ok(0..45)] {
+            let held = Held::new(copy, Some(40..50), false).unwrap();
+            assert_eq!(held.numbers.end, 50);
+            assert!(matches!(held.plan(Ask::Page(49)), Ok(Plan::Page(49, _))));
+            assert_eq!(held.plan(Ask::Page(50)), Err(Refusal::CatchingUp));
+            assert_eq!(held.excuse(39), Refusal::CatchingUp);
+        }
+    }
 }
