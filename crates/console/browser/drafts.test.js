@@ -10,6 +10,7 @@ import {
   copies,
   go,
   inspect,
+  lastPreview,
   logIn,
   org,
   page,
@@ -20,6 +21,7 @@ import {
 } from "./session.js";
 
 const HERS = "a passphrase of her own";
+const BUSY = { status: 503, json: { status: 503, error: "too busy" } };
 const message = () => page.getByLabel("Message");
 /** @param {string} text @param {string} name */
 const press = (text, name) => card(text).getByRole("button", { name }).click();
@@ -78,6 +80,27 @@ step("so does a correction, and an urgent alert's stays urgent", async () => {
   for (const text of ["south stairs", "east stairs"]) await card(text).getByText("Urgent").waitFor();
 });
 
+step("a preview that comes late leaves the refusal of her alert, until she types", async () => {
+  await write("Everyone", "The lift is broken.");
+  await see("Goes to");
+  await lastPreview();
+  /** @type {Promise<import("playwright-core").Route>} */
+  const held = new Promise((hold) => page.route("**/console/previews?*", hold, { times: 1 }));
+  await page.route("**/console/alerts", (route) => route.fulfill(BUSY));
+  await message().fill("The lift is stuck.");
+  const late = await held;
+  await button("Send").click();
+  await answer("Yes, send");
+  await see("Too busy");
+  await late.continue();
+  await page.locator("#sample").getByText("stuck").waitFor();
+  assert.ok(await page.getByText("Too busy").isVisible());
+  await message().fill("");
+  await page.getByText("Too busy").waitFor({ state: "detached" });
+  await page.unroute("**/console/alerts");
+  await go("Sent");
+});
+
 step("an erased alert's text leaves an open correction, the refused alerts and what quoted it", async () => {
   const alert = send("--to", "chen", "Bailiffs at Elm Road.");
   await card("Elm Road").getByText("Saved for 1 of 1").waitFor();
@@ -121,7 +144,12 @@ step("a draft waits for its own login, and Log out asks about it", async () => {
   await see("About the complaint");
   assert.equal(await holds("Her own words"), false);
   await button("Log out").click();
-  await reloadedBy(() => answer("Discard"));
+  /** @type {Promise<import("playwright-core").Route>} */
+  const leaving = new Promise((hold) => page.route("**/console/logout", hold, { times: 1 }));
+  await answer("Discard");
+  const held = await leaving;
+  assert.equal(await message().inputValue(), "");
+  await reloadedBy(() => held.continue());
   await takeOver("", PASSPHRASE);
   assert.equal(await holds("complaint"), false);
 });

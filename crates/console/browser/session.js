@@ -1,5 +1,6 @@
 // One browser on one running cluster, for a file of tests that each carry on from the one before.
 // SCREENSHOTS names a folder for a picture of each screen, at desktop and phone width.
+// DELAY_MS holds back each answer by a random time up to that, which brings out races.
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
@@ -14,6 +15,14 @@ const browser = await startBrowser();
 export const demo = await startDemo();
 after(() => Promise.all([browser.close(), demo.stop()]));
 const context = await browser.newContext({ locale: "en-GB", timezoneId: "Europe/London" });
+await context.addInitScript(
+  (most) => {
+    const prompt = fetch;
+    const pause = () => new Promise((resume) => setTimeout(resume, Math.random() * most));
+    if (most > 0) globalThis.fetch = (...request) => prompt(...request).finally(pause);
+  },
+  Number(process.env.DELAY_MS ?? 0),
+);
 export const page = await context.newPage();
 page.setDefaultTimeout(TIMEOUT_MS);
 /** Script errors, breaches of the content policy, and requests to anywhere else. @type {string[]} */

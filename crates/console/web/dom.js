@@ -30,16 +30,30 @@ export function smallButton(label, subject, work) {
   return act(button, work);
 }
 
+/** What says that her last press failed, until she does something else. @type {Element | null | undefined} */
+let answer;
+for (const kind of ["click", "input", "submit", "hashchange"])
+  addEventListener(kind, () => (answer = undefined), { capture: true });
+
+/** @param {Element} place */
+function alertAround(place) {
+  const around = place.closest(":is(form, dialog, section, .answering):has([role=alert])");
+  return around?.querySelector(around.matches(".paged") ? "[role=alert]" : "[role=alert]:not(.paged *)");
+}
+
 /** Shows a failure in the form, dialog or screen around `place`. An empty message clears it.
  * @param {Element} place @param {unknown} problem @returns the element that shows it */
 export function complain(place, problem) {
   const text = problem instanceof Error ? problem.message : String(problem);
-  const around = place.closest(":is(form, dialog, section, .answering):has([role=alert])");
-  const alert = around?.querySelector(
-    around.matches(".paged") ? "[role=alert]" : "[role=alert]:not(.paged *)",
-  );
+  const alert = alertAround(place);
   alert?.replaceChildren(text.charAt(0).toUpperCase() + text.slice(1));
   return alert;
+}
+
+/** The same for previews and polling, which may end at any time and so never hide the answer to a press.
+ * @param {Element} place @param {unknown} problem */
+export function remark(place, problem) {
+  if (alertAround(place) !== answer) complain(place, problem);
 }
 
 /** Runs `work` when a button is clicked or a form submitted, but never twice at once.
@@ -56,7 +70,8 @@ export function act(element, work) {
       await work();
     } catch (problem) {
       // Only an answer to a press moves the page: typing and polling never do.
-      complain(place, problem)?.scrollIntoView({ block: "nearest" });
+      answer = complain(place, problem);
+      answer?.scrollIntoView({ block: "nearest" });
     }
     element.ariaBusy = null;
   });
@@ -73,7 +88,7 @@ export function coalesced(place, work) {
     running = true;
     while (wanted) {
       wanted = false;
-      await work().catch((problem) => complain(place, problem));
+      await work().catch((problem) => remark(place, problem));
       if (wanted) await new Promise((resume) => setTimeout(resume, 150));
     }
     running = false;

@@ -5,7 +5,7 @@
 import { Problem, request } from "./api.js";
 import { confirmed } from "./decide.js";
 import { question } from "./departures.js";
-import { $, act, coalesced, complain, make, number, offer, own, people } from "./dom.js";
+import { $, act, coalesced, complain, make, number, offer, own, people, remark } from "./dom.js";
 import { describe, describeLosses, describeRenamed, describeStops } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;
@@ -163,7 +163,7 @@ const preview = coalesced(form, async () => {
   showDepartures(report);
   $("label", "import-remove").hidden = missing.count === 0;
   $("span", "import-remove-text").textContent = `Remove the ${people(missing.count)} no longer in the file`;
-  complain(form, (!isUndecided && problem) || caution);
+  remark(form, (!isUndecided && problem) || caution);
   $("details", "import-options").open ||= OPTION_WORDS.test(problem ?? "");
   if (!problem || isUndecided) result.append(...describe(report, pages, options.has("keep_groups")));
   else result.append(...describeStops(report, pages));

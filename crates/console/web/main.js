@@ -6,7 +6,7 @@ import { $, act, complain } from "./dom.js";
 import * as drafts from "./drafts.js";
 import { showPeople } from "./people.js";
 import { showReview } from "./review.js";
-import { dropErased, loadDrafts, showSend } from "./send.js";
+import { discardDrafts, dropErased, loadDrafts, showSend } from "./send.js";
 import { showSent } from "./sent.js";
 import { showBackups, showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
@@ -86,7 +86,7 @@ act($("button", "logout"), async () => {
       answers,
     );
     if (!answer) return;
-    if (answer === "Discard") unsent.forEach(drafts.discard);
+    if (answer === "Discard") discardDrafts();
   }
   await drafts.save();
   await logOut().finally(() => location.reload());

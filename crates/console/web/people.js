@@ -6,7 +6,6 @@ import {
   $,
   act,
   coalesced,
-  complain,
   isolated,
   make,
   names,
@@ -14,6 +13,7 @@ import {
   offer,
   own,
   people,
+  remark,
   smallButton,
 } from "./dom.js";
 import { inviteEveryone, inviteOne, openReplies } from "./enrol.js";
@@ -132,7 +132,7 @@ export const showPeople = coalesced(filter, async () => {
     ...all.map((it) => [it.name, `${isolated(it.name)} (${number(it.people)})`]),
   ]);
   await load(null);
-  complain(filter, "");
+  remark(filter, "");
 });
 
 act($("button", "add-person"), () => edit());

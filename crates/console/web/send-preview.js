@@ -5,7 +5,7 @@
 /** @import {Written} from "./drafts.js" */
 import { post } from "./api.js";
 import { pagedList, paragraphs, wholeList } from "./decide.js";
-import { $, complain, isolated, make, nameAndId, number, people } from "./dom.js";
+import { $, isolated, make, nameAndId, number, people, remark } from "./dom.js";
 import { labelled } from "./texts.js";
 import { duration, time } from "./time.js";
 import { counted } from "./values.js";
@@ -140,7 +140,7 @@ export function showFacts(lines) {
   samples.replaceChildren();
   $("div", "send-names").replaceChildren();
   facts.replaceChildren(...paragraphs(lines));
-  complain(facts, "");
+  remark(facts, "");
 }
 
 /** @param {Foreseen} foreseen @param {string | undefined} conflict */

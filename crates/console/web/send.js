@@ -105,6 +105,12 @@ export async function loadDrafts() {
   restore();
 }
 
+/** Empties the form too, or a late answer would put its text back in a draft. */
+export function discardDrafts() {
+  drafts.unsent().forEach(drafts.discard);
+  restore();
+}
+
 export async function dropErased() {
   const active = drafts.active();
   if (!(await drafts.discardErased())) return;
@@ -267,13 +273,8 @@ act($("button", "draft-to-new"), () => {
   showSend();
 });
 form.addEventListener("input", update);
-// How long an alert takes depends on whether anything is going out. A new preview would clear a complaint.
+// How long an alert takes depends on whether anything is going out.
 addEventListener("connectionchange", () => {
-  if (
-    !$("section", "screen-send").hidden &&
-    !form.ariaBusy &&
-    form.querySelector(":scope > * > .error:empty")
-  )
-    showPreview();
+  if (!$("section", "screen-send").hidden && !form.ariaBusy) showPreview();
 });
 guardUnload(() => !drafts.canBeKept() && drafts.unsent().length > 0);
