@@ -163,6 +163,10 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
 pub fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
     let (first, lone_odds) = if light { (shape.phones, 50) } else { (0, 6) };
     move |organizer| {
+        // Lone alerts can keep her backlog full, and then few others are drawn.
+        if organizer.sends.is_empty() {
+            organizer.write(group(usize::from(light), shape), 280);
+        }
         if organizer.backlog() < BACKLOG {
             let mut members: BTreeSet<usize> = (first..shape.phones).collect();
             members.extend((0..40).map(|_| organizer.rng.random_range(first..shape.members)));
