@@ -63,6 +63,14 @@ pub(crate) fn key_stream(name: &Name, salt: &Salt, bytes: usize) -> Vec<u8> {
     stream
 }
 
+/// The payload, with the run's bytes in the clear.
+pub(crate) fn unmask(name: &Name, column: &[u8]) -> Vec<u8> {
+    let (salt, payload) = split(column);
+    let mut plain = key_stream(name, salt, payload.len());
+    xor(&mut plain, payload);
+    plain
+}
+
 /// Gives each name's [`Sign`] in one column. The key is public, and only keeps a guess at a name from serving for many columns.
 pub(crate) struct Signs(pub Aes128Enc);
 

@@ -3,6 +3,8 @@
 //! docs/notifications.md specifies the bytes, and has the security argument.
 
 pub(crate) mod column;
+mod find;
+mod gather;
 pub(crate) mod proof;
 pub(crate) mod read;
 pub(crate) mod record;

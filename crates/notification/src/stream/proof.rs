@@ -100,13 +100,59 @@ pub(crate) fn commitment(
     ))
 }
 
-/// `c b1 + c² b2 + ...`
+/// `c b1 + c² b2 + ...`. Eight terms fit 512 bits, and are reduced together.
 fn fold(challenge: &Challenge, blinds: &[Blind]) -> Scalar {
     let challenge = Scalar::from(u128::from_le_bytes(*challenge));
-    let step = |sum, blind: &Blind| (sum + Scalar::from_bytes_mod_order(*blind)) * challenge;
-    blinds.iter().rfold(Scalar::ZERO, step)
+    let powers = std::iter::successors(Some(challenge), |it| Some(it * challenge));
+    let powers = Vec::from_iter(powers.take(blinds.len().clamp(1, 8)));
+    let step = |higher: Scalar, blinds: &[Blind]| {
+        let mut sum = [0; 8];
+        for (blind, power) in blinds.iter().zip(&powers) {
+            add_product(&mut sum, blind, power.as_bytes());
+        }
+        let sum = prefix(sum.map(u64::to_le_bytes).as_flattened());
+        higher * powers[powers.len() - 1] + Scalar::from_bytes_mod_order_wide(&sum)
+    };
+    blinds.chunks(powers.len()).rfold(Scalar::ZERO, step)
+}
+
+/// All are little-endian.
+fn add_product(sum: &mut [u64; 8], x: &[u8; 32], y: &[u8; 32]) {
+    let limb = |bytes: &[u8; 32], at: usize| {
+        (bytes.as_chunks().0.get(at)).map_or(0, |it| u128::from(u64::from_le_bytes(*it)))
+    };
+    for low in 0..4 {
+        let mut carry = 0;
+        for (at, place) in sum[low..].iter_mut().enumerate() {
+            let total = limb(x, low) * limb(y, at) + u128::from(*place) + carry;
+            (*place, carry) = (total as u64, total >> 64);
+        }
+    }
 }
 
 fn challenge(statement: &[u8; 32], commitment: EdwardsPoint) -> Challenge {
     hash("run challenge", &[statement, &commitment.compress().0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folding_eight_at_a_time_is_horners_rule() {
+        for count in 1..40 {
+            let drawn = Vec::from_iter((0..count).map(|it| hash("test", &[&[it]])));
+            for (challenge, blinds) in [
+                ([0xff; 16], vec![[0xff; 32]; drawn.len()]),
+                (hash("test", &[&[count]]), drawn),
+            ] {
+                let power = Scalar::from(u128::from_le_bytes(challenge));
+                let step = |sum, it: &Blind| (sum + Scalar::from_bytes_mod_order(*it)) * power;
+                assert_eq!(
+                    fold(&challenge, &blinds),
+                    blinds.iter().rfold(Scalar::ZERO, step)
+                );
+            }
+        }
+    }
 }
