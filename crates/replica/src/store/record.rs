@@ -1,8 +1,10 @@
 //! One round in a segment of the archive: the [`Certified`] in postcard, an index of its pages and a
-//! byte for the format.
+//! byte for the format. Pages are stored without their [absent columns](gaps).
 //!
 //! The index lets a reader of one bucket skip the others. It has `bucket: u16, offset: u32, length: u32,
 //! crc32: u32` for each page, and then their count as a `u16`, all little-endian.
+
+mod gaps;
 
 use bytes::{Buf, BufMut, Bytes};
 use lantern_protocol::{Bucket, PageNumber, Round};
@@ -18,7 +20,9 @@ const ENTRY_BYTES: usize = 14;
 const MOST_INDEX_BYTES: usize = 256 * ENTRY_BYTES + 3;
 
 pub(super) fn encode(certified: &Certified) -> Vec<u8> {
-    let mut record = encoding::encode(certified);
+    let mut stored = certified.clone();
+    (stored.pages.iter_mut()).for_each(|(_, page)| *page = gaps::close(page));
+    let mut record = encoding::encode(&stored);
     let (_, _, pages): (PageNumber, Round, Vec<(Bucket, &[u8])>) =
         postcard::from_bytes(&record).expect("it has just been encoded");
     let mut index = Vec::new();
@@ -39,6 +43,9 @@ pub(super) fn decode(record: &[u8]) -> Option<Certified> {
     if rest.last() != Some(&FORMAT) {
         certified.receipt = upgrade::receipt(rest, &certified.receipt)?;
     }
+    for (_, page) in &mut certified.pages {
+        *page = gaps::open(page)?;
+    }
     Some(certified)
 }
 
@@ -55,7 +62,7 @@ pub(super) fn page(
     let mut entries = (entries.rchunks_exact(ENTRY_BYTES)).take(u16::from_le_bytes(*count).into());
     let mut entry = entries.find_map(|it| it.strip_prefix(&bucket.0.to_le_bytes()))?;
     let page = read(entry.get_u32_le() as usize, entry.get_u32_le() as usize)?;
-    (check(bucket, number, &page) == entry.get_u32_le()).then(|| page.into())
+    (check(bucket, number, &page) == entry.get_u32_le()).then(|| gaps::open(&page.into()))?
 }
 
 fn check(bucket: Bucket, number: PageNumber, page: &[u8]) -> u32 {
