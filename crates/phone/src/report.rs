@@ -132,11 +132,9 @@ impl Report {
 }
 
 fn write_files<S: Serializer>(directories: &Directories, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_seq(directories.iter().map(SignedDirectory::bytes))
+    to.collect_seq(directories.stored())
 }
 
 fn read_files<'de, D: Deserializer<'de>>(from: D) -> Result<Directories, D::Error> {
-    let files = Vec::<Bytes>::deserialize(from)?.into_iter();
-    Directories::from_versions(files.map(SignedDirectory::parse_for_phone))
-        .map_err(serde::de::Error::custom)
+    Directories::restore(Vec::<Bytes>::deserialize(from)?, true).map_err(serde::de::Error::custom)
 }

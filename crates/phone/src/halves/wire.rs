@@ -54,7 +54,7 @@ impl Sent {
             Report::Level => Self::Level,
             Report::Dropped => Self::Dropped,
             Report::WentBack => Self::WentBack,
-            Report::Directory(directory) => Self::Directory(directory.bytes().clone()),
+            Report::Directory(directory) => Self::Directory(directory.file()),
         }]
     }
 
