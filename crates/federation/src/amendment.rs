@@ -67,7 +67,7 @@ impl Amendment {
         // Relays may be gone whatever she signs, so only these can be refused.
         let is_chosen = matches!(
             change,
-            Change::Set(_) | Change::AddOrganizer(_) | Change::ResizeOrganizer(..)
+            Change::Set(_) | Change::AddOrganizers(_) | Change::ResizeOrganizer(..)
         );
         if is_chosen {
             uplinks::check(pairs.clone())?;

@@ -13,6 +13,31 @@ use crate::{light_pace, plan};
 pub const PACE_S: u32 = 7 * 86_400;
 /// Phones need no answer for a layout, only time to subscribe again without all doing so at once.
 pub const LAYOUT_S: u32 = 3600;
+/// A layout costs every phone a fresh sharing: 8.25 bytes for each channel, and about 1.2 kB. With this
+/// much time between layouts, that adds under 2% to her data in a federation of any size.
+const LAYOUT_GAP_S_PER_CHANNEL: u32 = 4;
+const LEAST_LAYOUT_GAP_S: u32 = 600;
+
+/// When a new or resized organizer gets her channels: with a layout that is planned anyway, or else as
+/// soon as the notice and the gap since the last one allow.
+pub fn next_layout(survey: &Survey) -> Round {
+    let noticed = survey.round_in(LAYOUT_S);
+    let channels = u32::from(survey.directories.at(noticed).settings.pace);
+    let gap_s = LEAST_LAYOUT_GAP_S + LAYOUT_GAP_S_PER_CHANNEL * channels;
+    let latest = survey.round_in(LAYOUT_S + gap_s);
+    let versions = Timeline::of(&survey.directories).effective();
+    let steps = versions
+        .array_windows()
+        .filter(|[was, is]| was.layout != is.layout);
+    let mut starts = steps.map(|[_, is]| is.activation);
+    let planned = starts.clone().find(|it| (noticed..=latest).contains(it));
+    planned.unwrap_or_else(|| {
+        let last = starts.rfind(|it| *it < noticed);
+        last.map_or(noticed, |it| {
+            noticed.max(Round(it.0 + (latest.0 - noticed.0)))
+        })
+    })
+}
 
 /// Gives each of `versions` from round `from` on a layout that fits its organizers. They follow
 /// `previous`, in order. Those before `from` keep theirs, which phones may have subscribed to.

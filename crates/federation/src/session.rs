@@ -32,8 +32,11 @@ impl<'a> Session<'a> {
         network: &'a dyn Network,
         offline: bool,
     ) -> Result<Self, Error> {
-        let _lock = folder.directories().and_then(|_| folder.lock())?;
-        let held = folder.directories()?;
+        // Locking would make the folder, so one that has no federation says so first.
+        if !folder.path(1).exists() {
+            folder.directories()?;
+        }
+        let (_lock, held) = (folder.lock()?, folder.directories()?);
         let mut session = Self {
             survey: Survey::offline(held.clone(), network.now_ms()),
             folder,
@@ -46,7 +49,6 @@ impl<'a> Session<'a> {
     }
 
     fn look(&mut self) -> Result<(), Error> {
-        self.held = self.folder.directories()?;
         self.survey = match self.offline {
             true => Survey::offline(self.held.clone(), self.network.now_ms()),
             false => sync::survey(&self.held, self.network)?,
@@ -73,6 +75,7 @@ impl<'a> Session<'a> {
             if !consent.obtain(&amendment.doubts, self.network, &mut ask)? {
                 return Ok(amendment);
             }
+            self.held = self.folder.directories()?;
             self.look()?;
             change = amendment.change.renewed(&self.survey, self.network)?;
         }

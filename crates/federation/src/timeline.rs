@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Directories, Directory, PublicKey, Round};
+use lantern_protocol::{Directories, Directory, OrganizerEntry, PublicKey, Round};
 
 /// From version 1 on.
 pub struct Timeline<'a>(pub Vec<&'a Directory>);
@@ -34,6 +34,22 @@ impl<'a> Timeline<'a> {
             effective.push(version);
         }
         effective
+    }
+
+    /// The entries that have been in force or will be, in the order in which they end.
+    pub fn organizers(&self) -> Vec<OrganizerEntry> {
+        let (versions, mut all) = (self.effective(), Vec::new());
+        for (place, version) in versions.iter().enumerate() {
+            let later = |id| versions.get(place + 1)?.organizer(id);
+            all.extend(
+                version
+                    .organizers
+                    .iter()
+                    .filter(|it| later(it.id) != Some(it))
+                    .cloned(),
+            );
+        }
+        all
     }
 
     /// `from`, and each later round in which some version would take effect.

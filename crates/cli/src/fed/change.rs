@@ -13,9 +13,10 @@ use super::{describe, paces};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List a new organizer.
+    /// List new organizers.
     AddOrganizer {
-        request: PathBuf,
+        #[arg(required = true)]
+        requests: Vec<PathBuf>,
         #[command(flatten)]
         how: How,
     },
@@ -114,7 +115,13 @@ pub enum Command {
 impl Command {
     fn read(self) -> Result<(Change, How)> {
         Ok(match self {
-            Self::AddOrganizer { request, how } => (Change::AddOrganizer(read(&request)?), how),
+            Self::AddOrganizer { requests, how } => {
+                let requests = requests.iter().map(|path| read(path));
+                (
+                    Change::AddOrganizers(requests.collect::<Result<_, _>>()?),
+                    how,
+                )
+            }
             Self::Revoke { organizer, how } => (Change::Revoke(organizer), how),
             Self::ReplaceOrganizer {
                 organizer,

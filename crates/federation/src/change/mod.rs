@@ -31,7 +31,7 @@ pub(crate) const SHORT_DELAY_S: u32 = 10;
 
 #[derive(Clone, Debug)]
 pub enum Change {
-    AddOrganizer(Request),
+    AddOrganizers(Vec<Request>),
     Revoke(OrganizerId),
     /// Gives her another device, at once and for good.
     ReplaceOrganizer(OrganizerId, Request),
@@ -58,14 +58,14 @@ pub enum Change {
 }
 
 impl Change {
-    /// Seconds until it takes effect, unless the administrator says otherwise.
+    /// Seconds until it takes effect, unless the administrator says otherwise or it waits for [a layout](notice::next_layout).
     pub fn usual_delay_s(&self, survey: &Survey) -> u32 {
         let soon = survey.directories.at(survey.round_in(ORDINARY_DELAY_S));
         let is_light = soon.layout.is_some();
         match self {
             Self::Set(it) if it.pacing.needs_members(soon) => notice::PACE_S,
             Self::Set(it) if is_light && it.pacing.is_given() => notice::LAYOUT_S,
-            Self::AddOrganizer(_) | Self::ResizeOrganizer(..) if is_light => notice::LAYOUT_S,
+            Self::AddOrganizers(_) | Self::ResizeOrganizer(..) if is_light => notice::LAYOUT_S,
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,
             Self::Step | Self::Repair(..) => SHORT_DELAY_S,
             Self::ReplaceOrganizer(..) => 0,
@@ -96,6 +96,10 @@ impl Change {
         delay_s: Option<u32>,
     ) -> Result<(Vec<Directory>, Outline<'a>), Error> {
         let mut outline = Outline::new(survey, delay_s.unwrap_or(self.usual_delay_s(survey)));
+        let sizes_one = matches!(self, Self::AddOrganizers(_) | Self::ResizeOrganizer(..));
+        if sizes_one && delay_s.is_none() && self.usual_delay_s(survey) == notice::LAYOUT_S {
+            outline.from = notice::next_layout(survey);
+        }
         let mut versions = self.versions(&mut outline)?;
         let noticed = survey
             .round_in(notice::LAYOUT_S)
@@ -107,7 +111,7 @@ impl Change {
                 .any(|her| it.channels(her.id) == Some(0))
         };
         let from = match self {
-            Self::AddOrganizer(_) | Self::ResizeOrganizer(..) => {
+            Self::AddOrganizers(_) | Self::ResizeOrganizer(..) => {
                 Some(delay_s.map_or(noticed, |_| outline.from))
             }
             Self::Set(tuning) => tuning.pacing.pace_for.map(|_| outline.from),
@@ -156,7 +160,7 @@ impl Change {
         }
         let mut next = directories.at(outline.from).taking_effect(outline.from);
         match self {
-            Self::AddOrganizer(request) => organizers::add(&mut next, request, outline)?,
+            Self::AddOrganizers(requests) => organizers::add(&mut next, requests, outline)?,
             Self::Revoke(id) => organizers::revoke(&mut next, *id, outline)?,
             Self::ReplaceOrganizer(id, request) => {
                 return organizers::replace(next, *id, request, outline);

@@ -10,22 +10,36 @@ use crate::error::Error;
 use crate::outline::Outline;
 use crate::plan;
 use crate::request::{self, is_same_name};
+use crate::timeline::Timeline;
 
-pub fn add(next: &mut Directory, request: &Request, outline: &mut Outline) -> Result<(), Error> {
-    let used = outline.directories().iter().flat_map(|it| &it.organizers);
-    let id = OrganizerId(used.map(|entry| entry.id.0 + 1).max().unwrap_or(0));
+pub fn add(next: &mut Directory, requests: &[Request], outline: &mut Outline) -> Result<(), Error> {
+    let used = outline
+        .directories()
+        .iter()
+        .filter_map(|it| it.organizers.last());
+    let first_id = used.map(|entry| entry.id.0 + 1).max().unwrap_or(0);
     let has_few = next.layout.is_none() && sizing::has_few_lanes(next);
     (outline.remarks).extend(has_few.then_some(Remark::FewLanes));
-    let entry = sized(next, id, request, sizing::lanes_beside)?;
-    if let Some(was) = newest(outline, |was| was.card.signing == entry.card.signing) {
-        return Err(Error::OldOrganizerKey(was.id));
+    let mut known = Timeline::of(outline.directories()).organizers();
+    for (id, request) in (first_id..).map(OrganizerId).zip(requests) {
+        let entry = sized(next, id, request, sizing::lanes_beside)?;
+        if let Some(was) = known
+            .iter()
+            .rfind(|was| was.card.signing == entry.card.signing)
+        {
+            return Err(Error::OldOrganizerKey(was.id));
+        }
+        if let Some(was) = known
+            .iter()
+            .rfind(|was| is_same_name(&was.name, &entry.name))
+        {
+            let (id, name) = (was.id, was.name.clone());
+            outline.doubts.push(Doubt::Namesake { id, name });
+        }
+        count_in(&mut next.settings, request, 0);
+        known.push(entry.clone());
+        next.organizers.push(entry);
     }
-    if let Some(was) = newest(outline, |was| is_same_name(&was.name, &entry.name)) {
-        let (id, name) = (was.id, was.name.clone());
-        outline.doubts.push(Doubt::Namesake { id, name });
-    }
-    count_in(&mut next.settings, request, 0);
-    next.organizers.push(entry);
     Ok(())
 }
 

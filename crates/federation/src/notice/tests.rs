@@ -85,7 +85,7 @@ fn administration_goes_on_during_a_notice_and_phones_download_little() {
         downloads.push(city.sign(change));
         assert_eq!(city.after(PACE_S).layout, planned.layout);
     }
-    downloads.push(city.sign(Change::AddOrganizer(request("Bo", 20_000))));
+    downloads.push(city.sign(Change::AddOrganizers(vec![request("Bo", 20_000)])));
     assert!(city.after(0).organizer(newcomer).is_some() && city.after(86_400).layout.is_none());
     assert_eq!(city.after(PACE_S).activation, planned.activation);
     assert_eq!(city.after(PACE_S).channels(newcomer), Some(3));
@@ -109,9 +109,55 @@ fn a_layout_that_is_near_stays_as_announced_and_a_newcomer_gets_the_next() {
     city.pace_for(Reads::Light);
     let planned = city.after(PACE_S).layout.clone();
     city.now_s += PACE_S - 1000;
-    city.sign(Change::AddOrganizer(request("Bo", 500)));
+    city.sign(Change::AddOrganizers(vec![request("Bo", 500)]));
     assert_eq!(city.after(1000).layout, planned);
     assert_eq!(city.after(LAYOUT_S).channels(OrganizerId(300)), Some(1));
+}
+
+#[test]
+fn organizers_who_join_one_after_another_share_layouts_that_are_well_apart() {
+    let mut city = City::new();
+    city.pace_for(Reads::Light);
+    city.now_s += 2 * PACE_S;
+    let (before, channels) = (
+        city.directories.latest().version,
+        city.after(0).settings.pace,
+    );
+    for name in 0..12 {
+        city.sign(Change::AddOrganizers(vec![request(&name.to_string(), 500)]));
+        city.now_s -= 190;
+    }
+    assert!(city.directories.latest().version - before <= 4 * 12);
+    let coming = city
+        .directories
+        .current_and_coming(u64::from(city.now_s) * 1000);
+    let [first, second] = Vec::from_iter(coming.skip(1))[..] else {
+        panic!("twelve organizers need two layouts");
+    };
+    assert_eq!(
+        [first, second].map(|it| it.settings.pace - channels),
+        [1, 12]
+    );
+    let gap_ms = (second.activation.0 - first.activation.0) * u64::from(first.settings.round_ms);
+    assert!(gap_ms > 4000 * u64::from(channels));
+}
+
+#[test]
+fn many_organizers_join_in_one_version_and_are_compared_with_each_other() {
+    let mut city = City::new();
+    let requests = ["Bo", "Cy", "bo"].map(|name| request(name, 500));
+    let survey = Survey::offline(city.directories.clone(), 1_000_000);
+    let add =
+        |places: [usize; 2]| Change::AddOrganizers(places.map(|it| requests[it].clone()).into());
+    let doubts = |places| Amendment::new(&survey, add(places), None).map(|it| it.doubts);
+    assert!(matches!(
+        doubts([0, 2]).unwrap()[..],
+        [Doubt::Namesake { .. }]
+    ));
+    assert!(matches!(doubts([0, 0]), Err(Error::OldOrganizerKey(_))));
+    city.sign(add([0, 1]));
+    let latest = city.directories.latest();
+    assert_eq!((latest.version, &*latest.organizers[301].name), (2, "Cy"));
 }
 
 #[test]
@@ -143,7 +189,7 @@ fn pages_name_a_new_version_as_soon_as_a_notice_starts_and_earlier_plans_stay() 
     city.pace_for(Reads::Light);
     assert!(city.after(0).version > 1 && city.after(0).layout.is_none());
     city.now_s += PACE_S;
-    city.sign(Change::AddOrganizer(request("Bo", 500)));
+    city.sign(Change::AddOrganizers(vec![request("Bo", 500)]));
     let (known, added) = (
         city.directories.latest().version,
         city.after(LAYOUT_S).clone(),

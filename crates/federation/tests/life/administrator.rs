@@ -189,8 +189,13 @@ impl Administrator {
         let first = paces::heralded(&amendment, now, &before, &after)?;
         if session.survey.has_relays_time() || offline {
             let waits = !matches!(change, Change::ReplaceOrganizer(..));
+            let is_usual = delay_s.is_none();
             let delay_s = delay_s.unwrap_or(change.usual_delay_s(&session.survey));
-            let asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000 * u64::from(waits);
+            let mut asked_ms = self.cluster().now_ms + u64::from(delay_s) * 1000 * u64::from(waits);
+            if is_usual && u64::from(delay_s) == paces::HOUR_S && !matches!(change, Change::Set(_))
+            {
+                asked_ms = paces::with_next_layout(asked_ms, &before);
+            }
             rules::timed(&change, asked_ms, offline, &before, first)?;
             paces::signed(&change, &amendment, now, &before, &after)?;
         }

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use crate::administrator::Administrator;
 use crate::rules::{Verdict, require};
 
-const HOUR_S: u64 = 3600;
+pub const HOUR_S: u64 = 3600;
 const WEEK_S: u64 = 7 * 24 * HOUR_S;
 
 pub fn act(life: &mut Administrator) -> Verdict {
@@ -83,6 +83,23 @@ pub fn heralded<'a>(
     Ok(after.version(heralded.latest().version + 1).unwrap())
 }
 
+/// The time that stands for `asked_ms`, when an organizer waits for a layout.
+pub fn with_next_layout(asked_ms: u64, before: &Directories) -> u64 {
+    let round_after = |ms| before.latest().settings.round_at(ms).next();
+    let asked = round_after(asked_ms);
+    let settings = &before.at(asked).settings;
+    let gap = round_after(asked_ms + 600_000 + 4000 * u64::from(settings.pace)).0 - asked.0;
+    let is_start = |it: &Round| before.at(*it).layout != before.at(Round(it.0 - 1)).layout;
+    let starts = BTreeSet::from_iter(moments(Round(1), before).into_iter().filter(is_start));
+    let planned = starts.range(asked..=Round(asked.0 + gap)).next().copied();
+    let spaced = starts
+        .range(..asked)
+        .next_back()
+        .map(|it| Round(it.0 + gap));
+    let round = planned.or(spaced).unwrap_or(asked).max(asked);
+    settings.round_start_ms(Round(round.0 - 1))
+}
+
 /// Judges the versions that one command has signed in round `now`.
 pub fn signed(
     change: &Change,
@@ -108,7 +125,7 @@ pub fn signed(
                     "a recovery changes the pace, or drops a plan unsaid",
                 )?
             }
-            Change::AddOrganizer(_) | Change::ResizeOrganizer(..) => {
+            Change::AddOrganizers(_) | Change::ResizeOrganizer(..) => {
                 require(pace(was) == pace(is), "a roster changes the pace")?
             }
             Change::ReplaceOrganizer(id, _)

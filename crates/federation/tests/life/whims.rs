@@ -107,7 +107,7 @@ fn change(life: &mut Administrator, held: &Directories) -> Change {
     let relay = *relays.choose(rng).unwrap();
     let recent = newest.version.saturating_sub(rng.random_range(0..3)).max(1);
     match rng.random_range(0..24) {
-        0..2 => Change::AddOrganizer(device(rng)),
+        0..2 => Change::AddOrganizers(vec![device(rng)]),
         2..6 => Change::Revoke(organizer),
         6..8 => {
             let request = device(rng);
