@@ -1,0 +1,65 @@
+# Streams
+
+## The problem
+
+The packer made every column readable by itself, since a committee shuffled columns and light readers fetched single ones. That took heads, followers, tails, bundles, vouchers and two kinds of tags,
+and left the end of most columns empty. With a fixed owner for every column, a channel is ordered, and a phone reads all of it. docs/notifications.md has the bytes and the security argument.
+
+## What each change gains
+
+These are columns of 204 bytes in one channel, with no losses, from experiments/packer/compare.rs at commit b1dacf45. All three have the same 22-byte message header. Tags were not built: that column adds
+two bytes a record to the real writer's bytes. Each cell gives a message of about 105 bytes, which is 280 of English, and then one of about 180.
+
+| Load | Pages between turns | Packer | Streams with tags | Streams |
+| --- | --- | --- | --- | --- |
+| A lone alert | 22 | 1; 2 | 1; 2 | 1; 2 |
+| A list of 3 | 22 | 1; 2 | 2; 2 | 1; 2 |
+| Of 8 | 22 | 2; 2 | 2; 2 | 2; 2 |
+| Of 14 | 22 | 2; 3 | 2; 3 | 2; 3 |
+| Of 32 | 1 | 4; 5 | 4; 4 | 4; 4 |
+| Of 200 | 4 | 20; 20 | 19; 19 | 17; 17 |
+| Of 2,344 | Many turns a page | 221; 221 | 209; 211 | 185; 187 |
+| Of 130 | 49 | 25; 15 | 19; 20 | 17; 18 |
+| Merged, for 32 | 1 | 8; 8 | 6; 7 | 6; 6 |
+| Eight texts, for four each | 1 | 16; 16 | 9; 13 | 9; 12 |
+| 40 personal texts | 1 | 40; 54 | 35; 50 | 34; 50 |
+
+One short list gains nothing, since its last column is still part empty. Long lists gain a sixth, and two thirds of that is the tags. Several texts gain up to 44%.
+A long list on far turns can lose, since each run repeats the text. So can a standing group's own records, which now bring the text again, though nobody waits for those.
+Everyone in a run sees it at its end, where the packer showed a list a few columns at a time. That raises the median of a long list, by half a run of at most 512 records.
+
+## Tags
+
+Without tags a phone encrypts 39 blocks a column for each key, where it encrypted two. Placed pages pay for that: she reads only her organizer's columns, and 0.5.0 read all 28 for each organizer.
+These are for one key, on a shared AMD EPYC, from `cargo bench -p lantern-notification`, and from the same loop as WebAssembly in Node 20. A night is 14,400 pages.
+
+| Columns a page | Native, a page | Native, a night | WebAssembly, a night, three runs |
+| --- | --- | --- | --- |
+| 28 with tags, as in 0.5.0 | 1.8 µs | 26 ms | 0.5, 0.5, 1.6 s |
+| None, as in most pages of most organizers | 0.2 µs | 2 ms | 0.02 s each |
+| 1, as at the light pace | 1.4 µs | 20 ms | 0.33 s each |
+| 28, if one organizer has every turn | 19 µs | 272 ms | 3.1, 4.1, 4.1 s |
+
+The native figure with tags leaves out indexing the page. Opening a run takes 28 µs for one record, 36 µs for 32 and 122 µs for 512. The last was 443 µs until the blinds were reduced eight at a time,
+and a reader stopped going back from every column.
+
+## Options
+
+All but the chosen ones were weighed on paper.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How does a lost column get new bytes? | A salt in each column | A key that the channel shares: one member and the leader would see repeats, and so real traffic. The round as the salt: a restart or a twin would use one twice. Beginning the run again: a leader who loses every other round would stop any run of two columns |
+| How does a reader tell a run's next column from cover, a copy or a cut-in? | The salt is a keyed hash of the run's previous column, so it costs one byte more than a salt did | An offset under the run's key: a fellow recipient and the leader could slip in a false piece, and the writer would call saved what no phone shows |
+| Forwards or backwards? | Backwards from the proof, within the 128 pages that a phone holds anyway | A tree of candidates going forwards: the writer cannot know how many fakes a phone has had to hold, so no bound is safe. A look-back in columns fails for the same reason. Pages are all that a receipt counts |
+| A text that outlasts 128 pages? | A chain of hashes after the proof, at 16 bytes a column | Parts with records and proofs of their own: 55 bytes and all the records again for every two or three columns. We had hoped to be rid of links altogether |
+| What is the run's key? | The first recipient's pad, so she needs no record | The proof's challenge: records could not be sealed again. The hash of its commitment: the nonce would outlive a column, and a resumed snapshot could give away the device key |
+| A record | 15 bytes, as in a bundle: 13 to a column | 16 bytes: 12 to a column |
+| One text for all runs of a list? | No | It needs followers again. Shares follow rosters, so a whole roster nearly always fits one run's reach |
+
+## Wrong guesses
+
+- The first record was the pad XOR the name. Writing the argument showed that a fellow recipient then learns her pad, and with the leader can have her watch for any number of names. Any limit on those lets him push out
+  the true one. A secret factor, at one 120-bit product a cell, leaves him none.
+- A run was first cut to fit wherever the one before had ended. On far turns each then began late in a column and spilled a short text into a rest: 15 turns for 130 members, where the estimate said 14. A list is now cut where its text ends a column.
+- The seeded test found a writer that replaced one ready column for ever, since later work fitted its gap but had to go behind another column.
