@@ -15,20 +15,24 @@ use crate::spacing::Spacing;
 use crate::standing::{Notice, Standing};
 use crate::text::{self, MAX_TEXT_BYTES};
 
-/// Times travel as 48 bits of milliseconds, which lasts until the year 10889.
+/// A long header's times are 48 bits of milliseconds, which lasts until the year 10889.
 const TIME_BYTES: usize = 6;
+/// A short header's times count from late 2023, and last until 2058.
+const EPOCH_MS: u64 = 1_700_000_000_000;
+const SHORT_TIME_BYTES: usize = 5;
 const ID_BYTES: usize = 8;
 /// The most versions that one can [outrank](Content::outranks).
 pub const MAX_OUTRANKED: usize = u8::MAX as usize;
 pub(crate) const MAX_MESSAGE_BYTES: usize =
     3 + 2 * MAX_OUTRANKED + Standing::MAX_BYTES + 2 * ID_BYTES + 3 * TIME_BYTES + MAX_TEXT_BYTES;
 
+const KINDS: [Kind; 3] = [Kind::Vote, Kind::Eviction, Kind::Safety];
 const KIND_BITS: u8 = 0b11;
 const EXPIRES: u8 = 1 << 2;
 const CORRECTS: u8 = 1 << 3;
 const CODING_SHIFT: u32 = 4;
 const URGENT: u8 = 1 << 7;
-/// With all of [`KIND_BITS`], a second byte follows. It has a notice's number, if any, above the kind.
+/// A long header has all of [`KIND_BITS`], and a second byte with a notice's number, if any, above the kind.
 const NOTICE_SHIFT: u32 = 2;
 /// In that byte.
 const HAS_STANDING: u8 = 1 << 7;
@@ -136,8 +140,9 @@ struct Message {
     /// All that comes before the text, but for the number of its coding.
     header: Vec<u8>,
     text: Vec<u8>,
-    /// For formats 2 and 3, which have different codings.
-    coded: [OnceLock<Vec<u8>>; 2],
+    coded: OnceLock<Vec<u8>>,
+    /// The packer's header, and its messages in formats 2 and 3.
+    packed: (Vec<u8>, [OnceLock<Vec<u8>>; 2]),
 }
 
 impl Alert {
@@ -154,42 +159,15 @@ impl Alert {
         if text.len() > MAX_TEXT_BYTES {
             return Err(Error::TextTooLong(text.len()));
         }
-        let urgent = u8::from(content.urgent) * URGENT;
-        let mut message = vec![urgent | content.kind as u8];
-        let most = usize::from(content.standing.is_none()) * MAX_OUTRANKED;
-        let outranks = &content.outranks[..content.outranks.len().min(most)];
-        let more = u8::from(!outranks.is_empty()) * OUTRANKS
-            + u8::from(content.standing.is_some()) * HAS_STANDING
-            + u8::from(content.standing.is_some_and(|it| it.mark_key.is_some())) * HAS_MARK_KEY
-            + u8::from(content.revision.is_some()) * HAS_REVISION
-            + content.notice.map_or(0, |it| (it as u8) << NOTICE_SHIFT);
-        if more != 0 {
-            message[0] |= KIND_BITS;
-            message.push(more | content.kind as u8);
-        }
-        message.extend(content.standing.into_iter().flat_map(Standing::encode));
-        if !outranks.is_empty() {
-            message.push(outranks.len() as u8);
-            message.extend(outranks.iter().flat_map(|it| it.to_be_bytes()));
-        }
-        message.extend(content.id.0.to_be_bytes());
-        put_time(&mut message, content.sent_ms)?;
-        if let Some(revision) = content.revision {
-            put_time(&mut message, revision)?;
-        }
-        if let Some(expires_ms) = content.expires_ms {
-            message[0] |= EXPIRES;
-            put_time(&mut message, expires_ms)?;
-        }
-        if let Some(corrected) = content.corrects {
-            message[0] |= CORRECTS;
-            message.extend(corrected.0.to_be_bytes());
-        }
+        let header = content
+            .short_header()
+            .map_or_else(|| content.long_header(), Ok)?;
         Ok(Self {
             id: content.id,
             sent_ms: content.sent_ms,
             message: Arc::new(Message {
-                header: message,
+                header,
+                packed: (content.long_header()?, Default::default()),
                 text: text.into(),
                 coded: Default::default(),
             }),
@@ -204,7 +182,11 @@ impl Alert {
     /// About how many columns the alert takes in a bucket that holds `recipients` of its recipients.
     pub fn estimated_columns(&self, recipients: usize, layout: Layout) -> usize {
         let packing = Packing::new(layout, self.field_bytes, true);
-        packing.columns(packing.whole(self.message(layout).len()), 0, recipients)
+        packing.columns(
+            packing.whole(self.packed_message(layout).len()),
+            0,
+            recipients,
+        )
     }
 
     /// The same with what is sent again at this spacing, for so many records that show the alert and
@@ -216,21 +198,29 @@ impl Alert {
         spacing: Spacing,
     ) -> usize {
         let packing = Packing::new(layout, self.field_bytes, true).spaced(spacing);
-        let mut whole = packing.whole(self.message(layout).len());
+        let mut whole = packing.whole(self.packed_message(layout).len());
         let shared = showing.min(following).min(1);
         whole.extra |= shared > 0;
         packing.spaced_columns(whole, shared, showing + following - shared, following > 0)
     }
 
     pub(crate) fn message(&self, layout: Layout) -> &[u8] {
-        let Message {
-            header,
-            text,
-            coded,
-        } = &*self.message;
+        self.message.coded.get_or_init(|| {
+            let (coding, text) = text::compress(&self.message.text, layout.format);
+            let mut message = [&self.message.header[..], &text].concat();
+            message[0] |= coding << CODING_SHIFT;
+            message
+        })
+    }
+
+    pub(crate) fn packed_message(&self, layout: Layout) -> &[u8] {
+        let (header, coded) = &self.message.packed;
         coded[usize::from(layout.has_bundles())].get_or_init(|| {
-            let (coding, text) = text::compress(text, layout.format);
+            let (coding, text) = text::compress(&self.message.text, layout.format);
             let mut message = [&header[..], &text].concat();
+            if message[1] < KIND_BITS {
+                message[0] ^= KIND_BITS ^ message.remove(1);
+            }
             message[0] |= coding << CODING_SHIFT;
             message
         })
@@ -274,15 +264,86 @@ impl Content {
         }
     }
 
+    /// That of an alert which needs nothing rare.
+    fn short_header(&self) -> Option<Vec<u8>> {
+        let is_usual = self.notice.is_none()
+            && self.standing.is_none()
+            && self.outranks.is_empty()
+            && self.corrects.is_none_or(|it| it.stem() == self.id.stem());
+        let mut header = is_usual.then(|| vec![self.flags() | self.kind as u8])?;
+        header.extend(self.id.0.to_be_bytes());
+        put(&mut header, self.revision?, TIME_BYTES).ok()?;
+        for time_ms in [self.sent_ms].into_iter().chain(self.expires_ms) {
+            put(
+                &mut header,
+                time_ms.checked_sub(EPOCH_MS)?,
+                SHORT_TIME_BYTES,
+            )
+            .ok()?;
+        }
+        header.extend(self.corrects.iter().flat_map(|it| it.tag().to_be_bytes()));
+        Some(header)
+    }
+
+    fn long_header(&self) -> Result<Vec<u8>, Error> {
+        let most = usize::from(self.standing.is_none()) * MAX_OUTRANKED;
+        let outranks = &self.outranks[..self.outranks.len().min(most)];
+        let more = u8::from(!outranks.is_empty()) * OUTRANKS
+            + u8::from(self.standing.is_some()) * HAS_STANDING
+            + u8::from(self.standing.is_some_and(|it| it.mark_key.is_some())) * HAS_MARK_KEY
+            + u8::from(self.revision.is_some()) * HAS_REVISION
+            + self.notice.map_or(0, |it| (it as u8) << NOTICE_SHIFT);
+        let mut header = vec![self.flags() | KIND_BITS, more | self.kind as u8];
+        header.extend(self.standing.into_iter().flat_map(Standing::encode));
+        if !outranks.is_empty() {
+            header.push(outranks.len() as u8);
+            header.extend(outranks.iter().flat_map(|it| it.to_be_bytes()));
+        }
+        header.extend(self.id.0.to_be_bytes());
+        for number in [Some(self.sent_ms), self.revision, self.expires_ms]
+            .iter()
+            .flatten()
+        {
+            put(&mut header, *number, TIME_BYTES)?;
+        }
+        header.extend(self.corrects.iter().flat_map(|it| it.0.to_be_bytes()));
+        Ok(header)
+    }
+
+    fn flags(&self) -> u8 {
+        u8::from(self.urgent) * URGENT
+            + u8::from(self.expires_ms.is_some()) * EXPIRES
+            + u8::from(self.corrects.is_some()) * CORRECTS
+    }
+
     /// `fields` is what came with the reader's own record, if the text is merged.
     pub(crate) fn decode(message: &[u8], fields: Option<&[u8]>) -> Option<Self> {
+        let (&flags, mut rest) = message.split_first()?;
+        let Some(&kind) = KINDS.get(usize::from(flags & KIND_BITS)) else {
+            return Self::decode_long(message, fields);
+        };
+        let id = AlertId(take(&mut rest, ID_BYTES)?);
+        let revision = Some(take(&mut rest, TIME_BYTES)?);
+        let sent_ms = EPOCH_MS + take(&mut rest, SHORT_TIME_BYTES)?;
+        let expires = take_if(flags & EXPIRES, &mut rest, SHORT_TIME_BYTES)?;
+        let corrects = take_if(flags & CORRECTS, &mut rest, size_of::<u16>())?;
+        Some(Self {
+            urgent: flags & URGENT != 0,
+            revision,
+            expires_ms: expires.map(|it| EPOCH_MS + it),
+            corrects: corrects.map(|tag| id.version(tag as u16)),
+            ..Self::new(id, kind, sent_ms, decode_text(flags, rest, fields)?)
+        })
+    }
+
+    /// Formats 1 to 3 have only the long header, and may leave out its second byte.
+    pub(crate) fn decode_long(message: &[u8], fields: Option<&[u8]>) -> Option<Self> {
         let (&flags, mut rest) = message.split_first()?;
         let more = match flags & KIND_BITS {
             KIND_BITS => *rest.split_off_first()?,
             kind => kind,
         };
-        let kind = [Kind::Vote, Kind::Eviction, Kind::Safety];
-        let kind = *kind.get(usize::from(more & KIND_BITS))?;
+        let kind = *KINDS.get(usize::from(more & KIND_BITS))?;
         let notice = match (more & !(HAS_STANDING | HAS_REVISION | HAS_MARK_KEY)) >> NOTICE_SHIFT {
             0 => None,
             number => Some(*Notice::ALL.get(usize::from(number) - 1)?),
@@ -295,41 +356,49 @@ impl Content {
                 Vec::new(),
             ),
         };
-        let mut number = |present: bool, bytes: usize| match present {
-            true => Some(Some(big_endian(rest.split_off(..bytes)?))),
-            false => Some(None),
-        };
-        let id = AlertId(number(true, ID_BYTES)??);
-        let sent_ms = number(true, TIME_BYTES)??;
-        let revision = number(more & HAS_REVISION != 0, TIME_BYTES)?;
-        let expires_ms = number(flags & EXPIRES != 0, TIME_BYTES)?;
-        let corrects = number(flags & CORRECTS != 0, ID_BYTES)?.map(AlertId);
-        let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, rest)?;
-        if let Some(fields) = fields {
-            text = fields::fill(&text, fields)?;
-        }
         Some(Self {
-            id,
             kind,
             urgent: flags & URGENT != 0,
             notice,
             standing,
-            sent_ms,
-            revision,
             outranks,
-            expires_ms,
-            corrects,
-            text: String::from_utf8(text).ok()?,
+            id: AlertId(take(&mut rest, ID_BYTES)?),
+            sent_ms: take(&mut rest, TIME_BYTES)?,
+            revision: take_if(more & HAS_REVISION, &mut rest, TIME_BYTES)?,
+            expires_ms: take_if(flags & EXPIRES, &mut rest, TIME_BYTES)?,
+            corrects: take_if(flags & CORRECTS, &mut rest, ID_BYTES)?.map(AlertId),
+            text: decode_text(flags, rest, fields)?,
         })
     }
 }
 
-fn put_time(message: &mut Vec<u8>, time_ms: u64) -> Result<(), Error> {
-    if time_ms >> (8 * TIME_BYTES) != 0 {
+fn decode_text(flags: u8, coded: &[u8], fields: Option<&[u8]>) -> Option<String> {
+    let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, coded)?;
+    if let Some(fields) = fields {
+        text = fields::fill(&text, fields)?;
+    }
+    String::from_utf8(text).ok()
+}
+
+fn put(header: &mut Vec<u8>, number: u64, bytes: usize) -> Result<(), Error> {
+    if number >> (8 * bytes) != 0 {
         return Err(Error::TimeOutOfRange);
     }
-    message.extend(&time_ms.to_be_bytes()[8 - TIME_BYTES..]);
+    header.extend(&number.to_be_bytes()[8 - bytes..]);
     Ok(())
+}
+
+fn take(rest: &mut &[u8], bytes: usize) -> Option<u64> {
+    let bytes = rest.split_off(..bytes)?.iter();
+    Some(bytes.fold(0, |number, &byte| number << 8 | u64::from(byte)))
+}
+
+/// The outer `None` means that the header is cut short.
+fn take_if(flag: u8, rest: &mut &[u8], bytes: usize) -> Option<Option<u64>> {
+    match flag {
+        0 => Some(None),
+        _ => take(rest, bytes).map(Some),
+    }
 }
 
 fn take_tags(bytes: &mut &[u8]) -> Option<Vec<u16>> {
@@ -338,8 +407,39 @@ fn take_tags(bytes: &mut &[u8]) -> Option<Vec<u16>> {
     Some(tags.iter().copied().map(u16::from_be_bytes).collect())
 }
 
-fn big_endian(bytes: &[u8]) -> u64 {
-    bytes
-        .iter()
-        .fold(0, |value, &byte| value << 8 | u64::from(byte))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_is_short_unless_it_needs_something_rare() {
+        let id = AlertId(0xfedc_ba98_7654_3210);
+        let last_ms = EPOCH_MS + (1 << 40) - 1;
+        type Change<'a> = &'a dyn Fn(&mut Content);
+        let changes: [(usize, Change); 9] = [
+            (20, &|it| it.urgent = true),
+            (20, &|it| it.sent_ms = last_ms),
+            (27, &|it| {
+                (it.expires_ms, it.corrects) = (Some(last_ms), Some(id.version(7)))
+            }),
+            (22, &|it| it.sent_ms = EPOCH_MS - 1),
+            (28, &|it| it.expires_ms = Some(last_ms + 1)),
+            (30, &|it| it.corrects = Some(AlertId(7))),
+            (25, &|it| it.outranks = vec![7]),
+            (22, &|it| it.notice = Some(Notice::Removed)),
+            (16, &|it| it.revision = None),
+        ];
+        for (bytes, change) in changes {
+            for kind in KINDS {
+                let mut content = Content::new(id, kind, EPOCH_MS, "");
+                content.revision = Some((1 << 48) - 1);
+                change(&mut content);
+                let alert = Alert::new(content.clone()).unwrap();
+                let header = &alert.message.header;
+                assert_eq!(header.len(), bytes, "{content:?}");
+                assert_eq!(Content::decode(header, None), Some(content));
+                assert!((0..bytes).all(|end| Content::decode(&header[..end], None).is_none()));
+            }
+        }
+    }
 }

@@ -96,7 +96,7 @@ impl Group {
     /// An express column always has a spare copy, and each copy of a bundle needs a voucher.
     pub fn new(alert: Alert, layout: Layout, spacing: Spacing, is_express: bool) -> Self {
         Self {
-            head_bytes: alert.message(layout).len(),
+            head_bytes: alert.packed_message(layout).len(),
             packing: Packing::new(layout, alert.field_bytes, !is_express).spaced(spacing),
             alert,
             layout,
@@ -286,7 +286,7 @@ impl Group {
         }
         for bytes in room::cuts(whole, gap_bytes, self.layout) {
             self.head_bytes -= bytes;
-            let data = &self.alert.message(self.layout)[self.head_bytes..][..bytes];
+            let data = &self.alert.packed_message(self.layout)[self.head_bytes..][..bytes];
             self.tails.prepend(data, rng);
         }
     }
@@ -388,12 +388,12 @@ impl Group {
         let (link, data) = match load {
             Load::Tail(index) => return self.tails.plan(*index),
             Load::Bundle { .. } => {
-                let message = self.alert.message(self.layout);
+                let message = self.alert.packed_message(self.layout);
                 return Plan::Bundle { records, message };
             }
             Load::Head { .. } => (
                 self.tails.link.clone(),
-                &self.alert.message(self.layout)[..self.head_bytes],
+                &self.alert.packed_message(self.layout)[..self.head_bytes],
             ),
             Load::Follower { head, .. } => {
                 (head.clone().or_else(|| self.tails.link.clone()), &[][..])

@@ -96,7 +96,7 @@ impl Pending {
     /// The notification, if the message is whole and well formed.
     pub fn finish(self, published_ms: u64) -> Option<Verified> {
         let message = self.wanted.is_none().then_some(&self.message)?;
-        let content = Content::decode(message, self.fields.as_deref())?;
+        let content = Content::decode_long(message, self.fields.as_deref())?;
         Some(Verified::new(content, self.pseudonym, published_ms))
     }
 }

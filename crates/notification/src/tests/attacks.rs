@@ -115,7 +115,7 @@ fn another_organizer_cannot_forge_even_with_the_pair_secret() {
     let mut forged = opened(&mut world, "true", 1);
     forged.segment.data = Alert::new(content(1, "forged"))
         .unwrap()
-        .message(world.layout)
+        .packed_message(world.layout)
         .to_vec();
     for (device, shown) in [
         (&*world.device.clone(), 1),
@@ -407,7 +407,7 @@ fn mutated_columns_and_messages_never_panic() {
     let columns = joined(&world.pack_all());
     let message = Alert::new(sent.clone())
         .unwrap()
-        .message(world.layout)
+        .packed_message(world.layout)
         .to_vec();
     let mut rng = world.rng.clone();
     let mut mutate = |bytes: &[u8]| {
@@ -427,7 +427,7 @@ fn mutated_columns_and_messages_never_panic() {
                 .all(|shown| *shown == sent)
         );
         let fields = (round % 2 == 0).then(|| mutate(&message));
-        let decoded = Content::decode(&mutate(&message), fields.as_deref());
+        let decoded = Content::decode_long(&mutate(&message), fields.as_deref());
         assert!(decoded.is_none_or(|content| content.text.len() <= MAX_TEXT_BYTES));
     }
     let Member { key, contact, .. } = &mut world.members[0];

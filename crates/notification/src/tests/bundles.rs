@@ -149,7 +149,7 @@ fn only_the_organizers_voucher_counts_and_only_as_a_shared_record() {
             records: vec![(key.clone(), &[][..])],
             cohorts,
             link: None,
-            data: forged.message(world.layout),
+            data: forged.packed_message(world.layout),
         };
         let (voucher, _) = seal::column(signer, &[plan], world.layout, &mut world.rng);
         assert_eq!(

@@ -93,7 +93,7 @@ fn a_template_is_never_shown_without_fields() {
                 records,
                 cohorts,
                 link: None,
-                data: alert.message(world.layout),
+                data: alert.packed_message(world.layout),
             };
             let (column, _) = seal::column(&world.device, &[plan], world.layout, &mut world.rng);
             assert_eq!(world.shown_by(0, &column).len(), shown);

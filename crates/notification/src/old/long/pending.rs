@@ -95,7 +95,7 @@ impl Pending {
     /// The notification, if the message is whole and well formed.
     pub fn finish(self, published_ms: u64) -> Option<Verified> {
         let message = self.is_finished().then_some(&self.message)?;
-        let content = Content::decode(message, None)?;
+        let content = Content::decode_long(message, None)?;
         Some(Verified::new(
             content,
             Key::Sent(self.pseudonym),

@@ -58,10 +58,15 @@ fn push_examples(world: &mut World, cohort: &CohortKey) {
         }),
         ..Content::notice(AlertId(6), Notice::Renewed, NOW_MS, "")
     };
-    let codes = content(
-        4,
-        "Codes: 8f3ak2zq 91xx0c7d Q7-b64/Zz 44e1p0vv k2m9t7rr 0d5hw3ne",
-    );
+    let codes = Content {
+        revision: Some(1 << 45),
+        expires_ms: Some(NOW_MS + 60_000),
+        corrects: Some(AlertId(4).version(258)),
+        ..content(
+            4,
+            "Codes: 8f3ak2zq 91xx0c7d Q7-b64/Zz 44e1p0vv k2m9t7rr 0d5hw3ne",
+        )
+    };
     world.push(&content(1, "Q7"), Priority::Bulk, 0..3);
     world.push(&content(3, "for someone else"), Priority::Bulk, [0]);
     for it in [
