@@ -1,4 +1,4 @@
-"""Columns of records that wait for a voucher (docs/notifications.md, "Bundles")."""
+"""Columns of records that wait for a voucher (docs/older-formats.md, "Bundles")."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass

@@ -1,14 +1,12 @@
-"""Finding, verifying and joining a member's notifications (docs/notifications.md)."""
+"""Finding, verifying and joining segments of formats 2 and 3 (docs/older-formats.md)."""
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import ClassVar
 
-from nacl import bindings as sodium
-
 from . import Invalid
-from .primitives import ORDER, Fields, h, scalar, stream, xor
+from .primitives import Fields, commitment, h, stream, xor
 
 SALT = 8
 COHORT_MEMBERS = 64
@@ -38,7 +36,7 @@ class Opened:
 
 @dataclass(frozen=True)
 class Column:
-    """A column in the current format, and the organizer's device on its page."""
+    """A column in format 3, and the organizer's device on its page."""
 
     data: bytes
     device: bytes
@@ -100,19 +98,10 @@ def is_proved(column: Column, segment: Segment, name: bytes) -> bool:
         for i, pad in enumerate(pads)
     )
     challenge = h("leading segment", device + statement, 16) if segment.rest else name
-    c, s = int.from_bytes(challenge, "little"), int.from_bytes(segment.response, "little")
-    if not (c and 0 < s < ORDER):
-        return False
-    # Pseudonym by pseudonym, where a phone folds the blinds into one scalar.
-    commitment = sodium.crypto_scalarmult_ed25519_base_noclamp(segment.response)
-    for power, start in enumerate(range(0, len(blinds), 32), start=1):
-        blind = scalar(int.from_bytes(blinds[start : start + 32], "little"))
-        pseudonym = sodium.crypto_scalarmult_ed25519_noclamp(blind, device)
-        term = sodium.crypto_scalarmult_ed25519_noclamp(scalar(pow(c, power, ORDER)), pseudonym)
-        commitment = sodium.crypto_core_ed25519_sub(commitment, term)
+    point = commitment(device, blinds, challenge, segment.response)
     if segment.rest:
-        return salt + segment.rest == h("commitment", device + commitment, 16)
-    return name == h("segment", device + commitment + statement, 16)
+        return salt + segment.rest == h("commitment", device + point, 16)
+    return name == h("segment", device + point + statement, 16)
 
 
 def opened(column: Column, day_key: bytes, of_cohort: bool) -> Iterator[Opened]:

@@ -1,4 +1,4 @@
-"""How a column of an older page differs (docs/notifications.md, "Format 2")."""
+"""How a column of an older page differs (docs/older-formats.md, "Format 2")."""
 
 from . import columns
 

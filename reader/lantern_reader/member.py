@@ -5,14 +5,15 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import takewhile
 
-from . import Invalid, bundles, columns, format_1, format_2, text
+from . import Invalid, bundles, columns, format_1, format_2, streams, text
 from .columns import Column
 from .enrolment import DAY_MS, Era, Pair
 from .primitives import h
 
 LOOKBACK_PAGES = 128
 KEY_DAYS = 32
-SHORT_FORMATS = {2: format_2.Column, 3: Column, 4: Column}
+SHORT_FORMATS = {2: format_2.Column, 3: Column}
+STREAMS = 4
 
 
 @dataclass(frozen=True)
@@ -30,8 +31,8 @@ class Readable:
         return self.time_ms // DAY_MS
 
     def short_columns(self) -> list[Column]:
-        """Its columns, unless it is in format 1 or the organizer had no device."""
-        if self.record_format == 1 or self.device is None:
+        """Its columns, if it is in format 2 or 3 and the organizer had a device."""
+        if self.record_format in (1, STREAMS) or self.device is None:
             return []
         if self.record_format not in SHORT_FORMATS:
             raise Invalid(f"this reader does not know record format {self.record_format}")
@@ -57,7 +58,7 @@ def alerts(pair: Pair, log: list[Readable]) -> Iterator[text.Alert]:
     for index in range(len(log)):
         for message, fields in messages(pair, cohorts, log, index):
             with suppress(Invalid):
-                alert = text.parse(message, fields)
+                alert = text.parse(message, fields, log[index].record_format)
                 if alert.id not in shown:
                     shown.add(alert.id)
                     yield alert
@@ -101,11 +102,34 @@ def messages(
     for column in page.short_columns():
         for bundle in bundles.opened(column, own):
             yield from ((message, bundle.fields) for message in vouched(bundle.key, log, index))
-        for key in [own, *(it.day_key(device, day) for it in cohorts if day <= it.day + KEY_DAYS)]:
-            for found in columns.opened(column, key, key != own):
-                data = found.segment.data
-                if key == own and not found.segment.linked and len(data) == 20 and data[0] == 0xFF:
-                    cohorts.append(CohortKey(day, data[4:]))
-                    continue
-                with suppress(Invalid):
-                    yield whole(found.segment, log, index, day), found.fields
+    for message, fields in opened(log, index, own, False):
+        if len(message) == 20 and message[0] == 0xFF:
+            cohorts.append(CohortKey(day, message[4:]))
+        else:
+            yield message, fields
+    for cohort in cohorts:
+        if day <= cohort.day + KEY_DAYS:
+            yield from opened(log, index, cohort.day_key(device, day), True)
+
+
+def opened(
+    log: list[Readable], index: int, key: bytes, of_cohort: bool
+) -> Iterator[tuple[bytes, bytes]]:
+    """The same for the records under one day key."""
+    for column in log[index].short_columns():
+        for found in columns.opened(column, key, of_cohort):
+            with suppress(Invalid):
+                yield whole(found.segment, log, index, log[index].day), found.fields
+    for it in stream_of(log, index, index):
+        for name, spot in streams.names(it, key):
+            around = stream_of(log, index - streams.MOST_PAGES, len(log))
+            yield from streams.opened(around, it, streams.Record(name, spot, key, of_cohort))
+
+
+def stream_of(log: list[Readable], first: int, last: int) -> list[streams.Column]:
+    return [
+        streams.Column(data, number, page.day, page.device)
+        for number, page in enumerate(log[max(first, 0) : last + 1], max(first, 0))
+        if page.record_format == STREAMS and page.device
+        for data in page.columns
+    ]

@@ -3,6 +3,7 @@
 import hashlib
 
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+from nacl import bindings as sodium
 
 from . import Invalid
 
@@ -28,6 +29,20 @@ def block_cipher(key: bytes) -> Cipher[modes.ECB]:
 
 def xor(left: bytes, right: bytes) -> bytes:
     return bytes(a ^ b for a, b in zip(left, right, strict=True))
+
+
+def commitment(device: bytes, blinds: bytes, challenge: bytes, response: bytes) -> bytes:
+    """A proof's R, pseudonym by pseudonym, where a phone folds the blinds into one scalar."""
+    c, s = int.from_bytes(challenge, "little"), int.from_bytes(response, "little")
+    if not (c and 0 < s < ORDER):
+        raise Invalid("the proof is malformed")
+    point = sodium.crypto_scalarmult_ed25519_base_noclamp(response)
+    for power, start in enumerate(range(0, len(blinds), 32), start=1):
+        blind = scalar(int.from_bytes(blinds[start : start + 32], "little"))
+        pseudonym = sodium.crypto_scalarmult_ed25519_noclamp(blind, device)
+        term = sodium.crypto_scalarmult_ed25519_noclamp(scalar(pow(c, power, ORDER)), pseudonym)
+        point = sodium.crypto_core_ed25519_sub(point, term)
+    return point
 
 
 class Fields:

@@ -11,6 +11,7 @@ from itertools import accumulate
 from . import Invalid
 from .primitives import Fields
 
+EPOCH_MS = 1_700_000_000_000
 MAX_TEXT = 4096
 ORDER = 4
 WINDOW = 15
@@ -55,7 +56,7 @@ class Alert:
     text: str
 
 
-def parse(message: bytes, padded_values: bytes) -> Alert:
+def parse(message: bytes, padded_values: bytes, record_format: int) -> Alert:
     fields = Fields(message)
     flags = fields.number(1)
     more = fields.number(1) if flags & 3 == 3 else flags & 3
@@ -67,10 +68,16 @@ def parse(message: bytes, padded_values: bytes) -> Alert:
         person, serial = list(fields.take(8)), Serial(fields.number(6), fields.number(6))
         standing = Standing(person, serial, list(fields.take(16)) if more & 32 else None)
     outranks = [fields.number(2) for _ in range(fields.number(1) if more & 160 == 32 else 0)]
-    alert_id, sent_ms = fields.take(8).hex(), fields.number(6)
-    revision = fields.number(6) if more & 64 else None
-    expires_ms = fields.number(6) if flags & 4 else None
-    corrects = fields.take(8).hex() if flags & 8 else None
+    alert_id = fields.take(8).hex()
+    revision: int | None
+    if record_format >= 4 and flags & 3 != 3:
+        revision, sent_ms = fields.number(6), EPOCH_MS + fields.number(5)
+        expires_ms = EPOCH_MS + fields.number(5) if flags & 4 else None
+        corrects = fields.take(2).hex() + alert_id[4:] if flags & 8 else None
+    else:
+        sent_ms, revision = fields.number(6), fields.number(6) if more & 64 else None
+        expires_ms = fields.number(6) if flags & 4 else None
+        corrects = fields.take(8).hex() if flags & 8 else None
     text = decode(flags >> 4 & 7, bytes(fields.rest))
     if padded_values:
         text = merge(text, Fields(padded_values.lstrip(b"\0")))

@@ -12,14 +12,21 @@ from lantern_reader import bundles, member
 from lantern_reader.enrolment import Era, accept, seal
 
 FOLDER = Path(__file__).parents[2] / "crates/notification"
-FILES = {1: "vectors-format-1.json", 2: "vectors.json", 3: "vectors-format-3.json"}
+FILES = {
+    1: "vectors-format-1.json",
+    2: "vectors.json",
+    3: "vectors-format-3.json",
+    4: "vectors-format-4.json",
+}
 
 
 class Example:
     def __init__(self, record_format: int) -> None:
         self.record_format = record_format
         self.vectors = json.loads((FOLDER / FILES[record_format]).read_text())
-        self.columns = [bytes.fromhex(column) for column in self.vectors["columns"]]
+        pages = self.vectors.get("pages") or [self.vectors["columns"]]
+        self.pages = [list(map(bytes.fromhex, page)) for page in pages]
+        self.columns = [column for page in self.pages for column in page]
         enrolment = self.vectors["enrolment"]
         self.device = bytes.fromhex(enrolment["device_key"])
         secrets = enrolment["member_secret"], enrolment["member_one_time_secret"]
@@ -27,10 +34,11 @@ class Example:
 
     def page(self, columns: list[bytes]) -> member.Readable:
         time_ms = self.vectors["page_time_ms"]
-        return member.Readable(columns, time_ms, self.record_format, self.device, Era())
+        era = Era(1, 0, 0) if self.record_format == 4 else Era()
+        return member.Readable(columns, time_ms, self.record_format, self.device, era)
 
-    def shown(self, columns: list[bytes]) -> list[dict[str, Any]]:
-        alerts = member.alerts(self.pair, [self.page(columns)])
+    def shown(self) -> list[dict[str, Any]]:
+        alerts = member.alerts(self.pair, list(map(self.page, self.pages)))
         return sorted(map(asdict, alerts), key=itemgetter("id"))
 
 
@@ -49,7 +57,7 @@ def test_the_keys_of_eras_match() -> None:
 def test_the_reply_and_the_alerts_match(record_format: int) -> None:
     example = Example(record_format)
     assert example.reply == example.vectors["enrolment"]["reply"]
-    assert example.shown(example.columns) == sorted(example.vectors["shown"], key=itemgetter("id"))
+    assert example.shown() == sorted(example.vectors["shown"], key=itemgetter("id"))
 
 
 @pytest.mark.parametrize("record_format", FILES)
