@@ -21,7 +21,14 @@ impl Agent {
     }
 
     pub(super) async fn make_backup(&self) -> Result<(File, BackupMark), Error> {
-        let (snapshot, mark) = self.call(Worker::snapshot).await?;
+        let mut copying = self.call(Worker::begin_copy).await?;
+        let (snapshot, mark) = loop {
+            let slice = move |it: &mut Worker| Ok((it.copy_slice(&mut copying)?, copying));
+            match self.call(slice).await? {
+                (Some(copied), _) => break copied,
+                (None, rest) => copying = rest,
+            }
+        };
         Ok((aside(move || snapshot.into_backup(mark.at_ms)).await?, mark))
     }
 

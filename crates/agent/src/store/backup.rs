@@ -12,6 +12,7 @@ use std::sync::Arc;
 use sha2::{Digest, Sha256};
 use tempfile::{NamedTempFile, TempPath};
 
+use super::copying::Copy;
 use super::slots::SLOT_BYTES;
 use super::tally::Tally;
 use super::vault::Vault;
@@ -28,13 +29,37 @@ const NOT_A_BACKUP: Error = Error::BadBackup(
 
 /// A consistent copy of the database, which can be made into a backup on another thread.
 pub struct Snapshot {
+    place: Place,
+    /// It may hold pieces of rows that were erased while it was made.
+    needs_compaction: bool,
+    vault: Arc<Vault>,
+    tally: Tally,
+}
+
+/// A snapshot that is being made.
+pub struct Copying {
+    begun: Option<Box<(Copy, Place)>>,
+    /// If the store's own disk takes no copy, memory may, or the folder for temporary files.
+    other_folders: Vec<PathBuf>,
+    first_error: Option<Error>,
+}
+
+struct Place {
     copy: NamedTempFile,
     /// SQLite leaves it behind on a full disk.
     _journal: TempPath,
     /// In a folder that others share, what keeps the copy from their sweeps.
     _locked: Option<NamedTempFile>,
-    vault: Arc<Vault>,
-    tally: Tally,
+}
+
+impl Default for Copying {
+    fn default() -> Self {
+        Self {
+            begun: None,
+            other_folders: vec![std::env::temp_dir(), "/dev/shm".into()],
+            first_error: None,
+        }
+    }
 }
 
 struct Trailer {
@@ -44,32 +69,67 @@ struct Trailer {
 }
 
 impl Store {
-    /// If the store's own disk takes no copy, memory may, or the folder for temporary files.
+    /// All at once, for a store that nothing else waits for.
     pub fn snapshot(&self) -> Result<Snapshot, Error> {
-        self.snapshot_beside(None).or_else(|error| {
-            let try_in = |folder: PathBuf| {
-                staging::sweep(&folder);
-                (self.snapshot_beside(Some(staging::stage_locked(&folder).ok()?))).ok()
-            };
-            let others = ["/dev/shm".into(), std::env::temp_dir()];
-            others.into_iter().find_map(try_in).ok_or(error)
-        })
+        let mut copying = Copying::default();
+        loop {
+            if let Some(snapshot) = self.copy_slice(&mut copying)? {
+                return Ok(snapshot);
+            }
+        }
     }
 
-    fn snapshot_beside(&self, locked: Option<NamedTempFile>) -> Result<Snapshot, Error> {
-        let not_utf8 = || Error::Invalid("the path of the agent's folder is not UTF-8".into());
-        let copy = staging::stage_beside(locked.as_ref().map_or(&self.path, |it| it.path()))?;
-        let path = copy.path().to_str().ok_or_else(not_utf8)?;
+    /// The last slice gives the store as it is at that moment.
+    pub fn copy_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>, Error> {
+        let outcome = self.try_slice(copying).or_else(|error| {
+            let first = copying.first_error.get_or_insert(error);
+            match copying.other_folders.is_empty() {
+                true => Err(first.clone()),
+                false => Ok(None),
+            }
+        });
+        let _left_until_the_next_start = self.watchers.sweep(&self.db);
+        outcome
+    }
+
+    fn try_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>, Error> {
+        let (mut copy, place) = match copying.begun.take() {
+            Some(begun) => *begun,
+            None => {
+                let folder = copying
+                    .other_folders
+                    .pop_if(|_| copying.first_error.is_some());
+                let place = self.place_in(folder)?;
+                (
+                    Copy::begin(&self.db, &self.watchers, place.copy.path())?,
+                    place,
+                )
+            }
+        };
         self.read_tally()?;
-        let _journal = TempPath::try_from_path(format!("{path}-journal"))?;
-        self.db.execute("VACUUM INTO ?", [path])?;
-        let vault = self.vault.clone();
-        Ok(Snapshot {
-            copy,
-            _journal,
-            _locked: locked,
-            vault,
+        if !copy.step(&self.db)? {
+            copying.begun = Some((copy, place).into());
+            return Ok(None);
+        }
+        Ok(Some(Snapshot {
+            place,
+            needs_compaction: copy.has_replaced_rows(),
+            vault: self.vault.clone(),
             tally: self.proof.borrow().tally.clone(),
+        }))
+    }
+
+    /// In the store's own folder, or a shared one.
+    fn place_in(&self, shared: Option<PathBuf>) -> Result<Place, Error> {
+        shared.as_deref().inspect(|it| staging::sweep(it));
+        let locked = shared.map(|it| staging::stage_locked(&it)).transpose()?;
+        let copy = staging::stage_beside(locked.as_ref().map_or(&self.path, |it| it.path()))?;
+        let mut journal = copy.path().as_os_str().to_owned();
+        journal.push("-journal");
+        Ok(Place {
+            copy,
+            _journal: TempPath::try_from_path(journal)?,
+            _locked: locked,
         })
     }
 
@@ -133,7 +193,7 @@ impl Store {
 impl Snapshot {
     /// The backup, in a file that has no name. Fails if it could not be restored.
     pub fn into_backup(self, made_ms: u64) -> Result<File, Error> {
-        let path = self.copy.path();
+        let path = self.place.copy.path();
         let copy = Store::as_it_is(file::connect(path)?, path, self.vault.clone());
         // The file may have lost a commit since the store last read it.
         copy.proof.borrow_mut().tally = self.tally;
@@ -144,9 +204,12 @@ impl Snapshot {
         let sql = "UPDATE vault SET wrapped_key = substr(wrapped_key, 1, ?1)
             WHERE length(wrapped_key) > ?1";
         copy.db.execute(sql, [SLOT_BYTES as u32])?;
+        if self.needs_compaction {
+            copy.compact()?;
+        }
         drop(copy);
         // SQLite went by its name, so this fails if that is now another file's.
-        let mut file = self.copy.reopen()?;
+        let mut file = self.place.copy.reopen()?;
         file.seek(io::SeekFrom::End(0))?;
         file.write_all(&made_ms.to_be_bytes())?;
         file.rewind()?;

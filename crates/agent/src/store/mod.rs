@@ -9,6 +9,7 @@ mod access;
 pub mod backup;
 #[cfg(test)]
 pub mod bad_disk;
+mod copying;
 mod file;
 pub mod folder;
 mod index;
@@ -123,6 +124,7 @@ pub(crate) trait Row: Serialize + DeserializeOwned {
 pub(crate) struct Store {
     db: Connection,
     access: access::Access,
+    watchers: copying::Watchers,
     path: PathBuf,
     vault: Arc<Vault>,
     lineage: rekey::Lineage,
@@ -201,6 +203,7 @@ impl Store {
         Self {
             db,
             access: Default::default(),
+            watchers: Default::default(),
             path: path.into(),
             vault,
             lineage: Default::default(),

@@ -1,6 +1,6 @@
 //! Copies of the store, and the automatic ones.
 
-use std::thread::JoinHandle;
+use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use crate::Error;
 use crate::outbox::Outbox;
 use crate::profile::{BackupMark, Profile};
 use crate::roster::Roster;
-use crate::store::backup::{self, Snapshot};
+use crate::store::backup::{self, Copying, Snapshot};
 use crate::store::folder::{self, Written};
 use crate::store::{Row, Store, Table, unless_damaged};
 
@@ -54,6 +54,8 @@ impl Made {
 /// Automatic backups follow the roster and the day, and never a send: the folder may be one that
 /// is copied over a network.
 pub struct Backups {
+    /// With the time that its slices have taken.
+    copying: Option<(Copying, Duration)>,
     /// Gives the backup that the folder holds, if it has one.
     thread: Option<JoinHandle<Result<Option<Kept>, Error>>>,
     kept: Option<Kept>,
@@ -66,6 +68,7 @@ pub struct Backups {
 impl Default for Backups {
     fn default() -> Self {
         Self {
+            copying: None,
             thread: None,
             kept: None,
             not_before: None,
@@ -88,6 +91,8 @@ impl Kept {
     }
 }
 
+pub type Copied = (Snapshot, BackupMark);
+
 /// What a backup is made of.
 pub struct Original<'a> {
     pub store: &'a Store,
@@ -98,19 +103,24 @@ pub struct Original<'a> {
 }
 
 impl Original<'_> {
-    pub fn snapshot(&mut self) -> Result<(Snapshot, BackupMark), Error> {
+    pub fn begin_copy(&mut self) -> Copying {
+        // On a full disk the backup lacks only what a crash would lose.
+        let _unwritten = self.outbox.flush(self.store);
+        Copying::default()
+    }
+
+    /// Alerts go out between the slices.
+    pub fn copy_slice(&self, copying: &mut Copying) -> Result<Option<Copied>, Error> {
         // It must not take the place of an older backup that is whole.
         if self.profile.salvaged || self.store.damage().0 > 0 {
             return Err(backup::damage_unresolved());
         }
-        // On a full disk the backup lacks only what a crash would lose.
-        let _unwritten = self.outbox.flush(self.store);
-        let mark = BackupMark {
+        let mark = || BackupMark {
             at_ms: self.clock.now_ms(),
             edits: self.roster.summary.edits,
             removals: self.roster.summary.removals,
         };
-        Ok((self.store.snapshot()?, mark))
+        Ok(self.store.copy_slice(copying)?.map(|it| (it, mark())))
     }
 
     pub fn note_backup(&mut self, mark: BackupMark) -> Result<(), Error> {
@@ -132,7 +142,7 @@ impl Backups {
         }
         profile.preferences.backup_folder.is_some()
             && profile.unreviewed.is_none()
-            && clock.has_reached(self.not_before)
+            && (self.copying.is_some() || clock.has_reached(self.not_before))
     }
 
     /// Whatever holds it up: a folder that hangs, a review, or a worker that is never idle.
@@ -147,9 +157,10 @@ impl Backups {
     /// Writes a backup, or looks whether the last is still there. The folder may hang, so a thread
     /// does either. A failure is the backup's own, and stops no other chore.
     pub fn step(&mut self, mut of: Original) {
-        let outcome = match self.thread.take() {
-            None => self.start(&mut of),
-            Some(thread) => self.end(&mut of, thread.join().expect("a backup does not panic")),
+        let outcome = match (self.copying.take(), self.thread.take()) {
+            (None, None) => self.start(&mut of),
+            (Some((copying, took)), _) => self.copy(&mut of, copying, took),
+            (_, Some(thread)) => self.end(&mut of, thread.join().expect("a backup does not panic")),
         };
         if let Err(error) = outcome {
             self.error = Some(error.to_string());
@@ -158,28 +169,38 @@ impl Backups {
 
     fn start(&mut self, of: &mut Original) -> Result<(), Error> {
         let (started, now_ms) = (of.clock.instant(), of.clock.wall_ms());
-        let (stopwatch, thread) = (Stopwatch::start(), std::thread::Builder::new());
         self.not_before = Some(started + BACKUP_PAUSE);
         let is_current = |it: &Kept| it.is_current(of.roster, now_ms);
         if let Some(kept) = self.kept.clone().filter(is_current) {
             let look = move || Ok(Some(kept).filter(|it| it.file.is_there()));
-            self.thread = Some(thread.spawn(look)?);
+            self.thread = Some(Builder::new().spawn(look)?);
             return Ok(());
         }
         self.kept = None;
-        let serial = of.profile.backup_serial.unwrap_or_else(rand::random);
         if of.profile.backup_serial.is_none() {
-            (of.profile).change(of.store, |it| it.backup_serial = Some(serial))?;
+            (of.profile).change(of.store, |it| it.backup_serial = Some(rand::random()))?;
         }
-        let folder = of
-            .profile
-            .preferences
-            .backup_folder
-            .clone()
-            .unwrap_or_default();
-        let (snapshot, mark) = of.snapshot()?;
-        self.not_before =
-            Some(started + (100 * stopwatch.elapsed()).clamp(BACKUP_PAUSE, LONGEST_BACKUP_PAUSE));
+        let copying = of.begin_copy();
+        self.copy(of, copying, Duration::ZERO)
+    }
+
+    fn copy(
+        &mut self,
+        of: &mut Original,
+        mut copying: Copying,
+        took: Duration,
+    ) -> Result<(), Error> {
+        let (stopwatch, now_ms) = (Stopwatch::start(), of.clock.wall_ms());
+        let copied = of.copy_slice(&mut copying)?;
+        let took = took + stopwatch.elapsed();
+        let Some((snapshot, mark)) = copied else {
+            self.copying = Some((copying, took));
+            return Ok(());
+        };
+        let pause = (100 * took).clamp(BACKUP_PAUSE, LONGEST_BACKUP_PAUSE);
+        self.not_before = Some(of.clock.instant() + pause);
+        let serial = of.profile.backup_serial.unwrap_or_default();
+        let folder = (of.profile.preferences.backup_folder.clone()).unwrap_or_default();
         let mut made = Made::load(of.store)?;
         let (known, last_ms) = (made.clone(), of.profile.last_backup.map(|it| it.at_ms));
         // Until relays have answered this may be an old copy, which must not replace a newer backup.
@@ -198,7 +219,7 @@ impl Backups {
                 written_ms: now_ms,
             }))
         };
-        self.thread = Some(thread.spawn(write)?);
+        self.thread = Some(Builder::new().spawn(write)?);
         Ok(())
     }
 

@@ -5,12 +5,12 @@ mod deputies;
 use lantern_budget::Ledger;
 
 use super::Worker;
-use super::backups::{Backups, Original};
+use super::backups::{Backups, Copied, Original};
 use super::erasing::{Erasing, erase_slice};
 use crate::outbox::Stored;
 use crate::profile::BackupMark;
 use crate::roster::TooSoon;
-use crate::store::backup::Snapshot;
+use crate::store::backup::Copying;
 use crate::{AlertId, Error, Preferences};
 
 impl Worker {
@@ -73,8 +73,12 @@ impl Worker {
         })
     }
 
-    pub fn snapshot(&mut self) -> Result<(Snapshot, BackupMark), Error> {
-        self.original().1.snapshot()
+    pub fn begin_copy(&mut self) -> Result<Copying, Error> {
+        Ok(self.original().1.begin_copy())
+    }
+
+    pub fn copy_slice(&mut self, copying: &mut Copying) -> Result<Option<Copied>, Error> {
+        self.original().1.copy_slice(copying)
     }
 
     pub fn note_backup(&mut self, mark: BackupMark) -> Result<(), Error> {

@@ -338,15 +338,27 @@ fn an_erased_row_leaves_the_files_and_reaches_freed_blocks_only_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: backup-holds-alerts")]
-fn no_step_of_a_backup_grows_with_the_store() {
-    let takes_many_calls = |people| {
-        let mut bench = Bench::new(people);
-        bench.worker().flush();
+fn no_step_of_a_backup_grows_with_the_store_and_it_has_what_was_done_between_them() {
+    let mut bench = Bench::new(10_000);
+    bench.worker().flush();
+    let (mut copying, mut steps) = (bench.worker().begin_copy().unwrap(), 0);
+    let (snapshot, mark) = loop {
         let disk = BadDisk::new(bench.dir.path(), 300..300, Errno::IO);
-        bench.worker().snapshot().unwrap();
-        disk.has_failed()
+        let copied = bench.worker().copy_slice(&mut copying).unwrap();
+        assert!(!disk.has_failed());
+        drop(disk);
+        steps += 1;
+        match (copied, steps) {
+            (Some(copied), _) => break copied,
+            (None, 3) => _ = bench.worker().remove(vec!["0".into()]).unwrap(),
+            (None, 6) => _ = bench.send(to_all("hall")),
+            (None, _) => {}
+        }
     };
-    assert!(!takes_many_calls(1));
-    assert!(!takes_many_calls(10_000), "open bug: backup-holds-alerts");
+    let mut backup = Vec::new();
+    std::io::copy(&mut snapshot.into_backup(mark.at_ms).unwrap(), &mut backup).unwrap();
+    (bench.worker, bench.dir) = (None, restore::restored(&backup, None).unwrap());
+    bench.restart();
+    assert_eq!(bench.status().enrolled, 9_999);
+    assert_eq!(bench.worker().review().unwrap().unwrap().alerts_total, 1);
 }

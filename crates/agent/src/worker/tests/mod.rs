@@ -429,7 +429,9 @@ impl Bench {
     }
 
     fn backup(&mut self) -> Result<Vec<u8>, Error> {
-        let (snapshot, mark) = self.worker().snapshot()?;
+        let mut copying = self.worker().begin_copy()?;
+        let mut slices = std::iter::repeat_with(|| self.worker().copy_slice(&mut copying));
+        let (snapshot, mark) = slices.find_map(Result::transpose).unwrap()?;
         let mut bytes = Vec::new();
         std::io::copy(&mut snapshot.into_backup(mark.at_ms)?, &mut bytes)?;
         self.worker().note_backup(mark).map(|()| bytes)
