@@ -45,6 +45,7 @@ pub enum Call {
 impl Call {
     pub(crate) fn order(&self) -> Order {
         match self {
+            Self::Raft { message, .. } if lantern_replica::is_catching_up(message) => Order::Any,
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
             Self::Ping { .. } | Self::Round(_) => Order::Any,

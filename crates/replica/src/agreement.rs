@@ -1,33 +1,35 @@
-//! When a replica may sign a page that its leader has called committed.
+//! When a replica may sign a page that its leader has called committed. There is one rule for all sizes:
 //!
-//! Replicas first **confirm** to each other what they have committed, once for each page number, and
-//! sign only when no other page of that number can be certified.
+//! **A page is agreed once more than half of an even number of seats have confirmed it.** Any two such sets
+//! share two seats, so one liar decides nothing. Each replica of the page before has a seat.
 //!
-//! Two majorities of an even number share an honest replica, so there a majority's confirmations settle it, and
-//! nothing less does. One that cannot hear them all learns of them from two replicas' signatures.
-//! Two majorities of an odd number may share only a leader that lies, so there:
-//!
-//! * One more than a majority has confirmed it. The rest and the liar are then too few.
-//! * Or a majority has, and so has a majority of the shard's [witnesses](crate::witness).
-//!
-//! A majority alone must still be able to publish. So such a replica that has had neither for
-//! [`ALONE_MS`] signs on a majority's word, unless anyone has contradicted it. A fork then takes a
-//! liar that also keeps honest relays from hearing each other. This is the bound of cross fault
-//! tolerance (Liu et al., "XFT", OSDI 2016).
+//! An odd number of replicas get one **spare seat**, which most of the shard's [witnesses](crate::witness)
+//! fill. A bare majority must publish even if it reaches nobody else, so after [`ALONE_MS`] the spare seat's
+//! silence counts as its word. A fork then takes a liar that also keeps honest relays from hearing each
+//! other. This is the bound of cross fault tolerance (Liu et al., "XFT", OSDI 2016).
 
 use std::collections::BTreeMap;
 
 use lantern_protocol::{Directory, Hash, RelayId, Shard, SignedDirectory};
 
+use crate::membership::majority;
 use crate::witness::witnesses;
 
 pub(crate) const ALONE_MS: u64 = 2_000;
 /// From then on, the time that each page leaves for a contradiction to arrive.
 const OBJECTION_MS: u64 = 300;
 
-/// Whether any two majorities share two replicas.
-pub(crate) fn excludes_forks(directory: &Directory) -> bool {
-    directory.settings.replicas.is_multiple_of(2)
+/// Whether so many replicas hold every seat themselves, so that any two of their majorities share an honest one.
+pub(crate) fn fill_all_seats(replicas: impl Into<usize>) -> bool {
+    replicas.into().is_multiple_of(2)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Agreed,
+    /// It lacks only the spare seat, and nobody has objected in time.
+    Unopposed,
+    Open,
 }
 
 pub(crate) struct Agreement {
@@ -40,7 +42,7 @@ pub(crate) struct Agreement {
     confirmations: BTreeMap<RelayId, bool>,
     vouchers: BTreeMap<RelayId, bool>,
     /// When the witnesses were first asked.
-    pub asked_ms: Option<u64>,
+    asked_ms: Option<u64>,
 }
 
 impl Agreement {
@@ -55,76 +57,87 @@ impl Agreement {
         }
     }
 
+    pub fn replicas(&self) -> &[RelayId] {
+        self.before.replicas(self.shard)
+    }
+
+    pub fn has_spare_seat(&self) -> bool {
+        !fill_all_seats(self.replicas().len())
+    }
+
+    /// How many seats must confirm the page.
+    pub fn quorum(&self) -> usize {
+        let replicas = self.replicas().len();
+        majority(replicas.next_multiple_of(2)).min(replicas)
+    }
+
     pub fn note_confirmation(&mut self, replica: RelayId, agrees: bool) {
         self.confirmations.insert(replica, agrees);
     }
 
+    /// The witnesses to ask now, if they have a seat to fill.
+    pub fn ask_witnesses(&mut self, now_ms: u64) -> Vec<RelayId> {
+        if !self.has_spare_seat() {
+            return Vec::new();
+        }
+        self.asked_ms.get_or_insert(now_ms);
+        witnesses(&self.before, self.shard)
+    }
+
     pub fn note_voucher(&mut self, witness: RelayId, hash: Hash) {
-        if witnesses(&self.before, self.shard).contains(&witness) {
+        if self.has_spare_seat() && witnesses(&self.before, self.shard).contains(&witness) {
             self.vouchers.insert(witness, hash == self.hash);
         }
     }
 
-    /// How many replicas can settle a page without the witnesses.
-    pub fn large_quorum(&self) -> usize {
-        let replicas = usize::from(self.before.settings.replicas);
-        (replicas.div_ceil(2) + 1).min(replicas)
-    }
-
-    /// Whether one liar cannot get a rival certified, whatever it does to the network.
-    pub fn is_certain(&self) -> bool {
+    /// `named` is the page's own version.
+    pub fn verdict(
+        &self,
+        named: &Directory,
+        has_signed: impl Fn(&RelayId) -> bool,
+        now_ms: u64,
+    ) -> Verdict {
         #[cfg(test)]
         if crate::planted::has(crate::planted::Bug::SignsAtOnce) {
-            return true;
+            return Verdict::Agreed;
         }
-        let confirmed = self.confirmed(&self.before);
         let vouched = self.vouchers.values().filter(|agrees| **agrees).count();
-        confirmed >= self.large_quorum()
-            || confirmed >= self.before.settings.majority()
-                && vouched > 0
-                && vouched > witnesses(&self.before, self.shard).len() / 2
-    }
-
-    /// Whether two of an even number have signed. One of them is honest, so a majority has confirmed the page.
-    /// Among an odd number it may have signed for want of an objection, which shows nothing.
-    pub fn is_seconded(&self, has_signed: impl Fn(&RelayId) -> bool) -> bool {
-        let replicas = self.before.replicas(self.shard).iter();
-        excludes_forks(&self.before) && replicas.filter(|it| has_signed(it)).count() >= 2
-    }
-
-    /// Whether a majority of `named`'s replicas has confirmed it, and nobody has objected in time.
-    pub fn is_unopposed(&self, named: &SignedDirectory, now_ms: u64) -> bool {
+        let spare = vouched > 0 && vouched > witnesses(&self.before, self.shard).len() / 2;
+        // One of two signers is honest, and has heard a quorum unless it took silence for a word.
+        let signers = self.replicas().iter().filter(|it| has_signed(it));
+        let is_seconded = !self.has_spare_seat() && signers.count() >= 2;
         let mut words = self.confirmations.values().chain(self.vouchers.values());
-        !excludes_forks(&self.before)
-            && self
-                .asked_ms
-                .is_some_and(|asked_ms| now_ms - asked_ms >= OBJECTION_MS)
-            && self.confirmed(named) >= named.settings.majority()
+        if self.count(&self.before, true) + usize::from(spare) >= self.quorum() || is_seconded {
+            Verdict::Agreed
+        } else if self.asked_ms.is_some_and(|it| now_ms - it >= OBJECTION_MS)
+            && self.count(named, true) >= named.settings.majority()
             && words.all(|agrees| *agrees)
+        {
+            Verdict::Unopposed
+        } else {
+            Verdict::Open
+        }
     }
 
     /// Whether so many have another page that this one cannot have a majority.
     pub fn is_outvoted(&self) -> bool {
-        let replicas = self.before.replicas(self.shard);
-        let opposed = replicas
+        2 * self.count(&self.before, false) >= self.replicas().len()
+    }
+
+    /// Whether its signers, should it ever be certified, would hold enough seats to stop a rival.
+    pub fn is_settled_by_signers(&self, named: &Directory) -> bool {
+        let (seats, signers) = (self.replicas(), named.replicas(self.shard));
+        !self.has_spare_seat()
+            && signers.len() == seats.len()
+            && signers.iter().all(|it| seats.contains(it))
+    }
+
+    fn count(&self, directory: &Directory, word: bool) -> usize {
+        let says_so = |replica: &&RelayId| self.confirmations.get(replica) == Some(&word);
+        directory
+            .replicas(self.shard)
             .iter()
-            .filter(|it| self.confirmations.get(it) == Some(&false));
-        2 * opposed.count() >= replicas.len()
-    }
-
-    /// Whether its signers, should it ever be certified, would be enough to stop a rival.
-    pub fn may_be_retracted(&self, named: &Directory) -> bool {
-        let replicas = self.before.replicas(self.shard);
-        excludes_forks(&self.before)
-            && excludes_forks(named)
-            && named
-                .replicas(self.shard)
-                .iter()
-                .all(|it| replicas.contains(it))
-    }
-
-    fn confirmed(&self, directory: &SignedDirectory) -> usize {
-        let agrees = |replica: &&RelayId| self.confirmations.get(replica) == Some(&true);
-        directory.replicas(self.shard).iter().filter(agrees).count()
+            .filter(says_so)
+            .count()
     }
 }

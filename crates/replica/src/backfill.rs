@@ -1,9 +1,10 @@
 //! Finding holes in the archive and filling them from peers, newest first.
 //!
 //! A replica that was long away takes a snapshot of a few hundred bytes and follows live rounds at
-//! once; the pages that it missed are holes. So are records that the disk has damaged. One bounded
-//! request is out at a time.
+//! once; the pages that it missed are holes. So are records that the disk has damaged. Each peer has
+//! one bounded request at a time, and no two are asked for the same page.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lantern_protocol::RelayId;
@@ -12,10 +13,10 @@ use rangemap::RangeSet;
 use crate::message::FETCH_PAGES;
 
 /// Pages that one tick looks up in the archive's tables: a year's take a minute and a half.
-const LOOK_UPS_PER_TICK: u64 = 8 << 10;
-/// Old pages go ahead of phones on the uplink of the peer that sends them, so they get this much of it.
-const UPLINK_PERCENT: u64 = 4;
+const LOOK_UPS: u64 = 8 << 10;
 const REPLY_WAIT_MS: u64 = 500;
+/// Time spent waiting for an answer earns bytes too, up to this much.
+const CREDIT_MS: u64 = 200;
 /// The rest before asking again for pages that no peer had.
 const RETRY_MS: u64 = 5_000;
 const RECHECK_MS: u64 = 1_000;
@@ -23,27 +24,38 @@ const RECHECK_MS: u64 = 1_000;
 const MAX_FAILED_PASSES: u32 = 12;
 
 #[derive(Default)]
+struct Source {
+    /// The pages that it has been asked for, and when the answer is due.
+    request: Option<(Vec<u64>, u64)>,
+    /// What it has failed to give in this pass.
+    lacks: RangeSet<u64>,
+    /// Requests in a row that it has not answered.
+    failures: u32,
+}
+
+#[derive(Default)]
 pub(crate) struct Backfill {
     /// Pages below this are still to be looked up.
     unknown_below: u64,
+    is_looking_up: bool,
     missing: RangeSet<u64>,
     /// Those of `missing` that were stored once.
     damaged: RangeSet<u64>,
-    /// Those of `missing` that every peer has been asked for in this pass.
-    unanswered: RangeSet<u64>,
-    /// Picks the peer to ask. It moves on only when one fails to help.
-    asked: usize,
-    unhelpful: usize,
-    reply_due_ms: Option<u64>,
+    /// Those of `missing` that have come, and are not yet on the disk.
+    received: RangeSet<u64>,
+    sources: BTreeMap<RelayId, Source>,
     retry_at_ms: u64,
     /// When the pages received so far will have been paid for.
     rest_until_us: u64,
     failed_passes: u32,
     recheck_from: u64,
     recheck_at_ms: u64,
-    filled_any: bool,
     swept: bool,
     pub repaired: u64,
+}
+
+fn each(numbers: &[u64]) -> impl Iterator<Item = Range<u64>> {
+    numbers.iter().map(|&number| number..number + 1)
 }
 
 impl Backfill {
@@ -61,16 +73,13 @@ impl Backfill {
     /// How many pages from `first` on are not known to be here.
     pub fn lacking(&self, first: u64) -> u64 {
         let known = first.max(self.unknown_below);
-        let holes = self
-            .missing
-            .iter()
-            .map(|hole| hole.end.saturating_sub(hole.start.max(known)));
-        known - first + holes.sum::<u64>()
+        let length = |hole: &Range<u64>| hole.end.saturating_sub(hole.start.max(known));
+        known - first + self.missing.iter().map(length).sum::<u64>()
     }
 
     /// Notes a page that could not be read. Returns whether that is news.
     pub fn note_damage(&mut self, number: u64) -> bool {
-        let is_news = number >= self.unknown_below && !self.wants(number);
+        let is_news = number >= self.unknown_below && !self.missing.contains(&number);
         if is_news {
             self.missing.insert(number..number + 1);
             self.damaged.insert(number..number + 1);
@@ -78,105 +87,130 @@ impl Backfill {
         is_news
     }
 
+    pub fn is_stored(&self, number: u64) -> bool {
+        !self.missing.contains(&number)
+    }
+
     pub fn wants(&self, number: u64) -> bool {
-        self.missing.contains(&number)
+        self.missing.contains(&number) && !self.received.contains(&number)
+    }
+
+    pub fn note_received(&mut self, from: RelayId, number: u64) {
+        self.received.insert(number..number + 1);
+        let source = self.sources.entry(from).or_default();
+        source.request.take_if(|it| it.0.contains(&number));
+        source.failures = 0;
     }
 
     /// Returns whether the page replaces a damaged one.
-    pub fn filled(&mut self, number: u64) -> bool {
+    pub fn note_stored(&mut self, number: u64) -> bool {
         let was_damaged = self.damaged.contains(&number);
         self.repaired += u64::from(was_damaged);
         self.forget(number..number + 1);
-        (self.unhelpful, self.reply_due_ms, self.filled_any) = (0, None, true);
         was_damaged
     }
 
-    /// Reads a few of the missing pages again each second, since a read may fail for a passing cause.
-    pub fn recheck(&mut self, now_ms: u64, is_intact: impl Fn(u64) -> bool) {
-        if now_ms < self.recheck_at_ms {
-            return;
-        }
+    /// A few of the missing pages are read again each second, since a read may fail for a passing cause.
+    pub fn recheck(&mut self, now_ms: u64) -> Option<Vec<u64>> {
+        (now_ms >= self.recheck_at_ms).then_some(())?;
         let (from, missing) = (self.recheck_from, self.missing.iter());
         let later = missing.flat_map(|hole| hole.start.max(from)..hole.end);
         let numbers = Vec::from_iter(later.take(FETCH_PAGES));
         self.recheck_at_ms = now_ms + RECHECK_MS;
         self.recheck_from = numbers.get(FETCH_PAGES - 1).map_or(0, |last| last + 1);
-        for number in numbers.into_iter().filter(|it| is_intact(*it)) {
+        (!numbers.is_empty()).then_some(numbers)
+    }
+
+    pub fn note_intact(&mut self, number: u64) {
+        if self.wants(number) {
             self.forget(number..number + 1);
         }
     }
 
-    /// Puts the next request off until an uplink of this speed has earned these bytes.
-    pub fn rest_after(&mut self, bytes: usize, uplink_mbit: u32, now_ms: u64) {
-        let rest_us = bytes as u64 * 8 * 100 / (UPLINK_PERCENT * u64::from(uplink_mbit));
-        self.rest_until_us = self.rest_until_us.max(now_ms * 1_000) + rest_us;
+    /// Puts the next request off until these bytes have been earned at this speed.
+    pub fn rest_after(&mut self, bytes: usize, kbit_per_s: u64, now_ms: u64) {
+        let from_us = (self.rest_until_us).max(now_ms.saturating_sub(CREDIT_MS) * 1_000);
+        self.rest_until_us = from_us + bytes as u64 * 8_000 / kbit_per_s.max(1);
     }
 
-    /// Looks up more of the pages from `first` on. Returns whether the last hole has just been filled.
-    pub fn sweep(&mut self, first: u64, absent: impl Fn(Range<u64>) -> Vec<u64>) -> bool {
+    /// The next pages to look up, of those from `first` on.
+    pub fn sweep(&mut self, first: u64) -> Option<Range<u64>> {
         if first > 0 {
             self.forget(0..first);
         }
-        if self.unknown_below > first {
-            let start = first.max(self.unknown_below.saturating_sub(LOOK_UPS_PER_TICK));
-            let holes = absent(start..self.unknown_below).into_iter();
-            self.missing.extend(holes.map(|number| number..number + 1));
-            self.unknown_below = start;
+        if self.unknown_below <= first {
+            self.swept |= self.missing.is_empty()
+                || self.failed_passes >= MAX_FAILED_PASSES && self.received.is_empty();
+            return None;
         }
-        if self.unknown_below > first || self.askable().next().is_some() {
-            return false;
-        }
-        self.swept |= self.missing.is_empty() || self.failed_passes >= MAX_FAILED_PASSES;
-        std::mem::take(&mut self.filled_any)
+        let start = first.max(self.unknown_below.saturating_sub(LOOK_UPS));
+        (!std::mem::replace(&mut self.is_looking_up, true)).then_some(start..self.unknown_below)
     }
 
-    /// The next request, if one is due. `peers` are those in touch.
-    pub fn request(
+    pub fn note_absent(&mut self, looked_up: Range<u64>, absent: &[u64]) {
+        self.is_looking_up = false;
+        if self.unknown_below == looked_up.end {
+            self.missing.extend(each(absent));
+            self.unknown_below = looked_up.start;
+        }
+    }
+
+    /// The requests that are due. `peers` are those in touch, best first, of whom `at_once` may be asked.
+    pub fn requests(
         &mut self,
-        peers: &[RelayId],
-        now_ms: u64,
-        transfer_ms: u64,
-    ) -> Option<(RelayId, Vec<u64>)> {
-        let is_resting = now_ms < self.rest_until_us / 1_000;
-        if is_resting || peers.is_empty() || self.reply_due_ms.is_some_and(|due_ms| now_ms < due_ms)
-        {
-            return None;
-        }
-        let numbers: Vec<u64> = self.askable().take(FETCH_PAGES).collect();
-        if numbers.is_empty() {
-            if !self.unanswered.is_empty() && now_ms >= self.retry_at_ms {
-                self.unanswered.clear();
-                self.failed_passes += 1;
+        mut peers: Vec<RelayId>,
+        at_once: usize,
+        (now_ms, transfer_ms): (u64, u64),
+    ) -> Vec<(RelayId, Vec<u64>)> {
+        let (mut taken, mut asked) = (self.received.clone(), 0);
+        for source in self.sources.values_mut() {
+            if let Some((numbers, _)) = source.request.take_if(|it| now_ms >= it.1) {
+                source.lacks.extend(each(&numbers));
+                source.failures += 1;
+                self.retry_at_ms = now_ms + RETRY_MS;
             }
-            return None;
+            asked += usize::from(source.request.is_some());
+            taken.extend(source.request.iter().flat_map(|it| each(&it.0)));
         }
-        if self.reply_due_ms.take().is_some() {
-            self.asked += 1;
-            self.unhelpful += 1;
+        let mut requests = Vec::new();
+        if now_ms < self.rest_until_us / 1_000 || peers.is_empty() {
+            return requests;
         }
-        if self.unhelpful >= peers.len() {
-            self.unanswered
-                .extend(numbers.iter().map(|&number| number..number + 1));
-            (self.unhelpful, self.retry_at_ms) = (0, now_ms + RETRY_MS);
-            return None;
+        peers.sort_by_key(|peer| self.sources.get(peer).map_or(0, |it| it.failures));
+        for peer in peers {
+            let source = self.sources.entry(peer).or_default();
+            if asked >= at_once || source.request.is_some() {
+                continue;
+            }
+            let barred = &taken | &source.lacks;
+            let parts = |hole| Vec::from_iter(barred.gaps(hole)).into_iter().rev();
+            let open = self.missing.iter().rev().flat_map(parts);
+            let numbers = Vec::from_iter(open.flat_map(Iterator::rev).take(FETCH_PAGES));
+            if !numbers.is_empty() {
+                asked += 1;
+                taken.extend(each(&numbers));
+                source.request = Some((numbers.clone(), now_ms + REPLY_WAIT_MS + transfer_ms));
+                requests.push((peer, numbers));
+            }
         }
-        self.reply_due_ms = Some(now_ms + REPLY_WAIT_MS + transfer_ms);
-        Some((peers[self.asked % peers.len()], numbers))
+        if asked == 0 && self.missing != self.received && now_ms >= self.retry_at_ms {
+            self.sources.clear();
+            self.failed_passes += 1;
+        }
+        requests
     }
 
-    /// Newest first.
-    fn askable(&self) -> impl Iterator<Item = u64> {
-        let parts = |hole| Vec::from_iter(self.unanswered.gaps(hole)).into_iter().rev();
-        self.missing
-            .iter()
-            .rev()
-            .flat_map(parts)
-            .flat_map(Iterator::rev)
+    pub fn has_holes(&self) -> bool {
+        !self.missing.is_empty()
     }
 
     fn forget(&mut self, numbers: Range<u64>) {
-        for set in [&mut self.missing, &mut self.damaged, &mut self.unanswered] {
+        let lacks = self.sources.values_mut().map(|it| &mut it.lacks);
+        for set in lacks.chain([&mut self.missing, &mut self.damaged, &mut self.received]) {
             set.remove(numbers.clone());
+        }
+        if self.missing.is_empty() {
+            self.sources.clear();
         }
     }
 }

@@ -1,126 +1,23 @@
-//! Gathering confirmations, and then a majority's signatures, on committed rounds, in page order.
+//! Committed rounds on their way to the archive, in page order.
+//!
+//! Before it gives a word that must stand, a replica syncs a **pledge**: the index up to which it keeps its
+//! log whatever it is told. That word is usually the signature, and until then the page may be taken back.
+//! Where the signers are not those who hold the seats, it is the confirmation. With a spare seat there is no
+//! pledge, since the witnesses keep nothing on disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lantern_protocol::{
-    Certificate, CertifiedPage, CertifiedReceipt, Hash, Identity, RelayId, Signature,
-    SignedDirectory,
-};
+use lantern_protocol::{Hash, Identity, RelayId, Signature};
 
-use crate::agreement::{ALONE_MS, Agreement};
+use crate::agreement::{ALONE_MS, Agreement, Verdict};
+use crate::candidate::{Candidate, Dissent, Stage};
 use crate::certified::Certified;
-use crate::chain::Committed;
-use crate::encoding::encode;
-use crate::status::Dispute;
+use crate::message::Body;
 
 /// Confirmations and signatures are kept for this many pages that we have not yet seen committed.
 const EARLY_PAGES: u64 = 8;
 /// Late signatures are still checked for this many pages that have gone to the archive.
 const LATE_PAGES: usize = 2;
-
-struct Waiting {
-    committed: Committed,
-    directory: SignedDirectory,
-    since_ms: u64,
-    /// Of its entry in the log.
-    index: u64,
-    sent_by: Option<RelayId>,
-    agreement: Agreement,
-    /// It hides no newer directory, or a later round has named it.
-    is_released: bool,
-    /// We have signed it, or are not among those who do.
-    is_done: bool,
-    /// Verified, and never more than a majority, so that all pages have one size.
-    signed: BTreeMap<RelayId, Vec<Signature>>,
-    /// A peer's certified copy, which makes signatures unnecessary.
-    fetched: Option<Certified>,
-}
-
-impl Waiting {
-    fn has_majority(&self) -> bool {
-        self.signed.len() >= self.directory.settings.majority()
-    }
-
-    /// Surplus signatures are checked too, since a fork shows only in those of the other branch.
-    fn add(&mut self, signer: RelayId, signatures: &[Signature], dissent: &mut Dissent) {
-        if self.signed.contains_key(&signer) {
-            return;
-        }
-        let Committed {
-            hashes, receipt, ..
-        } = &self.committed;
-        let verifies = |(hash, signature): (_, &Signature)| {
-            Certificate::verify_one(&self.directory, receipt.shard, hash, &(signer, *signature))
-                .is_ok()
-        };
-        let agrees =
-            signatures.len() == hashes.len() && hashes.iter().zip(signatures).all(verifies);
-        self.hear(signer, agrees, dissent);
-        if agrees && !self.has_majority() {
-            self.signed.insert(signer, signatures.to_vec());
-        }
-    }
-
-    /// Takes a peer's word for or against this round.
-    fn hear(&mut self, peer: RelayId, agrees: bool, dissent: &mut Dissent) {
-        self.agreement.note_confirmation(peer, agrees);
-        let receipt = &self.committed.receipt;
-        if agrees {
-            dissent.peers.remove(&peer);
-            dissent.first.take_if(|_| dissent.peers.is_empty());
-            return;
-        }
-        let (shard, page) = (receipt.shard, receipt.number);
-        if dissent.peers.insert(peer) {
-            tracing::error!(%shard, %page, relay = %peer, "a peer has committed another history");
-        }
-        if dissent.first.is_none_or(|first| page < first.page) {
-            dissent.first = Some(Dispute {
-                page,
-                hash: self.agreement.hash,
-                sent_by: self.sent_by,
-            });
-        }
-    }
-
-    fn assemble(&self) -> Certified {
-        let Committed {
-            pages,
-            receipt,
-            offers,
-            hashes,
-        } = &self.committed;
-        let certificate = |n: usize| {
-            let signed = self.signed.iter().map(|(&signer, all)| (signer, all[n]));
-            Certificate(signed.collect()).published(&self.directory, receipt.shard, &hashes[n])
-        };
-        let encode_page = |(n, page): (usize, &lantern_protocol::Page)| {
-            let certified = CertifiedPage {
-                page: page.clone(),
-                certificate: certificate(n),
-            };
-            (page.header.bucket, certified.encode())
-        };
-        let certified_receipt = CertifiedReceipt {
-            receipt: receipt.clone(),
-            certificate: certificate(pages.len()),
-            offers: offers.clone(),
-        };
-        Certified {
-            number: receipt.number,
-            round: receipt.round,
-            pages: pages.iter().enumerate().map(encode_page).collect(),
-            receipt: encode(&certified_receipt).into(),
-        }
-    }
-}
-
-/// Peers whose latest word is not for our pages. Either they lie, or a leader has.
-#[derive(Default)]
-pub(crate) struct Dissent {
-    pub peers: BTreeSet<RelayId>,
-    pub first: Option<Dispute>,
-}
 
 /// What a peer said of a round before we knew it to be committed.
 #[derive(Default)]
@@ -132,37 +29,27 @@ struct Early {
 /// Committed rounds that are not yet in the archive.
 #[derive(Default)]
 pub(crate) struct Certifier {
-    waiting: BTreeMap<u64, Waiting>,
+    waiting: BTreeMap<u64, Candidate>,
     early: BTreeMap<(u64, RelayId), Early>,
-    archived: BTreeMap<u64, Waiting>,
+    archived: BTreeMap<u64, Candidate>,
     /// Since when no round has been certain.
     alone_since_ms: Option<u64>,
+    /// The index that is pledged, or is to be.
+    pub pledged: u64,
     pub dissent: Dissent,
 }
 
 impl Certifier {
-    /// Takes a round that is committed and flushed here, with our own confirmation in `agreement`.
-    pub fn begin(
-        &mut self,
-        committed: Committed,
-        directory: SignedDirectory,
-        agreement: Agreement,
-        (index, sent_by): (u64, Option<RelayId>),
-        now_ms: u64,
-    ) {
-        let number = committed.receipt.number.0;
-        let mut waiting = Waiting {
-            committed,
-            directory,
-            since_ms: now_ms,
-            index,
-            sent_by,
-            agreement,
-            is_released: false,
-            is_done: false,
-            signed: BTreeMap::new(),
-            fetched: None,
-        };
+    pub fn new(pledged: u64) -> Self {
+        Self {
+            pledged,
+            ..Self::default()
+        }
+    }
+
+    /// Takes a round that is committed, and whose entry is on the disk.
+    pub fn begin(&mut self, mut waiting: Candidate) {
+        let number = waiting.committed.receipt.number.0;
         let early = self.early.extract_if(.., |key, _| key.0 <= number);
         for ((_, peer), early) in early.filter(|(key, _)| key.0 == number) {
             if let Some(hash) = early.hash {
@@ -182,59 +69,66 @@ impl Certifier {
             .for_each(|waiting| waiting.is_released = true);
     }
 
-    /// Signs the rounds that have come to be agreed, where their directory lists us as a replica.
-    pub fn sign(
+    /// Takes each round as far as it can go with the pledge that is on the disk, and returns what to tell the peers.
+    pub fn advance(
         &mut self,
-        me: RelayId,
-        identity: &Identity,
+        (me, identity): (RelayId, &Identity),
+        saved_pledge: u64,
         now_ms: u64,
-    ) -> Vec<(u64, Vec<Signature>)> {
-        let (mut all, mut is_first) = (Vec::new(), true);
-        let due =
-            |(_, it): &(_, &mut Waiting)| it.is_released && !it.is_done && it.fetched.is_none();
-        for (&number, waiting) in self.waiting.iter_mut().filter(due) {
-            let is_unopposed = waiting.agreement.is_unopposed(&waiting.directory, now_ms);
-            let is_seconded = (waiting.agreement).is_seconded(|it| waiting.signed.contains_key(it));
-            if waiting.agreement.is_certain() || is_seconded {
-                // Pages are served in order, so a later one is no news for one that still waits.
-                self.alone_since_ms.take_if(|_| is_first);
-            } else if !is_unopposed
-                || now_ms - *self.alone_since_ms.get_or_insert(now_ms) < ALONE_MS
-            {
-                is_first = false;
-                continue;
+    ) -> Vec<Body> {
+        let (mut words, mut is_first) = (Vec::new(), true);
+        let mut pledge = |it: &Candidate| {
+            let is_pledged = it.agreement.has_spare_seat() || it.index <= saved_pledge;
+            if !is_pledged {
+                self.pledged = self.pledged.max(it.index);
             }
-            waiting.is_done = true;
-            if waiting
-                .directory
-                .replicas(waiting.committed.receipt.shard)
-                .contains(&me)
-            {
-                let sign = |hash| Certificate::sign(identity, hash);
-                let own: Vec<_> = waiting.committed.hashes.iter().map(sign).collect();
-                if !waiting.has_majority() {
-                    waiting.signed.insert(me, own.clone());
+            is_pledged
+        };
+        for (&number, it) in &mut self.waiting {
+            if it.stage == Stage::Committed && (it.may_be_retracted() || pledge(it)) {
+                it.stage = Stage::Confirmed;
+                it.agreement.note_confirmation(me, true);
+                let hash = it.agreement.hash;
+                words.push(Body::Confirm { number, hash });
+            }
+            if it.stage == Stage::Confirmed && it.is_released {
+                let is_agreed = match it.verdict(now_ms) {
+                    Verdict::Agreed => {
+                        // Pages are served in order, so a later one is no news for one that still waits.
+                        self.alone_since_ms.take_if(|_| is_first);
+                        true
+                    }
+                    Verdict::Unopposed => {
+                        now_ms - *self.alone_since_ms.get_or_insert(now_ms) >= ALONE_MS
+                    }
+                    Verdict::Open => false,
+                };
+                match is_agreed {
+                    true => it.stage = Stage::Agreed,
+                    false => is_first &= it.is_certified(),
                 }
-                all.push((number, own));
+            }
+            if it.stage == Stage::Agreed && pledge(it) {
+                let signed = it.sign(me, identity);
+                words.extend(signed.map(|signatures| Body::Signatures { number, signatures }));
             }
         }
-        all
+        words
     }
 
-    /// The entry of the first round that can no longer be confirmed, if it and all after it may be
-    /// [taken back](crate::node).
-    pub fn outvoted(&self) -> Option<u64> {
-        let is_unsigned = |it: &&Waiting| {
-            !it.is_done
-                && it.fetched.is_none()
-                && !it.has_majority()
-                && it.agreement.may_be_retracted(&it.directory)
-        };
-        let unsigned = self.waiting.values().rev().take_while(is_unsigned);
-        unsigned
-            .filter(|it| it.agreement.is_outvoted())
-            .map(|it| it.index)
-            .min()
+    /// What we have said of a round that is not yet in the archive.
+    pub fn said_of(&self, number: u64, me: RelayId) -> Option<Vec<Body>> {
+        let it = self.waiting.get(&number)?;
+        let hash = it.agreement.hash;
+        let confirmation = (it.stage >= Stage::Confirmed).then_some(Body::Confirm { number, hash });
+        let signed = it.signatures_of(me).cloned();
+        let signatures = signed.map(|signatures| Body::Signatures { number, signatures });
+        Some(confirmation.into_iter().chain(signatures).collect())
+    }
+
+    /// Oldest first.
+    pub fn waiting(&self) -> impl DoubleEndedIterator<Item = &Candidate> {
+        self.waiting.values()
     }
 
     pub fn agreement(&mut self, number: u64) -> Option<&mut Agreement> {
@@ -270,30 +164,13 @@ impl Certifier {
     }
 
     pub fn wants(&self, number: u64) -> bool {
-        self.waiting
-            .get(&number)
-            .is_some_and(|w| w.fetched.is_none() && !w.has_majority())
+        (self.waiting.get(&number)).is_some_and(|it| !it.is_certified())
     }
 
-    /// Takes a peer's verified copy, with its heads, and returns whether it is of our round. The
-    /// archive holds one branch only, so that a search can find where two replicas part.
+    /// As [`Candidate::add_certified`].
     pub fn add_certified(&mut self, certified: Certified, heads: &[Hash]) -> bool {
-        let Some(waiting) = self.waiting.get_mut(&certified.number.0) else {
-            return false;
-        };
-        let is_ours = waiting.committed.hashes.starts_with(heads);
-        if is_ours {
-            waiting.fetched = Some(certified);
-        } else {
-            for signer in certified.signers() {
-                waiting.hear(signer, false, &mut self.dissent);
-            }
-        }
-        is_ours
-    }
-
-    pub fn signatures(&self, number: u64, signer: RelayId) -> Option<&Vec<Signature>> {
-        self.waiting.get(&number)?.signed.get(&signer)
+        let waiting = self.waiting.get_mut(&certified.number.0);
+        waiting.is_some_and(|it| it.add_certified(certified, heads, &mut self.dissent))
     }
 
     #[cfg(test)]
@@ -335,13 +212,9 @@ impl Certifier {
             .any(|waiting| waiting.directory.version < version)
     }
 
-    /// The oldest round, if it is certified. It stays until [`Self::forget_before`] passes it.
-    pub fn ready(&self) -> Option<Certified> {
-        let (_, waiting) = self.waiting.first_key_value()?;
-        waiting
-            .has_majority()
-            .then(|| waiting.assemble())
-            .or_else(|| waiting.fetched.clone())
+    /// The oldest rounds, as far as they are certified. They stay until [`Self::forget_before`] passes them.
+    pub fn ready(&self) -> impl Iterator<Item = &Candidate> {
+        self.waiting().take_while(|it| it.is_certified())
     }
 
     pub fn forget_before(&mut self, number: u64) {

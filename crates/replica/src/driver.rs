@@ -17,13 +17,14 @@ use crate::chain::Chain;
 use crate::clock::Now;
 use crate::clock_note::ClockNote;
 use crate::error::Error;
-use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, Setup, TICK_MS};
+use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, TICK_MS};
 use crate::proposal::Proposal;
 use crate::recovery::Trust;
+use crate::setup::Setup;
 use crate::status::{Event, Refusal, Role, Status};
-use crate::store::{Archive, DiskStore, Image, Store, StoreError};
+use crate::store::{Archive, DiskStore, Folder, Image, StoreError};
 
-/// Inputs that may wait while the thread is in a sync, in all and from one peer. Later ones are
+/// Inputs that may wait while the thread is busy, in all and from one peer. Later ones are
 /// dropped, so a peer that floods loses only its own.
 const QUEUED_INPUTS: usize = 512;
 const QUEUED_FROM_PEER: usize = 64;
@@ -47,12 +48,16 @@ pub struct Config {
 pub struct Replica {
     shard: Shard,
     /// `None` once it has been stopped.
-    running: Mutex<Option<(SyncSender<Input>, JoinHandle<()>)>>,
+    running: Mutex<Option<Running>>,
     shared: Arc<Mutex<Shared>>,
     archive: Archive,
 }
 
+type Running = (Arc<SyncSender<Input>>, JoinHandle<()>);
+
 enum Input {
+    /// A job of the disk has a result.
+    Disk,
     Message(RelayId, Bytes),
     Propose(Proposal),
     PeerDown(RelayId),
@@ -71,17 +76,17 @@ struct Shared {
 
 /// Fails if the folder holds a log that this federation's replica could not start on.
 pub fn check_folder(dir: &Path, directories: &Directories, shard: Shard) -> Result<(), Error> {
-    DiskStore::open(dir, None, directories, shard).map(drop)
+    Folder::open(dir, None, directories, shard).map(drop)
 }
 
 /// Creates the empty log of a new federation's shard. Nothing else ever starts a log afresh.
 pub fn found(dir: &Path, directory: &SignedDirectory, shard: Shard) -> Result<(), Error> {
     let directories = Directories::new(directory.clone()).or(Err(Error::PastFounding))?;
-    let (mut store, _) = DiskStore::open(dir, None, &directories, shard)?;
-    if DiskStore::exists(dir) {
+    let (folder, _) = Folder::open(dir, None, &directories, shard)?;
+    if Folder::exists(dir) {
         return Err(Error::AlreadyFounded(dir.to_owned()));
     }
-    let written = store.rewrite(&Image::founding(Chain::founding(directory, shard)));
+    let written = folder.found(&Image::founding(Chain::founding(directory, shard)));
     written.map_err(|error| match error {
         StoreError::Full => Error::disk(dir)(std::io::ErrorKind::StorageFull.into()),
         StoreError::Failed(error) => Error::disk(dir)(error),
@@ -113,7 +118,7 @@ impl Replica {
             identity,
             directories,
         } = config;
-        let (store, mut image) = DiskStore::open(&dir, bookmark.as_deref(), &directories, shard)?;
+        let (folder, mut image) = Folder::open(&dir, bookmark.as_deref(), &directories, shard)?;
         let was_sound = stopped.is_some_and(|it| it.status().role != Role::Recovering);
         if was_sound && image.promises.trust == Trust::Unproven {
             image.promises.trust = Trust::Sound;
@@ -121,7 +126,13 @@ impl Replica {
         if image.promises.trust == Trust::Lost {
             tracing::warn!(%shard, "the log is missing, damaged or a copy; recovering from peers");
         }
-        let archive = store.archive().clone();
+        let archive = folder.archive().clone();
+        let (inputs, queue) = mpsc::sync_channel(QUEUED_INPUTS);
+        let inputs = Arc::new(inputs);
+        let waker = Arc::downgrade(&inputs);
+        // If the queue is full, the thread is awake.
+        let wake = move || _ = waker.upgrade().map(|it| it.try_send(Input::Disk).is_ok());
+        let store = DiskStore::new(folder, wake).map_err(Error::Thread)?;
         let setup = Setup {
             shard,
             me,
@@ -149,9 +160,9 @@ impl Replica {
             queued: BTreeMap::new(),
             directories,
         }));
-        let (inputs, queue) = mpsc::sync_channel(QUEUED_INPUTS);
         let worker = Worker {
             node,
+            archive: archive.clone(),
             queue,
             shared: shared.clone(),
             started,
@@ -278,7 +289,7 @@ impl<F: FnMut(Event)> Outlet<F> {
         }
     }
 
-    /// A sync may never return, and the worker cannot say so.
+    /// The few reads that the worker makes itself may never return, and it could not say so.
     fn watch(&self, worker: Receiver<()>) {
         while worker.recv_timeout(REVIEW_PERIOD) == Err(RecvTimeoutError::Timeout) {
             self.update_status(|shared| {
@@ -291,6 +302,7 @@ impl<F: FnMut(Event)> Outlet<F> {
 
 struct Worker {
     node: Node<DiskStore>,
+    archive: Archive,
     queue: Receiver<Input>,
     shared: Arc<Mutex<Shared>>,
     started: Instant,
@@ -339,10 +351,10 @@ impl Worker {
                 }
                 handle(&mut self.node, input, now(self.started));
             }
-            // Ticks missed during a slow sync are not made up: the silence was ours.
+            // Ticks missed in a pause are not made up: the silence was ours.
             if Instant::now() >= tick_due {
                 tick_due = Instant::now() + tick;
-                for number in self.node.store().archive().take_damaged() {
+                for number in self.archive.take_damaged() {
                     self.node.repair(number);
                 }
                 self.node.tick(now(self.started));
@@ -367,6 +379,7 @@ impl Worker {
 
 fn handle(node: &mut Node<DiskStore>, input: Input, now: Now) {
     match input {
+        Input::Disk => {}
         Input::Message(from, message) => node.handle_message(from, &message, now),
         Input::Propose(proposal) => {
             let round = proposal.round;

@@ -6,12 +6,15 @@ use lantern_protocol::RelayId;
 
 use crate::clock::Now;
 use crate::position::Position;
-use crate::recovery::{Incarnations, Report, Trust};
+use crate::recovery::{Report, Trust};
 use crate::seen::Shown;
-use crate::store::Promises;
+use crate::setup::Setup;
+use crate::starts::Incarnations;
 
 pub(crate) struct Gate {
     pub trust: Trust,
+    /// As in its reports.
+    pub may_have_forgotten: bool,
     pub incarnations: Incarnations,
     /// `None` until a survey succeeds. Until then Raft hears nothing and says nothing.
     pub floor: Option<Position>,
@@ -26,14 +29,19 @@ pub(crate) struct Gate {
 
 impl Gate {
     /// A replica that is still sound has forgotten nothing, so it keeps its incarnation.
-    pub fn new(promises: &Promises, me: RelayId, nonce: u64, now: Now) -> Self {
-        let sound = promises.trust == Trust::Sound;
-        let mut incarnations = promises.incarnations.clone();
+    pub fn new(
+        setup: &Setup,
+        (trust, mut incarnations): (Trust, Incarnations),
+        nonce: u64,
+        now: Now,
+    ) -> Self {
+        let sound = trust == Trust::Sound;
         if !sound {
-            incarnations.renew(me, nonce);
+            incarnations.renew(setup, nonce);
         }
         Self {
-            trust: promises.trust,
+            trust,
+            may_have_forgotten: !sound,
             incarnations,
             floor: sound.then(Position::default),
             reports: BTreeMap::new(),

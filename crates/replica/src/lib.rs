@@ -10,6 +10,7 @@
 mod agreement;
 mod allowance;
 mod backfill;
+mod candidate;
 mod certified;
 mod certify;
 mod chain;
@@ -35,8 +36,10 @@ mod repair;
 mod retention;
 mod scrub;
 mod seen;
+mod setup;
 #[cfg(test)]
 mod simulation;
+mod starts;
 mod status;
 mod store;
 mod watch;
@@ -47,7 +50,7 @@ pub use driver::{Config, Replica, check_folder, found};
 pub use error::Error;
 #[cfg(any(test, feature = "simulation"))]
 pub use memory::MemoryReplica;
-pub use message::MAX_MESSAGE_BYTES;
+pub use message::{MAX_MESSAGE_BYTES, is_catching_up};
 pub use proposal::{Placing, Proposal};
 pub use repair::last_repair;
 pub use status::{Dispute, Event, Refusal, Role, Status};

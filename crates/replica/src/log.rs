@@ -23,6 +23,11 @@ pub(crate) struct Log {
 }
 
 impl Entry {
+    pub fn at(&self, index: u64) -> Position {
+        let term = self.term;
+        Position { term, index }
+    }
+
     pub fn proposal(&self) -> Option<&Proposal> {
         match &self.command {
             Command::Publish(proposal) => Some(proposal),

@@ -69,6 +69,11 @@ impl Membership {
             .copied()
     }
 
+    /// Of the voters, and of those that a swap has yet to let go.
+    pub fn sizes(&self) -> impl Iterator<Item = usize> {
+        [self.voters.len(), self.outgoing.len()].into_iter()
+    }
+
     pub fn is_bounded(&self) -> bool {
         self.everyone().count() <= MAX_MEMBERS
     }

@@ -13,9 +13,12 @@ use crate::chain::Chain;
 use crate::log::Entry;
 use crate::membership::raft_id;
 use crate::position::{MAX_COUNTER, Position};
-use crate::recovery::{Incarnations, Report};
+use crate::recovery::Report;
+use crate::starts::Incarnations;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+/// Takes the place of the version in a message with copies of certified pages.
+const COPIES: u8 = 0x20 | VERSION;
 /// Takes the place of the version in a message to a witness.
 const WITNESS_REQUEST: u8 = 0x80 | VERSION;
 /// All of a lone replica's question to another relay: how far has it seen the shard go?
@@ -135,15 +138,25 @@ impl WitnessRequest {
     }
 }
 
+/// Whether a message has copies of certified pages, for which no live round should wait.
+pub fn is_catching_up(message: &[u8]) -> bool {
+    message.starts_with(&[COPIES])
+}
+
 impl Envelope {
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_extend(self, vec![VERSION]);
+        let first = match self.body {
+            Body::Pages(_) => COPIES,
+            _ => VERSION,
+        };
+        let bytes = postcard::to_extend(self, vec![first]);
         bytes.expect("an envelope serializes").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let body = bytes
             .strip_prefix(&[VERSION])
+            .or(bytes.strip_prefix(&[COPIES]))
             .filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
         let envelope: Self = postcard::from_bytes(body).ok()?;
         envelope.body.is_well_formed().then_some(envelope)
@@ -174,6 +187,23 @@ impl Body {
 }
 
 impl RaftMessage {
+    /// Whether only a leader sends it.
+    pub fn is_a_leaders(&self) -> bool {
+        matches!(
+            self,
+            Self::Append { .. } | Self::Heartbeat { .. } | Self::Snapshot(_) | Self::TakeOver
+        )
+    }
+
+    /// Whether its receiver moves to its term. In a trial that is only the term that a candidate would have.
+    pub fn spreads_term(&self) -> bool {
+        match self {
+            Self::Canvass { trial, .. } => !trial,
+            Self::Vote { trial, granted, .. } => !(*trial && *granted),
+            _ => true,
+        }
+    }
+
     fn is_well_formed(&self, term: u64) -> bool {
         match self {
             Self::Append {

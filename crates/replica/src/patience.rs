@@ -20,6 +20,7 @@ pub(crate) struct Patience {
     heard: BTreeMap<RelayId, u64>,
     /// The term, and the number of pages at its start.
     began: Option<(u64, u64)>,
+    began_at: u64,
     window_start: u64,
     longest_silence: u64,
 }
@@ -56,7 +57,9 @@ impl Patience {
     ) -> bool {
         self.ticks += 1;
         if self.began.is_none_or(|(known, _)| known != term) {
-            let has_failed = self.began.is_some_and(|(_, then)| then == pages);
+            // A longer wait would not have saved a term that a peer cut short.
+            let lasted = self.ticks - std::mem::replace(&mut self.began_at, self.ticks);
+            let has_failed = lasted >= usual && self.began.is_some_and(|(_, then)| then == pages);
             // The term in which we start is not ours to judge.
             let pages = self.began.map_or(u64::MAX, |_| pages);
             self.began = Some((term, pages));

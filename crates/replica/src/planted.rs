@@ -14,6 +14,8 @@ pub(crate) enum Bug {
     CountsForgottenPromises,
     /// A replica signs whatever its leader calls committed.
     SignsAtOnce,
+    /// Any peer may unseat a leader at any time, as in textbook Raft.
+    BelievesAnyTerm,
 }
 
 thread_local! {

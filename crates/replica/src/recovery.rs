@@ -7,7 +7,7 @@
 //!   [`Report`]s until every majority must contain a truthful one, and takes the highest term and
 //!   log position among them as its [`Floor`]. It then votes as if its own log reached the floor,
 //!   and stands for election only once it does.
-//! * **[`Incarnations`]** cover promises still in flight. Every message names the newest start of
+//! * **[Incarnations](crate::starts)** cover promises still in flight. Every message names the newest start of
 //!   each replica that its sender knows. A quorum that counts a forgotten promise also counts a
 //!   surveyed replica, which either reported the outcome or tells the counter to discard the
 //!   promise. These are the crash vectors of Michael, Ports, Sharma and Szekeres, "Recovering
@@ -24,53 +24,6 @@ use crate::position::Position;
 /// How long a survey waits for the last replica before it assumes that at most one disk is bad.
 /// It is also longer than pings take to bring a directory.
 pub(crate) const SURVEY_WAIT_MS: u64 = 3_000;
-
-/// One start of one replica. The nonce tells apart two starts that chose one count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Incarnation {
-    count: u64,
-    nonce: u64,
-}
-
-/// The newest known start of each replica.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnations(BTreeMap<RelayId, Incarnation>);
-
-impl Incarnations {
-    pub fn of(&self, relay: RelayId) -> Incarnation {
-        self.0.get(&relay).copied().unwrap_or_default()
-    }
-
-    /// Records a start of `me` that is newer than any known.
-    pub fn renew(&mut self, me: RelayId, nonce: u64) {
-        let count = self.of(me).count.saturating_add(1);
-        self.0.insert(me, Incarnation { count, nonce });
-    }
-
-    /// `keep` is given each replica and its count of starts.
-    pub fn retain(&mut self, keep: impl Fn(RelayId, u64) -> bool) {
-        self.0.retain(|&relay, start| keep(relay, start.count));
-    }
-
-    #[cfg(test)]
-    pub fn forge(&mut self, relay: RelayId, count: u64) {
-        let nonce = u64::MAX;
-        self.0.insert(relay, Incarnation { count, nonce });
-    }
-
-    pub fn is_behind(&self, other: &Self) -> bool {
-        other.0.keys().any(|&id| other.of(id) > self.of(id))
-    }
-
-    /// Takes in what `other` knows, and returns the replicas that turn out to have restarted.
-    pub fn merge(&mut self, other: &Self) -> Vec<RelayId> {
-        let newer = |id: &RelayId| other.of(*id) > self.of(*id);
-        let restarted: Vec<_> = other.0.keys().copied().filter(newer).collect();
-        self.0
-            .extend(restarted.iter().map(|&id| (id, other.of(id))));
-        restarted
-    }
-}
 
 /// How far a replica's account of its own log can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,6 +66,9 @@ pub(crate) struct Report {
     pub reluctant: bool,
     /// The leaders under which it has lately seen no page for too long.
     pub passed_over: Vec<RelayId>,
+    pub leader: Option<RelayId>,
+    /// To whom it is handing over.
+    pub successor: Option<RelayId>,
     /// Drawn afresh whenever the sender starts or falls out of touch.
     pub challenge: u64,
     /// The receiver's challenge, which shows it that this report is not an old one.
@@ -257,6 +213,8 @@ mod tests {
             reluctant: false,
             passed_over: Vec::new(),
             leading: false,
+            leader: None,
+            successor: None,
             challenge: 0,
             echo: None,
         }

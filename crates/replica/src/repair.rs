@@ -10,7 +10,7 @@ use crate::chain::Chain;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::position::Position;
-use crate::store::{Image, Store};
+use crate::store::{Image, Pages, Store};
 
 /// The version that made the shard's last repair, or 0.
 pub fn last_repair(directories: &Directories, shard: Shard) -> u32 {
@@ -31,10 +31,8 @@ pub(crate) fn apply(
         return;
     };
     // No page is stored after a void one, so the newest speaks for all.
-    let newest = store
-        .pages()
-        .next_back()
-        .and_then(|number| store.get(number));
+    let archive = store.archive();
+    let newest = archive.pages().next_back().and_then(|it| archive.get(it));
     let named = newest.and_then(|page| page.directory()).unwrap_or(u32::MAX);
     let later = directories
         .repairs(shard)
@@ -59,7 +57,7 @@ pub(crate) fn apply(
             repaired_by: by.version,
             ..Chain::default()
         });
-        image.commit = next_page + 1;
+        (image.commit, image.promises.pledged) = (next_page + 1, 0);
         image.promises.term = image.promises.term.max(1);
     }
 }

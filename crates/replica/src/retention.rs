@@ -13,7 +13,12 @@ pub(crate) fn kept_pages(directories: &Directories, named: &Directory, round: Ro
     let (mut pages, mut end) = (0u64, round.next().0);
     for version in directories.iter().take(named.version as usize).rev() {
         let rounds = end.saturating_sub(version.activation.0).min(left);
-        pages += rounds.div_ceil(version.settings.page_rounds());
+        let period = version.settings.page_rounds();
+        // A new pace may begin at the very end of one of its periods.
+        let before = directories.version(version.version - 1);
+        let is_new = before.is_some_and(|it| it.settings.page_rounds() != period);
+        let first = u64::from(is_new && (1..left).contains(&rounds));
+        pages += first + (rounds - first).div_ceil(period);
         (end, left) = (end - rounds, left - rounds);
     }
     // What is left is from before the federation began.

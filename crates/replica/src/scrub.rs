@@ -18,6 +18,10 @@ pub(crate) struct Scrub {
     passes: u64,
     /// Pages that have been read and that later ticks must pay for.
     owed: u64,
+    /// What each of the last rounds counted for.
+    weight: u64,
+    /// How many rounds are being read.
+    reading: u64,
     next_pass_ms: u64,
     /// The version of the group for which the first pass was made.
     audited: u32,
@@ -30,6 +34,7 @@ impl Scrub {
         if self.audited != version {
             *self = Self {
                 audited: version,
+                reading: self.reading,
                 ..Self::default()
             };
         }
@@ -40,23 +45,29 @@ impl Scrub {
         self.audited == version && self.has_made_a_pass
     }
 
-    /// Each pass goes from the newest of `kept` to the oldest. `read` checks a round, and gives its bytes.
-    pub fn tick(&mut self, kept: Range<u64>, now_ms: u64, mut read: impl FnMut(u64) -> usize) {
+    /// The rounds to read now. Each pass goes from the newest of `kept` to the oldest.
+    pub fn tick(&mut self, kept: Range<u64>, now_ms: u64) -> Option<Range<u64>> {
+        (self.reading == 0).then_some(())?;
+        self.has_made_a_pass |= self.passes > 0 && self.cursor <= kept.start;
         if self.cursor <= kept.start && now_ms >= self.next_pass_ms {
             (self.cursor, self.next_pass_ms) = (kept.end, now_ms + PASS_EVERY_MS);
             self.passes += 1;
         }
-        let step = if self.passes == 1 {
-            FIRST_PAGES_PER_TICK
-        } else {
-            PAGES_PER_TICK
+        let step = match self.passes {
+            1 => FIRST_PAGES_PER_TICK,
+            _ => PAGES_PER_TICK,
         };
         self.owed = self.owed.saturating_sub(step);
-        while self.owed < step && self.cursor > kept.start {
-            self.cursor -= 1;
-            self.owed += (read(self.cursor) / PAGE_BYTES).max(1) as u64;
-        }
-        self.has_made_a_pass |= self.cursor <= kept.start;
+        let affordable = step.saturating_sub(self.owed).div_ceil(self.weight.max(1));
+        self.reading = affordable.min(self.cursor.saturating_sub(kept.start));
+        self.cursor -= self.reading;
+        (self.reading > 0).then_some(self.cursor..self.cursor + self.reading)
+    }
+
+    /// Those rounds have been read, and the largest had these bytes.
+    pub fn note_read(&mut self, bytes: usize) {
+        self.weight = (bytes / PAGE_BYTES).max(1) as u64;
+        self.owed += self.weight * std::mem::take(&mut self.reading);
     }
 }
 
@@ -69,10 +80,10 @@ mod tests {
         for (round_bytes, rounds) in [(200, 8000), (27_000, 8000), (660_000, 400)] {
             let (mut scrub, mut read) = (Scrub::default(), Vec::new());
             for tick in 0..1000 {
-                scrub.tick(0..10_000, tick * 50, |number| {
-                    read.push(number);
-                    round_bytes
-                });
+                if let Some(numbers) = scrub.tick(0..10_000, tick * 50) {
+                    read.extend(numbers.rev());
+                    scrub.note_read(round_bytes);
+                }
             }
             assert!(read.into_iter().eq((10_000 - rounds..10_000).rev()));
         }

@@ -9,7 +9,7 @@ use lantern_protocol::{RelayId, Settings};
 
 /// An idle leader stays passed over for this long, unless no other can serve.
 const PASSED_OVER_MS: u64 = 600_000;
-/// With no leader for this long, no other can.
+/// With no leader for this long, and for as long as an election may take, no other can.
 const LEADERLESS_MS: u64 = 3_000;
 
 #[derive(Default)]
@@ -36,6 +36,7 @@ impl Watch {
         (leader, pages): (Option<RelayId>, u64),
         (settings, page_gap_ms): (&Settings, u64),
         (now_ms, step_ms): (u64, u64),
+        election_ms: u64,
     ) -> bool {
         self.failed.retain(|(_, until_ms)| now_ms < *until_ms);
         self.minority = usize::from(settings.replicas) - settings.majority();
@@ -46,7 +47,7 @@ impl Watch {
         }
         let Some(leader) = leader else {
             self.leaderless_ms += step_ms;
-            if self.leaderless_ms >= LEADERLESS_MS {
+            if self.leaderless_ms >= LEADERLESS_MS.max(election_ms) {
                 self.failed.clear();
             }
             return false;

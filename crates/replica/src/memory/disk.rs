@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use crate::certified::Certified;
-use crate::store::{Image, Store, StoreError, Update};
+use crate::store::{Done, Image, Job, Lane, Pages, Store, StoreError};
 
 /// What survives a crash, and what a backup copies.
 #[derive(Clone)]
@@ -27,12 +27,10 @@ pub struct Disk {
     /// The next sync fails, with its data written (`true`) or not.
     pub failing: Option<bool>,
     pub sync_ms: u64,
-    /// Time spent in syncs since the world last looked.
-    pub busy_ms: u64,
     pub syncs: u64,
     pub rewritten_rounds: usize,
-    /// The newest page has not been synced.
-    has_hidden: bool,
+    /// The jobs under way, and when each will be done.
+    running: BTreeMap<Lane, (Job, u64)>,
 }
 
 #[derive(Clone)]
@@ -48,6 +46,27 @@ impl Contents {
             first: 0,
         }
     }
+
+    /// All of a write but its sync.
+    fn write(&mut self, job: Job) {
+        match job {
+            Job::Append(update) => {
+                self.previous = self.image.clone();
+                self.image.apply(update);
+            }
+            Job::Rewrite(image) => (self.previous, self.image) = (*image.clone(), *image),
+            Job::Shelve {
+                pages,
+                prune_before,
+            } => {
+                self.unsynced.extend(pages.iter().map(|it| it.number.0));
+                (self.pages).extend(pages.into_iter().map(|it| (it.number.0, it)));
+                self.first = self.first.max(prune_before);
+                self.pages = self.pages.split_off(&self.first);
+            }
+            Job::Read(_) => {}
+        }
+    }
 }
 
 impl SharedDisk {
@@ -58,65 +77,77 @@ impl SharedDisk {
             full: false,
             failing: None,
             sync_ms: 2,
-            busy_ms: 0,
             syncs: 0,
             rewritten_rounds: 0,
-            has_hidden: false,
+            running: BTreeMap::new(),
         };
         Self(Rc::new(RefCell::new(disk)))
     }
 
-    fn write(&self, syncs: u64, change: impl FnOnce(&mut Contents)) -> Result<(), StoreError> {
-        let mut disk = self.0.borrow_mut();
-        if disk.full {
-            return Err(StoreError::Full);
+    #[cfg(test)]
+    pub fn next_done_ms(&self) -> Option<u64> {
+        self.0.borrow().running.values().map(|it| it.1).min()
+    }
+
+    /// The process has died. `got_through` says of each write under way whether it was made.
+    pub fn interrupt(&self, mut got_through: impl FnMut() -> bool) {
+        let disk = &mut *self.0.borrow_mut();
+        for (job, _) in std::mem::take(&mut disk.running).into_values() {
+            if !disk.full && got_through() {
+                disk.contents.write(job);
+            }
         }
-        disk.syncs += syncs;
-        disk.busy_ms += syncs * disk.sync_ms;
-        let failing = disk.failing.take_if(|_| syncs > 0);
-        if failing != Some(false) {
-            change(&mut disk.contents);
-        }
-        failing.map_or(Ok(()), |_| {
-            Err(StoreError::Failed(io::Error::other("injected")))
-        })
     }
 }
 
 impl Store for SharedDisk {
-    fn append(&mut self, update: &Update) -> Result<(), StoreError> {
-        self.write(1, |contents| {
-            contents.previous = contents.image.clone();
-            contents.image.apply(update.clone());
-        })
+    fn archive(&self) -> &impl Pages {
+        self
     }
 
-    fn rewrite(&mut self, image: &Image) -> Result<(), StoreError> {
-        self.0.borrow_mut().rewritten_rounds += image.log.proposals_after(0).count();
-        self.write(3, |contents| {
-            contents.unsynced.clear();
-            (contents.previous, contents.image) = (image.clone(), image.clone());
-        })
-    }
-
-    fn put(&mut self, certified: &Certified) -> Result<(), StoreError> {
-        let is_newest = certified.number.0 >= self.pages().end;
-        self.0.borrow_mut().has_hidden |= is_newest;
-        self.write(0, |contents| {
-            contents.unsynced.push(certified.number.0);
-            contents.pages.insert(certified.number.0, certified.clone());
-        })
-    }
-
-    fn sync_pages(&mut self) -> Result<(), StoreError> {
-        if !self.0.borrow().has_hidden {
-            return Ok(());
+    fn start(&mut self, job: Job, now_ms: u64) {
+        let mut disk = self.0.borrow_mut();
+        let syncs = if disk.full { 0 } else { job.syncs() };
+        let done_ms = now_ms + syncs * disk.sync_ms;
+        disk.syncs += syncs;
+        if let Job::Rewrite(image) = &job {
+            disk.rewritten_rounds += image.log.proposals_after(0).count();
         }
-        let synced = self.write(1, |contents| contents.unsynced.clear());
-        self.0.borrow_mut().has_hidden = synced.is_err();
-        synced
+        let earlier = disk.running.insert(job.lane(), (job, done_ms));
+        assert!(earlier.is_none(), "a lane does one job at a time");
     }
 
+    fn finish(&mut self, lane: Lane, now_ms: u64) -> Option<Result<Done, StoreError>> {
+        (self.0.borrow().running.get(&lane)?.1 <= now_ms).then_some(())?;
+        let (job, _) = self.0.borrow_mut().running.remove(&lane)?;
+        if let Job::Read(read) = job {
+            return Some(Ok(Done::Read(read.run(self))));
+        }
+        let mut disk = self.0.borrow_mut();
+        if disk.full {
+            return Some(Err(StoreError::Full));
+        }
+        if disk.failing != Some(false) {
+            disk.contents.write(job);
+        }
+        Some(match (disk.failing.take(), lane) {
+            (Some(_), _) => Err(StoreError::Failed(io::Error::other("injected"))),
+            (None, Lane::Log) => Ok(Done::Logged),
+            (None, _) => {
+                disk.contents.unsynced.clear();
+                Ok(Done::Shelved)
+            }
+        })
+    }
+
+    fn discard_from(&mut self, number: u64) {
+        let contents = &mut self.0.borrow_mut().contents;
+        contents.pages.split_off(&number);
+        contents.first = contents.first.min(number);
+    }
+}
+
+impl Pages for SharedDisk {
     fn get(&self, number: u64) -> Option<Certified> {
         self.0.borrow().contents.pages.get(&number).cloned()
     }
@@ -138,18 +169,5 @@ impl Store for SharedDisk {
             .last_key_value()
             .map_or(0, |(number, _)| number + 1);
         contents.first..end.max(contents.first)
-    }
-
-    fn discard_from(&mut self, number: u64) {
-        let contents = &mut self.0.borrow_mut().contents;
-        contents.pages.split_off(&number);
-        contents.first = contents.first.min(number);
-    }
-
-    fn prune_before(&mut self, number: u64) -> Result<(), StoreError> {
-        let contents = &mut self.0.borrow_mut().contents;
-        contents.first = number;
-        contents.pages.retain(|&kept, _| kept >= number);
-        Ok(())
     }
 }

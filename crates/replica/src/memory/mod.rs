@@ -13,11 +13,12 @@ use self::disk::SharedDisk;
 use crate::certified::Certified;
 use crate::chain::Chain;
 use crate::clock::Now;
-use crate::node::{COMPACT_EVERY, Node, Setup, TICK_MS};
+use crate::node::{COMPACT_EVERY, Node, TICK_MS};
 use crate::proposal::Proposal;
 use crate::recovery::Trust;
+use crate::setup::Setup;
 use crate::status::{Event, Refusal, Status};
-use crate::store::{Image, Store};
+use crate::store::{Image, Pages};
 
 /// Give it inputs, and then call [`Self::poll`]. Times are milliseconds since the Unix epoch, and
 /// must never go back.
@@ -44,6 +45,7 @@ impl MemoryReplica {
             true => Image::founding(Chain::founding(first, shard)),
             false => Image::default(),
         });
+        disk.0.borrow_mut().sync_ms = 0;
         let setup = Setup {
             shard,
             me,
@@ -103,6 +105,7 @@ impl MemoryReplica {
 
     /// Starts again from what had been synced, as after a power cut.
     pub fn restart(&mut self, now_ms: u64) {
+        self.disk.interrupt(|| false);
         let mut disk = self.disk.0.borrow_mut();
         disk.contents.image.trust_at_most(Trust::Unproven);
         for number in std::mem::take(&mut disk.contents.unsynced) {

@@ -1,200 +1,130 @@
-//! Writing before speaking. A healthy round costs each replica a sync of its log, and one of its pages.
-//! Among an even number it also costs one of the commit, unless that can go with the next round's entry, as on a slow disk.
+//! Acting on the inputs so far, and on the jobs that the disk has done. Nothing here waits for a sync.
 //!
-//! On a full disk the replica stalls: it keeps the unwritten state, ignores all input and tries
-//! again. To its peers it looks paused, so they elect another leader, and the archive stays open.
+//! A healthy round costs each replica a sync of its entry and one of its pages, and with no spare seat one of its pledge.
 
 use std::io;
 
-use lantern_protocol::RelayId;
-use raft::eraftpb::{Message, MessageType};
-use raft::{Ready, SnapshotStatus};
+use raft::Ready;
 
+use super::apply::Applying;
+use super::compaction::Checkpoints;
+use super::restarts::pass_gate;
 use super::state::Node;
+use super::timing::ELECTION_TICKS;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::log::{Entry, Log};
-use crate::membership::relay_id;
-use crate::message::{Body, Envelope, RaftMessage};
-use crate::recovery::Report;
 use crate::status::Event;
-use crate::store::{Image, Store, StoreError, Update};
-
-const FULL_DISK_RETRY_MS: u64 = 500;
+use crate::store::{Done, Pages, Store};
 
 impl<S: Store> Node<S> {
     /// After an error the node must not be used again.
     pub fn flush(&mut self, now: Now, emit: &mut impl FnMut(Event)) -> io::Result<()> {
-        self.now = now;
-        if self
-            .writes
-            .retry_at_ms
-            .is_some_and(|at_ms| now.steady_ms < at_ms)
-        {
-            return Ok(());
-        }
-        let was_stalled = self.writes.is_stalled();
-        self.writes.retry_at_ms = match self.write_and_send(emit) {
-            Ok(()) => None,
-            Err(StoreError::Full) => Some(now.steady_ms + FULL_DISK_RETRY_MS),
-            Err(StoreError::Failed(error)) => return Err(error),
-        };
-        match (was_stalled, self.writes.is_stalled()) {
-            (false, true) => {
-                tracing::warn!(shard = %self.setup.shard, "the disk is full; refusing rounds")
+        self.group.now = now;
+        let (shard, trouble) = (self.group.setup.shard, self.disk.trouble());
+        self.finish_jobs(emit)?;
+        while self.disk.trouble().is_none() {
+            self.advance(emit);
+            if !self.finish_jobs(emit)? {
+                break;
             }
-            (true, false) => tracing::info!(shard = %self.setup.shard, "the disk has space again"),
-            _ => {}
+        }
+        match self.disk.trouble() {
+            now if now == trouble => {}
+            Some(refusal) => tracing::warn!(%shard, "{refusal}; refusing rounds"),
+            None => tracing::info!(%shard, "the disk takes writes again"),
         }
         Ok(())
     }
 
-    fn write_and_send(&mut self, emit: &mut impl FnMut(Event)) -> Result<(), StoreError> {
+    /// Returns whether there were any.
+    fn finish_jobs(&mut self, emit: &mut impl FnMut(Event)) -> io::Result<bool> {
+        let finished = self.disk.poll(self.group.now.steady_ms)?;
+        let (has_any, group, signing) = (!finished.is_empty(), &mut self.group, &mut self.signing);
+        for done in finished {
+            match done {
+                Done::Logged => self.writer.note_done(group),
+                Done::Shelved => (self.shelf).note_done(group, signing, self.disk.archive(), emit),
+                Done::Read(found) => {
+                    (self.shelf).note_found(group, signing, found, &mut self.outbox)
+                }
+            }
+        }
+        Ok(has_any)
+    }
+
+    fn advance(&mut self, emit: &mut impl FnMut(Event)) {
+        self.run_raft();
+        if !self.group.is_sound() {
+            let own = self.report();
+            pass_gate(&mut self.group, &own);
+        }
+        let (group, signing, outbox) = (&mut self.group, &mut self.signing, &mut self.outbox);
+        signing.advance(group, self.writer.saved().pledged, outbox);
+        let first_unarchived = signing.rounds().oldest().unwrap_or(u64::MAX);
+        (self.checkpoints).compact(group, first_unarchived, &mut self.writer);
+        self.shelf.write(group, signing, &mut self.disk);
+        // The log may drop an entry only once its page is durable.
+        if self.shelf.is_synced() {
+            (self.writer).write(group, signing.rounds().pledged, &mut self.disk);
+        }
+        self.shelf.fetch(group, outbox);
+        // However long Raft waits on slow disks, readers are told as soon as ever.
+        let is_heard = self.elections.silence(group) <= Some(ELECTION_TICKS as u64);
+        let leader = group.leader().filter(|_| is_heard);
+        self.currency.review(group, leader, self.shelf.end());
+        if self.reports.are_owed() {
+            let own = self.report();
+            self.reports.send(&self.group, own, &mut self.outbox);
+        }
+        self.outbox.post(&self.group, &self.writer, emit);
+    }
+
+    fn run_raft(&mut self) {
         loop {
-            if self.writes.ready.is_none() && self.raft.has_ready() {
-                let mut ready = self.raft.ready();
-                // A leader's followers write while it does (Ongaro's thesis, section 10.2.1).
-                self.send_raft(ready.take_messages(), emit);
+            if self.group.raft.has_ready() {
+                let mut ready = self.group.raft.ready();
                 self.absorb(&ready);
-                self.writes.ready = Some(ready);
+                let messages = [ready.take_messages(), ready.take_persisted_messages()];
+                let number = ready.number();
+                self.group.raft.advance_append_async(ready);
+                self.writer.note_batch(&mut self.group, number);
+                (messages.into_iter()).for_each(|it| self.outbox.send_raft(&mut self.group, it));
             }
-            self.save()?;
-            if let Some(mut ready) = self.writes.ready.take() {
-                let replies = ready.take_persisted_messages();
-                let commits = self.raft.advance_append(ready).take_messages();
-                self.send_raft(replies, emit);
-                self.send_raft(commits, emit);
+            if self.writer.done() > 0 {
+                self.acknowledgements.commit(&mut self.group);
             }
-            self.commit_acknowledged();
-            self.apply_committed();
-            if !self.raft.has_ready() {
+            let (end, archive) = (self.shelf.end(), self.disk.archive());
+            let applying = Applying {
+                group: &mut self.group,
+                signing: &mut self.signing,
+                checkpoints: &mut self.checkpoints,
+                writer: &mut self.writer,
+                outbox: &mut self.outbox,
+                is_archived: &|number| number < end && archive.get(number).is_some(),
+            };
+            applying.run();
+            if !self.group.raft.has_ready() {
                 break;
             }
         }
-        if self.writes.must_save_commit {
-            self.save()?;
-        }
-        self.sign_agreed();
-        for (to, message) in std::mem::take(&mut self.witness_requests) {
-            emit(Event::Send { to, message });
-        }
-        for (to, body) in std::mem::take(&mut self.outgoing) {
-            self.send(to, body, emit);
-        }
-        self.archive_certified(emit)?;
-        self.compact();
-        self.advance_gate();
-        self.save()?;
-        for (to, wants_reply) in std::mem::take(&mut self.report_to) {
-            let echo = self.gate.report_of(to).map(|theirs| theirs.challenge);
-            let report = Report {
-                echo,
-                rounds_held: self.rounds_held(),
-                ..self.report()
-            };
-            self.send(
-                to,
-                Body::Report {
-                    report,
-                    wants_reply,
-                },
-                emit,
-            );
-        }
-        self.note_following();
-        Ok(())
     }
 
     /// Moves Raft's new snapshot and entries into the log in memory.
     fn absorb(&mut self, ready: &Ready) {
+        let group = &mut self.group;
         if !ready.snapshot().is_empty() {
-            self.chain = Chain::from_raft(ready.snapshot());
-            *self.raft.mut_store() = Log::starting_at(self.chain.clone());
-            self.last_commit_ms = self.now.steady_ms;
-            self.checkpoints.clear();
-            self.backfill.sweep_below(self.chain.next_page);
-            self.writes.must_rewrite = true;
+            group.chain = Chain::from_raft(ready.snapshot());
+            *group.raft.mut_store() = Log::starting_at(group.chain.clone());
+            group.last_commit_ms = group.now.steady_ms;
+            self.checkpoints = Checkpoints::default();
+            self.shelf.look_below(group.chain.next_page);
+            self.writer.note_snapshot();
         }
         if let Some(first) = ready.entries().first() {
             let entries = ready.entries().iter().map(Entry::from_raft).collect();
-            self.raft
-                .mut_store()
-                .replace_after(first.index - 1, entries);
-            self.writes.unsaved_after = Some(first.index - 1);
+            (group.raft.mut_store()).replace_after(first.index - 1, entries);
+            self.writer.note_entries_after(first.index - 1);
         }
-    }
-
-    /// The commit index mostly rides along with other changes. A vote in a term already saved
-    /// causes no write, since a restart spends the vote of every term that it has seen.
-    fn save(&mut self) -> Result<(), StoreError> {
-        let (promises, commit) = (self.promises(), self.raft.raft.raft_log.committed);
-        if self.writes.must_rewrite {
-            let log = self.log().clone();
-            self.store.rewrite(&Image {
-                promises: promises.clone(),
-                commit,
-                log,
-            })?;
-        } else if self.writes.unsaved_after.is_some()
-            || self.writes.must_save_commit
-            || promises != self.writes.saved
-        {
-            let after = self.writes.unsaved_after.unwrap_or(self.log().last().index);
-            let entries = self.log().after(after).to_vec();
-            self.store.append(&Update {
-                promises: promises.clone(),
-                commit,
-                after,
-                entries,
-            })?;
-        } else {
-            return Ok(());
-        }
-        self.writes.saved_commit = commit;
-        (
-            self.writes.saved,
-            self.writes.unsaved_after,
-            self.writes.must_rewrite,
-            self.writes.must_save_commit,
-        ) = (promises, None, false, false);
-        Ok(())
-    }
-
-    fn send_raft(&mut self, messages: Vec<Message>, emit: &mut impl FnMut(Event)) {
-        for raw in messages {
-            if let (Some(to), Some(message)) = (relay_id(raw.to), RaftMessage::from_raft(&raw)) {
-                let is_news =
-                    matches!(message, RaftMessage::Appended { index, commit } if index > commit);
-                let body = Body::Raft {
-                    term: raw.term,
-                    message,
-                };
-                let others = self
-                    .chain
-                    .membership
-                    .voters
-                    .iter()
-                    .filter(|&&id| is_news && id != to && id != self.setup.me);
-                for &to in [&to].into_iter().chain(others) {
-                    self.send(to, body.clone(), emit);
-                }
-            }
-            if raw.msg_type == MessageType::MsgSnapshot {
-                // Raft probes after the next heartbeat, and sends it again if it was lost.
-                self.raft.report_snapshot(raw.to, SnapshotStatus::Finish);
-            }
-        }
-    }
-
-    fn send(&self, to: RelayId, body: Body, emit: &mut impl FnMut(Event)) {
-        let incarnations = self.gate.incarnations.clone();
-        let message = Envelope {
-            repaired_by: self.chain.repaired_by,
-            incarnations,
-            wall_ms: self.now.wall_ms,
-            body,
-        }
-        .encode();
-        emit(Event::Send { to, message });
     }
 }

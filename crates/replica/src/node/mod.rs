@@ -1,28 +1,40 @@
 //! One replica's decisions. Time and randomness come in as arguments and storage is a trait.
 //!
 //! The caller feeds any number of inputs ([`Node::handle_message`], [`Node::propose`] and
-//! [`Node::tick`] every [`TICK_MS`]) and then calls [`Node::flush`], which writes what they changed
-//! and only then lets out what depends on it.
+//! [`Node::tick`] every [`TICK_MS`]) and then calls [`Node::flush`], as it does when the disk has done a job.
+//!
+//! `group` holds the facts that every part reads. Each other part owns its state, and is handed only the
+//! parts that it needs. `state`, `inputs`, `flush` and `status` put them together.
 
+mod agents;
+mod apply;
 mod compaction;
+mod currency;
+mod disk;
 mod elections;
 mod flush;
+mod group;
+mod held;
 mod inputs;
 mod late;
 mod leading;
-mod pages;
-mod parts;
-mod reach;
+mod needed;
+mod outbox;
+mod proof;
+mod proposing;
 mod reports;
+mod restarts;
 mod retreat;
 mod screen;
+mod shelf;
 mod signing;
-mod stalls;
 mod state;
 mod status;
+mod staying;
+mod terms;
 mod timing;
-mod turns;
+mod writer;
 
-pub(crate) use state::{Node, Setup};
-pub(crate) use status::LEADERLESS_MS;
+pub(crate) use currency::LEADERLESS_MS;
+pub(crate) use state::Node;
 pub(crate) use timing::{COMPACT_EVERY, TICK_MS};

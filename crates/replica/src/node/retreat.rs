@@ -1,35 +1,90 @@
-//! Taking back a commit that was only a lying leader's word.
+//! Taking back commits that were only a lying leader's word.
 //!
-//! Among an even number, half of the replicas have honestly signed a certified page, and none of them ever
-//! takes it back. The other half is too few to confirm a rival. So a replica that has not signed may drop
-//! its page, and does once half have another. It then goes on as if its disk were old.
+//! With no spare seat, half of the replicas have honestly [pledged](crate::certify) a certified page, and the
+//! other half is too few to certify a rival. So a replica may drop all after its pledge, and does once it sees
+//! that its log is not the shard's. It then goes on as if its disk were old. Without a lie it never sees that.
 
-use super::state::{Node, start_raft};
-use crate::certify::Certifier;
-use crate::store::Store;
+use super::group::Group;
+use super::late::first_unseconded;
+use super::signing::Signing;
+use crate::agreement::fill_all_seats;
+use crate::candidate::Candidate;
+use crate::log::Entry;
+use crate::position::Position;
 
-impl<S: Store> Node<S> {
-    pub(super) fn tick_retreat(&mut self) {
-        let outvoted = self.certifier.outvoted();
-        let Some(index) = outvoted.filter(|it| *it > self.maybe_signed_until) else {
-            return;
-        };
-        let leader = (self.certifier.dissent.first).and_then(|it| it.sent_by.map(|it| it.0));
-        let shard = self.setup.shard;
-        tracing::error!(%shard, leader, "half of the replicas were told of another page; dropping ours");
-        self.forget_from(index, index - 1);
+/// Longer than a directory and then a report take to come.
+const SECONDING_MS: u64 = 3_000;
+
+/// The log is to end at this index.
+pub(super) struct Retreat {
+    pub index: u64,
+    pub reason: &'static str,
+}
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// When, as leader, it last had no round that its followers refuse as late.
+    seconded_ms: u64,
+    /// A committed entry in whose place the leader has another.
+    contradicted: Option<u64>,
+}
+
+/// Whether our log has an entry of another term there.
+fn conflicts(group: &Group, at: Position) -> bool {
+    let log = group.log();
+    (log.base.applied.index + 1..=log.last().index).contains(&at.index) && !group.has_entry(at)
+}
+
+impl Doubts {
+    /// Notes whether a leader's entries are at odds with what is committed here.
+    pub fn note_append(&mut self, group: &Group, previous: Position, entries: &[Entry]) {
+        let offered = (entries.iter().zip(previous.index + 1..)).map(|(it, index)| it.at(index));
+        let mut theirs = [previous].into_iter().chain(offered);
+        let found =
+            theirs.find(|at| at.index <= group.raft_log().committed && conflicts(group, *at));
+        self.contradicted = self.contradicted.max(found.map(|it| it.index));
     }
 
-    /// Drops the entries from `index` on, and passes the gate again. Those up to `commit` stay committed.
-    pub(super) fn forget_from(&mut self, index: u64, commit: u64) {
-        let mut log = self.log().clone();
-        log.replace_after(index - 1, Vec::new());
-        self.chain = log.base.clone();
-        self.raft = start_raft(self.setup.me, log, self.raft.raft.term, commit);
-        (self.certifier, self.maybe_signed_until) = (Certifier::default(), commit);
-        self.checkpoints.clear();
-        self.outgoing.clear();
-        (self.writes.must_rewrite, self.following_ms) = (true, None);
-        self.begin_again();
+    pub fn tick(&mut self, group: &Group, signing: &Signing) -> Option<Retreat> {
+        let unseconded = first_unseconded(group);
+        if unseconded.is_none() {
+            self.seconded_ms = group.now.steady_ms;
+        }
+        let contradicted = self.contradicted.take();
+        match unseconded.filter(|_| group.now.steady_ms - self.seconded_ms >= SECONDING_MS) {
+            Some(index) => Some(Retreat {
+                index: index - 1,
+                reason: "no replica had a round before a revocation",
+            }),
+            None => from_a_lie(group, signing, contradicted),
+        }
     }
+}
+
+fn from_a_lie(group: &Group, signing: &Signing, contradicted: Option<u64>) -> Option<Retreat> {
+    (group.chain.membership.sizes().all(fill_all_seats)).then_some(())?;
+    let rounds = signing.rounds();
+    let is_final = |it: &&Candidate| it.is_certified() || !it.may_be_retracted();
+    let last_final = rounds.waiting().rfind(is_final).map_or(0, |it| it.index);
+    let settled = last_final.max(signing.settled(group));
+    let oldest = rounds.waiting().next();
+    if oldest.is_some_and(|it| it.is_beaten && it.index > settled) {
+        // Ours can never be certified now, so the pledge protects nothing.
+        return Some(Retreat {
+            index: settled,
+            reason: "another page has been certified in place of ours",
+        });
+    }
+    let index = settled.max(rounds.pledged);
+    let commits = group.gate.reports().map(|(_, it)| it.commit);
+    let reason = if (rounds.waiting()).any(|it| it.index > index && it.agreement.is_outvoted()) {
+        "half of the replicas were told of another page"
+    } else if contradicted.is_some_and(|it| it > index) {
+        "the leader lacks an entry that was called committed"
+    } else if (commits.filter(|it| it.index > index && conflicts(group, *it))).count() >= 2 {
+        "two replicas were told that other entries are committed"
+    } else {
+        return None;
+    };
+    Some(Retreat { index, reason })
 }

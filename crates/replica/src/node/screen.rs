@@ -4,213 +4,212 @@
 //! a certificate or two clocks, and never on one peer's word. A liar that tells
 //! different replicas different things, each plausible, is left to [`crate::agreement`].
 
-use lantern_protocol::{Directory, PageNumber, RelayId, Round};
-use rand::seq::IteratorRandom;
+use lantern_protocol::{Directory, RelayId, Round};
 
-use super::parts::Tip;
-use super::state::Node;
-use crate::certified::Certified;
+use super::compaction::weight;
+use super::group::Group;
+use super::held::is_held_back;
+use super::late;
+use super::proof::Proof;
+use super::signing::Signing;
+use crate::allowance::Allowance;
 use crate::chain::{Chain, Command};
 use crate::log::Entry;
 use crate::membership::{Change, Membership};
-use crate::message::{Body, RaftMessage};
-use crate::position::MAX_COUNTER;
+use crate::message::RaftMessage;
+use crate::position::{MAX_COUNTER, Position};
 use crate::proposal::Proposal;
-use crate::recovery::Trust;
 use crate::retention::fewest_kept_pages;
-use crate::store::Store;
 
-/// The wait before another peer is asked for a snapshot's last page.
-const PROOF_WAIT_MS: u64 = 400;
+#[derive(Default)]
+pub(super) struct Screen {
+    /// Rounds are limited by the clock. New terms, starts, snapshots and all other entries are not, and
+    /// each costs a sync. An honest peer needs a few for an election, and says again what was dropped.
+    writes: Allowance<250, 16>,
+    pub proof: Proof,
+}
 
-impl<S: Store> Node<S> {
-    /// The highest believable term, index or count of starts: the time in microseconds. Under any
-    /// fixed limit a liar could jump to the last value, and leave no room for another election.
-    pub(super) fn counter_limit(&self) -> u64 {
-        let limit = self.clock.credible_ms(self.now).saturating_mul(1_000);
-        limit.min(MAX_COUNTER)
+impl Screen {
+    /// Whether `peer` may cause one more write that brings no page.
+    pub fn allows_write(&mut self, group: &Group, peer: RelayId) -> bool {
+        self.writes.spend(peer, group.now.steady_ms)
     }
 
-    /// It holds for an entry that is called committed too, since that is only the leader's word.
-    pub(super) fn is_plausible(&self, command: &Command) -> bool {
-        match command {
-            Command::Publish(proposal) => {
-                let named = self
-                    .setup
-                    .directories
-                    .named(proposal.directory, proposal.round);
-                self.has_come(proposal.round)
-                    && named.is_ok_and(|it| {
-                        it.activation <= proposal.round
-                            && proposal.fits(it, self.setup.shard)
-                            && (proposal.is_attested(it, self.setup.shard)
-                                || self.may_predate_committees(proposal, it))
-                    })
-            }
-            Command::Membership(Change::AddLearner(relay)) => self.was_ever_listed(*relay),
-            Command::Membership(Change::BeginSwap { version, voters }) => {
-                self.lists(*version, voters)
-            }
-            Command::Membership(Change::DropLearner(_) | Change::FinishSwap) | Command::Nothing => {
-                true
-            }
-        }
-    }
-
-    /// Takes the message's writes out of its sender's [allowance](crate::allowance), and drops the
-    /// entries that are beyond it. Returns whether any of the message is within it.
-    pub(super) fn charge(&mut self, from: RelayId, term: u64, message: &mut RaftMessage) -> bool {
-        let (raft, now_ms) = (&self.raft.raft, self.now.steady_ms);
-        let is_write = match message {
-            RaftMessage::Canvass { trial: true, .. }
-            | RaftMessage::Vote {
-                trial: true,
-                granted: true,
-                ..
-            } => false,
-            RaftMessage::Snapshot(_) | RaftMessage::TakeOver => true,
-            _ => term > raft.term,
+    /// Whether Raft may see the message. It drops the entries that we do not take, which the leader sends again.
+    pub fn admits(
+        &mut self,
+        (group, signing): (&Group, &Signing),
+        (from, term): (RelayId, u64),
+        message: &mut RaftMessage,
+    ) -> bool {
+        let is_plausible = match message {
+            RaftMessage::Snapshot(chain) => self.is_plausible_snapshot(group, from, chain),
+            RaftMessage::Heartbeat { commit: index }
+            | RaftMessage::Appended { index, .. }
+            | RaftMessage::Mismatch { index, .. } => *index <= group.raft_log().last_index(),
+            _ => true,
         };
-        if is_write && !self.allowance.spend(from, now_ms) {
+        let is_write = matches!(message, RaftMessage::Snapshot(_) | RaftMessage::TakeOver)
+            || message.spreads_term() && term > group.term();
+        if !is_plausible || is_write && !self.allows_write(group, from) {
             return false;
         }
         if let RaftMessage::Append {
-            previous, entries, ..
+            previous,
+            entries,
+            commit,
         } = message
-            && raft.raft_log.match_term(previous.index, previous.term)
         {
-            let logged = self.log().proposals_after(self.chain.applied.index);
-            let mut newest = logged.map(|it| it.round).max().max(self.chain.last_round);
-            let oldest_version = self.chain.membership.version.max(self.chain.directory);
-            let is_paid = |(entry, index): &(&Entry, u64)| {
-                let is_page = entry.proposal().is_some_and(|it| {
-                    let is_later = Some(it.round) > newest;
-                    newest = newest.max(Some(it.round));
-                    is_later && it.directory >= oldest_version
-                });
-                raft.raft_log.match_term(*index, entry.term)
-                    || is_page && *index > raft.raft_log.last_index()
-                    || self.allowance.spend(from, now_ms)
-            };
-            let indexed = entries.iter().zip(previous.index + 1..);
-            entries.truncate(indexed.take_while(is_paid).count());
+            let append = (*previous, &entries[..], *commit);
+            entries.truncate(self.acceptable(group, signing, from, append));
+            if group.has_entry(*previous) {
+                entries.truncate(self.affordable(group, from, *previous, entries));
+            }
         }
         true
     }
 
-    /// Whether a round that no committee signed can be one that a release without committees logged.
-    /// Only such a release writes `parcel_buckets`, and none can be leading now.
-    fn may_predate_committees(&self, proposal: &Proposal, directory: &Directory) -> bool {
-        self.chain.predates_committees
-            && proposal.attestation.is_none()
-            && directory.settings.parcel_buckets.is_some()
-            && self.has_expired(proposal, 2, self.clock.credible_ms(self.now))
+    /// How many of `entries` an honest leader could send now.
+    fn acceptable(
+        &mut self,
+        group: &Group,
+        signing: &Signing,
+        from: RelayId,
+        (previous, entries, commit): (Position, &[Entry], u64),
+    ) -> usize {
+        let mut held: u64 = group.log().proposals_after(0).map(weight).sum();
+        let held_until = group.log().last().index;
+        // No peer's word counts here, so one right clock in a quorum is enough.
+        let now_ms = group.now.wall_ms.max(group.log_time_ms());
+        let acceptable = |&(entry, index): &(&Entry, u64)| {
+            let timely = entry.proposal().is_none_or(|proposal| {
+                held += u64::from(index > held_until) * weight(proposal);
+                let releases = index <= held_until + 1 && would_release(group, signing, proposal);
+                // Twice the leader's own limit, so that small clock errors do not matter.
+                (held <= group.max_logged_rounds() || releases)
+                    && (group.has_entry(entry.at(index))
+                        || !late::refuses(group, &mut self.proof, proposal, from))
+                    && !is_held_back(group, proposal, entry.at(index))
+                    && (index <= commit || !group.is_ahead(proposal.round, 2, now_ms))
+            });
+            timely && is_plausible(group, &entry.command)
+        };
+        let indexed = entries.iter().zip(previous.index + 1..);
+        indexed.take_while(acceptable).count()
     }
 
-    /// Asks for the snapshot's last page if only that is missing. The leader sends the snapshot again.
-    pub(super) fn is_plausible_snapshot(&mut self, leader: RelayId, snapshot: &Chain) -> bool {
-        let own = &self.chain;
+    /// How many of `entries` are pages, or within their sender's allowance.
+    fn affordable(
+        &mut self,
+        group: &Group,
+        from: RelayId,
+        previous: Position,
+        entries: &[Entry],
+    ) -> usize {
+        let logged = group.unapplied_rounds().map(|it| it.round);
+        let mut newest = logged.max().max(group.chain.last_round);
+        let oldest_version = group.chain.membership.version.max(group.chain.directory);
+        let is_paid = |&(entry, index): &(&Entry, u64)| {
+            let is_page = entry.proposal().is_some_and(|it| {
+                let is_later = Some(it.round) > newest;
+                newest = newest.max(Some(it.round));
+                is_later && it.directory >= oldest_version
+            });
+            group.has_entry(entry.at(index))
+                || is_page && index > group.raft_log().last_index()
+                || self.allows_write(group, from)
+        };
+        let indexed = entries.iter().zip(previous.index + 1..);
+        indexed.take_while(is_paid).count()
+    }
+
+    fn is_plausible_snapshot(&mut self, group: &Group, leader: RelayId, snapshot: &Chain) -> bool {
+        let (own, setup) = (&group.chain, &group.setup);
         // A repair gives an empty disk a log that does not know what earlier versions have pruned.
-        let knows_nothing = self.gate.trust != Trust::Sound && own.applied.term <= 1;
+        let knows_nothing = !group.is_sound() && own.applied.term <= 1;
         let kept = match knows_nothing {
-            true => fewest_kept_pages(&self.setup.directories, 0, Round(0)),
-            false => self.shortest_retention(),
+            true => fewest_kept_pages(&setup.directories, 0, Round(0)),
+            false => group.shortest_retention(),
         };
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
-        let plausible = snapshot.is_well_formed(self.settings(), self.setup.shard)
-            && snapshot.applied.index <= self.counter_limit()
+        let plausible = snapshot.is_well_formed(setup.settings(), setup.shard)
+            && snapshot.applied.index <= counter_limit(group)
             && snapshot.repaired_by == own.repaired_by
             && snapshot.applied.term >= own.applied.term
             && snapshot.next_page >= own.next_page
             && (!snapshot.predates_committees || own.predates_committees || own.next_page == 0)
             && snapshot.first_page <= may_prune_before
-            && snapshot.last_round.is_none_or(|round| self.has_come(round))
-            && self.may_follow(&snapshot.membership);
+            && snapshot.last_round.is_none_or(|it| has_come(group, it))
+            && may_follow(group, &snapshot.membership);
         // A retention shorter than the log may have pruned the proof.
-        let unprovable = kept <= 2 * self.max_logged_rounds();
-        plausible && (unprovable || self.prove(leader, snapshot))
+        let unprovable = kept <= 2 * group.max_logged_rounds();
+        plausible && (unprovable || self.proof.bears_out(group, leader, snapshot))
     }
+}
 
-    /// Keeps `certified` if it has been asked for.
-    pub(super) fn consider_as_proof(&mut self, certified: &Certified) {
-        if self.proof.wanted == Some(certified.number)
-            && let Some(heads) = certified.verify(&self.setup.directories, self.setup.shard)
-        {
-            self.proof.wanted = None;
-            self.proof.found = Some(Tip {
-                next_page: certified.number.0 + 1,
-                last_round: Some(certified.round),
-                directory: certified.directory().unwrap_or(0),
-                heads,
-            });
+/// The highest believable term, index or count of starts: the time in microseconds. Under any
+/// fixed limit a liar could jump to the last value, and leave no room for another election.
+pub(super) fn counter_limit(group: &Group) -> u64 {
+    group.credible_ms().saturating_mul(1_000).min(MAX_COUNTER)
+}
+
+/// It holds for an entry that is called committed too, since that is only the leader's word.
+fn is_plausible(group: &Group, command: &Command) -> bool {
+    let (directories, shard) = (&group.setup.directories, group.setup.shard);
+    match command {
+        Command::Publish(proposal) => {
+            let named = directories.named(proposal.directory, proposal.round);
+            has_come(group, proposal.round)
+                && named.is_ok_and(|it| {
+                    it.activation <= proposal.round
+                        && proposal.fits(it, shard)
+                        && (proposal.is_attested(it, shard)
+                            || may_predate_committees(group, proposal, it))
+                })
         }
-    }
-
-    pub(super) fn was_ever_listed(&self, relay: RelayId) -> bool {
-        self.listed_since(0).any(|listed| listed == relay)
-    }
-
-    fn prove(&mut self, leader: RelayId, snapshot: &Chain) -> bool {
-        let tip = &Tip::of(snapshot);
-        let Some(number) = tip.next_page.checked_sub(1) else {
-            return tip.is_before_any_page();
-        };
-        let bears_out = |known: &Tip| {
-            let is_unknown = snapshot.predates_committees && tip.directory == 0;
-            (tip.next_page, tip.last_round, &tip.heads)
-                == (known.next_page, known.last_round, &known.heads)
-                && (tip.directory == known.directory || is_unknown)
-        };
-        if bears_out(&Tip::of(&self.chain)) || self.proof.found.as_ref().is_some_and(bears_out) {
-            return true;
+        Command::Membership(Change::AddLearner(relay)) => group.setup.was_ever_listed(*relay),
+        Command::Membership(Change::BeginSwap { version, voters }) => {
+            lists(group, *version, voters)
         }
-        self.ask_for_proof(leader, number);
-        false
+        Command::Membership(Change::DropLearner(_) | Change::FinishSwap) | Command::Nothing => true,
     }
+}
 
-    pub(super) fn ask_for_proof(&mut self, leader: RelayId, number: u64) {
-        if self.now.steady_ms >= self.proof.ask_again_ms {
-            self.proof.ask_again_ms = self.now.steady_ms + PROOF_WAIT_MS + self.transfer_ms();
-            let asked_before = self.proof.wanted.replace(PageNumber(number)).is_some();
-            let in_touch = self.gate.reports().map(|(peer, _)| peer);
-            let other = in_touch.choose(&mut self.rng).filter(|_| asked_before);
-            (self.outgoing).push((other.unwrap_or(leader), Body::Fetch(vec![number])));
-            if let Some(certified) = self.store.get(number) {
-                self.consider_as_proof(&certified);
-            }
-        }
-    }
+/// Whether a round that no committee signed can be one that a release without committees logged.
+/// Only such a release writes `parcel_buckets`, and none can be leading now.
+fn may_predate_committees(group: &Group, proposal: &Proposal, directory: &Directory) -> bool {
+    group.chain.predates_committees
+        && proposal.attestation.is_none()
+        && directory.settings.parcel_buckets.is_some()
+        && group.has_expired(proposal, 2, group.credible_ms())
+}
 
-    /// Whether steps that the directories allow lead from our membership to `next`.
-    fn may_follow(&self, next: &Membership) -> bool {
-        let own = &self.chain.membership;
-        let left = |version| self.lists(version, &next.outgoing);
-        self.lists(next.version, &next.voters)
-            && next.version >= own.version
-            && next.learners.iter().all(|&id| self.was_ever_listed(id))
-            && (next.outgoing.is_empty()
-                || (next.version, &next.outgoing) == (own.version, &own.outgoing)
-                || (own.version..next.version).any(left))
-    }
+/// Whether `proposal` would let held-back rounds be signed, and so may go into a full log.
+fn would_release(group: &Group, signing: &Signing, proposal: &Proposal) -> bool {
+    signing.awaits_page_naming(group, proposal.directory)
+        && (group.setup.directories.version(proposal.directory))
+            .is_some_and(|directory| group.chain.admits(proposal, directory, group.setup.shard))
+}
 
-    /// Whether directory `version` has come into force, with these replicas.
-    fn lists(&self, version: u32, voters: &[RelayId]) -> bool {
-        self.setup.directories.version(version).is_some_and(|it| {
-            self.has_come(it.activation) && it.replicas(self.setup.shard) == voters
-        })
-    }
+/// Whether steps that the directories allow lead from our membership to `next`.
+fn may_follow(group: &Group, next: &Membership) -> bool {
+    let own = &group.chain.membership;
+    let left = |version| lists(group, version, &next.outgoing);
+    lists(group, next.version, &next.voters)
+        && next.version >= own.version
+        && (next.learners.iter()).all(|&id| group.setup.was_ever_listed(id))
+        && (next.outgoing.is_empty()
+            || (next.version, &next.outgoing) == (own.version, &own.outgoing)
+            || (own.version..next.version).any(left))
+}
 
-    fn has_come(&self, round: Round) -> bool {
-        !self.is_ahead(round, 2, self.clock.credible_ms(self.now))
-    }
+/// Whether directory `version` has come into force, with these replicas.
+fn lists(group: &Group, version: u32, voters: &[RelayId]) -> bool {
+    (group.setup.directories.version(version)).is_some_and(|it| {
+        has_come(group, it.activation) && it.replicas(group.setup.shard) == voters
+    })
+}
 
-    /// In pages, of the versions under which a round may still be published.
-    pub(super) fn shortest_retention(&self) -> u64 {
-        let since = self.chain.last_round.unwrap_or_default();
-        fewest_kept_pages(
-            &self.setup.directories,
-            self.chain.membership.version,
-            since,
-        )
-    }
+fn has_come(group: &Group, round: Round) -> bool {
+    !group.is_ahead(round, 2, group.credible_ms())
 }

@@ -1,133 +1,132 @@
-//! What the node says about itself, and when it may call its pages current.
+//! What the node says about itself, to its relay and to its peers.
 
-use lantern_protocol::{PageNumber, RelayId};
-use rand::RngExt;
+use lantern_protocol::{NextTurn, PageNumber, RelayId};
 
+use super::proposing::{is_backlogged, is_caught_up};
+use super::restarts::followers_to_ask;
 use super::state::Node;
-use super::timing::{ELECTION_TICKS, LEVEL_WITHIN};
+use crate::chain::Command;
 use crate::clock::Now;
-use crate::membership::majority;
-use crate::recovery::Trust;
+use crate::position::Position;
+use crate::recovery::Report;
 use crate::status::{Refusal, Role, Status};
 use crate::store::Store;
 
-/// A replica stays current for this long without a leader, so that an election moves no phones.
-pub(crate) const LEADERLESS_MS: u64 = 3_000;
-
 impl<S: Store> Node<S> {
-    /// A flush may have taken any time.
+    /// The process may have been paused since the last input.
     pub fn status_at(&mut self, now: Now) -> Status {
-        self.now = now;
+        self.group.now = now;
         self.status()
     }
 
     pub fn status(&self) -> Status {
-        let membership = &self.chain.membership;
-        let role = match self.gate.trust {
-            Trust::Lost | Trust::Unproven => Role::Recovering,
-            Trust::Sound if self.leads() && !self.writes.is_stalled() => Role::Leader,
-            Trust::Sound if membership.votes(self.setup.me) => Role::Follower,
-            Trust::Sound => Role::Learner,
+        let (group, signing, shelf) = (&self.group, &self.signing, &self.shelf);
+        let (membership, works) = (&group.chain.membership, self.disk.trouble().is_none());
+        let role = match group.is_sound() {
+            false => Role::Recovering,
+            true if group.leads() && works => Role::Leader,
+            true if membership.votes(group.setup.me) => Role::Follower,
+            true => Role::Learner,
         };
-        let next_page = self.store.pages().end;
-        let newest = self.gate.reports().map(|(_, report)| report.pages_archived);
-        let level = newest.fold(self.chain.next_page, u64::max) <= next_page + LEVEL_WITHIN;
-        let caught_up = |id: &RelayId| role == Role::Leader && self.is_caught_up(*id);
-        let dissent = &self.certifier.dissent;
+        let caught_up = |id: &RelayId| role == Role::Leader && is_caught_up(group, *id);
+        let dissent = &signing.rounds().dissent;
+        let dissenters = dissent.peers.iter().copied();
+        let dissenters = Vec::from_iter(dissenters.filter(|&id| membership.votes(id)));
+        let is_alone = !group.is_sound() && followers_to_ask(group, &self.report()).is_some();
         Status {
             role,
-            leader: self.leader(),
+            leader: group.leader().filter(|_| works),
             refusal: self.refusal(),
-            current: role != Role::Recovering
-                && !self.writes.is_stalled()
-                && self.is_following()
-                && level,
-            next_page: PageNumber(next_page),
-            page_directory: self.page_directory,
-            missing_pages: self.missing_pages(),
-            lost_pages: match self.followers_to_ask() {
-                Some(_) => self.gate.shown.beyond(self.pages_logged()),
-                None => 0,
+            current: works && self.currency.is_current(group, signing, shelf),
+            next_page: PageNumber(shelf.end()),
+            page_directory: shelf.newest_directory(),
+            missing_pages: shelf.missing(signing),
+            lost_pages: match is_alone {
+                true => group.gate.shown.beyond(group.pages_logged()),
+                false => 0,
             },
-            repaired_pages: self.backfill.repaired,
-            needed: self.reach.needed.iter().copied().collect(),
+            repaired_pages: shelf.repaired(),
+            needed: self.needed.relays(),
             outgoing: membership.outgoing.clone(),
-            last_round: self.chain.last_round,
-            logged_round: self.logged_round(),
+            last_round: group.chain.last_round,
+            logged_round: group.logged_round(),
             next_turn: self.next_turn(),
             voters: membership.voters.clone(),
-            caught_up: membership
-                .voters
-                .iter()
-                .copied()
-                .filter(caught_up)
-                .collect(),
-            dispute: dissent
-                .first
-                .filter(|_| dissent.peers.iter().any(|&id| membership.votes(id))),
-            dissenters: (dissent.peers.iter().copied())
-                .filter(|&id| membership.votes(id))
-                .collect(),
+            caught_up: Vec::from_iter(membership.voters.iter().copied().filter(caught_up)),
+            dispute: dissent.first.filter(|_| !dissenters.is_empty()),
+            dissenters,
         }
     }
 
     pub(super) fn refusal(&self) -> Option<Refusal> {
-        if self.writes.is_stalled() {
-            Some(Refusal::DiskFull)
-        } else if self.gate.trust != Trust::Sound {
+        let group = &self.group;
+        if let Some(trouble) = self.disk.trouble() {
+            Some(trouble)
+        } else if !group.is_sound() {
             Some(Refusal::Recovering)
-        } else if self.leader().is_none() {
+        } else if group.leader().is_none() {
             Some(Refusal::NoMajority)
-        } else if !self.leads() || self.raft.raft.lead_transferee.is_some() {
+        } else if !group.leads() || group.successor().is_some() {
             Some(Refusal::NotLeader)
         } else {
-            self.is_backlogged().then_some(Refusal::Overloaded)
+            is_backlogged(group, &self.signing).then_some(Refusal::Overloaded)
         }
     }
 
-    pub(super) fn note_following(&mut self) {
-        if self.following_ms.is_some() && !self.is_following() {
-            (self.following_ms, self.challenge) = (None, self.rng.random());
+    /// Describes the log as of the last flush. What only peers need is added as it is sent.
+    pub fn report(&self) -> Report {
+        let (group, signing, shelf) = (&self.group, &self.signing, &self.shelf);
+        let ((index, term), applied) = (group.raft_log().commit_info(), group.chain.applied);
+        let mut membership = group.chain.membership.clone();
+        let unapplied = group.log().after(applied.index).iter();
+        for entry in unapplied.take((index - applied.index) as usize) {
+            if let Command::Membership(change) = &entry.command {
+                membership.apply(change);
+            }
         }
-        // However long Raft waits on slow disks, readers are told as soon as ever.
-        let is_heard = |_: &_| self.silence() <= Some(ELECTION_TICKS as u64);
-        if (self.leader().filter(is_heard))
-            .is_some_and(|leader| self.is_following() || self.has_caught_up_with(leader))
-        {
-            self.following_ms = Some(self.now.steady_ms);
+        let is_settled = applied.is_entry() && !signing.lacks_departing_pages(group);
+        Report {
+            trust: group.gate.trust,
+            may_have_forgotten: group.gate.may_have_forgotten,
+            term: group.term(),
+            last: group.log().last(),
+            commit: Position { term, index },
+            leading: group.leads() && term == group.term(),
+            membership,
+            pages_logged: group.pages_logged(),
+            pages_archived: shelf.end(),
+            certified_round: shelf.newest_round(),
+            rounds_held: Vec::new(),
+            swept: is_settled && shelf.is_swept(),
+            complete: is_settled && shelf.holds_every_page(group, signing),
+            reluctant: self.leadership.is_reluctant(group) || !group.reaches_a_majority(),
+            passed_over: self.leadership.watch().passed_over().collect(),
+            leader: group.leader(),
+            successor: group.successor(),
+            challenge: self.currency.challenge(),
+            echo: None,
         }
     }
 
-    /// Whether we serve every page that was committed before our start, or our last loss of touch.
-    /// A majority must confirm the leader, which might otherwise be deposed and not know it. Its whole
-    /// log counts, since followers may learn of a commit before it does.
-    fn has_caught_up_with(&self, leader: RelayId) -> bool {
-        let (own, term) = (self.report(), self.raft.raft.term);
-        let confirmation = |relay: RelayId| {
-            let theirs = self
-                .gate
-                .report_of(relay)
-                .filter(|report| report.echo == Some(self.challenge));
-            let report = if relay == self.setup.me {
-                Some(&own)
-            } else {
-                theirs
-            };
-            report.filter(|report| report.term == term)
-        };
-        let voters = &self.chain.membership.voters;
-        let confirmed = voters
-            .iter()
-            .filter_map(|&voter| confirmation(voter))
-            .count()
-            >= majority(voters.len());
-        let applied = confirmation(leader)
-            .is_some_and(|report| report.leading && report.last <= self.chain.applied);
-        confirmed && applied && own.pages_archived >= self.chain.next_page
+    /// Whether the group has gone on without this relay, and can do without it.
+    pub fn is_removed(&self) -> bool {
+        self.reports.have_dismissed(&self.group)
     }
 
-    pub(super) fn is_following(&self) -> bool {
-        self.following_ms
-            .is_some_and(|at_ms| self.now.steady_ms - at_ms < LEADERLESS_MS)
+    /// How late it must at least be, without our own wall clock, for [`Self::inherit_time`].
+    pub fn known_time_ms(&self) -> u64 {
+        let group = &self.group;
+        group.log_time_ms().min(group.clock.seconded_ms(group.now))
+    }
+
+    /// Where the rota goes on. A leader's whole log is committed unless it loses the lead, and then
+    /// the next goes by its own.
+    fn next_turn(&self) -> NextTurn {
+        let group = &self.group;
+        let committed = group.chain.next_turn.or(self.shelf.recalled_turn());
+        group.unapplied_rounds().fold(committed, |next, it| {
+            let directory = group.setup.directories.version(it.directory);
+            directory.map_or(next, |directory| it.moves(next, directory))
+        })
     }
 }

@@ -15,7 +15,10 @@ pub(super) const ELECTION_TICKS: usize = 14;
 /// Replicas stand in the directory's order, about two round trips apart, so votes seldom split.
 pub(super) const RANK_TICKS: usize = 3;
 /// Places in that order for replicas that should lead only if nobody else can.
-pub(super) const RELUCTANT_RANKS: Range<usize> = 7..12;
+pub(super) const RELUCTANT_RANKS: Range<usize> = 6..12;
 pub(super) const MAX_ELECTION_TICKS: usize = ELECTION_TICKS + 1 + RELUCTANT_RANKS.end * RANK_TICKS;
-/// A compaction takes three syncs, so this adds a tenth to the one sync of each round.
+/// A compaction takes two syncs, so this adds a sixteenth to the one sync of each round.
 pub(crate) const COMPACT_EVERY: u64 = 32;
+/// The most entries that may await their commit, and the most rounds their certificate.
+pub(super) const MAX_UNCOMMITTED: u64 = 4;
+pub(super) const MAX_UNCERTIFIED: u64 = 16;

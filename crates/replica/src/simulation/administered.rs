@@ -6,7 +6,7 @@ use super::faults::Damage;
 use super::scenarios::{Outcome, running};
 use super::world::{ROUND_MS, World};
 use crate::Role;
-use crate::store::Store;
+use crate::store::Pages;
 
 impl World {
     /// Signs a version with these replicas, in force after so many rounds, and tells everyone.

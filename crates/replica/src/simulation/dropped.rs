@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{Identity, RelayId};
 
 use super::checker::Violation;
 use super::faults::Damage;
@@ -192,4 +192,44 @@ fn replicas_with_slow_disks_take_a_replaced_relay_back() {
         world.start(next);
         world.publish(8, 200 * sync_ms).map(drop)
     });
+}
+
+/// The first replica is to be replaced by a relay that never starts, and so many others die meanwhile
+/// that the rest are a bare majority.
+fn plan_before_deaths(replicas: u8, seed: u64) -> Result<World, Violation> {
+    let mut world = running_among(replicas, seed);
+    world.network.drops_replaced = true;
+    world.replace(0, 3);
+    (0..=replicas).for_each(|index| world.spread_directories(index.into()));
+    (1..replicas.div_ceil(2)).for_each(|index| world.kill(index.into()));
+    world.run_for(4 * ROUND_MS).map(|()| world)
+}
+
+fn version_of_pages(world: &World, replicas: u8) -> Option<u32> {
+    world.status(usize::from(replicas) - 1)?.page_directory
+}
+
+#[test]
+fn a_plan_that_would_stop_a_shard_waits_for_its_majority() {
+    assert_each_passes(0..12, |seed| {
+        let replicas = [3, 4, 5, 6][seed as usize % 4];
+        let mut world = plan_before_deaths(replicas, seed)?;
+        world.publish(2, 15_000)?;
+        world.publish(60, 70 * ROUND_MS)?;
+        assert_eq!(version_of_pages(&world, replicas), Some(1));
+        world.start([1, replicas.into()][seed as usize / 4 % 2]);
+        let has_moved = |it: &World| version_of_pages(it, replicas) == Some(2);
+        world.run_until(15_000, "the plan", has_moved)?;
+        world.settle()
+    });
+}
+
+#[test]
+fn a_revocation_never_waits_with_it() -> Outcome {
+    let mut world = plan_before_deaths(3, 1)?;
+    world.publish(2, 15_000)?;
+    world.amend(|next| next.organizers[0].card = Identity::from_seed(&[9; 32]).card());
+    world.run_for(2 * ROUND_MS)?;
+    assert!(matches!(world.publish(1, 30_000), Err(Violation::Stuck(_))));
+    world.settle()
 }

@@ -185,35 +185,6 @@ fn a_replaced_relay_stays_until_a_page_names_its_successor() -> Outcome {
     world.settle()
 }
 
-/// Three of its syncs are longer than the 3 s that a replica may be out of touch, and two are not.
-#[test]
-fn a_slow_disk_that_four_need_syncs_twice_between_its_answers() -> Outcome {
-    const SYNC_MS: u64 = 1_200;
-    for slow in [1..2, 0..1, 0..4] {
-        let mut world = running_among(6, 1);
-        world.compact_every = 1_000;
-        (0..6).for_each(|index| world.kill(index));
-        (0..4).for_each(|index| world.start(index));
-        world.publish(4, 10_000)?;
-        (world.machines[slow.clone()].iter())
-            .for_each(|it| it.disk.0.borrow_mut().sync_ms = SYNC_MS);
-        let before = world.checker.pages();
-        for _ in 0..1_200 {
-            world.run_for(100)?;
-            let answers_ms = world.now_ms + 2 * SYNC_MS;
-            assert!(
-                world
-                    .machines
-                    .iter()
-                    .all(|it| it.busy_until_ms <= answers_ms)
-            );
-        }
-        assert!(world.checker.pages() - before >= 120_000 / (3 * SYNC_MS));
-        world.settle()?;
-    }
-    Ok(())
-}
-
 #[test]
 fn a_page_is_served_four_trips_after_its_proposal_and_five_with_two_down() -> Outcome {
     const TRIP_MS: u64 = 100;

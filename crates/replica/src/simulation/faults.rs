@@ -91,7 +91,7 @@ impl World {
     /// Ends every fault, waits for the shard to be whole, and has the checker judge the run.
     pub fn settle(&mut self) -> Result<(), Violation> {
         self.network.heal();
-        self.network.trouble = 0.0;
+        (self.network.trouble, self.usual_sync_ms) = (0.0, 2);
         for index in 0..self.machines.len() {
             self.mend(index);
             self.machines[index].clock_error_ms = self.settled_error_ms;
@@ -138,7 +138,7 @@ impl World {
 
     fn mend(&mut self, index: usize) {
         let mut disk = self.machines[index].disk.0.borrow_mut();
-        (disk.full, disk.failing, disk.sync_ms) = (false, None, 2);
+        (disk.full, disk.failing, disk.sync_ms) = (false, None, self.usual_sync_ms);
     }
 
     fn is_whole_under(&self, leader: usize) -> bool {
@@ -167,6 +167,7 @@ pub fn run_among(replicas: u8, seed: u64, clocks: Clocks) -> Result<World, Viola
 
 pub fn run_in(mut world: World, clocks: Clocks) -> Result<World, Violation> {
     let replicas = world.listed().len();
+    (0..world.machines.len()).for_each(|index| world.mend(index));
     if clocks == Clocks::Any {
         world.settled_error_ms = DAY_MS;
     }
@@ -209,9 +210,6 @@ impl Schedule {
             .leader()
             .filter(|_| world.rng.random_bool(0.3))
             .unwrap_or(anyone);
-        if std::env::var_os("LANTERN_SIM_TRACE").is_some() {
-            eprintln!("{} ms: {}", world.now_ms, world.describe());
-        }
         match world.rng.random_range(0..100) {
             0..24 => (0..count).for_each(|index| {
                 if world.rng.random_bool(0.8) {

@@ -7,7 +7,7 @@ use super::faults::{Clocks, run_in};
 use super::scenarios::Outcome;
 use super::world::{ROUND_MS, World, proposal};
 use super::{assert_each_passes, seeds};
-use crate::store::Store;
+use crate::store::Pages;
 use crate::{Proposal, Refusal};
 
 /// As large as a city's round of one shard.
@@ -73,7 +73,7 @@ fn the_pages_that_are_kept_span_the_retention_through_changes_of_pace() -> Outco
             let rounds = Vec::from_iter(disk.pages().filter_map(|it| Some(disk.get(it)?.round.0)));
             if disk.pages().start > 0 {
                 let span = rounds[rounds.len() - 1] - rounds[0];
-                assert!(span.abs_diff(RETENTION) <= 6, "{span} rounds");
+                assert!(span.abs_diff(RETENTION) <= 6, "{span} rounds: {rounds:?}");
             }
         }
         world.start(3);

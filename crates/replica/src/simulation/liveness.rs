@@ -9,7 +9,7 @@ use super::faults::{self, Clocks};
 use super::scenarios::{Outcome, running};
 use super::world::{DAY_MS, ROUND_MS, World};
 use crate::Role;
-use crate::store::Store;
+use crate::store::Pages;
 
 /// Fails in the name of a bug if the shard got stuck, and in other words if anything else went wrong.
 #[track_caller]

@@ -16,6 +16,7 @@ mod liveness;
 mod network;
 mod scenarios;
 mod sizes;
+mod slow_disks;
 mod stars;
 mod unsteady;
 mod world;

@@ -8,7 +8,7 @@ use super::checker::Violation;
 use super::faults::Damage;
 use super::world::{DAY_MS, ROUND_MS, World, proposal};
 use crate::planted::{BUG, Bug};
-use crate::store::Store;
+use crate::store::Pages;
 use crate::{Refusal, Role};
 
 pub type Outcome = Result<(), Violation>;

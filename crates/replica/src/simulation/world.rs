@@ -18,8 +18,9 @@ use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
 use crate::message::{Body, Envelope, RaftMessage, SEEN_REQUEST, WitnessRequest};
-use crate::node::{Node, Setup, TICK_MS};
-use crate::store::{Image, Store};
+use crate::node::{Node, TICK_MS};
+use crate::setup::Setup;
+use crate::store::{Image, Pages};
 use crate::{Event, Placing, Proposal, Role, Status, Witness, last_repair};
 
 pub const ROUND_MS: u64 = 500;
@@ -37,7 +38,7 @@ pub struct Machine {
     pub backup: Contents,
     pub directories: Directories,
     pub clock_error_ms: i64,
-    /// Paused, or waiting for its disk, until then.
+    /// Paused until then.
     pub busy_until_ms: u64,
     pub removed: bool,
     /// What its last process noted beside the bookmark.
@@ -47,6 +48,8 @@ pub struct Machine {
     inbox: Vec<Packet>,
     tick_due_ms: u64,
     last_round: Round,
+    /// `None` unless `LANTERN_SIM_TRACE` is set.
+    last_traced: Option<String>,
 }
 
 pub struct World {
@@ -67,6 +70,8 @@ pub struct World {
     /// The signatures on a head that replicas have sent, by page number.
     pub overheard: Vec<(u64, (RelayId, Signature))>,
     pub compact_every: u64,
+    /// What a disk that has been mended takes, until the shard is to settle.
+    pub usual_sync_ms: u64,
     /// Where settling puts every clock, and so the time that certified rounds are held to.
     pub settled_error_ms: i64,
     pub local: Local,
@@ -140,6 +145,7 @@ impl World {
                 inbox: Vec::new(),
                 tick_due_ms: 0,
                 last_round: Round(0),
+                last_traced: std::env::var("LANTERN_SIM_TRACE").ok(),
             }
         };
         let mut world = Self {
@@ -153,6 +159,7 @@ impl World {
             overheard: Vec::new(),
             trace: crc32fast::Hasher::new(),
             compact_every: [2, 5, 32][rng.random_range(0..3)],
+            usual_sync_ms: 2,
             settled_error_ms: 0,
             directories,
             local,
@@ -184,6 +191,7 @@ impl World {
     /// Starts a machine's replica if it is stopped and has ever been listed, as a relay would.
     pub fn start(&mut self, index: usize) {
         let (me, now) = (RelayId(index as u16), self.clock_of(index));
+        let setup = self.setup_of(index);
         let machine = &mut self.machines[index];
         let listed = machine
             .directories
@@ -192,13 +200,6 @@ impl World {
         if machine.node.is_some() || machine.removed || !listed {
             return;
         }
-        let setup = Setup {
-            shard: SHARD,
-            me,
-            identity: Arc::new(self.local.relays[index].clone()),
-            directories: machine.directories.clone(),
-            compact_every: self.compact_every,
-        };
         let image = machine.disk.0.borrow().contents.image.clone();
         let rng = ChaCha8Rng::from_rng(&mut self.rng);
         let node = (machine.node).insert(Node::new(setup, machine.disk.clone(), image, rng, now));
@@ -209,6 +210,16 @@ impl World {
         machine.tick_due_ms = self.now_ms + self.rng.random_range(0..TICK_MS);
     }
 
+    pub fn setup_of(&self, index: usize) -> Setup {
+        Setup {
+            shard: SHARD,
+            me: RelayId(index as u16),
+            identity: Arc::new(self.local.relays[index].clone()),
+            directories: self.machines[index].directories.clone(),
+            compact_every: self.compact_every,
+        }
+    }
+
     pub fn start_all(&mut self) {
         (0..self.machines.len()).for_each(|index| self.start(index));
     }
@@ -216,6 +227,7 @@ impl World {
     pub fn kill(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         (machine.node, machine.busy_until_ms) = (None, 0);
+        machine.disk.interrupt(|| self.rng.random());
         machine.inbox.clear();
         machine.witness = Witness::default();
     }
@@ -450,11 +462,12 @@ impl World {
             }
         }
         let mut events = Vec::new();
-        let flushed = node.flush(now, &mut |event| {
-            events.push((machine.disk.0.borrow().busy_ms, event))
-        });
-        machine.busy_until_ms =
-            self.now_ms + std::mem::take(&mut machine.disk.0.borrow_mut().busy_ms);
+        let flushed = node.flush(now, &mut |event| events.push(event));
+        if let Some(last) = &mut machine.last_traced
+            && std::mem::replace(last, outline(node)) != *last
+        {
+            eprintln!("{} ms: {index} {last}", self.now_ms);
+        }
         let wall_ms = node.known_time_ms();
         machine.known_time = Some(Now { wall_ms, ..now });
         machine.removed = flushed.is_ok() && node.is_removed();
@@ -469,10 +482,10 @@ impl World {
         }
         events
             .into_iter()
-            .try_for_each(|(delay_ms, event)| self.observe(index, event, delay_ms))
+            .try_for_each(|event| self.observe(index, event))
     }
 
-    fn observe(&mut self, from: usize, event: Event, delay_ms: u64) -> Result<(), Violation> {
+    fn observe(&mut self, from: usize, event: Event) -> Result<(), Violation> {
         match event {
             Event::Send { to, message } => {
                 self.trace.update(&message);
@@ -499,8 +512,7 @@ impl World {
                     to: to.0.into(),
                     bytes: message,
                 };
-                self.network
-                    .send(packet, self.now_ms + delay_ms, &mut self.rng);
+                self.network.send(packet, self.now_ms, &mut self.rng);
                 Ok(())
             }
             Event::Certified(page) => {
@@ -517,10 +529,25 @@ impl World {
 impl Machine {
     fn wakes_at_ms(&self) -> Option<u64> {
         let due_ms = if self.inbox.is_empty() {
-            self.tick_due_ms
+            (self.disk.next_done_ms()).map_or(self.tick_due_ms, |it| it.min(self.tick_due_ms))
         } else {
             0
         };
         self.node.as_ref().map(|_| due_ms.max(self.busy_until_ms))
     }
+}
+
+/// One line of the trace.
+fn outline(node: &Node<SharedDisk>) -> String {
+    let (status, report) = (node.status(), node.report());
+    let (role, leader, term) = (status.role, status.leader.map(|it| it.0), report.term);
+    let (last, commit, pages) = (report.last, report.commit.index, status.next_page);
+    let lists = [status.needed, report.passed_over, status.dissenters];
+    let [needed, passed_over, dissenters] =
+        lists.map(|it| Vec::from_iter(it.iter().map(|id| id.0)));
+    format!(
+        "{role:?} under {leader:?} in {term}, log {}.{} to {commit}, {pages} pages, current {}, \
+         needs {needed:?}, passes over {passed_over:?}, against {dissenters:?}",
+        last.term, last.index, status.current
+    )
 }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
 use super::file::{check_version, header, sync};
-use super::interface::StoreError;
+use super::interface::{Pages, StoreError};
 use super::record;
 use crate::certified::Certified;
 use crate::error::Error;
@@ -105,7 +105,7 @@ impl Archive {
         if number >= pages.end {
             return Err(ReadError::NotYet);
         }
-        self.read(number).ok_or_else(|| {
+        self.get(number).ok_or_else(|| {
             // Being out of file descriptors says nothing of the page.
             let can_open = File::open(&self.0.dir).is_ok();
             let mut damaged = self.0.damaged.lock();
@@ -118,32 +118,6 @@ impl Archive {
 
     pub(crate) fn take_damaged(&self) -> BTreeSet<u64> {
         std::mem::take(&mut self.0.damaged.lock())
-    }
-
-    pub(super) fn read(&self, number: u64) -> Option<Certified> {
-        self.read_record(number, false)
-    }
-
-    pub(super) fn check(&self, number: u64) -> Option<usize> {
-        Some(self.read_record(number, true)?.bytes())
-    }
-
-    pub(super) fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
-        let mut absent = Vec::new();
-        for segment in numbers.start / SEGMENT_PAGES..numbers.end.div_ceil(SEGMENT_PAGES) {
-            let mut table = vec![0; TABLE_END as usize];
-            let file = File::open(self.segment_path(segment));
-            let is_read = file
-                .and_then(|file| file.read_exact_at(&mut table, 0))
-                .is_ok();
-            let is_empty = |number: &u64| {
-                !is_read || (&table[pointer_offset(*number) as usize..]).get_u64_le() == 0
-            };
-            let within = numbers.start.max(segment * SEGMENT_PAGES)
-                ..numbers.end.min((segment + 1) * SEGMENT_PAGES);
-            absent.extend(within.filter(is_empty));
-        }
-        absent
     }
 
     /// `forget` drops the record from the kernel's cache afterwards, so that the next check reads
@@ -188,6 +162,38 @@ impl Archive {
     }
 }
 
+impl Pages for Archive {
+    fn pages(&self) -> Range<u64> {
+        self.pages()
+    }
+
+    fn get(&self, number: u64) -> Option<Certified> {
+        self.read_record(number, false)
+    }
+
+    fn check(&self, number: u64) -> Option<usize> {
+        Some(self.read_record(number, true)?.bytes())
+    }
+
+    fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
+        let mut absent = Vec::new();
+        for segment in numbers.start / SEGMENT_PAGES..numbers.end.div_ceil(SEGMENT_PAGES) {
+            let mut table = vec![0; TABLE_END as usize];
+            let file = File::open(self.segment_path(segment));
+            let is_read = file
+                .and_then(|file| file.read_exact_at(&mut table, 0))
+                .is_ok();
+            let is_empty = |number: &u64| {
+                !is_read || (&table[pointer_offset(*number) as usize..]).get_u64_le() == 0
+            };
+            let within = numbers.start.max(segment * SEGMENT_PAGES)
+                ..numbers.end.min((segment + 1) * SEGMENT_PAGES);
+            absent.extend(within.filter(is_empty));
+        }
+        absent
+    }
+}
+
 fn pointer_offset(number: u64) -> u64 {
     (1 + number % SEGMENT_PAGES) * POINTER_BYTES
 }
@@ -200,8 +206,8 @@ pub(super) struct ArchiveWriter {
     unsynced: BTreeSet<u64>,
     /// Pages from this one on are to go at the next sync.
     discarded_from: Option<u64>,
-    /// One past the highest page written, if readers have yet to see it.
-    hidden_end: Option<u64>,
+    /// Pages written since the last sync. Readers do not yet see those past the end.
+    written: BTreeSet<u64>,
     /// The folder has a segment whose name is not yet durable.
     has_new_name: bool,
 }
@@ -225,7 +231,7 @@ impl ArchiveWriter {
         }
         let highest = numbers_in(&segments)
             .rev()
-            .find(|&number| archive.read(number).is_some());
+            .find(|&number| archive.get(number).is_some());
         archive.0.pages.lock().end = highest.map_or(first, |highest| first.max(highest + 1));
         // A process that was killed may have left writes in the page cache only.
         let unsynced = segments.iter().rev().take(2).copied().collect();
@@ -234,13 +240,13 @@ impl ArchiveWriter {
             segments,
             unsynced,
             discarded_from: None,
-            hidden_end: None,
+            written: BTreeSet::new(),
             has_new_name: false,
         })
     }
 
     pub fn oldest(&self) -> Option<Certified> {
-        numbers_in(&self.segments).find_map(|number| self.archive.read(number))
+        numbers_in(&self.segments).find_map(|number| self.archive.get(number))
     }
 
     pub fn reader(&self) -> &Archive {
@@ -249,6 +255,10 @@ impl ArchiveWriter {
 
     pub fn put(&mut self, certified: &Certified) -> Result<(), StoreError> {
         let number = certified.number.0;
+        // A job that found the disk full is run again from its start.
+        if self.written.contains(&number) {
+            return Ok(());
+        }
         let segment = number / SEGMENT_PAGES;
         let path = self.archive.segment_path(segment);
         let file = File::options()
@@ -274,21 +284,15 @@ impl ArchiveWriter {
             file.set_len(length).map_err(StoreError::Failed)?;
             return Err(error.into());
         }
-        if number >= self.archive.pages().end {
-            self.hidden_end = self.hidden_end.max(Some(number + 1));
-        }
+        self.written.insert(number);
         Ok(())
-    }
-
-    /// A page that has been served must outlast a power cut. Older ones wait for the next sync.
-    pub fn show(&mut self) -> Result<(), StoreError> {
-        self.hidden_end.map_or(Ok(()), |_| self.sync())
     }
 
     pub fn discard_from(&mut self, number: u64) {
         let mut pages = self.archive.0.pages.lock();
         *pages = pages.start.min(number)..pages.end.min(number);
-        (self.discarded_from, self.hidden_end) = (Some(number), None);
+        self.discarded_from = Some(number);
+        self.written.split_off(&number);
     }
 
     /// Void pages go to a folder beside the shard's, which only the relay's volunteer empties.
@@ -336,7 +340,8 @@ impl ArchiveWriter {
             self.has_new_name = false;
         }
         let mut pages = self.archive.0.pages.lock();
-        pages.end = pages.end.max(self.hidden_end.take().unwrap_or(0));
+        let highest = std::mem::take(&mut self.written).pop_last();
+        pages.end = pages.end.max(highest.map_or(0, |it| it + 1));
         Ok(())
     }
 

@@ -1,24 +1,23 @@
 //! A shard's folder: its write-ahead log and its archive.
 
-use std::ops::Range;
 use std::path::Path;
 
 use lantern_protocol::{Directories, Shard};
 
 use super::archive::{Archive, ArchiveWriter};
-use super::image::{Image, Update};
-use super::interface::{Store, StoreError};
+use super::image::Image;
+use super::interface::StoreError;
 use super::wal::{Found, Wal};
 use crate::certified::Certified;
 use crate::error::Error;
 use crate::membership::Membership;
 
-pub(crate) struct DiskStore {
-    wal: Wal,
-    pages: ArchiveWriter,
+pub(crate) struct Folder {
+    pub(super) wal: Wal,
+    pub(super) pages: ArchiveWriter,
 }
 
-impl DiskStore {
+impl Folder {
     pub fn exists(dir: &Path) -> bool {
         Wal::exists(dir)
     }
@@ -51,48 +50,10 @@ impl DiskStore {
     pub fn archive(&self) -> &Archive {
         self.pages.reader()
     }
-}
 
-impl Store for DiskStore {
-    fn append(&mut self, update: &Update) -> Result<(), StoreError> {
-        self.wal.append(update)
-    }
-
-    fn rewrite(&mut self, image: &Image) -> Result<(), StoreError> {
-        self.pages.sync()?;
+    /// Writes a first log, and waits for the disk.
+    pub fn found(mut self, image: &Image) -> Result<(), StoreError> {
         self.wal.rewrite(image)
-    }
-
-    fn put(&mut self, certified: &Certified) -> Result<(), StoreError> {
-        self.pages.put(certified)
-    }
-
-    fn sync_pages(&mut self) -> Result<(), StoreError> {
-        self.pages.show()
-    }
-
-    fn get(&self, number: u64) -> Option<Certified> {
-        self.archive().read(number)
-    }
-
-    fn check(&self, number: u64) -> Option<usize> {
-        self.archive().check(number)
-    }
-
-    fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
-        self.archive().absent(numbers)
-    }
-
-    fn pages(&self) -> Range<u64> {
-        self.archive().pages()
-    }
-
-    fn discard_from(&mut self, number: u64) {
-        self.pages.discard_from(number);
-    }
-
-    fn prune_before(&mut self, number: u64) -> Result<(), StoreError> {
-        self.pages.prune_before(number)
     }
 }
 

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
 use crate::log::{Entry, Log};
-use crate::recovery::{Incarnations, Trust};
+use crate::recovery::Trust;
+use crate::starts::Incarnations;
 
 /// What a replica must remember besides its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +14,8 @@ pub(crate) struct Promises {
     pub incarnations: Incarnations,
     /// A store that is opened lowers this to what it can vouch for.
     pub trust: Trust,
+    /// The index up to which the log is [pledged](crate::certify).
+    pub pledged: u64,
 }
 
 /// All that a replica starts from. There is no vote: a starting replica counts it as spent.

@@ -28,9 +28,9 @@ fn federation(seed: u64) -> Directories {
     Directories::new(local.unwrap().directory).unwrap()
 }
 
-fn open(dir: &Path, bookmark: Option<&Path>) -> Result<(DiskStore, Image), Error> {
+fn open(dir: &Path, bookmark: Option<&Path>) -> Result<(Folder, Image), Error> {
     static OURS: LazyLock<Directories> = LazyLock::new(|| federation(1));
-    DiskStore::open(dir, bookmark, &OURS, Shard(0))
+    Folder::open(dir, bookmark, &OURS, Shard(0))
 }
 
 fn founding() -> Image {
@@ -77,10 +77,10 @@ fn written() -> (TempDir, Vec<Image>, PathBuf) {
     let dir = TempDir::new().unwrap();
     let (mut store, _) = open(dir.path(), None).unwrap();
     let mut image = founding();
-    store.rewrite(&image).unwrap();
+    store.wal.rewrite(&image).unwrap();
     let mut images = vec![image.clone()];
     for after in 1..4 {
-        store.append(&update(after)).unwrap();
+        store.wal.append(&update(after)).unwrap();
         image.apply(update(after));
         images.push(image.clone());
     }
@@ -159,11 +159,12 @@ fn only_a_log_that_reaches_its_bookmark_stays_sound() {
     let trust = || reopen().1.promises.trust;
     let (mut store, mut image) = (reopen().0, founding());
     image.promises.trust = Trust::Sound;
-    store.rewrite(&image).unwrap();
+    store.wal.rewrite(&image).unwrap();
     let older_file = fs::read(&log).unwrap();
-    store.rewrite(&image).unwrap();
+    store.wal.rewrite(&image).unwrap();
     let shorter = fs::read(&log).unwrap();
     store
+        .wal
         .append(&Update {
             promises: image.promises,
             ..update(1)
@@ -195,7 +196,7 @@ fn pages_are_found_by_number_across_holes_restarts_and_pruning() {
     let (mut store, _) = open(dir.path(), None).unwrap();
     let far = 2 * SEGMENT_PAGES + 5;
     for number in [far, 0, SEGMENT_PAGES, 1] {
-        store.put(&certified(number)).unwrap();
+        store.pages.put(&certified(number)).unwrap();
     }
     let (mut store, _) = open(dir.path(), None).unwrap();
     let archive = store.archive().clone();
@@ -213,16 +214,16 @@ fn pages_are_found_by_number_across_holes_restarts_and_pruning() {
     assert_eq!(archive.take_damaged(), [2].into());
     let stored = [0, 1, SEGMENT_PAGES, far];
     let absent = (1..4 * SEGMENT_PAGES).filter(|number| !stored.contains(number));
-    assert!(absent.eq(store.absent(1..4 * SEGMENT_PAGES)));
+    assert!(absent.eq(store.archive().absent(1..4 * SEGMENT_PAGES)));
 
     let first = PageNumber(SEGMENT_PAGES + 1);
-    store.prune_before(first.0).unwrap();
+    store.pages.prune_before(first.0).unwrap();
     assert_eq!(
         archive.receipt(PageNumber(SEGMENT_PAGES)),
         Err(ReadError::Pruned { first })
     );
     assert!(!dir.path().join("0.pages").exists());
-    assert_eq!(store.get(far), Some(certified(far)));
+    assert_eq!(store.archive().get(far), Some(certified(far)));
 }
 
 #[test]
@@ -230,7 +231,7 @@ fn a_mutated_segment_gives_the_right_page_or_none_and_can_be_repaired() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let dir = TempDir::new().unwrap();
     let (mut store, _) = open(dir.path(), None).unwrap();
-    (0..4).for_each(|number| store.put(&certified(number)).unwrap());
+    (0..4).for_each(|number| store.pages.put(&certified(number)).unwrap());
     let path = dir.path().join("0.pages");
     let whole = fs::read(&path).unwrap();
     let mut damaged_reads = 0;
@@ -247,11 +248,12 @@ fn a_mutated_segment_gives_the_right_page_or_none_and_can_be_repaired() {
         }] = rng.random();
         fs::write(&path, bytes).unwrap();
         for number in 0..4 {
-            if store.get(number).is_none() {
+            if store.archive().get(number).is_none() {
                 damaged_reads += 1;
-                store.put(&certified(number)).unwrap();
+                store.pages.sync().unwrap();
+                store.pages.put(&certified(number)).unwrap();
             }
-            assert_eq!(store.get(number), Some(certified(number)));
+            assert_eq!(store.archive().get(number), Some(certified(number)));
         }
     }
     assert!(damaged_reads > 400);
@@ -260,7 +262,7 @@ fn a_mutated_segment_gives_the_right_page_or_none_and_can_be_repaired() {
 #[test]
 fn the_log_of_another_federation_is_refused() {
     let (dir, ..) = written();
-    let opened = DiskStore::open(dir.path(), None, &federation(2), Shard(0));
+    let opened = Folder::open(dir.path(), None, &federation(2), Shard(0));
     assert!(matches!(opened, Err(Error::OtherFederation(_))));
 }
 
@@ -268,10 +270,10 @@ fn the_log_of_another_federation_is_refused() {
 fn a_new_page_is_hidden_until_it_is_synced() {
     let dir = TempDir::new().unwrap();
     let (mut store, _) = open(dir.path(), None).unwrap();
-    store.put(&certified(0)).unwrap();
-    let read = |store: &DiskStore| store.archive().certified(PageNumber(0));
+    store.pages.put(&certified(0)).unwrap();
+    let read = |store: &Folder| store.archive().certified(PageNumber(0));
     assert_eq!(read(&store), Err(ReadError::NotYet));
-    store.sync_pages().unwrap();
+    store.pages.sync().unwrap();
     assert_eq!(read(&store), Ok(certified(0)));
 }
 
@@ -280,20 +282,20 @@ fn void_pages_are_set_aside_and_not_erased() {
     let root = TempDir::new().unwrap();
     let (dir, aside) = (root.path().join("shard"), root.path().join("shard.void"));
     let (mut store, _) = open(&dir, None).unwrap();
-    store.rewrite(&founding()).unwrap();
+    store.wal.rewrite(&founding()).unwrap();
     let numbers = [0, 1, 2, SEGMENT_PAGES];
-    (numbers.iter()).for_each(|number| store.put(&certified(*number)).unwrap());
+    (numbers.iter()).for_each(|number| store.pages.put(&certified(*number)).unwrap());
     for _ in 0..2 {
-        store.discard_from(1);
-        store.rewrite(&founding()).unwrap();
+        store.pages.discard_from(1);
+        store.pages.sync().unwrap();
     }
-    assert_eq!(open(&dir, None).unwrap().0.pages(), 0..1);
+    assert_eq!(open(&dir, None).unwrap().0.archive().pages(), 0..1);
     for file in Vec::from_iter(fs::read_dir(&aside).unwrap()) {
         let path = file.unwrap().path();
         fs::rename(&path, path.with_extension("").with_extension("pages")).unwrap();
     }
     let store = super::archive::ArchiveWriter::open(&aside, 0).unwrap();
     for number in numbers {
-        assert_eq!(store.reader().read(number), Some(certified(number)));
+        assert_eq!(store.reader().get(number), Some(certified(number)));
     }
 }

@@ -4,8 +4,8 @@
 use bytes::Bytes;
 use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, Hash, Offers, PageNumber, Receipt, Round, Shard,
-    Signature,
+    Certificate, CertifiedReceipt, ColumnHash, Hash, Offers, PageNumber, Receipt, RelayId, Round,
+    Shard, Signature,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -17,14 +17,36 @@ use crate::log::{Entry, Log};
 use crate::membership::{Change, Membership};
 use crate::position::Position;
 use crate::proposal::Proposal;
+use crate::recovery::Trust;
+use crate::starts::{Incarnation, Incarnations};
 
 /// A field that releases up to 0.2.0 did not write, and so takes no bytes.
 #[derive(Deserialize)]
 struct Missing;
 
 #[derive(Deserialize)]
+struct OldPromises {
+    term: u64,
+    _unsigned_starts: Vec<(RelayId, Incarnation)>,
+    trust: Trust,
+}
+
+impl OldPromises {
+    /// Any committed page may have been signed. Starts matter only for messages in flight, and none
+    /// of an earlier release is read.
+    fn upgrade(self, commit: u64) -> Promises {
+        Promises {
+            term: self.term,
+            incarnations: Incarnations::default(),
+            trust: self.trust,
+            pledged: commit,
+        }
+    }
+}
+
+#[derive(Deserialize)]
 struct OldImage<Base, Attested> {
-    promises: Promises,
+    promises: OldPromises,
     commit: u64,
     base: Base,
     entries: Vec<OldEntry<Attested>>,
@@ -51,7 +73,7 @@ struct ChainWithoutTurn {
 
 #[derive(Deserialize)]
 struct OldUpdate<Attested> {
-    promises: Promises,
+    promises: OldPromises,
     commit: u64,
     after: u64,
     entries: Vec<OldEntry<Attested>>,
@@ -150,7 +172,7 @@ impl<Base: Into<Chain>, Attested: Optional<Attestation>> OldImage<Base, Attested
         let mut log = Log::starting_at(self.base.into());
         log.replace_after(log.base.applied.index, entries(self.entries));
         Image {
-            promises: self.promises,
+            promises: self.promises.upgrade(self.commit),
             commit: self.commit,
             log,
         }
@@ -178,7 +200,7 @@ pub(super) fn image(version: u8, body: &[u8]) -> Option<(Option<Hash>, Image)> {
 pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
     fn upgrade(old: OldUpdate<impl Optional<Attestation>>) -> Update {
         Update {
-            promises: old.promises,
+            promises: old.promises.upgrade(old.commit),
             commit: old.commit,
             after: old.after,
             entries: entries(old.entries),

@@ -145,7 +145,6 @@ fn the_units_admin_address_can_be_overridden() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: plan-after-deaths")]
 fn a_plan_does_not_take_a_majority_that_the_shard_still_has() {
     let dies_before_the_plan = |delay_s: u32| {
         let mut world = World::founded_with(3, "--buckets 1");
@@ -170,5 +169,5 @@ fn a_plan_does_not_take_a_majority_that_the_shard_still_has() {
     });
     let has_gone_on = || world.newest_page().filter(|it| it.round > activation);
     let went_on = within(Duration::from_secs(15), has_gone_on).is_some();
-    assert!(went_on, "open bug: plan-after-deaths");
+    assert!(went_on);
 }

@@ -126,7 +126,6 @@ fn a_replica_that_resumes_from_a_pause_is_not_current_until_it_has_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: slow-disks-not-current")]
 fn a_replica_that_has_every_page_stays_current_when_all_syncs_are_slow() {
     let trio = Trio::new();
     let [leader, slow, _] = trio.relays();
@@ -138,7 +137,7 @@ fn a_replica_that_has_every_page_stays_current_when_all_syncs_are_slow() {
         (is_level && head["current"] == false).then_some(())
     };
     let refusal = within(LIMIT, refusal);
-    assert!(refusal.is_none(), "open bug: slow-disks-not-current");
+    assert!(refusal.is_none());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::leader::{Liar, SIZES};
 use crate::chain::Command;
 use crate::proposal::Proposal;
 use crate::simulation::checker::Violation;
-use crate::store::Store;
+use crate::store::Pages;
 
 impl Liar {
     /// Version 2 has this selection, and is in force.

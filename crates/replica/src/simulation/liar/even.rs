@@ -12,7 +12,6 @@ use crate::membership::Change;
 use crate::message::{Body, RaftMessage};
 use crate::position::Position;
 use crate::simulation::checker::Violation;
-use crate::simulation::liveness::stuck_by;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
 
@@ -252,9 +251,8 @@ fn a_pair_that_has_only_the_liars_signature_does_not_add_its_own() -> Outcome {
     liar.world.publish(8, 20_000).map(drop)
 }
 
-/// Two of them must drop their page, and after a restart they cannot tell whether they signed it.
+/// Two of them must drop their page, and so must still know that they have not signed it.
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 fn followers_that_were_told_different_pages_go_on_after_two_of_them_restart() {
     let mut liar = Liar::among(6, 1);
     liar.cut(&[4, 5], &[1, 2, 3]);
@@ -266,7 +264,8 @@ fn followers_that_were_told_different_pages_go_on_after_two_of_them_restart() {
     liar.hold_for(400).unwrap();
     liar.world.network.heal();
     liar.world.proposing = true;
-    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
+    liar.world.publish(8, 20_000).unwrap();
+    assert!(liar.certifiable() <= 1);
 }
 
 /// It splits its followers at random a few times, with entries of any kind, and falls silent.
@@ -298,65 +297,68 @@ fn split_and_leave(seed: u64) -> Outcome {
 }
 
 #[test]
-fn splits_in_entries_of_any_kind_fork_nothing() {
-    assert_each_passes(seeds(), |seed| match split_and_leave(seed) {
-        Err(Violation::Stuck(_)) => Ok(()),
-        outcome => outcome,
-    });
-}
-
-#[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 fn followers_go_on_after_splits_in_entries_of_any_kind() {
-    stuck_by("stopped-by-a-liar", (0..64).try_for_each(split_and_leave));
+    assert_each_passes(seeds(), split_and_leave);
 }
 
 /// It need not lead for these: it answers in a later term, stands in one, or says that the others have restarted.
-const HECKLES: [fn(&mut Liar) -> RaftMessage; 3] = [
-    |_| RaftMessage::Appended {
-        index: 0,
-        commit: 0,
+const HECKLES: [fn(&mut Liar) -> Outcome; 3] = [
+    |liar| {
+        liar.say(RaftMessage::Appended {
+            index: 0,
+            commit: 0,
+        })
     },
-    |liar| RaftMessage::Canvass {
+    stand,
+    |liar| {
+        let count = liar.world.now_ms;
+        liar.forge_starts((1..6).map(|id| (id, count)))
+    },
+];
+
+fn stand(liar: &mut Liar) -> Outcome {
+    liar.say(RaftMessage::Canvass {
         trial: false,
         handover: true,
         last: liar.report.last,
         commit: Position::default(),
-    },
-    |liar| {
-        for id in 1..6 {
-            (liar.envelope.incarnations).forge(RelayId(id), liar.world.now_ms);
-        }
-        RaftMessage::Alive
-    },
-];
+    })
+}
 
 /// The pages that come while it does so four times a second.
-fn heckle(
-    liar: &mut Liar,
-    lie: fn(&mut Liar) -> RaftMessage,
-    for_ms: u64,
-) -> Result<u64, Violation> {
+fn heckle(liar: &mut Liar, lie: fn(&mut Liar) -> Outcome, for_ms: u64) -> Result<u64, Violation> {
     let before = liar.world.checker.pages();
     liar.world.proposing = true;
     for _ in 0..for_ms / 250 {
         liar.learn_of_restarts();
         liar.report.term += 2;
-        let message = lie(liar);
-        liar.say(message)?;
+        lie(liar)?;
         liar.world.run_for(230)?;
     }
     Ok(liar.world.checker.pages() - before)
 }
 
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
-    let pages = HECKLES.map(|lie| heckle(&mut Liar::among(6, 1), lie, 60_000).unwrap());
-    assert!(
-        pages.iter().all(|it| *it >= 60),
-        "open bug: stopped-by-a-liar"
-    );
+    let more: [fn(&mut Liar) -> Outcome; 4] = [
+        |liar| liar.forge_starts([(0, liar.world.now_ms)]),
+        |liar| liar.say(RaftMessage::Heartbeat { commit: 0 }),
+        // To one replica at a time, so that no other sees who began it.
+        |liar| {
+            liar.audience = vec![liar.world.rng.random_range(1..6)];
+            stand(liar)
+        },
+        // In the term of the true leader.
+        |liar| {
+            liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
+            liar.say(RaftMessage::TakeOver)?;
+            liar.commit(Command::Nothing)
+        },
+    ];
+    let pages = |lie| heckle(&mut Liar::among(6, 1), lie, 60_000).unwrap();
+    let pages = Vec::from_iter(HECKLES.into_iter().chain(more).map(pages));
+    println!("pages in 120 rounds: {pages:?}");
+    assert!(pages.iter().all(|it| *it >= 60), "{pages:?}");
 }
 
 #[test]

@@ -147,7 +147,7 @@ fn one_of_two_refuses_a_late_round_that_it_never_had() {
 #[test]
 fn a_liar_gains_nothing_by_sending_a_replica_to_the_gate() {
     let says_it_restarted = |liar: &mut Liar| {
-        (liar.envelope.incarnations).forge(RelayId(1), liar.world.now_ms);
+        (liar.envelope.incarnations).forge(&liar.world.setup_of(1), RelayId(1), liar.world.now_ms);
         liar.say(RaftMessage::Alive).unwrap();
     };
     assert!(!is_taken_at_the_gate(2, 0, says_it_restarted));

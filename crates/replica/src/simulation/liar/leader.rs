@@ -1,7 +1,7 @@
 //! A leader that has been stopped, and whose messages the test now writes.
 
 use bytes::Bytes;
-use lantern_protocol::{Hash, Round};
+use lantern_protocol::{Hash, RelayId, Round};
 
 use crate::chain::{Chain, Command};
 use crate::log::Entry;
@@ -83,6 +83,20 @@ impl Liar {
     pub fn say(&mut self, message: RaftMessage) -> Outcome {
         let term = self.report.term;
         self.send(Body::Raft { term, message })
+    }
+
+    /// Says once that these replicas have started so many times. It keeps to a start of its own.
+    pub fn forge_starts(&mut self, starts: impl IntoIterator<Item = (u16, u64)>) -> Outcome {
+        let (setup, mut truth) = (self.world.setup_of(0), self.envelope.incarnations.clone());
+        for (relay, count) in starts {
+            (self.envelope.incarnations).forge(&setup, RelayId(relay), count);
+            if relay == 0 {
+                truth.forge(&setup, RelayId(0), count);
+            }
+        }
+        let outcome = self.say(RaftMessage::Alive);
+        self.envelope.incarnations = truth;
+        outcome
     }
 
     /// Appends an entry and calls it committed.

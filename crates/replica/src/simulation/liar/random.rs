@@ -113,8 +113,7 @@ impl Liar {
             }),
             _ => {
                 let (relay, count) = (self.world.rng.random_range(0..7), self.near(1));
-                self.envelope.incarnations.forge(RelayId(relay), count);
-                self.say(RaftMessage::Alive)
+                self.forge_starts([(relay, count)])
             }
         }
     }

@@ -136,16 +136,11 @@ fn terms_cannot_be_used_up() -> Outcome {
 #[test]
 fn starts_can_be_neither_used_up_nor_crowded_out() -> Outcome {
     SIZES.into_iter().try_for_each(|replicas| {
-        let used_up: Vec<_> = (1..replicas.into())
-            .map(|id| (RelayId(id), u64::MAX))
-            .collect();
-        let crowd = (100..351).map(|id| (RelayId(id), 1)).collect();
+        let used_up: Vec<_> = (1..replicas.into()).map(|id| (id, u64::MAX)).collect();
+        let crowd = (100..351).map(|id| (id, 1)).collect();
         for starts in [used_up, crowd] {
             let mut liar = Liar::among(replicas, 1);
-            for (relay, count) in starts {
-                liar.envelope.incarnations.forge(relay, count);
-            }
-            liar.say(RaftMessage::Alive)?;
+            liar.forge_starts(starts)?;
             liar.replace()?;
         }
         Ok(())
@@ -212,12 +207,7 @@ fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
                 chain.applied.index += 1;
                 liar.say(RaftMessage::Snapshot(chain))
             },
-            |liar| {
-                liar.envelope
-                    .incarnations
-                    .forge(RelayId(0), liar.world.now_ms);
-                liar.say(RaftMessage::Alive)
-            },
+            |liar| liar.forge_starts([(0, liar.world.now_ms)]),
         ];
         let syncs = lies.map(|lie| {
             let mut liar = Liar::among(replicas, 1);

@@ -6,6 +6,7 @@ use lantern_protocol::planted::{self, Flaw};
 use super::leader::{Liar, SIZES};
 use crate::chain::Command;
 use crate::message::{Body, Envelope, RaftMessage};
+use crate::planted::{BUG, Bug};
 use crate::position::Position;
 use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running_among};
@@ -122,8 +123,12 @@ fn a_leader_that_publishes_nothing_is_replaced_and_cannot_take_the_lead_back() {
                 liar.world.checker.pages() - before
             })
         };
+        assert!(pages(&[]) >= 20);
+        // The limits on terms could hide that it is not passed over.
+        BUG.set(Some(Bug::BelievesAnyTerm));
         assert_eq!(pages(&[Flaw::KeepsIdleLeader]), 0);
         assert!(pages(&[]) >= 20);
+        BUG.set(None);
     }
 }
 

@@ -1,0 +1,104 @@
+//! The certified page that must bear out a snapshot, or rounds that come late.
+
+use lantern_protocol::{Hash, PageNumber, RelayId, Round};
+use rand::seq::IteratorRandom;
+
+use super::group::Group;
+use super::outbox::Outbox;
+use crate::certified::Certified;
+use crate::chain::Chain;
+use crate::message::Body;
+use crate::store::Pages;
+
+/// The wait before another peer is asked.
+const PROOF_WAIT_MS: u64 = 400;
+
+#[derive(Default)]
+pub(super) struct Proof {
+    /// The page that the last message lacked, and that message's sender.
+    lacking: Option<(u64, RelayId)>,
+    asked: Option<PageNumber>,
+    ask_again_ms: u64,
+    found: Option<Tip>,
+}
+
+/// The part of a [`Chain`] that its last page shows.
+struct Tip {
+    next_page: u64,
+    last_round: Option<Round>,
+    directory: u32,
+    heads: Vec<Hash>,
+}
+
+impl Tip {
+    fn of(chain: &Chain) -> Self {
+        Self {
+            next_page: chain.next_page,
+            last_round: chain.last_round,
+            directory: chain.directory,
+            heads: chain.heads.clone(),
+        }
+    }
+
+    fn bears_out(&self, snapshot: &Chain) -> bool {
+        let is_unknown = snapshot.predates_committees && snapshot.directory == 0;
+        (snapshot.next_page, snapshot.last_round, &snapshot.heads)
+            == (self.next_page, self.last_round, &self.heads)
+            && (snapshot.directory == self.directory || is_unknown)
+    }
+}
+
+impl Proof {
+    pub fn round(&self) -> Option<Round> {
+        self.found.as_ref()?.last_round
+    }
+
+    pub fn want(&mut self, number: u64, from: RelayId) {
+        self.lacking = Some((number, from));
+    }
+
+    /// If the snapshot's last page is missing it is wanted. The leader sends the snapshot again.
+    pub fn bears_out(&mut self, group: &Group, leader: RelayId, snapshot: &Chain) -> bool {
+        let Some(number) = snapshot.next_page.checked_sub(1) else {
+            return (snapshot.last_round, snapshot.directory) == (None, 0)
+                && snapshot.heads.iter().all(|head| *head == Hash::default());
+        };
+        let is_proven = Tip::of(&group.chain).bears_out(snapshot)
+            || self.found.as_ref().is_some_and(|it| it.bears_out(snapshot));
+        if !is_proven {
+            self.want(number, leader);
+        }
+        is_proven
+    }
+
+    /// Looks for the page that is wanted.
+    pub fn ask(&mut self, group: &mut Group, archive: &impl Pages, outbox: &mut Outbox) {
+        let now_ms = group.now.steady_ms;
+        if let Some((number, sender)) = self.lacking.take().filter(|_| now_ms >= self.ask_again_ms)
+        {
+            self.ask_again_ms = now_ms + PROOF_WAIT_MS + group.transfer_ms();
+            let asked_before = self.asked.replace(PageNumber(number)).is_some();
+            let in_touch = group.gate.reports().map(|(peer, _)| peer);
+            let other = in_touch.choose(&mut group.rng).filter(|_| asked_before);
+            outbox.send(other.unwrap_or(sender), Body::Fetch(vec![number]));
+            if let Some(certified) = archive.get(number) {
+                self.consider(group, &certified);
+            }
+        }
+    }
+
+    /// Keeps `certified` if it has been asked for.
+    pub fn consider(&mut self, group: &Group, certified: &Certified) {
+        if self.asked == Some(certified.number)
+            && let Some(heads) = certified.verify(&group.setup.directories, group.setup.shard)
+        {
+            self.asked = None;
+            self.found = Some(Tip {
+                next_page: certified.number.0 + 1,
+                last_round: Some(certified.round),
+                directory: certified.directory().unwrap_or(0),
+                heads,
+            });
+        }
+    }
+}

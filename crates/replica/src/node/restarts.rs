@@ -1,0 +1,97 @@
+//! The node's side of [`crate::recovery`]: passing the gate, and what a peer's restart makes void.
+
+use lantern_protocol::RelayId;
+use raft::{INVALID_ID, Progress};
+
+use super::apply::Acknowledgements;
+use super::group::Group;
+use super::timing::APPENDS_IN_FLIGHT;
+use crate::membership::raft_id;
+use crate::position::Position;
+use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, survey};
+use crate::starts::Incarnations;
+
+/// Takes in starts that we did not know of. If one is ours this disk has forgotten it, so we need a newer one.
+pub(super) fn note_starts(group: &mut Group, news: &Incarnations, acks: &mut Acknowledgements) {
+    group.gate.incarnations.merge(news);
+    for relay in news.relays() {
+        if relay == group.setup.me {
+            group.begin_again();
+            *acks = Acknowledgements::default();
+        } else {
+            discard_promises(group, relay, acks);
+        }
+    }
+}
+
+/// Stops counting the votes and acknowledgements of a peer that may have forgotten them.
+fn discard_promises(group: &mut Group, peer: RelayId, acks: &mut Acknowledgements) {
+    group.gate.reports.remove(&peer);
+    #[cfg(test)]
+    if crate::planted::has(crate::planted::Bug::CountsForgottenPromises) {
+        return;
+    }
+    acks.discard(peer);
+    let (raft, peer) = (&mut group.raft.raft, raft_id(peer));
+    raft.msgs.retain(|message| message.to != peer);
+    let (next, tracker) = (raft.raft_log.last_index() + 1, raft.mut_prs());
+    let votes = tracker.votes().clone();
+    tracker.reset_votes();
+    for (voter, is_granted) in votes.into_iter().filter(|it| it.0 != peer) {
+        tracker.record_vote(voter, is_granted);
+    }
+    if let Some(progress) = tracker.get_mut(peer) {
+        *progress = Progress::new(next, APPENDS_IN_FLIGHT);
+    }
+}
+
+/// The other relays, if this one is at the gate and no report tells of another voter.
+pub(super) fn followers_to_ask(group: &Group, own: &Report) -> Option<Vec<RelayId>> {
+    let is_alone = !group.is_sound()
+        && own.membership.voters == [group.setup.me]
+        && own.membership.outgoing.is_empty()
+        && (group.gate.reports()).all(|(_, it)| it.commit.index <= own.commit.index);
+    let in_force = group.setup.directories.at_time(group.now.wall_ms);
+    let relays = in_force.working_relays().map(|it| it.id);
+    is_alone.then(|| relays.filter(|it| *it != group.setup.me).collect())
+}
+
+/// Surveys again until the floor is reached. Any survey's floor is safe, and the first may name
+/// an uncommitted entry whose only holder has since died.
+pub(super) fn pass_gate(group: &mut Group, own: &Report) {
+    let (gate, now_ms) = (&group.gate, group.now.steady_ms);
+    let reports = gate.reports().chain([(group.setup.me, own)]).collect();
+    let waited_ms = now_ms - gate.since_ms;
+    let is_borne_out = followers_to_ask(group, own)
+        .is_none_or(|it| gate.shown.bears_out(own.pages_logged, &it, waited_ms));
+    let wall_ms = group.now.wall_ms.max(group.wall_ms());
+    let found = survey(
+        &reports,
+        |it| group.setup.successors_of(it, wall_ms),
+        waited_ms,
+    );
+    let gate = &mut group.gate;
+    // Those who have answered get time to send a directory that lists successors.
+    let found = found.filter(|floor| {
+        is_borne_out
+            && (!floor.is_doubtful
+                || now_ms - *gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS)
+    });
+    #[cfg(test)]
+    let found = crate::planted::floor(found, own);
+    let raft = &mut group.raft.raft;
+    if let Some(floor) = found {
+        if gate.floor.is_none() {
+            raft.become_follower(floor.term.max(raft.term), INVALID_ID);
+            // We may have voted in this term already.
+            raft.vote = raft.id;
+        }
+        gate.floor = Some(gate.floor.map_or(floor.last, |old| old.min(floor.last)));
+    }
+    let index = raft.raft_log.persisted;
+    let term = raft.raft_log.term(index).unwrap_or(0);
+    if gate.floor.is_some_and(|it| Position { term, index } >= it) {
+        (gate.trust, gate.may_have_forgotten, gate.report_due_ms) = (Trust::Sound, false, 0);
+        tracing::info!(shard = %group.setup.shard, "recovered");
+    }
+}
