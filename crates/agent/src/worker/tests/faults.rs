@@ -350,7 +350,7 @@ fn no_step_of_a_backup_grows_with_the_store_and_it_has_what_was_done_between_the
         steps += 1;
         match (copied, steps) {
             (Some(copied), _) => break copied,
-            (None, 3) => _ = bench.worker().remove(vec!["0".into()]).unwrap(),
+            (None, 3) => bench.worker().remove(vec!["0".into()]).unwrap(),
             (None, 6) => _ = bench.send(to_all("hall")),
             (None, _) => {}
         }
