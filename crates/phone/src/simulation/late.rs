@@ -146,8 +146,8 @@ fn a_phone_says_that_it_is_cut_off_while_a_relay_that_lags_makes_a_page_late() {
     }
 }
 
-/// Every follower is dead, and so many replicas are frozen, from 20 s on. Counts the phones, of 400, that read a page late.
-fn late_with_only_replicas(frozen: usize) -> usize {
+/// Every follower is dead, and so many replicas are frozen and dead, from 20 s on. Counts the phones, of 400, that read a page late.
+fn late_with_only_replicas((frozen, dead): (usize, usize)) -> usize {
     let mut world = World::with_relays(48, 1, |_| {});
     world.publish(40);
     let replicas = world.directories.latest().shards[0].clone();
@@ -155,6 +155,7 @@ fn late_with_only_replicas(frozen: usize) -> usize {
         let fault = match replicas.iter().position(|it| *it == relay) {
             None => Fault::Dead,
             Some(nth) if nth < frozen => Fault::Frozen,
+            Some(nth) if nth < frozen + dead => Fault::Dead,
             Some(_) => return None,
         };
         let during = BEGINS_MS + 20_000..u64::MAX;
@@ -175,14 +176,19 @@ fn late_with_only_replicas(frozen: usize) -> usize {
 
 #[test]
 fn replicas_alone_serve_phones_in_time() {
-    assert_eq!(late_with_only_replicas(0), 0);
+    assert_eq!(late_with_only_replicas((0, 0)), 0);
 }
 
 #[test]
-#[should_panic(expected = "open bug: frozen-replicas")]
 fn so_they_do_while_two_are_frozen() {
-    let late = late_with_only_replicas(2);
-    assert!(late == 0, "open bug: frozen-replicas, {late} phones");
+    assert_eq!([(1, 0), (2, 0)].map(late_with_only_replicas), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: dead-replicas")]
+fn so_they_do_while_two_are_dead() {
+    let late = [(1, 1), (0, 2)].map(late_with_only_replicas);
+    assert_eq!(late, [0, 0], "open bug: dead-replicas");
 }
 
 #[test]

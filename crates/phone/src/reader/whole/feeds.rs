@@ -35,6 +35,9 @@ const MAX_DIALS: usize = 4;
 const FAILURES: Backoff = Backoff::new(2, 300, 3000);
 /// For relays that answer and have nothing new. The shard is stalled, so the phone tours slowly.
 const TOUR: Backoff = Backoff::new(1, 10_000, 80_000);
+/// Two replicas may be frozen. The third is then dialled 7 s after a page was due.
+const RUSHED_DIALS: u32 = 3;
+const RUSH_EVERY_MS: u64 = 1500;
 /// Between tries of a relay that is earlier in the order. Nine in ten come within a minute.
 const DRIFT_MS: Range<u64> = 20_000..80_000;
 /// A relay that fails this soon after it answered is not drifted back to for a while.
@@ -50,6 +53,8 @@ pub(super) struct Feeds {
     tour: Backoff,
     /// Being asked again on a connection that was kept. That costs little, so it holds up no dial.
     retried: Vec<Source>,
+    /// Replicas that were dialled out of turn since the last new page, and when the next may be.
+    rushed: (u32, u64),
     woke_ms: u64,
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
@@ -72,6 +77,7 @@ impl Feeds {
             failures: FAILURES,
             tour: TOUR,
             retried: Vec::new(),
+            rushed: (0, 0),
             woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
@@ -189,7 +195,7 @@ impl Feeds {
         reading.order.forgive(reading.now_ms());
         self.failures.reset();
         self.tour.reset();
-        self.has_read = true;
+        (self.has_read, self.rushed) = (true, (0, 0));
     }
 
     fn leave_others(&mut self, reading: &mut Reading, is_left: impl Fn(&Feed) -> bool) {
@@ -224,6 +230,7 @@ impl Feeds {
             self.fail(reading, feed, timed_out());
         }
         self.retry_if_due(reading, held);
+        self.rush_if_due(reading, held);
         let is_hope = |feed: &&Feed| !must_tour || feed.next.is_none() || feed.is_new(reading);
         let hopes = (self.open.iter().filter(is_hope)).filter(|feed| !self.is_retry(feed));
         let silent_ms = hopes
@@ -254,6 +261,33 @@ impl Feeds {
             && reading.clock.has_come(at_ms)
         {
             self.retried.push(source);
+            self.dial(reading, held, (source, None));
+        }
+    }
+
+    /// While other relays refuse, their waits would keep the phone from the replicas for too long. If a
+    /// replica has failed too, all relays may be restarting, and every handshake that the phone spares then counts.
+    fn rush_if_due(&mut self, reading: &mut Reading, held: &Held) {
+        let ((count, at_ms), now_ms) = (self.rushed, reading.now_ms());
+        let is_refused = self.seeks_replica && self.has_read && self.failures.at_ms > 0;
+        if !is_refused || count >= RUSHED_DIALS || !reading.clock.has_come(at_ms) {
+            return;
+        }
+        if reading
+            .replicas()
+            .iter()
+            .any(|it| reading.order.record(*it).0)
+        {
+            return;
+        }
+        self.rushed = (count + 1, now_ms + RUSH_EVERY_MS);
+        let is_free =
+            |it: Listed| it.is_replica && self.open.iter().all(|feed| feed.source != it.source);
+        if let Some((source, _)) = reading
+            .order
+            .best(now_ms, is_free)
+            .filter(|it| it.1 <= now_ms)
+        {
             self.dial(reading, held, (source, None));
         }
     }
