@@ -14,6 +14,7 @@
 # PHONES sets the live phones. The rows on full uplinks need enough to outweigh MESH_MBIT.
 # KEEP names a folder for the workloads and results.
 # HOSTS=a,b,... plays nothing, and prepares KEEP/ROW for benches/machine.sh, with a relay on each host.
+# The `machines-` rows are for that. Delay and loss are then the network's.
 set -euo pipefail
 
 slice=${SLICE:-1}
@@ -28,7 +29,7 @@ silent="--kill ${DEAD:-5} --silent --restart-after 35"
 returning="--after 40 --reconnect-percent 33 --offline-for 60 --faults-at 59 --kill 1 --silent --restart-after 35"
 # Lone alerts of one column and of two.
 city="--overlap 1.5 --probes $((400 / slice)) --probe-bytes 160-560"
-country="$city --organizers ${ORGANIZERS:-2000}"
+country="--overlap 1.5 --probes $((slice > 8 ? 50 : 400)) --probe-bytes 160-560 --organizers ${ORGANIZERS:-2000}"
 lone_sender="--senders one --busy-members 0 --probes-by-first"
 # The first two replicas of the first shard.
 two_silent="--kill-relays 0,$((relays / 6)) --silent --faults-at 5 --restart-after 35"
@@ -58,6 +59,8 @@ rows=(
     "peak-power      | $surge --kill-relays 0,$((relays / 6)) --power-loss --faults-at 4 --restart-after 15 | $peak --lossy"
     "peak-wiped      | $surge --kill-relays 0 --wipe --faults-at 1 --restart-after 1 | $peak --lossy --past ${PAST:-3600} --patience 300"
     "peak-agent      | $surge $lone_sender --kill-agent --faults-at 8 --restart-after 6 | $peak --lossy"
+    "machines-city   | citywide $city --probes-over 48 --kill ${DEAD:-$(((relays + 9) / 10))} --silent --faults-at 3 --restart-after 35 | $peak --full-uplinks"
+    "machines-country | everyone $country --probes-over 48 | $peak --drops"
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"
     "two-groups      | $groups --two-groups-less 3 |"
