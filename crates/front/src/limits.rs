@@ -9,6 +9,8 @@ use crate::Replica;
 /// Subscriptions at one front, unless the relay is told otherwise. A city's relay has 45,000, and
 /// half as many again when two of six replicas are dead.
 pub const SUBSCRIPTIONS: usize = 80_000;
+/// Their long shares' memory, likewise. A share has 4.5 kB in a city, and 21 kB in a country.
+pub const SHARE_MIB: usize = 2048;
 /// A bucket's newest pages, whose tables stay in memory. Reading them is no scan.
 pub const RECENT_PAGES: u64 = 40;
 /// The part of the uplink that subscriptions may take. The rest is for the mesh and handshakes.
@@ -41,8 +43,10 @@ fn answer_ns(replica: &impl Replica) -> u64 {
     (replica.uplink_kbit()).map_or(0, |kbit| wire_bytes as u64 * 8_000_000 / kbit.max(1))
 }
 
-/// No more than `most`, nor than the uplink carries if every other replica is the front of as many.
+/// No more than `most`, nor than there is memory for, nor than the uplink carries if every other replica
+/// is the front of as many.
 pub(crate) fn subscriptions(most: usize, replica: &impl Replica) -> usize {
+    let most = most.min(replica.share_bytes() / longest_share(replica));
     let in_force = replica.directories().at_time(replica.now().unix_ms);
     let each_ns = most_shares(replica) as u64 * answer_ns(replica);
     let carried = (1_000_000 * in_force.settings.page_gap_ms()).checked_div(each_ns);
@@ -72,10 +76,10 @@ pub(crate) fn least_request_us(replica: &impl Replica) -> u64 {
 
 /// No honest request is longer: a long share under the widest layout, and a seed for each partner.
 pub fn request_bytes(replica: &impl Replica) -> usize {
-    let laid_out = replica
-        .directories()
-        .iter()
-        .filter(|it| it.layout.is_some());
-    let channels = laid_out.map(|it| it.settings.pace).max().unwrap_or(0);
-    Sealed::long_bytes(channels) + 256 * most_shares(replica)
+    longest_share(replica) + 256 * most_shares(replica)
+}
+
+/// A backlog may be under any earlier layout.
+fn longest_share(replica: &impl Replica) -> usize {
+    Sealed::long_bytes(replica.directories().most_channels())
 }

@@ -23,6 +23,8 @@ pub trait Replica {
     fn words(&self, bucket: Bucket) -> Vec<Word>;
     /// `None` has no limit.
     fn uplink_kbit(&self) -> Option<u64>;
+    /// The memory that its long shares may take.
+    fn share_bytes(&self) -> usize;
 }
 
 /// Each version's layout, whose id takes a hash of all its organizers.

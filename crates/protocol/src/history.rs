@@ -26,6 +26,7 @@ pub struct Directories {
     versions: Vec<SignedDirectory>,
     /// For each, the encoded changes that lead to it, once they have been needed.
     changes: Vec<Arc<OnceLock<Option<Bytes>>>>,
+    most_channels: u16,
 }
 
 /// Why a page cannot be checked against the version that it names.
@@ -42,6 +43,7 @@ impl Directories {
     pub fn new(first: SignedDirectory) -> Result<Self, DirectoryError> {
         match first.version {
             1 => Ok(Self {
+                most_channels: channels(&first),
                 versions: vec![first],
                 changes: vec![Arc::default()],
             }),
@@ -105,6 +107,7 @@ impl Directories {
             None => self.check_next(&next)?,
         }
         next.share_with(self.latest());
+        self.most_channels = self.most_channels.max(channels(&next));
         self.versions.push(next);
         self.changes.push(Arc::default());
         if let Some(old) = self.versions.iter_mut().nth_back(UNSHRUNK) {
@@ -172,6 +175,11 @@ impl Directories {
         self.versions.last().expect("there is always version 1")
     }
 
+    /// Those of the widest layout that there has been.
+    pub fn most_channels(&self) -> u16 {
+        self.most_channels
+    }
+
     /// The version that a page or receipt of `round` names, which decides everything about it.
     pub fn named(&self, version: u32, round: Round) -> Result<&SignedDirectory, NamingError> {
         let named = self.version(version).ok_or(NamingError::Unknown(version))?;
@@ -229,6 +237,10 @@ impl Directories {
     ) -> impl DoubleEndedIterator<Item = &SignedDirectory> + ExactSizeIterator + Clone {
         self.versions.iter()
     }
+}
+
+fn channels(directory: &Directory) -> u16 {
+    (directory.layout.as_ref()).map_or(0, |_| directory.settings.pace)
 }
 
 fn is_one_step(was: &[RelayId], is: &[RelayId]) -> bool {

@@ -39,6 +39,9 @@ pub struct Options {
     pub admin_listen: Option<SocketAddr>,
     /// Phones past this many are told to come back later.
     pub max_phones: Option<usize>,
+    /// The same for subscriptions as a front, and for the memory that their shares take.
+    pub max_subscriptions: Option<usize>,
+    pub max_share_mib: Option<usize>,
     /// What the link to the internet carries, if phones could fill it.
     pub uplink_bits_per_s: Option<u64>,
     /// A folder in memory, for notes that outlive the process but not a reboot.
@@ -118,6 +121,8 @@ impl Relay {
         let credentials = credentials.with_web_certificate(options.web_certificate.clone());
         let mut limits = Limits::default();
         limits.connections = options.max_phones.unwrap_or(limits.connections);
+        limits.subscriptions = options.max_subscriptions.unwrap_or(limits.subscriptions);
+        limits.share_mib = options.max_share_mib.unwrap_or(limits.share_mib);
         limits.uplink_bits_per_s = options.uplink_bits_per_s;
         let server = Arc::new(Server::start(
             public,

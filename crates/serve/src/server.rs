@@ -26,6 +26,8 @@ pub struct Limits {
     pub connections: usize,
     /// Those that it is the front of. It is a partner in as many for each other share of a sharing.
     pub subscriptions: usize,
+    /// What their long shares may take.
+    pub share_mib: usize,
     /// Threads for handshakes and pulls. Light readers have as many again, and streams one more.
     pub threads: usize,
     /// What the relay's link carries, packet headers included. `None` takes the directory's figure.
@@ -60,6 +62,7 @@ impl Default for Limits {
         Self {
             connections: files.saturating_sub(2500).clamp(64, 100_000) as usize,
             subscriptions: lantern_front::limits::SUBSCRIPTIONS,
+            share_mib: lantern_front::limits::SHARE_MIB,
             threads: 2,
             uplink_bits_per_s: None,
             room_kib: 128 << 10,
@@ -85,7 +88,7 @@ impl Server {
             source,
             credentials.identity().clone(),
             limits.uplink_bits_per_s.map(|it| it / 1000),
-            limits.room_kib,
+            (limits.room_kib, limits.share_mib),
         ));
         let admission = Arc::new(Admission::new(limits.connections));
         let (fanout, _fanout_thread) = Fanout::start(shared.clone())?;

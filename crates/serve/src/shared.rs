@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     /// Connections and requests turned away for lack of room.
     pub shed: AtomicU64,
     room_kib: Arc<Semaphore>,
+    /// For subscriptions' long shares.
+    pub share_bytes: usize,
 }
 
 /// Memory for one body, until it is dropped.
@@ -43,7 +45,7 @@ impl Shared {
         source: Arc<dyn Source>,
         identity: Identity,
         own_uplink_kbit: Option<u64>,
-        room_kib: usize,
+        (room_kib, share_mib): (usize, usize),
     ) -> Self {
         let directories = source.directories();
         let conditions = Conditions {
@@ -60,6 +62,7 @@ impl Shared {
             carried_percent: 100.into(),
             shed: 0.into(),
             room_kib: Arc::new(Semaphore::new(room_kib)),
+            share_bytes: share_mib.saturating_mul(1 << 20),
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Simulation {
     /// These phones' sockets take no backlog.
     pub blocked: BTreeSet<Phone>,
     pub words: Vec<Word>,
+    /// Each relay's memory for long shares.
+    pub share_bytes: usize,
     /// How many times each relay has read a page.
     pub reads: Vec<usize>,
     /// Every frame that a partner has sent, with the sender and the front.
@@ -50,6 +52,7 @@ struct View {
     directories: Arc<Directories>,
     held: Range<u64>,
     words: Vec<Word>,
+    share_bytes: usize,
     now_ms: u64,
 }
 
@@ -69,6 +72,7 @@ impl Simulation {
             frozen: BTreeSet::new(),
             blocked: BTreeSet::new(),
             words: Vec::new(),
+            share_bytes: usize::MAX,
             reads: vec![0; REPLICAS],
             said: Vec::new(),
             inboxes: BTreeMap::new(),
@@ -222,6 +226,7 @@ impl Simulation {
             directories: self.archive.directories(),
             held: self.held[relay].clone(),
             words: self.words.clone(),
+            share_bytes: self.share_bytes,
             now_ms: self.now_ms,
         }
     }
@@ -257,6 +262,10 @@ impl Replica for View {
 
     fn words(&self, _: Bucket) -> Vec<Word> {
         self.words.clone()
+    }
+
+    fn share_bytes(&self) -> usize {
+        self.share_bytes
     }
 
     fn uplink_kbit(&self) -> Option<u64> {

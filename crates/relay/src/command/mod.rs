@@ -85,6 +85,12 @@ struct Run {
     /// Tell phones past this many to come back later [default: what the open-file limit allows].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     max_phones: Option<u32>,
+    /// At the light pace, be the front of no more subscriptions than this [default: 80000].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    max_subscriptions: Option<u32>,
+    /// Nor of more than this much memory holds the shares of [default: 2048].
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    max_share_mib: Option<u32>,
     /// The speed of this relay's link to the internet [default: the directory's figure].
     #[arg(long = "uplink-mbit", value_name = "MBIT_PER_S", env = "LANTERN_UPLINK_MBIT", value_parser = megabits)]
     uplink_bits_per_s: Option<u64>,
@@ -159,6 +165,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 public_listen: run.public_listen,
                 admin_listen: run.admin_listen,
                 max_phones: run.max_phones.map(|count| count as usize),
+                max_subscriptions: run.max_subscriptions.map(|count| count as usize),
+                max_share_mib: run.max_share_mib.map(|mib| mib as usize),
                 uplink_bits_per_s: run.uplink_bits_per_s,
                 runtime_dir: run.runtime_dir,
                 peer_addresses: run.peer_address.into_iter().collect(),

@@ -231,4 +231,8 @@ impl Replica for Moment<'_> {
     fn uplink_kbit(&self) -> Option<u64> {
         self.shared.uplink_kbit()
     }
+
+    fn share_bytes(&self) -> usize {
+        self.shared.share_bytes
+    }
 }

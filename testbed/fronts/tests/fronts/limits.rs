@@ -38,6 +38,16 @@ fn one_address_gets_three_quarters_of_the_subscriptions_and_others_the_rest() {
 }
 
 #[test]
+fn a_front_takes_no_more_shares_than_its_memory_holds() {
+    let shard = &mut shard(1, 200);
+    let channels = shard.archive.local.directory.settings.pace;
+    shard.share_bytes = 11 * Sealed::long_bytes(channels) - 1;
+    let mut subscribe = |network| Member::subscribe(shard, [0, 1, 2, 3], network).hear(shard);
+    (0..10).for_each(|network| assert_eq!(subscribe(network), pages([])));
+    assert_eq!(subscribe(10), trouble(0, FULL));
+}
+
+#[test]
 fn a_connection_has_a_limit_on_sharings_fetches_and_pages() {
     let shard = &mut shard(200, 100);
     let mut member = Member::subscribe(shard, [0, 1, 2, 3], 0);
