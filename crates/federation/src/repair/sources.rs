@@ -61,8 +61,13 @@ impl<'a> Sources<'a> {
                     sources.clients.insert(id, network.dial(relay));
                     let replica = report.shards.into_iter().find(|it| it.shard == shard);
                     if replica.is_some() || report.forked.contains(&shard) {
-                        let held = match replica.as_ref().map(|it| it.next_page) {
-                            Some(0) => 0..0,
+                        let held = match &replica {
+                            Some(it) if it.next_page == 0 => 0..0,
+                            // A new replica also serves the pages that it followed, which a repair would not keep.
+                            Some(it) if !it.current => {
+                                let served = sources.held(id)?;
+                                served.start..served.end.min(it.next_page)
+                            }
                             _ => sources.held(id)?,
                         };
                         let dispute = replica.as_ref().and_then(|it| it.dispute);
@@ -91,10 +96,10 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// One past the newest page that any mere follower can show.
+    /// One past the newest page that any mere follower can show, or a replica that may have been one.
     pub fn followed_end(&mut self) -> u64 {
         let mut followers = self.heard.clone();
-        followers.retain(|it| !self.replicas.contains_key(it));
+        followers.retain(|it| self.replicas.get(it).is_none_or(|it| !it.current));
         let shown = |relay| {
             let newest = self.held(relay).ok()?.next_back()?;
             self.fetch(relay, newest).ok().map(|_| newest + 1)
