@@ -1,6 +1,5 @@
 //! The links' benchmark over the transports that lost. See ../../README.md.
 
-#[path = "../../../crates/link/benches/traffic/load.rs"]
 mod load;
 mod quic;
 mod tcp;
