@@ -1,4 +1,4 @@
-# On a rota, an agent that reaches only a minority of the replicas sends nothing (open)
+# On a rota, an agent that reaches only a minority of the replicas sends nothing
 
 **Found by** a model fixing [a leader that had lost an agent](bug-leader-without-agent.md). On real processes an agent reached two followers of six. In 60 s the shard made 30 pages, and her urgent alert was not saved.
 
@@ -24,6 +24,6 @@ The first takes a third of the pages from an organizer who does reach a majority
 The second cost no pages. On real processes it saved her alert in 17.5 s with two replicas in reach, and not in 60 s with one. It mends one case of several, by a second way of choosing leaders that any one agent's links can set off.
 By reading, each handover also moves the rota's place, and so the others' turns. It was not run with a city's agents coming and going, nor beside 0.4.0, whose replicas name no agents.
 
-A whole fix would pass invites and offers through a follower, which changes the protocol.
+**Fix.** Her link to the leader now passes through a follower: see [detours.md](detours.md).
 
-**Test.** `an_agent_that_reaches_only_two_followers_is_served` is expected to fail.
+**Test.** `an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader`, on real processes.

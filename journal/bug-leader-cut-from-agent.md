@@ -14,3 +14,5 @@ The message is one of the replica's, which 0.4.0 drops unread. A new kind of rou
 An agent that reaches only a minority of the replicas still depends on who leads.
 
 **Tests.** `an_agent_that_cannot_reach_a_rotas_leader_…` and `replicas_that_each_lack_an_agent_…` in the simulation's `stalls.rs`.
+
+**Later,** [detours](detours.md) took the place of this rule.

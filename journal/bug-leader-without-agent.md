@@ -11,3 +11,5 @@
 **Not taken.** Giving way for an agent whom any one replica has, with the word passed on once (experiments/any-replicas-agent). In the simulation it also serves an agent that reaches a single replica. But by reading, any one liar could then claim an agent that is off, and be handed the lead. It was not run on real processes.
 
 **Tests.** `simulation/agents.rs`. [`agent-reaches-a-minority`](bug-agent-reaches-a-minority.md) there is expected to fail. Without the fix 4 of its 64 random patterns of cuts are stuck.
+
+**Later,** [detours](detours.md) took the place of this rule.

@@ -15,6 +15,6 @@ A second model found that the fix left two cases. With an empty copy the relay g
 
 **Fix.** Until the version is in force, a relay whose copy is not current and is behind the followed pages answers as a follower.
 
-**Still open.** From then on it follows no more. If it is still cut from its leader it serves only its copy, so its head goes back, and it says that it is not current. No fix was tried: a listed replica that answered as a follower would give 404 for old pages, where readers need 503.
+**Once it is a replica** it follows no more, and its head went back until the leader had filled its copy. It now keeps serving those pages, with 503 for older ones, and a leader that is cut from it takes a [detour](detours.md).
 
-**Test.** `it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy`, on real processes. `it_still_serves_them_once_it_is_a_replica` is expected to fail.
+**Test.** `it_serves_the_pages_that_it_follows_while_the_leader_cannot_fill_its_copy` and `it_still_serves_them_once_it_is_a_replica`, on real processes.

@@ -1,4 +1,4 @@
-# A bare majority publishes nothing while two of its followers cannot reach each other (mended in part)
+# A bare majority publishes nothing while two of its followers cannot reach each other
 
 **Found by** a model testing replacements, on real processes. Two replicas of five, or of six, were down, and two followers were cut apart. Each still reached the leader. No page came for 120 s, and the shard went on 3 s after the cut healed. Nothing was lost, and `fed status` failed meanwhile.
 In the simulation it also stood for 70 s among six with all up, when the leader reached only three, two of those were cut apart, and four others all reached each other. The leader commits, so nobody blames it.
@@ -29,6 +29,6 @@ With all up and a leader that reaches a bare majority, it takes 8.4 s among six 
 **Cost.** A leader with a bare majority that lacks a directory for 14 s now hands over. At first, a shard that no leader could help also lost its leader, and after the cut healed 48 of 300 seeds waited 4 to 12 s for an election.
 None does since [a replica that reaches no majority ignores a handover](bug-handover-loop.md).
 
-**Still open.** Only a bare majority is in touch, and one of its followers hears nobody but the leader. Confirmations would have to be signed and passed on, which changes the protocol.
+**The last case.** Only a bare majority is in touch, and one of its followers hears nobody but the leader. We thought that confirmations would have to be signed. [Detours](detours.md) pass them on as they are.
 
-**Tests.** `simulation/stars.rs`, where the last two are expected to fail, and `a_pair_that_has_only_the_liars_signature_does_not_add_its_own`.
+**Tests.** `simulation/stars.rs`, `regressions/replication/cuts.rs` and `a_pair_that_has_only_the_liars_signature_does_not_add_its_own`.

@@ -1,5 +1,7 @@
 # What links cost an agent's processor
 
+Parity and notes went with the committee: see [plain-quinn.md](plain-quinn.md).
+
 ## The problem
 
 With QUIC the city's 300 agents took 8.3 to 10.5 cores, where 0.3.0's took 5.5. With `--lossy`, one 32-core machine lost a fifth of its rounds.

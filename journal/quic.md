@@ -1,5 +1,7 @@
 # Links on QUIC
 
+Parity and notes went with the committee: see [plain-quinn.md](plain-quinn.md).
+
 ## The problem
 
 Release 0.3.0's links ran a datagram protocol of our own ([links.md](links.md)). It lost no rounds, and had the faults that a young transport has. All were reproduced:

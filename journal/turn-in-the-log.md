@@ -27,6 +27,6 @@ A leader also hands over to the first replica only once that has all its agents.
 
 **What the seeds found.** Seed 18 lost a turn after a leader's pause. It woke, still took itself to lead, and its invite drew the offer away from the new leader. After a pause a relay now waits 300 ms before it invites.
 
-**What is left.** A leader that lacks an agent whom the others have still marks her absent until it gives way, after 5 s or more (`leader-lacks-an-agent`, open). Repeating her page until then would let one organizer hold the rota, by linking to all but the leader. With nobody passed over, a cycle no longer shortens when organizers are off.
+**What is left.** A leader that lacks an agent whom the others have still marks her absent until it gives way, after 5 s or more (`leader-lacks-an-agent`, since closed by [detours](detours.md)). Repeating her page until then would let one organizer hold the rota, by linking to all but the leader. With nobody passed over, a cycle no longer shortens when organizers are off.
 
 **Test.** `turns::no_fault_of_the_relays_costs_an_organizer_her_turn` in `testbed/simulation` has a cycle of 10 pages, and allows no gap over 12.

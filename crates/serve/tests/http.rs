@@ -82,7 +82,8 @@ fn a_replica_that_falls_behind_ends_streams_but_still_serves_old_pages() {
 
 #[test]
 fn a_replica_that_catches_up_during_a_request_does_not_call_its_old_head_current() {
-    let fixture = with_pages(67);
+    let fixture = with_pages(59);
+    fixture.pages.next.store(67, SeqCst);
     fixture.pages.lacking.store(8, SeqCst);
     for (next, current) in [(59, false), (67, true)] {
         let (_, head) = get(&fixture, "/v1/buckets/3/head");
