@@ -135,11 +135,11 @@ for name in "${names[@]}"; do
     read -ra load <<<"$load"
     read -ra options <<<"$options"
     members=2000000 relays=$(sliced_relays 48)
-    [[ $name != country-* ]] || members=5000000 relays=$(sliced_relays 120)
+    [[ $name != *country* ]] || members=5000000 relays=$(sliced_relays 120)
     "$lantern" workload "${load[@]}" --members $((members * buckets / all_buckets)) --relays "$relays" \
         --out "$folder/$name" >/dev/null
     # These keep enough live phones beside their lone alerts.
-    [[ $name == city-* || $name == country-* ]] && phones=4000 || phones=$((2000 / slice))
+    [[ $name == city-* || $name == country-* || $name == peak* ]] && phones=4000 || phones=$((2000 / slice))
     echo "== $name"
     options+=("$@" --relays "$relays" --buckets "$buckets" --peak $((600000 / slice))
         --phones "${PHONES:-$phones}" --bystanders $((50000 / slice)))

@@ -36,6 +36,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let first = Directories::new(FEDERATION.directory.clone()).unwrap();
     let run = edit([&CHANGES[..], &CHANGES].join(&b'\n'), data);
     assert!(first.read_run(&run).len() <= 1);
+    let passed = edit([&[1; 65], &CHANGES[..]].concat(), data);
+    assert!(first.verify_passed(passed.into()).is_err());
     for stored in [data, &edit([&[0], &CHANGES[..]].concat(), data)] {
         let _ = Directories::restore([&FEDERATION.directory.bytes()[..], stored], false);
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use crate::signed::Signatures;
 use crate::{
-    Directory, DirectoryError, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
+    Directory, DirectoryError, PageNumber, RelayEntry, RelayId, Repair, Round, Shard, Signature,
     SignedDirectory,
 };
 
@@ -66,11 +66,7 @@ impl Directories {
     /// Reads a file that anyone may have sent. None of its JSON is parsed unless the federation
     /// signed it. Pass the result to [`Self::add`].
     pub fn verify(&self, file: Bytes) -> Result<SignedDirectory, DirectoryError> {
-        let claimed = Signatures::claimed_by(&file);
-        let known = claimed.and_then(|it| {
-            self.iter()
-                .find(|known| known.signatures.whole() == Some(it))
-        });
+        let known = Signatures::claimed_by(&file).and_then(|it| self.signed_with(it));
         if let Some(known) = known.filter(|known| known.file() == file) {
             return Ok(known.clone());
         }
@@ -90,6 +86,10 @@ impl Directories {
         }?;
         next.share_with(self.latest());
         Ok(next)
+    }
+
+    fn signed_with(&self, whole: Signature) -> Option<&SignedDirectory> {
+        self.iter().rfind(|it| it.signatures.whole() == Some(whole))
     }
 
     /// Adds the next version. `false` if it was already here.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use lantern_local_federation::founding;
 use lantern_protocol::{
-    Directories, Identity, OrganizerEntry, OrganizerId, Round, Settings, SignedDirectory,
+    Directories, Identity, OrganizerEntry, OrganizerId, Release, Round, Settings, SignedDirectory,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -109,6 +109,35 @@ fn a_run_ends_before_an_altered_line_and_a_damaged_store_is_refused() {
     let mut stored = Vec::from_iter(fetch(&history).0.stored());
     stored[2] = format!("\0{altered}").into();
     assert!(Directories::restore(stored, false).is_err());
+}
+
+#[test]
+fn a_relay_passes_on_only_changes_and_the_receiver_checks_the_whole_file() {
+    let (history, _) = history(100);
+    let mut agent = first_of(&history);
+    let passed = |version| history.to_pass_on(version, Release::this()).unwrap();
+    assert!(agent.verify_passed(passed(3)).is_err());
+    for at in (0..passed(2).len()).step_by(5) {
+        let mut altered = passed(2).to_vec();
+        altered[at] ^= 1;
+        let taken = agent.verify_passed(altered.into()).ok();
+        assert!(taken.is_none_or(|it| it.file() == history.version(2).unwrap().file()));
+    }
+    for version in history.iter().skip(1) {
+        let (short, file) = (passed(version.version), version.file());
+        assert!(short.len() < 1200);
+        for is_new in [true, false] {
+            let next = agent.verify_passed(short.clone()).unwrap();
+            assert_eq!(
+                (next.file(), agent.add(next).unwrap()),
+                (file.clone(), is_new)
+            );
+        }
+        assert_eq!(
+            history.to_pass_on(version.version, Release(9, 0, 0)),
+            Some(file)
+        );
+    }
 }
 
 #[test]

@@ -65,7 +65,7 @@ pub enum Reply {
         clock_ms: u64,
         load: Load,
     },
-    /// The file of the version after the one that a ping named.
+    /// The version after the one that a ping named, as it is [passed on](lantern_protocol::Directories::to_pass_on).
     Directory(Bytes),
 }
 

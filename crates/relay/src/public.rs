@@ -62,10 +62,11 @@ impl Source for Public {
     }
 
     fn accept_directory(&self, file: Bytes) -> Result<(), String> {
-        let next = self.versions.get().verify(file.clone());
-        next.map_or(Ok(()), |next| self.check_repairs(&next))?;
+        let next = self.versions.get().verify(file);
+        let next = next.map_err(|error| error.to_string())?;
+        self.check_repairs(&next)?;
         self.versions
-            .accept(file)
+            .accept(next)
             .map_err(|error| error.to_string())
     }
 

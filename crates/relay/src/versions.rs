@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use lantern_protocol::Directories;
+use lantern_protocol::{Directories, SignedDirectory};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -35,9 +34,8 @@ impl Versions {
         self.held.subscribe()
     }
 
-    /// Verifies the next version and stores it before anything acts on it. Blocks on the disk.
-    pub fn accept(&self, file: Bytes) -> Result<(), Error> {
-        let next = self.get().verify(file)?;
+    /// Stores the next version before anything acts on it. Blocks on the disk.
+    pub fn accept(&self, next: SignedDirectory) -> Result<(), Error> {
         let home = self.home.lock();
         let mut directories = Directories::clone(&self.get());
         if directories.add(next.clone())? {

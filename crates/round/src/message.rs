@@ -52,7 +52,7 @@ pub enum ToAgent {
         shard: Shard,
         refusal: Refusal,
     },
-    /// The file of the next version of the directory.
+    /// The next version of the directory, as it is [passed on](lantern_protocol::Directories::to_pass_on).
     Directory(Bytes),
     /// A message of the privacy budget. There are none at ε = 0.
     Budget(Bytes),

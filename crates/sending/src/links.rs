@@ -216,7 +216,7 @@ impl Links {
                 }
                 self.restore_credit(shard);
             }
-            ToAgent::Directory(file) => self.handle_directory(file),
+            ToAgent::Directory(passed) => self.handle_directory(passed),
             ToAgent::CannotFollow { shard, refusal } => {
                 let refused = &mut self.shared.traffic.lock().receipts_refused;
                 count(refused, refusal.to_string());
@@ -349,8 +349,9 @@ impl Links {
         self.restore_credit(shard);
     }
 
-    fn handle_directory(&mut self, file: Bytes) {
-        let added = (self.directories.verify(file)).and_then(|next| self.directories.add(next));
+    fn handle_directory(&mut self, passed: Bytes) {
+        let added =
+            (self.directories.verify_passed(passed)).and_then(|next| self.directories.add(next));
         if added.is_ok_and(|is_new| is_new) {
             for repair in &self.directories.latest().repairs {
                 self.followers.of(repair.shard).map(Follower::handle_repair);

@@ -512,7 +512,10 @@ async fn spreads_and_takes_effect(plan: Plan, inviters: &[RelayId]) {
         ToAgent::Directory(file) => Some(file),
         _ => None,
     });
-    assert_eq!(file.await.as_ref(), Some(next.bytes()));
+    let passed = file.await.unwrap();
+    assert!(passed.len() < next.bytes().len() / 2);
+    let known = lantern_protocol::Directories::new(keys.directory.clone()).unwrap();
+    assert_eq!(known.verify_passed(passed).unwrap().bytes(), next.bytes());
     for relay in inviters {
         eventually(|| status(&cluster, relay.0.into()).filter(|status| status.directory == 2));
     }

@@ -1,4 +1,4 @@
-//! A history as its first version and the changes since, for fetching and for storing.
+//! A history as its first version and the changes since, for fetching, passing on and storing.
 //!
 //! A file grows with the federation, and so does the number of versions. One version's changes do not.
 
@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Directories;
-use crate::{Changes, DirectoryError, Signature, SignedDirectory};
+use crate::{Changes, DirectoryError, Release, Signature, SignedDirectory};
 
 const RUN_VERSIONS: u32 = 64;
 /// A run has no more than this, unless its first version does.
@@ -45,6 +45,30 @@ impl Directories {
             let next = Changes::apply(line, longer.latest()).ok()?;
             longer.add(next.clone()).ok()?.then_some(next)
         }))
+    }
+
+    /// A version as a relay passes it to an agent or a relay of this release. Every relay does so to each,
+    /// so it must be short. Only the same release is sure to rebuild the file.
+    pub fn to_pass_on(&self, version: u32, release: Release) -> Option<Bytes> {
+        let version = self.version(version)?;
+        let changes = self
+            .stored_changes(version)
+            .filter(|_| release == Release::this());
+        Some(changes.unwrap_or_else(|| version.file()))
+    }
+
+    /// Does for [that](Self::to_pass_on) what [`Self::verify`] does for a file. It parses changes before it
+    /// can check them, so it is not for what strangers send.
+    pub fn verify_passed(&self, passed: Bytes) -> Result<SignedDirectory, DirectoryError> {
+        let changes = passed.strip_prefix(&[WHOLE]);
+        let Some((whole, changes)) = changes.and_then(<[u8]>::split_first_chunk) else {
+            return self.verify(passed);
+        };
+        if let Some(known) = self.signed_with(Signature(*whole)) {
+            return Ok(known.clone());
+        }
+        let next = Changes::apply_unchecked(changes, self.latest(), Some(Signature(*whole)))?;
+        self.verify(next.file())
     }
 
     /// Each version in the shortest form from which [`Self::restore`] gives the same file.

@@ -118,9 +118,11 @@ async fn read_replies(
                 };
                 mesh.peers.insert(relay, peer);
             }
-            Reply::Directory(file) => {
+            Reply::Directory(passed) => {
                 let versions = mesh.versions.clone();
-                match spawn_blocking(move || versions.accept(file)).await? {
+                match spawn_blocking(move || versions.accept(versions.get().verify_passed(passed)?))
+                    .await?
+                {
                     Ok(()) => ping(mesh, sender),
                     Err(error) => tracing::warn!(%relay, %error, "cannot take a directory"),
                 }

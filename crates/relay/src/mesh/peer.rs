@@ -29,8 +29,9 @@ pub async fn read_calls(
                         load: mesh.server.load(),
                     }),
                 );
-                if let Some(next) = mesh.versions.get().version(directory.saturating_add(1)) {
-                    sender.push(IN_ORDER, encode(&Reply::Directory(next.file())));
+                let next = (mesh.versions.get()).to_pass_on(directory.saturating_add(1), release);
+                if let Some(next) = next {
+                    sender.push(IN_ORDER, encode(&Reply::Directory(next)));
                 }
             }
             Call::Raft { shard, message } => mesh.shards.deliver(relay, shard, message),
