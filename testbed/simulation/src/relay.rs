@@ -1,6 +1,6 @@
 //! A relay's shell: the real core and replicas, with a queue in place of sockets and a processor.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -68,7 +68,6 @@ pub(crate) struct Relay {
     busy_until_us: u64,
     feeds: BTreeMap<(usize, Shard), Feed>,
     agents: Vec<PublicKey>,
-    linked: Arc<BTreeSet<PublicKey>>,
     rng: StdRng,
 }
 
@@ -113,7 +112,6 @@ impl Relay {
             busy_until_us: 0,
             feeds: BTreeMap::new(),
             agents: keys.organizers.iter().map(Identity::public_key).collect(),
-            linked: Arc::default(),
             rng,
         }
     }
@@ -155,11 +153,6 @@ impl Relay {
     }
 
     pub fn tell(&mut self, input: Input, true_ms: u64) {
-        match &input {
-            Input::AgentLinked(agent) => _ = Arc::make_mut(&mut self.linked).insert(*agent),
-            Input::AgentUnlinked(agent) => _ = Arc::make_mut(&mut self.linked).remove(agent),
-            _ => {}
-        }
         (self.core).handle(input, self.now_ms(true_ms), &mut self.rng);
     }
 
@@ -256,7 +249,6 @@ impl Relay {
     fn step_replicas(&mut self, true_ms: u64) {
         let (mut frames, mut held) = (Vec::new(), BTreeMap::new());
         for (shard, replica) in &mut self.replicas {
-            replica.set_agents(self.linked.clone());
             for event in replica.poll(true_ms) {
                 match event {
                     Event::Send { to, message } => {
