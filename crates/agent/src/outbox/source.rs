@@ -24,6 +24,7 @@ const SAMPLED: u64 = 128;
 
 /// An alert's number, and that of one of its [parts](super::Stored::part_of).
 type TextNumber = (u32, usize);
+type Enrolled = (Person, Pair);
 
 /// Shared by several signers at once. Compressing takes longer than signing, so the lock is let go for it.
 pub struct Source<'a> {
@@ -72,7 +73,10 @@ impl lantern_sending::Source for Source<'_> {
                 () if is_notice => batches.extend(self.notices(run, &content)?),
                 () if merge => batches.extend(self.merged((number, text), run, &content)?),
                 () => {
-                    let pairs = self.read(run, rows::pair)?.into_iter();
+                    let pairs = self
+                        .enrolled(run)?
+                        .into_iter()
+                        .map(|(it, (_, pair))| (it, pair));
                     let pairs = pairs.filter(|(it, pair)| !self.hold_if_stranded(*it, pair));
                     let pairs = pairs.map(|(it, pair)| (it.into(), pair));
                     let alert = match is_shared {
@@ -115,6 +119,23 @@ impl<'a> Source<'a> {
     pub fn write_ahead(&self, packed: Vec<Exposure>) -> Result<(), Error> {
         let (store, outbox) = &mut *self.rows.lock();
         outbox.write_ahead(store, self.roster, packed)
+    }
+
+    /// As [`Self::read`] with [`enrolled`], but whole rows are opened without the lock.
+    fn enrolled(&self, run: &[Notification]) -> Result<Vec<(Notification, Enrolled)>, Error> {
+        let sealed = (self.rows.lock().0).fetch(run.iter().map(|it| it.person))?;
+        let mut found = Vec::with_capacity(run.len());
+        for (&each, (_, entry)) in run.iter().zip(sealed.open()) {
+            match entry {
+                Some(rows::Entry::Present(rows::Record {
+                    person,
+                    pair: Some(pair),
+                    ..
+                })) => found.push((each, (person, pair))),
+                _ => found.extend(self.read(&[each], enrolled)?),
+            }
+        }
+        Ok(found)
     }
 
     /// What `read` finds for each. Those whose rows are damaged are held.
@@ -195,7 +216,7 @@ impl<'a> Source<'a> {
             false => None,
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
-        for (to, (person, pair)) in self.read(run, enrolled)? {
+        for (to, (person, pair)) in self.enrolled(run)? {
             if self.hold_if_stranded(to, &pair) {
                 continue;
             }
@@ -251,7 +272,7 @@ fn batch(alert: Alert, pairs: Vec<(u64, Pair)>) -> Batch {
     }
 }
 
-fn enrolled(store: &Store, number: u32) -> Result<(Person, Pair), Error> {
+fn enrolled(store: &Store, number: u32) -> Result<Enrolled, Error> {
     let record = rows::record(store, number)?;
     let pair = record
         .pair

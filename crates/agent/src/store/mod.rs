@@ -19,6 +19,7 @@ mod migrations;
 mod proof;
 mod rekey;
 mod salvage;
+mod sealed;
 mod slots;
 mod spares;
 pub mod staging;
@@ -39,6 +40,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use crate::error::Error;
+use sealed::SealedRows;
 pub use slots::Recipient;
 pub use stamp::{Stamp, Stamps};
 pub use vault::Lock;
@@ -272,6 +274,22 @@ impl Store {
             .ok_or_else(|| self.note_damage::<R>(number))
     }
 
+    pub fn fetch<R: Row>(
+        &self,
+        numbers: impl Iterator<Item = u32>,
+    ) -> Result<SealedRows<R>, Error> {
+        self.prove(R::TABLE as u8)?;
+        self.read(|db| {
+            let mut statement = db.prepare_cached("SELECT sealed FROM rows WHERE place = ?")?;
+            let (proof, mut all) = (self.proof.borrow(), SealedRows::new(self.vault.clone()));
+            for place in numbers.map(|it| R::TABLE.place(it)) {
+                let mut rows = statement.query([place])?;
+                all.push((place, proof.term(place)), next_blob(&mut rows)?);
+            }
+            Ok(all)
+        })
+    }
+
     /// Visits rows in rising order, starting at number `from`. One that does not open is `None`.
     pub fn scan<R: Row>(
         &self,
@@ -297,9 +315,8 @@ impl Store {
             let mut statement = db.prepare_cached(sql)?;
             let mut rows = statement.query([from])?;
             while let Some((place, term)) = next(from) {
-                let sealed = rows.next()?.map(|row| row.get_ref(0)).transpose()?;
-                let sealed = sealed.and_then(|it| it.as_blob().ok());
-                let sealed = sealed.filter(|it| self.vault.term(place, it) == term);
+                let sealed =
+                    Some(next_blob(&mut rows)?).filter(|it| self.vault.term(place, it) == term);
                 // The scan only saves searching for each row, while the first copy is whole.
                 let plain = match sealed.and_then(|it| self.vault.open(&place.to_be_bytes(), it)) {
                     None => self.true_row(place, term)?.map(|it| it.plain),
@@ -407,6 +424,12 @@ pub(crate) fn unless_damaged<T>(outcome: Result<T, Error>) -> Result<Option<T>, 
         Err(Error::Damaged(_)) => Ok(None),
         outcome => outcome.map(Some),
     }
+}
+
+/// Empty if there is none.
+fn next_blob<'a>(rows: &'a mut rusqlite::Rows) -> rusqlite::Result<&'a [u8]> {
+    let value = rows.next()?.map(|row| row.get_ref(0)).transpose()?;
+    Ok(value.and_then(|it| it.as_blob().ok()).unwrap_or_default())
 }
 
 fn places(table: u8, numbers: RangeInclusive<u32>) -> RangeInclusive<i64> {
