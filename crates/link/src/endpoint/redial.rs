@@ -57,10 +57,14 @@ impl Dialler {
                     }
                 }
             };
+            let detour = async {
+                sleep(HEAD_START).await;
+                target.detour(None, || true).await
+            };
             let mut link = tokio::select! {
                 biased;
                 link = direct => link,
-                Some(link) = target.detour(HEAD_START, None, || true) => link,
+                Some(link) = detour => link,
             };
             let cause = loop {
                 let better = target.better(link.sender.clone(), link.go_between);
@@ -101,11 +105,9 @@ impl Target<'_> {
     /// Asks one go-between after another, but not `present`, for as long as a detour `is_needed`.
     async fn detour(
         &self,
-        delay: Duration,
         present: Option<PublicKey>,
         is_needed: impl Fn() -> bool,
     ) -> Option<Link> {
-        sleep(delay).await;
         let Dialler { me, routes, .. } = self.dialler;
         let mut last = present.unwrap_or_else(|| PublicKey(rand::random()));
         let mut pause = Duration::ZERO;
@@ -132,15 +134,24 @@ impl Target<'_> {
 
     /// A link to take the place of `link`.
     async fn better(&self, link: Sender, go_between: Option<PublicKey>) -> Link {
-        if go_between.is_none() {
+        let rescue = async {
             loop {
                 link.doubted().await;
-                let detour = self.detour(Duration::ZERO, None, || link.is_doubtful());
+                let detour = self.detour(go_between, || link.is_doubtful());
                 if let Some(link) = detour.await {
                     return link;
                 }
             }
+        };
+        if go_between.is_none() {
+            return rescue.await;
         }
+        let next_turn = async {
+            match timeout(DETOUR_TURN, rescue).await {
+                Ok(link) => Some(link),
+                Err(_) => self.detour(go_between, || true).await,
+            }
+        };
         let direct = async {
             loop {
                 sleep(RETURN_PERIOD).await;
@@ -152,7 +163,7 @@ impl Target<'_> {
         tokio::select! {
             biased;
             link = direct => link,
-            Some(link) = self.detour(DETOUR_TURN, go_between, || true) => link,
+            Some(link) = next_turn => link,
         }
     }
 }

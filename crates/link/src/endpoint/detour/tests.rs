@@ -162,10 +162,17 @@ impl Mesh {
         dialler
     }
 
-    /// A way to relay 0 that carries nothing, and closes nothing, while the switch is off.
-    async fn switched_path(&self, is_on: bool) -> ((String, PublicKey), watch::Sender<bool>) {
+    /// A way to a relay that carries nothing, and closes nothing, while the switch is off.
+    async fn switched_path(
+        &self,
+        relay: usize,
+        is_on: bool,
+    ) -> ((String, PublicKey), watch::Sender<bool>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, target) = (listener.local_addr().unwrap(), self.addresses[0].clone());
+        let (address, target) = (
+            listener.local_addr().unwrap(),
+            self.addresses[relay].clone(),
+        );
         let (switch, state) = watch::channel(is_on);
         tokio::spawn(async move {
             while let Ok((mut near, _)) = listener.accept().await {
@@ -181,7 +188,7 @@ impl Mesh {
                 });
             }
         });
-        ((address.to_string(), self.key(0)), switch)
+        ((address.to_string(), self.key(relay)), switch)
     }
 
     async fn pipe_through_relay_1(&self, agent: &Dialler) -> DuplexStream {
@@ -221,7 +228,7 @@ async fn pair(identity: &Identity) -> (Link, Link) {
 #[tokio::test]
 async fn a_relay_that_cannot_be_dialled_is_reached_through_another_until_the_path_heals() {
     let (mesh, mut taken) = Mesh::start();
-    let (path, switch) = mesh.switched_path(false).await;
+    let (path, switch) = mesh.switched_path(0, false).await;
     let mut made = keep(&mesh.agent_linked_to(&[1]), path, Traffic::Agent);
     for go_between in [Some(mesh.key(1)), None] {
         let (mut near, mut far) = (made.recv().await.unwrap(), taken.recv().await.unwrap());
@@ -235,7 +242,10 @@ async fn a_relay_that_cannot_be_dialled_is_reached_through_another_until_the_pat
 #[tokio::test]
 async fn a_link_that_falls_silent_is_replaced_before_it_is_taken_for_dead() {
     let (mesh, mut taken) = Mesh::start();
-    let ((path, switch), agent) = (mesh.switched_path(true).await, mesh.agent_linked_to(&[1]));
+    let ((path, switch), agent) = (
+        mesh.switched_path(0, true).await,
+        mesh.agent_linked_to(&[1]),
+    );
     let mut made = keep(&agent, path, Traffic::Agent);
     let (mut first, _) = (made.recv().await.unwrap(), taken.recv().await);
     mesh.pipe_through_relay_1(&agent).await;
@@ -244,6 +254,22 @@ async fn a_link_that_falls_silent_is_replaced_before_it_is_taken_for_dead() {
     assert_eq!(near.go_between, Some(mesh.key(1)));
     assert!(first.messages.recv().await.is_none());
     assert_joined(&mut near, &mut far).await;
+}
+
+#[tokio::test]
+async fn so_is_a_detour_whose_go_between_falls_silent() {
+    let (mesh, _) = Mesh::start();
+    let agent = mesh.agent_linked_to(&[]);
+    let (direct, _off) = mesh.switched_path(0, false).await;
+    let (to_second, switch) = mesh.switched_path(2, true).await;
+    keep(&agent, to_second, Traffic::Agent);
+    let mut made = keep(&agent, direct, Traffic::Agent);
+    let mut first = made.recv().await.unwrap();
+    keep(&agent, mesh.relay(1), Traffic::Agent);
+    mesh.pipe_through_relay_1(&agent).await;
+    switch.send_replace(false);
+    assert_eq!(made.recv().await.unwrap().go_between, Some(mesh.key(1)));
+    assert!(first.messages.recv().await.is_none());
 }
 
 #[tokio::test]
