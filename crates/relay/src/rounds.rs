@@ -1,6 +1,6 @@
 //! The task that drives the relay's [`Core`]: it feeds it messages and the time, and carries out the result.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,8 +49,6 @@ struct Driver {
     handles: Handles,
     core: Core,
     agents: HashMap<PublicKey, Sender>,
-    /// The keys of `agents`, as the replicas are told them.
-    linked: Arc<BTreeSet<PublicKey>>,
     draws: JoinSet<Noise>,
 }
 
@@ -67,7 +65,6 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
         handles,
         core,
         agents: HashMap::new(),
-        linked: Arc::default(),
         draws: JoinSet::new(),
     };
     let mut batch = Vec::new();
@@ -91,10 +88,7 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
 impl Driver {
     fn look_around(&mut self) {
         let held = self.handles.shards.all().into_iter();
-        let statuses = held.map(|(shard, it)| {
-            it.replica.set_agents(self.linked.clone());
-            (shard, it.replica.status())
-        });
+        let statuses = held.map(|(shard, it)| (shard, it.replica.status()));
         self.handle(Input::Replicas(statuses.collect()));
         self.handle(Input::Directories(self.handles.versions.get()));
         self.handle(Input::Carried(self.handles.server.carried_percent()));
@@ -109,13 +103,11 @@ impl Driver {
         match arrival {
             Arrival::AgentLinked(agent, link) => {
                 self.agents.insert(agent, link);
-                Arc::make_mut(&mut self.linked).insert(agent);
                 self.handle(Input::AgentLinked(agent));
             }
             Arrival::Input(input) => {
                 if let Input::AgentUnlinked(agent) = &input {
                     self.agents.remove(agent);
-                    Arc::make_mut(&mut self.linked).remove(agent);
                 }
                 self.handle(input);
             }

@@ -1,6 +1,6 @@
 //! The thread that runs one shard's [`Node`] on a real disk and real clocks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Identity, RelayId, Shard, SignedDirectory};
 use parking_lot::Mutex;
 
 use crate::chain::Chain;
@@ -68,7 +68,6 @@ struct Shared {
     refreshed: Instant,
     /// When the status was last found to be current.
     current_at: Option<Instant>,
-    agents: Arc<BTreeSet<PublicKey>>,
     /// Kept out of the queue, which may drop things.
     directories: Directories,
     queued: BTreeMap<RelayId, usize>,
@@ -156,7 +155,6 @@ impl Replica {
             status: node.status(),
             refreshed: started,
             current_at: None,
-            agents: Arc::default(),
             queued: BTreeMap::new(),
             directories,
         }));
@@ -223,11 +221,6 @@ impl Replica {
     /// A version that [repairs](crate::last_repair) the shard takes effect only in a new replica.
     pub fn set_directories(&self, directories: Directories) {
         self.shared.lock().directories = directories;
-    }
-
-    /// The agents that are linked to this relay.
-    pub fn set_agents(&self, linked: Arc<BTreeSet<PublicKey>>) {
-        self.shared.lock().agents = linked;
     }
 
     /// It goes stale by itself if the replica stands still.
@@ -336,7 +329,6 @@ impl Worker {
                 directory_version = shared.directories.latest().version;
                 self.node.set_directories(shared.directories.clone());
             }
-            self.node.set_agents(shared.agents.clone());
             drop(shared);
             for input in first
                 .into_iter()

@@ -76,11 +76,6 @@ pub(crate) enum Body {
         directory: u32,
         page: Option<Bytes>,
     },
-    /// On a rota: a bit for each of that version's organizers, set if her agent is linked to the sender.
-    Agents {
-        directory: u32,
-        linked: Vec<u8>,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,7 +172,6 @@ impl Body {
             }
             Self::Fetch(numbers) => numbers.len() <= FETCH_PAGES,
             Self::Pages(rounds) => rounds.len() <= FETCH_PAGES,
-            Self::Agents { linked, .. } => linked.len() <= usize::from(u16::MAX),
             Self::Confirm { .. }
             | Self::Vouch { .. }
             | Self::Signatures { .. }

@@ -143,6 +143,16 @@ pub(crate) fn survey(
     (covered && logged >= archived).then_some(floor)
 }
 
+/// The floor if `peer` were silent, provided that every majority includes a sound replica even so.
+pub(crate) fn survey_without(reports: &BTreeMap<RelayId, &Report>, peer: RelayId) -> Option<Floor> {
+    let mut others = reports.clone();
+    others.remove(&peer);
+    let membership = &others.values().max_by_key(|it| it.commit.index)?.membership;
+    membership
+        .votes(peer)
+        .then(|| survey(&others, |_| Vec::new(), 0))?
+}
+
 /// One set of voters, by how far each can be believed.
 struct Tally {
     majority: usize,

@@ -9,6 +9,8 @@ use lantern_protocol::{RelayId, Settings};
 
 /// An idle leader stays passed over for this long, unless no other can serve.
 const PASSED_OVER_MS: u64 = 600_000;
+/// The shard's first replica gets one trial sooner, once others have published for this long.
+const TRIAL_AFTER_MS: u64 = 40_000;
 /// With no leader for this long, and for as long as an election may take, no other can.
 const LEADERLESS_MS: u64 = 3_000;
 
@@ -26,6 +28,9 @@ pub(crate) struct Watch {
     failing: Option<(RelayId, u32)>,
     /// When each replica last led, or was asked to.
     turns_ms: BTreeMap<RelayId, u64>,
+    /// When the first page came since a leader last failed.
+    calm_since_ms: Option<u64>,
+    next_pardon_ms: u64,
 }
 
 impl Watch {
@@ -44,6 +49,7 @@ impl Watch {
         if std::mem::replace(&mut self.pages, pages) != pages {
             self.idle_ms.clear();
             self.failing = None;
+            self.calm_since_ms.get_or_insert(now_ms);
         }
         let Some(leader) = leader else {
             self.leaderless_ms += step_ms;
@@ -62,10 +68,27 @@ impl Watch {
             return false;
         }
         *idle_ms = 0;
+        self.fail(leader, now_ms);
+        true
+    }
+
+    pub fn fail(&mut self, leader: RelayId, now_ms: u64) {
         self.failed.retain(|(relay, _)| *relay != leader);
         self.failed.push_back((leader, now_ms + PASSED_OVER_MS));
         self.failing = Some((leader, self.failures_of(leader) + 1));
-        true
+        self.calm_since_ms = None;
+    }
+
+    /// Lets the shard's `first` replica back, if its trial is due. Nothing else shows whether it can publish again.
+    pub fn pardon(&mut self, first: RelayId, now_ms: u64) -> bool {
+        let is_due = (self.calm_since_ms).is_some_and(|it| now_ms - it >= TRIAL_AFTER_MS)
+            && now_ms >= self.next_pardon_ms
+            && self.has_failed(first);
+        if is_due {
+            self.failed.retain(|(relay, _)| *relay != first);
+            self.next_pardon_ms = now_ms + 2 * PASSED_OVER_MS;
+        }
+        is_due
     }
 
     pub fn passed_over(&self) -> impl Iterator<Item = RelayId> {

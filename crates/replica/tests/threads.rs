@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{
-    Bucket, CertifiedPage, Directories, Hash, PageNumber, Places, RelayId, Round, Selection,
-    Settings, Shard,
+    Bucket, CertifiedPage, Directories, Directory, Hash, Layout, OrganizerId, PageNumber, Places,
+    RecordFormat, RelayId, Round, Selection, Settings, Shard,
 };
 use lantern_replica::{
     Config, Error, Event, Placing, Proposal, Refusal, Replica, Role, Witness, found,
@@ -28,6 +28,10 @@ struct Group {
 
 impl Group {
     fn found(replicas: u8) -> Self {
+        Self::found_with(replicas, |_| {})
+    }
+
+    fn found_with(replicas: u8, edit: impl FnOnce(&mut Directory)) -> Self {
         let settings = Settings {
             buckets: 2,
             shards: 1,
@@ -39,7 +43,10 @@ impl Group {
         };
         let addresses = vec![Default::default(); usize::from(replicas) + 1];
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-        let local = founding::local(settings, &addresses, &[2], &mut rng).unwrap();
+        let mut local = founding::local(settings, &addresses, &[2], &mut rng).unwrap();
+        let mut first = (*local.directory).clone();
+        edit(&mut first);
+        local.directory = first.sign(&local.federation).unwrap();
         let mut group = Self {
             round: Round(0),
             replicas: addresses.iter().map(|_| None).collect(),
@@ -135,14 +142,15 @@ impl Group {
     }
 
     fn proposal(&self, round: Round) -> Proposal {
-        let bytes = 2 * usize::from(self.local.directory.settings.column_bytes);
+        let settings = &self.local.directory.settings;
+        let bytes = usize::from(settings.pace) * usize::from(settings.column_bytes);
         Proposal {
             round,
             directory: 1,
             columns: vec![vec![round.0 as u8; bytes].into(); 2],
             attestation: None,
             placing: Some(Placing {
-                places: Places::new(0, [false; 2]),
+                places: Places::new(0, vec![false; settings.pace.into()]),
                 is_repeated: false,
             }),
         }
@@ -257,4 +265,57 @@ fn pages_of_another_federation_are_refused_even_without_their_log() {
         Err(Error::OtherFederation(_))
     ));
     check(ours).unwrap();
+}
+
+/// Rounds are as large as a city's, and come five times a second.
+#[test]
+#[ignore = "a measurement, which writes 2 GB"]
+fn a_wiped_disk_catches_up_at_the_light_pace() {
+    const PAGES: u64 = 300;
+    for uplink_mbit in [Some(1_000), None] {
+        let mut group = Group::found_with(6, |it| {
+            it.settings.set_columns(RecordFormat::Revised, 204);
+            it.lay_out(1, 1).unwrap();
+            it.set_layout(Layout::new([(OrganizerId(0), 1_620)]).unwrap());
+            it.settings.uplink_mbit = uplink_mbit;
+        });
+        group.publish(PAGES);
+        let (first, last) = (group.ids()[0], group.ids()[5]);
+        let round = group.replica(first).archive().certified(PageNumber(0));
+        let bits = 8 * round.unwrap().bytes() as u64;
+        for is_wiped in [false, true, true, true] {
+            group.run_until(|it| it.local.directory.settings.round_at(now_ms()) > it.round);
+            let end = |it: &Group| it.replica(first).archive().pages().end;
+            let (pages, started, mut waits) = (end(&group), Instant::now(), Vec::new());
+            if is_wiped {
+                group.stop(last);
+                fs::remove_dir_all(group.dir(last)).unwrap();
+                group.start(last);
+            }
+            let mut proposed = None;
+            group.run_until(|it| {
+                let round = it.local.directory.settings.round_at(now_ms());
+                if let Some((_, at)) = proposed.take_if(|(before, _)| end(it) > *before) {
+                    waits.push(Instant::elapsed(&at));
+                }
+                if proposed.is_none() && round > it.round {
+                    (it.round, proposed) = (round, Some((end(it), Instant::now())));
+                    (it.replicas.iter().flatten())
+                        .for_each(|to| _ = to.propose(it.proposal(round)));
+                }
+                let status = it.replica(last).status();
+                status.current && status.missing_pages == 0 && (is_wiped || waits.len() >= 40)
+            });
+            waits.sort();
+            let mbit = u64::from(is_wiped) * pages * bits / started.elapsed().as_micros() as u64;
+            let (median, worst) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+            println!(
+                "uplink {uplink_mbit:?}: old pages at {mbit} Mbit/s, new in {median:.0?}, at worst {worst:.0?}"
+            );
+            assert_eq!(
+                group.head(last, pages).unwrap(),
+                group.head(first, pages).unwrap()
+            );
+        }
+    }
 }

@@ -2,10 +2,9 @@
 
 pub(crate) mod disk;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lantern_protocol::{Directories, Identity, PageNumber, PublicKey, RelayId, Shard};
+use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Shard};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -70,10 +69,6 @@ impl MemoryReplica {
 
     pub fn propose(&mut self, proposal: Proposal, now_ms: u64) -> Result<(), Refusal> {
         self.node.propose(proposal, at(now_ms))
-    }
-
-    pub fn set_agents(&mut self, linked: Arc<BTreeSet<PublicKey>>) {
-        self.node.set_agents(linked);
     }
 
     pub fn peer_down(&mut self, peer: RelayId) {

@@ -57,7 +57,7 @@ impl<S: Store> Node<S> {
         self.run_raft();
         if !self.group.is_sound() {
             let own = self.report();
-            pass_gate(&mut self.group, &own);
+            pass_gate(&mut self.group, &own, self.needed.has_guessed());
         }
         let (group, signing, outbox) = (&mut self.group, &mut self.signing, &mut self.outbox);
         signing.advance(group, self.writer.saved().pledged, outbox);

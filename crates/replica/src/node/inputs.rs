@@ -1,9 +1,6 @@
 //! Where messages, rounds and the time come in, and which part gets each.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
-use lantern_protocol::{Directories, PublicKey, RelayId};
+use lantern_protocol::{Directories, RelayId};
 
 use super::currency::Currency;
 use super::restarts::note_starts;
@@ -27,11 +24,6 @@ impl<S: Store> Node<S> {
     /// A version that repairs the shard takes effect only in a new node.
     pub fn set_directories(&mut self, directories: Directories) {
         self.group.setup.directories = directories;
-    }
-
-    /// The agents that are linked to this relay.
-    pub fn set_agents(&mut self, linked: Arc<BTreeSet<PublicKey>>) {
-        self.leadership.agents.set_linked(linked);
     }
 
     /// Takes what an earlier process on this machine knew, so that a restart is no more than a pause.
@@ -79,7 +71,6 @@ impl<S: Store> Node<S> {
             self.needed.review(&self.group, &own, rounds, is_following);
         }
         let (group, leadership) = (&mut self.group, &mut self.leadership);
-        leadership.agents.tick(group, &mut self.outbox);
         leadership.tick_watch(group, &self.elections, (&self.signing, &self.shelf));
         self.terms.tick(group, self.shelf.end());
         let is_reluctant = leadership.is_reluctant(group);
@@ -144,9 +135,6 @@ impl<S: Store> Node<S> {
             Body::Raft { term, message } => self.handle_raft(from, term, message),
             Body::Report { report, .. } if report.term > limit => {}
             Body::Report { report, .. } => self.reports.handle(group, from, report, is_fresh),
-            Body::Agents { directory, linked } => {
-                (self.leadership.agents).handle(from, directory, linked, now.steady_ms);
-            }
             Body::Fetch(mut numbers) => {
                 numbers.retain(|it| !self.signing.repeat(group, from, *it, &mut self.outbox));
                 self.disk.read_for(from, numbers);
@@ -247,13 +235,12 @@ impl<S: Store> Node<S> {
             && self.group.chain.applied.index >= self.group.raft_log().committed
     }
 
-    fn retreat(&mut self, Retreat { index, reason }: Retreat) {
+    fn retreat(&mut self, retreat: Retreat) {
         let (group, rounds) = (&mut self.group, self.signing.rounds());
         let leader = (rounds.dissent.first).and_then(|it| it.sent_by.map(|it| it.0));
-        tracing::error!(shard = %group.setup.shard, leader, "{reason}; dropping our last entries");
-        let mut log = group.log().clone();
-        let index = index.min(log.last().index);
-        log.replace_after(index, Vec::new());
+        tracing::error!(shard = %group.setup.shard, leader, "{}; taking back our last entries", retreat.reason);
+        let log = retreat.shorten(group.log());
+        let index = log.last().index;
         group.go_back_to(log, index.min(group.raft_log().committed));
         self.signing = Signing::new(rounds.pledged.min(index));
         self.currency = Currency::new(group);

@@ -3,7 +3,6 @@
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{RelayId, Round};
 
-use super::agents::Agents;
 use super::elections::Elections;
 use super::group::Group;
 use super::proposing::{self, follow_directory, is_caught_up};
@@ -21,6 +20,8 @@ use crate::watch::Watch;
 const TENURE_MS: u64 = 10_000;
 /// The wait between tries by a leader that is unfit for the post.
 const HANDOVER_RETRY_MS: u64 = 2_000;
+/// Longer than agents take to link to a relay that has just started, and peers to let it back.
+const LINKING_MS: u64 = 5_000;
 const RESIGNATION_MS: u64 = 30_000;
 /// A replica that is passed over can unseat only a leader that has led for this long.
 const REJOIN_MS: u64 = 30_000;
@@ -37,7 +38,12 @@ pub(super) struct Leadership {
     /// The newest round taken as leader.
     proposed: Option<Round>,
     watch: Watch,
-    pub agents: Agents,
+    /// When the shard's first replica was last out of touch, or passed over.
+    first_absent_ms: u64,
+    /// It has been let back early, and has proposed nothing since.
+    is_on_trial: bool,
+    /// The last leader that it followed.
+    predecessor: Option<RelayId>,
 }
 
 impl Leadership {
@@ -48,7 +54,9 @@ impl Leadership {
     /// Returns the entry's index.
     pub fn propose(&mut self, group: &mut Group, proposal: Proposal) -> Result<u64, Refusal> {
         let round = proposal.round;
-        proposing::propose(group, proposal, self.proposed).inspect(|_| self.proposed = Some(round))
+        let index = proposing::propose(group, proposal, self.proposed)?;
+        (self.proposed, self.is_on_trial) = (Some(round), false);
+        Ok(index)
     }
 
     /// Gives up the lead if another replica can take it, and avoids it for a while.
@@ -60,7 +68,6 @@ impl Leadership {
         group.setup.directories.latest().version < group.chain.membership.version
             || group.clock.is_off(group.now)
             || self.watch.has_failed(group.setup.me)
-            || self.agents.lacks_one(group)
             || group.now.steady_ms < self.resigned_until_ms
     }
 
@@ -100,6 +107,14 @@ impl Leadership {
         {
             return;
         }
+        // It first lets itself back, so a liar that has merely fallen silent stays out.
+        let is_willing = |id: &&RelayId| {
+            **id == group.setup.me || group.gate.report_of(**id).is_some_and(|it| !it.reluctant)
+        };
+        if let Some(&first) = group.preferred_leaders().first().filter(is_willing) {
+            self.is_on_trial |=
+                self.watch.pardon(first, group.now.steady_ms) && first == group.setup.me;
+        }
         let seen = (group.leader(), shelf.certified_end(signing));
         let pace = (group.setup.settings(), group.page_gap_ms());
         if self.watch.step(
@@ -116,6 +131,11 @@ impl Leadership {
 
     pub fn tick(&mut self, group: &mut Group, elections: &Elections, pages: (&Signing, &Shelf)) {
         let now_ms = group.now.steady_ms;
+        let first = group.preferred_leaders().first();
+        if first.is_none_or(|it| group.gate.report_of(*it).is_none() || self.watch.has_failed(*it))
+        {
+            self.first_absent_ms = now_ms;
+        }
         let meant_to_stay = group.leads() && group.successor().is_none();
         let was_meant_to_stay = std::mem::replace(&mut self.meant_to_stay, meant_to_stay);
         if !group.leads() {
@@ -125,19 +145,34 @@ impl Leadership {
                 group.gate.report_due_ms = 0;
             }
             (self.since_ms, self.proposed) = (now_ms, None);
+            self.predecessor = group.leader().or(self.predecessor);
         } else if self.is_blocked(group, elections) {
             // A handover would need the round copied first. Another leader will overwrite it.
             self.resign(group);
             group.step_down();
         } else if meant_to_stay {
             follow_directory(group, pages.0, pages.1);
-            if let Some(successor) = self.successor(group, elections) {
+            let successor = self
+                .end_trial(group)
+                .or_else(|| self.successor(group, elections));
+            if let Some(successor) = successor {
                 (self.since_ms, self.meant_to_stay) = (now_ms, false);
                 self.watch.note_turn(successor, now_ms);
                 group.raft.transfer_leader(raft_id(successor));
                 group.gate.report_due_ms = 0;
             }
         }
+    }
+
+    /// A first replica that has been let back early, and has no round for its first page, hands straight back.
+    fn end_trial(&mut self, group: &Group) -> Option<RelayId> {
+        let now_ms = group.now.steady_ms;
+        let gap_ms = group.page_gap_ms();
+        let is_late =
+            now_ms > (group.last_commit_ms + gap_ms * 5 / 4).max(self.since_ms + gap_ms / 2);
+        (is_late && std::mem::take(&mut self.is_on_trial)).then_some(())?;
+        self.watch.fail(group.setup.me, now_ms);
+        self.predecessor
     }
 
     /// Whether the log ends in a round that the followers refuse. They may do so on reports that we do not get.
@@ -167,15 +202,16 @@ impl Leadership {
         let (is_listed, votes) = (preferred.contains(&me), voters.contains(&me));
         let is_reluctant = self.is_reluctant(group);
         if !is_reluctant && is_listed && votes {
-            let first = preferred.first().copied().filter(|_| has_served);
-            return first
-                .filter(|&id| may_succeed(id) && is_fit(id) && self.agents.are_all_at(group, id));
+            let has_agents = group.now.steady_ms - self.first_absent_ms >= LINKING_MS;
+            let first = preferred
+                .first()
+                .copied()
+                .filter(|_| has_served && has_agents);
+            return first.filter(|&id| may_succeed(id) && is_fit(id));
         }
         (held_ms >= HANDOVER_RETRY_MS).then_some(())?;
         // Only a new voter can finish a swap.
-        let must_go = !votes
-            || self.watch.failures_of(me) > 0
-            || self.agents.lacks_one(group) && has_served && held_ms >= 4 * gap_ms;
+        let must_go = !votes || self.watch.failures_of(me) > 0;
         // A majority may ignore the candidacy of one that is passed over, so the others are asked first.
         let has_no_choice = !votes || self.watch.failures_of(me) > 1;
         let is_free = |id| has_no_choice || self.watch.passed_over().all(|it| it != id);

@@ -6,7 +6,6 @@
 //! `group` holds the facts that every part reads. Each other part owns its state, and is handed only the
 //! parts that it needs. `state`, `inputs`, `flush` and `status` put them together.
 
-mod agents;
 mod apply;
 mod compaction;
 mod currency;

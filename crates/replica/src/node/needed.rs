@@ -23,10 +23,13 @@ const RECOVERY_MS: u64 = 1_500;
 const SPARED_MS: u64 = 30_000;
 /// If taking it back has not helped in this long, a majority that is left tries without it again.
 const TRIAL_MS: u64 = 5_000;
+/// An empty disk that has heard of no voters for this long looks for them among its predecessors.
+const ORPHANED_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Needed {
     relays: BTreeSet<RelayId>,
+    has_guessed: bool,
     due_ms: u64,
     /// When it last had pages coming, or no voter that the directory has dropped.
     calm_ms: u64,
@@ -133,6 +136,34 @@ impl Needed {
         if strength.can_do_without && now_ms < self.spared_until_ms {
             dropped.clear();
         }
+        if members.voters.is_empty() && now_ms - group.gate.since_ms >= ORPHANED_MS {
+            dropped = predecessors(group, listed);
+            self.has_guessed |= !dropped.is_empty();
+        }
+        let knows = |(id, it): (RelayId, &Report)| listed.contains(&id) && it.last.is_entry();
+        self.has_guessed &= !group.is_sound() && !group.gate.reports().any(knows);
         self.relays = dropped;
     }
+
+    /// Whether it has taken relays back that may have been voted out long ago, and no listed one has a log.
+    pub fn has_guessed(&self) -> bool {
+        self.has_guessed
+    }
+}
+
+/// The dropped replicas of the last version without us of which a majority has been dropped.
+/// Fewer could not go on without one that stays, and it would tell us of them. A majority includes one that
+/// knows of any swap that voted them out.
+fn predecessors(group: &Group, listed: &[RelayId]) -> BTreeSet<RelayId> {
+    let (directories, shard) = (&group.setup.directories, group.setup.shard);
+    let round = group.setup.settings().round_at(group.now.wall_ms);
+    let earlier = (1..directories.at(round).version).rev();
+    let mut open = earlier.filter_map(|it| directories.named(it, round).ok());
+    let dropped = open.find_map(|it| {
+        let replicas = it.replicas(shard).iter().copied();
+        let dropped = BTreeSet::from_iter(replicas.filter(|id| !listed.contains(id)));
+        let is_before_us = !it.replicas(shard).contains(&group.setup.me);
+        (is_before_us && dropped.len() >= it.settings.majority()).then_some(dropped)
+    });
+    dropped.unwrap_or_default()
 }

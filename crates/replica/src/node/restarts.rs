@@ -8,7 +8,7 @@ use super::group::Group;
 use super::timing::APPENDS_IN_FLIGHT;
 use crate::membership::raft_id;
 use crate::position::Position;
-use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, survey};
+use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, survey, survey_without};
 use crate::starts::Incarnations;
 
 /// Takes in starts that we did not know of. If one is ours this disk has forgotten it, so we need a newer one.
@@ -57,8 +57,9 @@ pub(super) fn followers_to_ask(group: &Group, own: &Report) -> Option<Vec<RelayI
 }
 
 /// Surveys again until the floor is reached. Any survey's floor is safe, and the first may name
-/// an uncommitted entry whose only holder has since died.
-pub(super) fn pass_gate(group: &mut Group, own: &Report) {
+/// an uncommitted entry whose only holder has since died. One that `has_guessed` who its peers are may
+/// hear an old log, so it takes no floor if most disks are lost.
+pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     let (gate, now_ms) = (&group.gate, group.now.steady_ms);
     let reports = gate.reports().chain([(group.setup.me, own)]).collect();
     let waited_ms = now_ms - gate.since_ms;
@@ -70,12 +71,21 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report) {
         |it| group.setup.successors_of(it, wall_ms),
         waited_ms,
     );
+    // A liar could keep the gate shut by claiming entries or pages that nobody has.
+    let has_waited = waited_ms >= SURVEY_WAIT_MS;
+    let peers = gate.reports().map(|it| it.0).filter(|_| has_waited);
+    let without_one = peers.filter_map(|peer| survey_without(&reports, peer));
+    let found = found
+        .into_iter()
+        .chain(without_one)
+        .min_by_key(|it| it.last);
     let gate = &mut group.gate;
     // Those who have answered get time to send a directory that lists successors.
     let found = found.filter(|floor| {
         is_borne_out
             && (!floor.is_doubtful
-                || now_ms - *gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS)
+                || !has_guessed
+                    && now_ms - *gate.doubted_ms.get_or_insert(now_ms) >= SURVEY_WAIT_MS)
     });
     #[cfg(test)]
     let found = crate::planted::floor(found, own);

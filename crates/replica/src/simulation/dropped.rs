@@ -138,7 +138,6 @@ fn with_two_down_a_successor_that_is_still_copying_can_be_replaced() -> Outcome 
 
 /// Of three replicas one is down, and the other two are replaced by relays that start late.
 #[test]
-#[should_panic(expected = "open bug: late-successors")]
 fn late_successors_link_although_no_replica_that_stays_is_up() {
     let goes_on = |drops_replaced| {
         let mut world = running_among(3, 1);
@@ -148,10 +147,37 @@ fn late_successors_link_although_no_replica_that_stays_is_up() {
         (0..5).for_each(|index| world.spread_directories(index));
         world.run_for(12_000).unwrap();
         (3..5).for_each(|index| world.start(index));
-        world.publish(8, 90_000).is_ok()
+        world.publish(8, 90_000).is_ok() && world.settle().is_ok()
     };
     assert!(goes_on(false));
-    assert!(goes_on(true), "open bug: late-successors");
+    assert!(goes_on(true));
+}
+
+/// Two of the first three were replaced one after the other, and return with their old logs. Some or all of the
+/// present three have lost their disks, and the rest are off.
+#[test]
+fn empty_disks_do_not_go_on_from_a_majority_that_was_replaced() {
+    assert_each_passes(1..8, |wiped| {
+        let mut world = running_among(3, wiped);
+        world.network.drops_replaced = true;
+        for place in 0..2 {
+            world.kill(place);
+            world.replace(place, 0);
+            (0..5).for_each(|index| world.spread_directories(index));
+            world.start(3 + place);
+            world.publish(20, 60_000)?;
+        }
+        (2..5).for_each(|index| world.kill(index));
+        for index in (2..5).filter(|it| wiped >> (it - 2) & 1 == 1) {
+            world.damage(index, Damage::Wipe);
+            world.start(index);
+        }
+        (0..2).for_each(|index| world.start(index));
+        let pages = world.checker.pages();
+        world.run_for(90_000)?;
+        assert_eq!((world.checker.pages(), world.leader()), (pages, None));
+        Ok(())
+    });
 }
 
 /// Its log is old, and the replica that has the newer pages is off.

@@ -83,6 +83,14 @@ impl World {
         }
     }
 
+    /// Tells these `peers` that their links to a machine have closed.
+    pub fn peers_lose(&mut self, index: usize, peers: &[usize]) {
+        for &peer in peers {
+            let nodes = self.machines[peer].node.iter_mut();
+            nodes.for_each(|it| it.peer_down(lantern_protocol::RelayId(index as u16)));
+        }
+    }
+
     pub fn back_up(&mut self, index: usize) {
         let machine = &mut self.machines[index];
         machine.backup = machine.disk.0.borrow().contents.clone();
@@ -265,11 +273,7 @@ impl Schedule {
             1 | 2 => world.cut_power(target),
             3 => {
                 world.kill(target);
-                let nodes = world
-                    .machines
-                    .iter_mut()
-                    .filter_map(|machine| machine.node.as_mut());
-                nodes.for_each(|node| node.peer_down(lantern_protocol::RelayId(target as u16)));
+                world.peers_lose(target, &Vec::from_iter(0..count));
             }
             4 => {
                 world.cut_power(target);

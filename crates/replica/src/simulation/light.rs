@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lantern_protocol::{Directory, Layout, OrganizerId, Places, RecordFormat, Round, Shard};
 
-use super::faults::{Clocks, run_in};
+use super::faults::{Clocks, Damage, run_in};
 use super::scenarios::Outcome;
 use super::world::{ROUND_MS, World, proposal};
 use super::{assert_each_passes, seeds};
@@ -50,6 +50,27 @@ fn a_city_s_rounds_take_little_memory_and_are_seldom_written_to_the_log_again() 
         assert!(stored.after(0).len() <= 40);
     }
     assert!((1..=10).contains(&world.machines[1].disk.0.borrow().rewritten_rounds));
+    Ok(())
+}
+
+/// Each of four followers gives 4% of its gigabit.
+#[test]
+fn a_wiped_disk_fetches_a_city_s_pages_from_all_followers_at_once_and_costs_no_page() -> Outcome {
+    const PAGES: u64 = 150;
+    let mut world = World::founded_with(1, 6, None, |it| {
+        lay_out(it, 2, CITY_CHANNELS);
+        it.settings.uplink_mbit = Some(1_000);
+    });
+    world.publish(PAGES, 200_000)?;
+    let bits = 8 * PAGES * world.machines[0].disk.get(9).unwrap().bytes() as u64;
+    world.damage(4, Damage::Wipe);
+    world.start(4);
+    world.run_until(5_000, "new pages", |it| it.status(4).unwrap().current)?;
+    let before = world.checker.pages();
+    let took_ms = world.run_until(60_000, "old ones", |it| it.hole(4, PAGES).is_none())?;
+    let mbit = bits / took_ms / 1_000;
+    assert!((140..180).contains(&mbit), "{mbit} Mbit/s");
+    assert!(world.checker.pages() - before >= took_ms / (2 * ROUND_MS));
     Ok(())
 }
 

@@ -4,7 +4,6 @@
 //! `LANTERN_SIM_TRACE=1` replays one of them.
 
 mod administered;
-mod agents;
 mod checker;
 mod dropped;
 mod even;

@@ -5,13 +5,13 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::forks::LONG_MS;
-use super::leader::{Liar, SIZES};
+use super::leader::Liar;
 use crate::Status;
 use crate::chain::Command;
 use crate::membership::Change;
-use crate::message::{Body, RaftMessage};
-use crate::position::Position;
+use crate::message::Body;
 use crate::simulation::checker::Violation;
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
 
@@ -301,83 +301,52 @@ fn followers_go_on_after_splits_in_entries_of_any_kind() {
     assert_each_passes(seeds(), split_and_leave);
 }
 
-/// It need not lead for these: it answers in a later term, stands in one, or says that the others have restarted.
-const HECKLES: [fn(&mut Liar) -> Outcome; 3] = [
-    |liar| {
-        liar.say(RaftMessage::Appended {
-            index: 0,
-            commit: 0,
-        })
-    },
-    stand,
-    |liar| {
-        let count = liar.world.now_ms;
-        liar.forge_starts((1..6).map(|id| (id, count)))
-    },
-];
-
-fn stand(liar: &mut Liar) -> Outcome {
-    liar.say(RaftMessage::Canvass {
-        trial: false,
-        handover: true,
-        last: liar.report.last,
-        commit: Position::default(),
-    })
-}
-
-/// The pages that come while it does so four times a second.
-fn heckle(liar: &mut Liar, lie: fn(&mut Liar) -> Outcome, for_ms: u64) -> Result<u64, Violation> {
-    let before = liar.world.checker.pages();
-    liar.world.proposing = true;
-    for _ in 0..for_ms / 250 {
-        liar.learn_of_restarts();
-        liar.report.term += 2;
-        lie(liar)?;
-        liar.world.run_for(230)?;
-    }
-    Ok(liar.world.checker.pages() - before)
-}
-
+/// All five sign it, so none can drop it, and yet their logs differ.
 #[test]
-fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
-    let more: [fn(&mut Liar) -> Outcome; 4] = [
-        |liar| liar.forge_starts([(0, liar.world.now_ms)]),
-        |liar| liar.say(RaftMessage::Heartbeat { commit: 0 }),
-        // To one replica at a time, so that no other sees who began it.
-        |liar| {
-            liar.audience = vec![liar.world.rng.random_range(1..6)];
-            stand(liar)
-        },
-        // In the term of the true leader.
-        |liar| {
-            liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
-            liar.say(RaftMessage::TakeOver)?;
-            liar.commit(Command::Nothing)
-        },
-    ];
-    let pages = |lie| heckle(&mut Liar::among(6, 1), lie, 60_000).unwrap();
-    let pages = Vec::from_iter(HECKLES.into_iter().chain(more).map(pages));
-    println!("pages in 120 rounds: {pages:?}");
-    assert!(pages.iter().all(|it| *it >= 60), "{pages:?}");
-}
-
-#[test]
-fn a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement() {
-    let cut_off = |replicas, within_ms, seed: u64| {
-        let mut liar = Liar::among(replicas, seed);
-        let lie = HECKLES[seed as usize % 3];
-        liar.world.network.drops_replaced = true;
-        heckle(&mut liar, lie, 10_000)?;
-        liar.denounce(0);
-        heckle(&mut liar, lie, within_ms)?;
-        match heckle(&mut liar, lie, 20_000)? {
-            38.. => liar.world.settle(),
-            _ => Err(Violation::Stuck(liar.world.describe())),
+fn followers_that_were_told_one_page_in_different_terms_go_on() {
+    assert_each_passes(2..4, |first| {
+        let mut liar = Liar::among(6, first);
+        let (page, last) = (liar.proposal(1, 1, Default::default()), liar.report.last);
+        for audience in [1..first as usize + 1, first as usize + 1..6] {
+            (liar.audience, liar.report.last) = (audience.collect(), last);
+            // It takes a lapse to get a later term believed.
+            liar.world.peers_lose(0, &liar.audience);
+            liar.report.term += 1;
+            liar.commit(Command::Publish(page.clone()))?;
         }
-    };
-    assert_each_passes(seeds(), |seed| {
-        cut_off(SIZES[seed as usize % 2], 20_000, seed)
+        liar.hold_for(400)?;
+        assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
+        assert_eq!(liar.world.checker.pages(), liar.chain.next_page + 1);
+        liar.world.proposing = true;
+        liar.world.publish(8, 20_000).map(drop)
     });
-    // With no vote to spare, three of four first try whether it helps to take it back.
-    assert_each_passes(seeds(), |seed| cut_off(4, 30_000, seed));
+}
+
+/// Three times it lets one replica alone hear a quorum, and then outvotes the page at the other two.
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn followers_go_on_after_three_of_them_have_each_signed_another_page() {
+    let mut liar = Liar::among(6, 1);
+    let mut trap = |victim: usize| {
+        liar.learn_of_restarts();
+        liar.confirms_to = Some(victim);
+        (victim + 3..6).try_for_each(|other| liar.branch_unsigned(&[other]))?;
+        liar.branch_unsigned(&[victim, victim + 1, victim + 2])?;
+        liar.audience = (victim + 1..6).collect();
+        let (number, hash) = (liar.chain.next_page, Hash::default());
+        liar.send(Body::Confirm { number, hash })?;
+        // It answers their surveys, so that they listen to it again before they elect another.
+        liar.world.run_for(100)?;
+        liar.learn_of_restarts();
+        let (report, wants_reply) = (liar.report.clone(), false);
+        liar.send(Body::Report {
+            report,
+            wants_reply,
+        })?;
+        liar.hold_for(600)
+    };
+    (1..4).try_for_each(&mut trap).unwrap();
+    assert_eq!(liar.certifiable(), 0);
+    liar.world.proposing = true;
+    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
 }

@@ -64,6 +64,7 @@ impl Liar {
         }
         self.commit(Command::Publish(proposal))?;
         self.report.last.index -= 1;
+        (self.audience).retain(|it| self.confirms_to.is_none_or(|only| *it == only));
         self.send(Body::Confirm { number, hash })?;
         match self.signs {
             true => self.send(Body::Signatures { number, signatures }),

@@ -30,6 +30,8 @@ pub struct Liar {
     pub rivals: Vec<(u32, Hash)>,
     /// Whether it sends its signatures on those.
     pub signs: bool,
+    /// The only follower to which it confirms them, if not to all.
+    pub confirms_to: Option<usize>,
     /// Whether it calls them committed in a message of its own.
     pub commits_later: bool,
 }
@@ -66,6 +68,7 @@ impl Liar {
             audience: (1..replicas.into()).collect(),
             rivals: Vec::new(),
             signs: true,
+            confirms_to: None,
             commits_later: false,
         }
     }

@@ -4,6 +4,7 @@
 mod attested;
 mod even;
 mod forks;
+mod hecklers;
 mod late;
 mod leader;
 mod random;
