@@ -112,7 +112,12 @@ impl Replicas {
         }
     }
 
-    /// For a page that the front has. It names a silent partner as late as it may.
+    fn first_answer_ms(&self, front: RelayId, served: &Served, number: u64) -> u64 {
+        let heard = (served.shares.iter()).filter(|it| self.hears(front, it.0, self.at_ms));
+        heard.map(|it| self.arrival_ms(it.0, number)).min().unwrap()
+    }
+
+    /// For a page that the front knows of. It names a silent replica as late as it may.
     fn sum(
         &self,
         front: RelayId,
@@ -130,7 +135,8 @@ impl Replicas {
         };
         let table = Table::of(&page, directory).filter(|it| it.layout() == served.terms.layout);
         let mut sum = vec![0; lantern_subscription::answer_bytes(&directory.settings)];
-        let silent_ms = asked_ms.max(self.arrival_ms(front, number)) + SILENT_WITHIN_MS;
+        let silent_ms =
+            asked_ms.max(self.first_answer_ms(front, served, number)) + SILENT_WITHIN_MS;
         for (relay, share) in &served.shares {
             let (fault, first) = (self.fault(*relay, self.at_ms), self.claimed(*relay).start);
             let has_ms = match self.hears(front, *relay, self.at_ms) {
@@ -306,8 +312,9 @@ impl Front {
     fn push(&mut self, replicas: &Replicas, sharing: SharingNumber, served: &mut Served) -> u64 {
         let skips = replicas.fault(self.relay, replicas.at_ms) == Some(Fault::SkipsAPage);
         while let Some((number, asked_ms, last)) = served.follows {
-            if replicas.arrival_ms(self.relay, number) > replicas.at_ms {
-                return replicas.arrival_ms(self.relay, number);
+            let first_ms = replicas.first_answer_ms(self.relay, served, number);
+            if first_ms > replicas.at_ms {
+                return first_ms;
             }
             let reply = match replicas.sum(self.relay, served, number, asked_ms) {
                 Err(Lack::Until(at_ms)) => return at_ms,

@@ -19,6 +19,7 @@ use crate::report::Report;
 
 /// An honest front may say nothing for this long after a page, while it waits for a partner.
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
+const MAY_BE_FAULTY: usize = 2;
 /// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
 /// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
 const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 12_000, 30_000, 120_000];
@@ -241,7 +242,7 @@ impl Attempt {
         fetch: Option<u64>,
         trouble: frames::Trouble,
     ) {
-        use frames::Trouble::{Expired, Full, OtherLayout, Pruned};
+        use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent};
         let (leg, wants, now_ms) = (&mut self.legs[leg], &mut purpose.wants, reading.now_ms());
         let (source, is_own) = (leg.line.source(), claimant.relay == claimant.front);
         let asked =
@@ -281,6 +282,11 @@ impl Attempt {
                     .was_busy(claimant.front, claimant.relay, now_ms);
             }
             _ if !is_own => self.replace(reading, relays, purpose, claimant),
+            // Its partners have a page that it lacks, as when its disk is full.
+            Silent if fetch.is_none() && !self.is_spent && purpose.strikes[0] < MAY_BE_FAULTY => {
+                purpose.strikes[0] += 1;
+                self.give_up(reading);
+            }
             _ if !trouble.ends_sharing(fetch.is_none()) => {}
             _ => {
                 self.is_over = true;

@@ -2,6 +2,7 @@
 //!
 //! `LANTERN_SEEDS=A..B cargo test -p lantern-phone subscribed::faults` runs more of them.
 
+use lantern_subscription::frames::SILENT_WITHIN_MS;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -309,6 +310,22 @@ fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
                 trial.link.dials
             );
             assert!(trial.seemed_current(BEGINS_MS + 40_000), "{detour_ms}");
+        }
+    }
+}
+
+#[test]
+fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
+    let world = with_pages(1, 20);
+    for (seed, fault) in seeds(4).flat_map(|it| [(it, Fault::Stale), (it, Fault::OutOfTouch)]) {
+        let (front, _) = first_team(&world, seed);
+        for other in (0..6).map(RelayId) {
+            let trial = assert_in_time(&world, seed, &[(front, fault), (other, fault)]);
+            let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+            assert!(
+                wait_ms < 2 * SILENT_WITHIN_MS + 1000,
+                "{wait_ms} ms with seed {seed} and {other:?}"
+            );
         }
     }
 }
