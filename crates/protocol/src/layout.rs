@@ -1,7 +1,7 @@
 //! Whose each column of a page is at the light pace, and which of them a member reads.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +14,13 @@ pub const CHANNEL_MEMBERS: u32 = 32;
 ///
 /// It is apart from the list of organizers, so that a revocation never changes it. It may name one
 /// who is gone, and lack one who is new.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<(OrganizerId, u16)>", into = "Vec<(OrganizerId, u16)>")]
-pub struct Layout(Arc<[(OrganizerId, Range<u16>)]>);
+pub struct Layout {
+    places: Arc<[(OrganizerId, Range<u16>)]>,
+    /// With the federation and the columns' width for which it was first needed. Every answer and offer needs it.
+    id: Arc<OnceLock<((PublicKey, u16), LayoutId)>>,
+}
 
 /// A hash of all that decides what a place in a page means: the layout and the column's width.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,33 +42,42 @@ impl Layout {
             }
             layout.push((organizer, start..end));
         }
-        Ok(Self(layout.into()))
+        Ok(Self {
+            places: layout.into(),
+            id: Arc::default(),
+        })
     }
 
     /// Each organizer's number of channels.
     pub fn counts(&self) -> impl Iterator<Item = (OrganizerId, u16)> + '_ {
-        self.0.iter().map(|(id, it)| (*id, it.end - it.start))
+        self.places.iter().map(|(id, it)| (*id, it.end - it.start))
     }
 
     pub fn channels(&self) -> u16 {
-        self.0.last().map_or(0, |last| last.1.end)
+        self.places.last().map_or(0, |last| last.1.end)
     }
 
     /// Her columns in a page. Empty if she has none.
     pub fn of(&self, organizer: OrganizerId) -> Range<u16> {
-        let place = self.0.binary_search_by_key(&organizer, |it| it.0);
-        place.map_or(0..0, |place| self.0[place].1.clone())
+        let place = self.places.binary_search_by_key(&organizer, |it| it.0);
+        place.map_or(0..0, |place| self.places[place].1.clone())
     }
 
     pub fn owner(&self, channel: u16) -> Option<OrganizerId> {
-        let place = self.0.partition_point(|it| it.1.end <= channel);
-        Some(self.0.get(place)?.0)
+        let place = self.places.partition_point(|it| it.1.end <= channel);
+        Some(self.places.get(place)?.0)
     }
 
     /// The column in which the organizer writes to the member with this key.
     pub fn channel(&self, organizer: OrganizerId, key: ChannelKey) -> Option<u16> {
         let hers = self.of(organizer);
         (!hers.is_empty()).then(|| hers.start + key.among(hers.end - hers.start))
+    }
+}
+
+impl PartialEq for Layout {
+    fn eq(&self, other: &Self) -> bool {
+        self.places == other.places
     }
 }
 
@@ -107,13 +120,20 @@ impl ChannelKey {
 impl Directory {
     /// `None` at the whole pace.
     pub fn layout_id(&self) -> Option<LayoutId> {
-        let mut bytes = self.settings.column_bytes.to_be_bytes().to_vec();
-        for (organizer, count) in self.layout.as_ref()?.counts() {
-            bytes.extend(organizer.0.to_be_bytes());
-            bytes.extend(count.to_be_bytes());
-        }
-        let hash = Hash::of(&[b"lantern layout\0", &self.federation.0, &bytes]);
-        Some(LayoutId(hash.start()))
+        let (layout, terms) = (
+            self.layout.as_ref()?,
+            (self.federation, self.settings.column_bytes),
+        );
+        let work_out = || {
+            let mut bytes = self.settings.column_bytes.to_be_bytes().to_vec();
+            for (organizer, count) in layout.counts() {
+                bytes.extend(organizer.0.to_be_bytes());
+                bytes.extend(count.to_be_bytes());
+            }
+            LayoutId(Hash::of(&[b"lantern layout\0", &self.federation.0, &bytes]).start())
+        };
+        let (kept_for, kept) = *layout.id.get_or_init(|| (terms, work_out()));
+        Some(if kept_for == terms { kept } else { work_out() })
     }
 
     /// Turns to the light pace, with channels for the organizers' rosters as they are listed.

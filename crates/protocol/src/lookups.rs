@@ -26,8 +26,13 @@ impl SignedDirectory {
 
     /// Where the organizer with this key stands among the organizers.
     pub fn place_in_list(&self, key: &PublicKey) -> Option<usize> {
-        let places = || (self.organizers.iter().map(|it| it.card.signing).zip(0..)).collect();
-        self.index.organizers.get_or_init(places).get(key).copied()
+        let key_at = |place: &u32| &self.organizers[*place as usize].card.signing;
+        let places = self.index.organizers.get_or_init(|| {
+            let mut places = Vec::from_iter(0..self.organizers.len() as u32);
+            places.sort_unstable_by_key(key_at);
+            places
+        });
+        Some(places[places.binary_search_by_key(&key, key_at).ok()?] as usize)
     }
 
     pub fn turns(&self) -> &[usize] {

@@ -141,6 +141,20 @@ fn a_relay_passes_on_only_changes_and_the_receiver_checks_the_whole_file() {
 }
 
 #[test]
+fn versions_that_share_a_layout_have_ids_for_their_own_widths() {
+    let (history, _) = history(10);
+    let (id, mut wider) = (
+        history.latest().layout_id(),
+        history.latest().successor(Round(99)),
+    );
+    assert_eq!(wider.layout_id(), id);
+    wider.settings.column_bytes += 1;
+    let mut afresh = wider.clone();
+    afresh.layout = Some(Vec::from(wider.layout.clone().unwrap()).try_into().unwrap());
+    assert!(wider.layout_id() != id && wider.layout_id() == afresh.layout_id());
+}
+
+#[test]
 fn a_file_with_a_later_releases_field_is_kept_whole() {
     let (mut history, key) = history(10);
     let next = history.latest().successor(Round(100)).sign(&key).unwrap();
