@@ -10,7 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
@@ -46,6 +46,7 @@ const PRECEDENCE: i32 = 10;
 static CARRIED: AtomicU64 = AtomicU64::new(0);
 static LATE: AtomicU64 = AtomicU64::new(0);
 const LATE_MS: u64 = 10;
+static IS_MENDED: AtomicBool = AtomicBool::new(false);
 
 /// What lies between the uplinks.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,6 +59,11 @@ pub enum Paths {
 pub fn report() -> String {
     let (carried, late) = (CARRIED.load(Relaxed), LATE.load(Relaxed));
     format!("network: {carried} packets, of which {late} were over {LATE_MS} ms late")
+}
+
+/// Ends all delay and loss, for work that is no longer measured. Uplinks and silences stay.
+pub fn mend() {
+    IS_MENDED.store(true, Relaxed);
 }
 
 /// Starts this program again in a new namespace. There this returns, and from then on loopback is
@@ -166,6 +172,7 @@ fn carry(queue: &SyncDevice, paths: Paths) -> io::Result<()> {
             };
             let path_ms = match paths {
                 Paths::Perfect => 0,
+                Paths::Lossy if IS_MENDED.load(Relaxed) => 0,
                 Paths::Lossy if rng.random_bool(LOSS) => continue,
                 // On average a packet waits half a tick to be read, and half to be written.
                 Paths::Lossy => 1 + round_trip_ms(packet) / 2 - TICK_MS / 2,

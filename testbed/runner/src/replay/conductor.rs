@@ -21,7 +21,7 @@ use super::meter::{Load, Meter, SentCount};
 use super::partitions::Partitions;
 use super::restarts::{self, Restart};
 use super::{Ending, Part, Record, Setup, Stage, Summary, merge, past};
-use crate::network::{CONTROL, Host};
+use crate::network::{CONTROL, Host, router};
 use crate::shim::{Control, Loss, Shim};
 use lantern_cluster::{Cluster, ClusterError, ReservedPort};
 use lantern_workload::{Fault, FaultKind, Workload};
@@ -330,6 +330,9 @@ impl Conductor<'_> {
 
     fn finish(mut self, stage: &Stage) -> Result<Vec<Record>> {
         while !self.all_reached(Some("phones"), Milestone::Read) {
+            if self.all_reached(Some("phones"), Milestone::Settled) {
+                router::mend();
+            }
             self.attend(POLL)?;
         }
         (0..stage.directory().relays.len()).try_for_each(|relay| self.cluster.kill(relay))?;

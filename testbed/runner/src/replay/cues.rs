@@ -40,6 +40,8 @@ pub(super) enum Milestone {
     Progress,
     /// The outboxes are empty.
     Drained,
+    /// The live phones have stopped.
+    Settled,
     /// The relays are no longer needed.
     Read,
 }
@@ -53,7 +55,13 @@ pub(super) struct Clock {
 
 impl Milestone {
     pub fn parse(line: &str) -> Option<Self> {
-        let all = [Self::Ready, Self::Progress, Self::Drained, Self::Read];
+        let all = [
+            Self::Ready,
+            Self::Progress,
+            Self::Drained,
+            Self::Settled,
+            Self::Read,
+        ];
         (all.into_iter()).find(|milestone| format!("{milestone:?}") == line)
     }
 }

@@ -56,6 +56,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         phones.orders.stop.store(true, SeqCst);
         clock
     })?;
+    times.announce(Milestone::Settled);
     tracing::info!("reading every replica's log");
     received.pages = logs::pull(stage.directory(), &phones.watchers);
     times.announce(Milestone::Read);
