@@ -230,9 +230,11 @@ impl Conductor<'_> {
                 .since_start_ms(self.last_progress_unix_ms)
                 .max(last_event_ms);
             let stuck = now_ms > progress_ms + ending.stuck_after_ms(&stage.workload);
-            let fetches_past = stage.past_pages() > 0
-                && (self.restarts.values()).any(|it| it.lock().whole_ms.is_none());
-            let drained = self.all_reached(Some("organizers"), Milestone::Drained) && !fetches_past;
+            let is_recovering = self.restarts.iter().any(|(relay, restart)| {
+                self.cluster.pid(*relay).is_some() && restart.lock().whole_ms.is_none()
+            });
+            let drained =
+                self.all_reached(Some("organizers"), Milestone::Drained) && !is_recovering;
             if stop_ms.is_none() && now_ms >= at_least_ms && (drained || stuck) {
                 // A whole number of pages, so that every phone has read equally many.
                 let at_ms = (now_ms + 100).next_multiple_of(gap_ms);
