@@ -37,6 +37,7 @@ pub struct Record {
     waits_ms: Vec<u64>,
     caught_up_ms: Vec<u64>,
     pub silences: u64,
+    pub failed_dials: u64,
 }
 
 pub fn run(front: usize, options: &Options) -> Result<()> {
@@ -81,10 +82,14 @@ pub fn run(front: usize, options: &Options) -> Result<()> {
                 record.published.push(Instant::now());
                 record.owed += options.subscriptions;
             }
-            ["return"] => {
+            ["return", over_ms] => {
                 for (index, phone) in away.drain(..) {
                     crowd.record.lock().behind += phone.subscriptions();
-                    let (crowd, began) = (crowd.clone(), Instant::now());
+                    let (crowd, began) = (
+                        crowd.clone(),
+                        Instant::now()
+                            + Duration::from_millis(rand::random_range(0..=over_ms.parse()?)),
+                    );
                     let following = async move { phone.follow(&crowd, began).await.unwrap() };
                     running.insert(index, runtime.spawn(following));
                 }
@@ -153,6 +158,7 @@ impl Crowd {
             "caught_up_ms": spread(&mut record.caught_up_ms),
             "still_behind": record.behind,
             "new_pages_owed": record.owed,
+            "failed_dials": std::mem::take(&mut record.failed_dials),
             "silences": std::mem::take(&mut record.silences),
         })
     }

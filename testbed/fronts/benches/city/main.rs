@@ -96,7 +96,13 @@ fn main() -> Result<()> {
     let addresses = Value::from(ask(&mut city.relays, "address")?).to_string();
     ask(&mut city.relays, &addresses)?;
     ask(&mut city.crowds, &addresses)?;
-    city.come_back("all subscribe", &options, 1, 0)?;
+    ask(&mut city.crowds, "leave 1 0")?;
+    let gently = format!("return {}", options.subscriptions);
+    city.during(
+        "all subscribe, 1,000 a second at each front",
+        &gently,
+        REPLICAS,
+    )?;
     city.publish(options.pages)?;
     city.report("steady")?;
     for scene in &options.scenes {
@@ -193,7 +199,7 @@ impl City {
     ) -> Result<()> {
         ask(&mut self.crowds, &format!("leave {one_in} {pages}"))?;
         ask(&mut self.relays, "report")?;
-        self.during(title, "return", REPLICAS)?;
+        self.during(title, "return 0", REPLICAS)?;
         println!(
             "  {pages} pages' bytes need {:.1} s",
             options.floor_s(one_in, pages)
@@ -222,7 +228,14 @@ impl City {
             ask(&mut self.relays, "report")?,
             ask(&mut self.crowds, "report")?,
         );
+        let slowest =
+            |name: &str| Vec::from_iter(crowds.iter().filter_map(|it| it[name]["max"].as_u64()));
         println!("{title}\n  relay:  {}\n  phones: {}", relays[0], crowds[0]);
+        println!(
+            "  slowest at each front: new page {:?}, caught up {:?}",
+            slowest("new_page_ms"),
+            slowest("caught_up_ms")
+        );
         Ok(())
     }
 }

@@ -32,6 +32,8 @@ struct Backlog {
     /// The next is last.
     wanted: Vec<Range<u64>>,
     asked: Vec<Range<u64>>,
+    /// The first page that is neither part of it, nor has been pushed.
+    end: u64,
     read: u64,
     is_done: bool,
 }
@@ -64,11 +66,18 @@ impl Phone {
     async fn dial(&self, crowd: &Crowd) -> Result<Connection> {
         let _dialling = crowd.dialling.acquire().await?;
         let source = Ipv4Addr::new(127, 0, rand::random_range(16..255), rand::random());
-        Ok(Connection::open_from(source, &crowd.archive, crowd.front, self.bucket).await?)
+        loop {
+            match Connection::open_from(source, &crowd.archive, crowd.front, self.bucket).await {
+                Ok(connection) => return Ok(connection),
+                Err(_) => crowd.record.lock().failed_dials += 1,
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
 
     pub async fn follow(mut self, crowd: &Crowd, began: Instant) -> Result<()> {
-        for _ in (1..self.subscriptions()).filter(|_| crowd.front == 0) {
+        tokio::time::sleep_until(began.into()).await;
+        for _ in (1..self.subscriptions()).filter(|_| crowd.front == 0 && !self.missed.is_empty()) {
             self.dial(crowd).await?.send(&[Request::Keys]).await?;
         }
         let mut connection = self.dial(crowd).await?;
@@ -81,24 +90,43 @@ impl Phone {
         connection
             .send(&Vec::from_iter(requests.flat_map(<[_; 2]>::from)))
             .await?;
-        let mut backlogs = vec![Backlog::default(); self.subscriptions()];
+        let mut backlogs = vec![
+            Backlog {
+                end: self.missed.start,
+                ..Backlog::default()
+            };
+            self.subscriptions()
+        ];
         let in_flight = FETCHES_IN_FLIGHT.min(MAX_FETCHES / self.subscriptions());
         loop {
             let reply = receive(crowd, &mut connection).await?;
             let index = usize::from(match &reply {
                 Reply::Following { sharing, .. }
                 | Reply::Next { sharing, .. }
+                | Reply::Trouble { sharing, .. }
                 | Reply::Fetched { sharing, .. } => sharing.0,
                 Reply::Run(run) => run.sharing.0,
                 _ => continue,
             });
             let (subscriber, backlog) = (&mut self.subscribers[index], &mut backlogs[index]);
             match &reply {
-                Reply::Following { from, .. } => backlog.wanted = blocks(self.missed.start..*from),
+                Reply::Following { from, .. } => {
+                    backlog.wanted.extend(blocks(backlog.end..*from));
+                    backlog.end = backlog.end.max(*from);
+                }
+                // A real phone would replace that partner, which also has all four answer again.
+                Reply::Trouble { fetch: None, .. } => {
+                    connection.send(&[subscriber.follow(backlog.end)]).await?
+                }
                 Reply::Fetched { answered, .. } => backlog.end_fetch(answered),
                 _ => {}
             }
-            for page in subscriber.check(&crowd.archive, &reply) {
+            let mut pages = subscriber.check(&crowd.archive, &reply);
+            if !matches!(&reply, Reply::Run(run) if !run.is_pushed) {
+                pages.retain(|page| *page >= backlog.end);
+                backlog.end += pages.len() as u64;
+            }
+            for page in pages {
                 match self.missed.contains(&page) {
                     true => backlog.read += 1,
                     false => crowd.note_new_page(self.bucket, page),
