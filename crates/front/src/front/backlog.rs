@@ -12,7 +12,9 @@ use lantern_subscription::frames::MAX_FETCH_PAGES;
 use lantern_subscription::partner_frames::Ticket;
 
 /// Fetches that take longer leave the window, so that those of a slow partner hold up no others.
-const LEASE_MS: u64 = 2000;
+pub(super) const LEASE_MS: u64 = 2000;
+/// Fetches that are sent to the back between two looks at the clock.
+const MOST_PUT_OFF: usize = 1024;
 
 /// Of fetches of one kind.
 pub(super) struct Backlog {
@@ -27,6 +29,7 @@ pub(super) struct Backlog {
     running: BTreeMap<Ticket, Lease>,
     answers: u64,
     leaders: usize,
+    put_off: usize,
 }
 
 struct Waiting {
@@ -53,6 +56,7 @@ impl Backlog {
             running: BTreeMap::new(),
             answers: 0,
             leaders: 0,
+            put_off: 0,
         }
     }
 
@@ -82,6 +86,7 @@ impl Backlog {
     }
 
     pub fn handle_time(&mut self, now_ms: u64) {
+        self.put_off = 0;
         let over = self.running.iter().filter(|(_, it)| it.until_ms <= now_ms);
         for ticket in Vec::from_iter(over.map(|(ticket, _)| *ticket)) {
             self.remove(ticket);
@@ -91,12 +96,31 @@ impl Backlog {
     }
 
     /// Those that begin now, each group in order of page, while fewer than `window` answers are under way.
-    pub fn begin(&mut self, now_ms: u64, window: u64) -> Vec<Ticket> {
+    /// One that is not ready at its turn goes to the back.
+    pub fn begin(
+        &mut self,
+        now_ms: u64,
+        window: u64,
+        is_ready: impl Fn(Ticket) -> bool,
+    ) -> Vec<Ticket> {
         let mut begun = Vec::new();
         while self.answers < window
             && self.leaders < self.most_leaders
-            && let Some(&(turn, leader)) = self.by_turn.first()
+            && let Some((&(turn, leader), &(last, _))) =
+                self.by_turn.first().zip(self.by_turn.last())
         {
+            if !is_ready(leader) {
+                if self.put_off >= MOST_PUT_OFF.min(self.waiting.len()) {
+                    break;
+                }
+                self.put_off += 1;
+                self.by_turn.pop_first();
+                self.by_turn.insert((last + 1, leader));
+                self.waiting
+                    .entry(leader)
+                    .and_modify(|it| it.turn = last + 1);
+                continue;
+            }
             self.turn = turn;
             let Waiting { bucket, pages, .. } = &self.waiting[&leader];
             let from = (
@@ -110,7 +134,7 @@ impl Backlog {
                 .take((window / MAX_FETCH_PAGES) as usize);
             let riders =
                 riders.filter(|it| *it != leader && self.waiting[it].pages.end > pages.start);
-            let mut group = Vec::from_iter(riders.chain([leader]));
+            let mut group = Vec::from_iter(riders.filter(|it| is_ready(*it)).chain([leader]));
             group.sort_by_key(|it| self.waiting[it].pages.start);
             for ticket in group {
                 let answers = self.stop_waiting(ticket);
@@ -166,18 +190,18 @@ mod tests {
     fn a_network_with_many_scans_holds_up_no_other() {
         let mut backlog = Backlog::new(1);
         (0..100).for_each(|ticket| add(&mut backlog, ticket, 0, ticket.into()));
-        assert_eq!(backlog.begin(0, WINDOW), [Ticket(0)]);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true), [Ticket(0)]);
         add(&mut backlog, 500, 1, 500);
-        assert_eq!(backlog.begin(0, WINDOW), []);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true), []);
         backlog.remove(Ticket(0));
-        assert_eq!(backlog.begin(0, WINDOW), [Ticket(500)]);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true), [Ticket(500)]);
     }
 
     #[test]
     fn a_scan_takes_along_all_who_wait_for_its_pages() {
         let mut backlog = Backlog::new(1);
         (0..6).for_each(|ticket| add(&mut backlog, ticket, ticket, (ticket % 2).into()));
-        let mut begun = backlog.begin(0, WINDOW);
+        let mut begun = backlog.begin(0, WINDOW, |_| true);
         begun.sort();
         assert_eq!(begun, [0, 2, 4].map(Ticket));
     }
@@ -186,16 +210,24 @@ mod tests {
     fn a_thin_uplink_begins_only_what_it_can_soon_carry() {
         let mut backlog = Backlog::new(8);
         (0..6).for_each(|ticket| add(&mut backlog, ticket, ticket, 0));
-        assert_eq!(backlog.begin(0, 256).len(), 2);
-        assert_eq!(backlog.begin(0, 256), []);
+        assert_eq!(backlog.begin(0, 256, |_| true).len(), 2);
+        assert_eq!(backlog.begin(0, 256, |_| true), []);
+    }
+
+    #[test]
+    fn a_scan_that_must_wait_for_a_partner_lets_others_pass() {
+        let mut backlog = Backlog::new(8);
+        (0..3).for_each(|ticket| add(&mut backlog, ticket, ticket, 0));
+        assert_eq!(backlog.begin(0, WINDOW, |it| it == Ticket(1)), [Ticket(1)]);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true).len(), 2);
     }
 
     #[test]
     fn a_scan_that_is_not_answered_gives_up_its_place() {
         let mut backlog = Backlog::new(1);
         (0..2).for_each(|ticket| add(&mut backlog, ticket, 0, ticket.into()));
-        backlog.begin(0, WINDOW);
+        backlog.begin(0, WINDOW, |_| true);
         backlog.handle_time(LEASE_MS);
-        assert_eq!(backlog.begin(LEASE_MS, WINDOW), [Ticket(1)]);
+        assert_eq!(backlog.begin(LEASE_MS, WINDOW, |_| true), [Ticket(1)]);
     }
 }

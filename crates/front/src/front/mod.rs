@@ -10,7 +10,7 @@ mod readings;
 mod requests;
 mod watch;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use lantern_feed::Network;
@@ -74,6 +74,9 @@ pub struct Front {
     awaiting_keys: BTreeMap<PhoneId, u64>,
     recent: Backlog,
     scans: Backlog,
+    /// The replicas that hold up a scan past its lease. They are asked for no more scans meanwhile, or all
+    /// would grow too late to be used.
+    overloaded: BTreeSet<RelayId>,
     subscribed: Tally,
     /// Answers of fetches that have begun, and that their phones have not taken.
     untaken: Tally,
@@ -213,6 +216,7 @@ impl Front {
             awaiting_keys: BTreeMap::new(),
             recent: Backlog::new(usize::MAX),
             scans: Backlog::new(SCANS),
+            overloaded: BTreeSet::new(),
             subscribed: Tally::default(),
             untaken: Tally::default(),
             layouts: Layouts::default(),

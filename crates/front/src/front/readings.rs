@@ -133,8 +133,14 @@ impl Front {
 
     pub(super) fn begin_fetches(&mut self, replica: &impl Replica) {
         let (now_ms, window) = (replica.now().ms, limits::fetch_window(replica));
-        let begun = [&mut self.recent, &mut self.scans].map(|it| it.begin(now_ms, window));
-        for ticket in begun.concat() {
+        let is_ready = |ticket| {
+            let holders = &self.subscriptions[&self.readings[&ticket].share].holders;
+            holders
+                .iter()
+                .all(|it| !self.overloaded.contains(&it.relay))
+        };
+        let recent = self.recent.begin(now_ms, window, |_| true);
+        for ticket in [recent, self.scans.begin(now_ms, window, is_ready)].concat() {
             let Some(Reading {
                 phone,
                 adding,

@@ -7,6 +7,7 @@ use lantern_protocol::{Bucket, RelayId, feed};
 use lantern_subscription::frames::{Reply, SILENT_WITHIN_MS, Trouble};
 use lantern_subscription::partner_frames::Ticket;
 
+use super::backlog::LEASE_MS;
 use super::{Front, Reading, Subscription};
 use crate::Replica;
 use crate::limits::{self, FULL};
@@ -185,8 +186,15 @@ impl Front {
             .readings
             .iter()
             .filter(|(_, it)| has_lost_one || is_late(it));
+        self.overloaded.clear();
         for ticket in Vec::from_iter(doubtful.map(|(ticket, _)| *ticket)) {
             self.watch_reading(ticket, replica);
+            if let Some(it) = self.readings.get(&ticket)
+                && (it.fetch.as_ref()).is_some_and(|it| it.is_scan && it.has_begun)
+                && it.since_ms.is_some_and(|ms| ms + LEASE_MS <= now_ms)
+            {
+                self.overloaded.extend(it.adding.awaited());
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use lantern_link::{dial, tls};
 use lantern_protocol::{RelayEntry, RelayId, Signature};
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
 use lantern_subscription::wire::Frame;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -38,6 +39,8 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Each side speaks twice a second.
 const SILENCE_LIMIT: Duration = Duration::from_secs(6);
+/// More waits in the outbox, where a new page can pass the backlog.
+const UNSENT_BYTES: u32 = 128 << 10;
 const OWN_BUFFER_BYTES: usize = 256 << 10;
 
 /// Links the relay's own front and partner, and dials each other front for as long as the directory says.
@@ -110,13 +113,14 @@ pub(super) async fn accept(
 
 /// A city's link carries over 20 Mbit/s. CUBIC takes every loss for congestion, and at 1% of it and a
 /// round trip of 60 ms sends a tenth of that. BBR goes by the rate that arrives.
-pub(super) fn bear_loss(socket: &TcpStream) {
+pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
     static WARNING: Once = Once::new();
     if let Err(error) = rustix::net::sockopt::set_tcp_congestion(socket, "bbr") {
         WARNING.call_once(|| {
             tracing::warn!(%error, "links to other replicas cannot use BBR, so lost packets will make subscribers late; run `modprobe tcp_bbr` as root, and restart the relay");
         });
     }
+    SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
 }
 
 async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
@@ -134,7 +138,7 @@ async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
 
 async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
     let socket = dial::tcp(&front.public_address, None, CONNECT_LIMIT).await?;
-    bear_loss(&socket);
+    tune(&socket)?;
     let connector = TlsConnector::from(tls::anonymous_client(front.card.signing));
     let stream = TokioIo::new(connector.connect(tls::server_name(), socket).await?);
     let signature = hex::encode(desk.identity.sign(PURPOSE, &front.card.signing.0).0);

@@ -149,7 +149,7 @@ impl Subscriptions {
                 place,
             )),
             Caller::Partner(relay) => {
-                links::bear_loss(stream.get_ref().0);
+                links::tune(stream.get_ref().0)?;
                 runtime.spawn(links::accept(desk.clone(), relay, stream, place))
             }
         };

@@ -1,5 +1,6 @@
 //! One connection's frames: those that wait for its socket, and reading the next.
 
+use std::collections::VecDeque;
 use std::io;
 
 use lantern_subscription::wire::{self, Frame, HEAD_BYTES};
@@ -26,9 +27,10 @@ pub(super) struct Outbox {
 
 #[derive(Default)]
 struct Unwritten {
-    writes: Vec<Vec<u8>>,
+    writes: VecDeque<Vec<u8>>,
+    /// Each goes only when no other write waits, as at the pacer, since a path may be slower than the uplink.
+    backlog: VecDeque<Vec<u8>>,
     counted_bytes: usize,
-    fetches: usize,
     is_closed: bool,
 }
 
@@ -43,23 +45,18 @@ impl Outbox {
 
     /// A peer that has left too much unread loses its connection.
     pub fn push(&self, bytes: Vec<u8>, is_backlog: bool) {
-        let (counted, limit) = match self.peer {
-            // The front has a limit of its own for the answers of fetches.
-            Peer::Phone => (if is_backlog { 1 << 10 } else { bytes.len() }, 64 << 10),
-            Peer::Replica => (bytes.len(), 64 << 20),
-            Peer::Itself => (0, 0),
+        let limit = match self.peer {
+            Peer::Phone => 64 << 10,
+            Peer::Replica => 64 << 20,
+            Peer::Itself => usize::MAX,
         };
         let mut unwritten = self.unwritten.lock();
-        unwritten.counted_bytes += counted;
-        unwritten.fetches += usize::from(is_backlog);
+        unwritten.counted_bytes += self.counted(&bytes, is_backlog);
         unwritten.is_closed |= unwritten.counted_bytes > limit;
-        let Unwritten {
-            writes, is_closed, ..
-        } = &mut *unwritten;
-        match writes.last_mut() {
-            _ if *is_closed => writes.clear(),
-            Some(last) if last.len() + bytes.len() <= WRITE_BYTES => last.extend(bytes),
-            _ => writes.push(bytes),
+        match (unwritten.is_closed, is_backlog) {
+            (true, _) => {}
+            (false, true) => unwritten.backlog.push_back(bytes),
+            (false, false) => unwritten.writes.push_back(bytes),
         }
         drop(unwritten);
         self.has_news.notify_one();
@@ -77,22 +74,15 @@ impl Outbox {
         taken: impl Fn(usize),
     ) -> io::Result<()> {
         loop {
-            let Unwritten {
-                writes,
-                fetches,
-                is_closed,
-                ..
-            } = std::mem::take(&mut *self.unwritten.lock());
-            if is_closed {
+            let Some((bytes, fetches)) = self.next_write() else {
                 return Ok(());
-            } else if writes.is_empty() {
+            };
+            if bytes.is_empty() {
                 self.has_news.notified().await;
                 continue;
             }
             let write = async {
-                for bytes in writes {
-                    stream.write_all(&bytes).await?;
-                }
+                stream.write_all(&bytes).await?;
                 stream.flush().await
             };
             tokio::select! {
@@ -103,6 +93,33 @@ impl Outbox {
             if fetches > 0 {
                 taken(fetches);
             }
+        }
+    }
+
+    /// With how many items of backlog it holds. `None` once it is closed.
+    fn next_write(&self) -> Option<(Vec<u8>, usize)> {
+        let (mut unwritten, mut write, mut fetches) = (self.unwritten.lock(), Vec::new(), 0);
+        while write.len() < WRITE_BYTES {
+            let is_backlog = unwritten.writes.is_empty();
+            let next = unwritten.writes.pop_front();
+            let Some(bytes) = next.or_else(|| unwritten.backlog.pop_front()) else {
+                break;
+            };
+            unwritten.counted_bytes -= self.counted(&bytes, is_backlog);
+            fetches += usize::from(is_backlog);
+            match write.is_empty() {
+                true => write = bytes,
+                false => write.extend(bytes),
+            }
+        }
+        (!unwritten.is_closed).then_some((write, fetches))
+    }
+
+    fn counted(&self, bytes: &[u8], is_backlog: bool) -> usize {
+        // The front has a limit of its own for the answers of a phone's fetches.
+        match self.peer == Peer::Phone && is_backlog {
+            true => 1 << 10,
+            false => bytes.len(),
         }
     }
 
@@ -140,4 +157,23 @@ pub(super) async fn switch(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result
     );
     stream.write_all(head.as_bytes()).await?;
     stream.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_page_passes_the_backlog_that_a_slow_path_has_not_taken() {
+        let outbox = Outbox::new(Peer::Replica);
+        let next = || {
+            outbox
+                .next_write()
+                .map(|(bytes, fetches)| (bytes[0], fetches))
+        };
+        (1..=3).for_each(|byte| outbox.push(vec![byte; WRITE_BYTES], true));
+        assert_eq!(next(), Some((1, 1)));
+        outbox.push(vec![9; WRITE_BYTES], false);
+        assert_eq!([next(), next(), next()], [(9, 0), (2, 1), (3, 1)].map(Some));
+    }
 }

@@ -3,7 +3,7 @@
 //! Every relay is the front of as many subscriptions, and every answer is checked. Relay 0 is measured.
 //! The others' phones have 16 subscriptions to a connection, which spares this machine and changes nothing
 //! for relay 0. Its own make one handshake for each subscription, even where those share a connection.
-//! Pages come from memory. For delay and loss, run it under `lantern-testbed lossy --`.
+//! Pages come from memory. Under `lantern-testbed lossy --`, relay 0's phones and partners have delay and loss.
 
 mod crowd;
 mod phone;

@@ -21,7 +21,13 @@ struct Usage {
 }
 
 pub fn run(index: usize, options: &Options) -> Result<()> {
-    let (listener, mut lines) = (TcpListener::bind("127.0.0.1:0")?, std::io::stdin().lines());
+    // The lossy network carries only 127.0.0.0/16, and would be too slow for all six relays.
+    let address = if index == 0 {
+        "127.0.0.1:0"
+    } else {
+        "127.255.0.1:0"
+    };
+    let (listener, mut lines) = (TcpListener::bind(address)?, std::io::stdin().lines());
     println!("{}", json!(listener.local_addr()?));
     let archive = Arc::new(crate::archive(
         &lines.nth(1).context("no addresses")??,
