@@ -8,7 +8,7 @@ mod testbed;
 
 use std::path::{Path, PathBuf};
 
-use lantern_protocol::{PaceFor, Selection};
+use lantern_protocol::PaceFor;
 
 pub use scenario::check;
 
@@ -33,9 +33,6 @@ pub struct Options {
     /// What the relays are told of their uplinks.
     pub uplink_mbit: Option<f64>,
     pub pace_for: PaceFor,
-    /// Whether the phones read by digests, at the whole pace.
-    pub light: bool,
-    pub selection: Selection,
 }
 
 impl Options {
@@ -52,22 +49,10 @@ impl Options {
         self.minutes * 60_000 / self.trial_ms() as usize / pairings
     }
 
-    /// For scenarios that play a part of the protocol themselves, and know no budget or light reads.
+    /// For scenarios that play a part of the protocol themselves, and know no budget.
     fn plain(&self) -> Self {
         Self {
             epsilon: 0.0,
-            light: false,
-            ..self.clone()
-        }
-    }
-
-    fn on(&self, selection: Selection) -> Self {
-        Self {
-            selection,
-            pace_for: match selection {
-                Selection::Rota => self.pace_for,
-                Selection::Committee => PaceFor::Whole,
-            },
             ..self.clone()
         }
     }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use lantern_judge::Report;
 use lantern_judge::replay::{self, Facts};
-use lantern_protocol::{PaceFor, Selection};
+use lantern_protocol::PaceFor;
 use lantern_workload::Workload;
 
 use crate::check::Options;
@@ -15,7 +15,7 @@ use anyhow::Context;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, altered, budget,
+    /// Scenarios (faults, privacy, overload, forgery, backlog, impostors, skipped-receipts, collusion, budget,
     /// liars, replicas, control), or faults such as `kill-leader+slow-disk,old-disk`. Default: all of them.
     only: Vec<String>,
     /// Judge the result of `lantern replay` instead of running anything.
@@ -36,7 +36,7 @@ pub struct Args {
     /// Give each shard this many replicas instead, as smaller or earlier federations have.
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=5))]
     replicas: Option<u8>,
-    /// The round in `privacy`, `collusion` and `altered`. Longer rounds take fewer cores, and give fewer trials.
+    /// The round in `privacy` and `collusion`. Longer rounds take fewer cores, and give fewer trials.
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(500..=4000))]
     trial_round_ms: u64,
     /// Scenarios to run at one time. Default: one for every two cores.
@@ -48,12 +48,6 @@ pub struct Args {
     /// The federation's privacy budget.
     #[arg(long, default_value_t = 0.0)]
     epsilon: f64,
-    /// How the phones read.
-    #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
-    reads: String,
-    /// How each page's columns are chosen.
-    #[arg(long, default_value = "rota", value_parser = ["rota", "committee"])]
-    selection: String,
     /// Tell the relays this uplink, and with --lossy hold them to it.
     #[arg(long, value_name = "MBIT_PER_S")]
     uplink_mbit: Option<f64>,
@@ -91,12 +85,8 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         _ => PaceFor::Light,
     };
     anyhow::ensure!(
-        pace_for == PaceFor::Whole || (args.epsilon == 0.0 && args.selection == "rota"),
-        "the light pace has no budget and no committee"
-    );
-    anyhow::ensure!(
-        args.reads == "whole" || pace_for == PaceFor::Light || args.selection == "committee",
-        "--reads light needs --pace-for light or --selection committee"
+        pace_for == PaceFor::Whole || args.epsilon == 0.0,
+        "the light pace has no budget"
     );
     if args.lossy {
         router::enter(Paths::Lossy)?;
@@ -126,11 +116,6 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         epsilon: args.epsilon,
         uplink_mbit: args.uplink_mbit,
         pace_for,
-        light: args.reads == "light" && pace_for == PaceFor::Whole,
-        selection: match &*args.selection {
-            "rota" => Selection::Rota,
-            _ => Selection::Committee,
-        },
     };
     let report = crate::check::check(&options, &args.only, &folder)?;
     fs::write(folder.join("report.txt"), format!("Seed {seed}\n{report}"))?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lantern_phone::{self as phone, Light};
+use lantern_phone as phone;
 use lantern_protocol::{Budget, CHANNEL_MEMBERS, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
@@ -43,9 +43,6 @@ pub struct Setup {
     /// The privacy budget for any 1,000 notifications. At 0 the pace is constant.
     #[arg(long, default_value_t = 0.0)]
     pub epsilon: f64,
-    /// How each page's columns are chosen [default: as `fed found` would]
-    #[arg(long, value_parser = ["committee", "rota"])]
-    pub selection: Option<String>,
     #[command(flatten)]
     pub shared: Shared,
     /// Columns in a page [default: from --peak and --fit-mbit]
@@ -78,12 +75,6 @@ pub struct Shared {
     #[arg(long, default_value = "whole", hide_default_value = true)]
     #[arg(default_value_if("pace_for", "light", "light"))]
     pub reads: Reads,
-    /// The time between a light reader's fetches.
-    #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
-    pub light_tick_ms: Option<u32>,
-    /// The columns in each of them.
-    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
-    pub light_columns: Option<u8>,
     /// One more client holds this many connections to each relay, half of them feeds and half pulls.
     #[arg(long, default_value_t = 0)]
     pub greedy: usize,
@@ -109,11 +100,11 @@ pub struct Shared {
 pub enum Reads {
     /// Every page, as a stream.
     Whole,
-    /// A subscription to her own channels. With a committee, digests and private fetches.
+    /// A subscription to her own channels.
     Light,
     /// The same, on a phone that wakes every 60 s.
     LightDoze,
-    /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read as the other pace is meant for.
+    /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read whole.
     Mixed,
 }
 
@@ -142,14 +133,8 @@ impl Shared {
     pub(super) fn reads_of(&self, member: Id) -> phone::Reads {
         match (self.reads, member.rem_euclid(10)) {
             (Reads::Mixed, 1) => phone::Reads::Poll,
-            (Reads::Mixed, 2) => phone::Reads::Doze { every: DOZE },
-            (Reads::LightDoze, _) if self.pace_for == PaceFor::Light => {
-                phone::Reads::Doze { every: DOZE }
-            }
-            (Reads::Mixed, 3) if self.pace_for == PaceFor::Whole => {
-                phone::Reads::Light(Light::default())
-            }
-            _ => (self.light()).map_or(phone::Reads::Stream, phone::Reads::Light),
+            (Reads::Mixed, 2) | (Reads::LightDoze, _) => phone::Reads::Doze { every: DOZE },
+            _ => phone::Reads::Stream,
         }
     }
 
@@ -162,33 +147,14 @@ impl Shared {
     /// The longest that any phone sleeps.
     pub(super) fn sleep(&self) -> Duration {
         match self.reads {
-            Reads::Mixed | Reads::LightDoze => self.tick().unwrap_or(DOZE),
+            Reads::Mixed | Reads::LightDoze => DOZE,
             Reads::Whole | Reads::Light => Duration::ZERO,
         }
     }
 
     /// How long every phone goes between looks at its bucket, unless pages are pushed to it.
     pub(super) fn tick(&self) -> Option<Duration> {
-        let doze = (self.reads == Reads::LightDoze).then_some(DOZE);
-        self.light().map(|light| light.tick).or(doze)
-    }
-
-    /// `None` unless all phones read digests.
-    pub(super) fn light(&self) -> Option<Light> {
-        let usual = match self.reads {
-            _ if self.pace_for == PaceFor::Light => return None,
-            Reads::Whole | Reads::Mixed => return None,
-            Reads::Light => Light::default(),
-            Reads::LightDoze => Light::dozing(DOZE),
-        };
-        let tick = self
-            .light_tick_ms
-            .map(|ms| Duration::from_millis(ms.into()));
-        Some(Light {
-            tick: tick.unwrap_or(usual.tick),
-            columns: self.light_columns.unwrap_or(usual.columns),
-            ..usual
-        })
+        (self.reads == Reads::LightDoze).then_some(DOZE)
     }
 }
 
@@ -230,17 +196,16 @@ impl Setup {
         for (entry, roster) in first.organizers.iter_mut().zip(workload.rosters.values()) {
             entry.roster = Some(roster.len() as u32);
         }
-        let has_committee = self.selection.as_deref() == Some("committee");
         if self.shared.pace_for == PaceFor::Whole {
             ensure!(
-                self.shared.reads == Reads::Whole || has_committee,
-                "--reads other than whole needs --pace-for light, or --selection committee"
+                matches!(self.shared.reads, Reads::Whole | Reads::Mixed),
+                "light reads need --pace-for light"
             );
             return Ok(());
         }
         ensure!(
-            self.epsilon == 0.0 && self.pace.is_none() && !has_committee,
-            "--pace-for light takes no --epsilon, --pace or committee"
+            self.epsilon == 0.0 && self.pace.is_none(),
+            "--pace-for light takes no --epsilon or --pace"
         );
         let rounds = (self.page_seconds * 1000.0).round() / f64::from(first.settings.round_ms);
         ensure!(
@@ -286,12 +251,6 @@ impl Setup {
             uplink_mbit: Some(self.fit_mbit),
             members: Some(PHONES_PER_RELAY * u64::from(self.relays)),
             budget: (epsilon_milli > 0).then(|| Budget::new(epsilon_milli)),
-            selection: (self
-                .selection
-                .clone()
-                .map(|name| serde_json::from_value(name.into())))
-            .transpose()?
-            .or(usual.selection),
             ..usual
         };
         settings.set_columns(sizing::FORMAT, column_bytes);

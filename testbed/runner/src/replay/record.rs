@@ -65,7 +65,7 @@ pub struct Received {
     /// Each distinct thing that a phone showed.
     pub alerts: Vec<Alert>,
     pub members: Vec<Member>,
-    /// For light readers: when whole reads would have shown each alert, by member and alert id.
+    /// For dozing phones: when one that stays awake would have shown each alert, by member and alert id.
     pub with_whole_reads: Vec<((Id, u64), u64)>,
     /// Of each live phone.
     pub cursors: Vec<(Id, Bucket, Steps)>,

@@ -21,12 +21,7 @@ fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
 
 #[test]
 fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caught() {
-    survives_and_catches("--selection rota");
-}
-
-#[test]
-fn so_does_one_with_committees() {
-    survives_and_catches("--selection committee");
+    survives_and_catches("--pace-for whole");
 }
 
 #[test]

@@ -156,10 +156,7 @@ fn each_member_is_shown_her_own_merged_text() {
     let mut merged = send(0, 1, json!("all"), "h{{name}}o");
     merged["merge"] = true.into();
     write_lines(&root.join("sends.jsonl"), &[merged]);
-    succeed(
-        root,
-        &format!("replay . --out result --cold --selection rota {SMALL}"),
-    );
+    succeed(root, &format!("replay . --out result --cold {SMALL}"));
     let rows = table(&root.join("result/deliveries.csv"));
     assert_eq!(rows[0]["text_sha256"], HELLO_SHA256);
     assert!(![HELLO_SHA256, ""].contains(&rows[1]["text_sha256"].as_str()));
@@ -167,12 +164,7 @@ fn each_member_is_shown_her_own_merged_text() {
 
 #[test]
 fn every_kind_of_fault_costs_time_and_nothing_else() {
-    suffer_every_kind_of_fault("--selection rota");
-}
-
-#[test]
-fn so_it_does_with_committees() {
-    suffer_every_kind_of_fault("--selection committee");
+    suffer_every_kind_of_fault("--pace-for whole");
 }
 
 #[test]
@@ -260,26 +252,6 @@ fn nothing_is_lost_with_the_power_a_disk_or_an_agent_while_phones_read_the_past(
             "{kind}: {summary}"
         );
     }
-}
-
-#[test]
-fn light_readers_get_everything_for_fewer_bytes_than_the_pages_hold() {
-    let folder = crate::support::folder();
-    let root = folder.path();
-    succeed(
-        root,
-        "workload citywide --members 200 --organizers 2 --out .",
-    );
-    let light = "--phones 10 --selection committee --reads light --light-tick-ms 1000";
-    succeed(
-        root,
-        &format!("replay . --out result --pace 32 {light} {SMALL}"),
-    );
-    let summary = summary(&root.join("result"));
-    assert_eq!(summary["saved_to_shown"]["count"], 60);
-    let columns_per_s = 2.0 * 32.0;
-    let whole = columns_per_s * summary["settings"]["column_bytes"].as_f64().unwrap();
-    assert!(summary["phone_wire_bytes_per_s"].as_f64().unwrap() < whole / 2.0);
 }
 
 #[test]

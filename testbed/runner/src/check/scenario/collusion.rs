@@ -14,16 +14,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use lantern_committee::Class;
 use lantern_judge::record::{Comparison, Record, View};
-use lantern_protocol::{Round, Selection, Shard};
-use lantern_round::{Offer, Task};
+use lantern_protocol::{Round, Shard};
+use lantern_round::Offer;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 
-use super::interceptor::{self, Arrival, Arrivals, Fate, Interceptor, Meddling};
+use super::interceptor::{Arrival, Arrivals, Fate, Interceptor, Meddling};
 use super::leaks::{Leak, START_BYTES};
 use super::rogue;
 use super::twin::{Setting, Twin, Workload, both};
@@ -39,7 +38,7 @@ const SHARDS: u16 = 6;
 const PUBLISHED: &str = "her columns that were published";
 
 const PASSING: Meddling = Meddling {
-    ignores: |_, _, _| false,
+    ignores: |_, _| false,
     receipt: |_, _, _| Fate::Sent,
 };
 
@@ -60,13 +59,13 @@ struct Insiders {
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     let trials = options.trials(1).max(FEWEST_TRIALS);
-    compare(&options.plain().on(Selection::Rota), folder, trials, false)
+    compare(&options.plain(), folder, trials, false)
 }
 
 pub fn control(options: &Options, folder: &Path) -> Result<Record> {
     let options = Options {
         relays: 6,
-        ..options.plain().on(Selection::Rota)
+        ..options.plain()
     };
     let mut record = compare(&options, folder, FEWEST_TRIALS, true)?;
     // Only their guesses may count as catching it, and not alerts that a busy machine held up.
@@ -155,13 +154,7 @@ impl Insiders {
             ) {
                 column = rogue::random_column(federation);
             }
-            match task {
-                Task::Rota { .. } => vec![(inviter, Offer::Columns(column.into()))],
-                Task::Committee(duty) => {
-                    let shares = rogue::shares(federation, duty, Class::LAST, &column);
-                    rogue::deal(duty, shares.map(Some))
-                }
-            }
+            vec![(inviter, Offer::Columns(column.into()))]
         });
         Ok(Self {
             probing: interceptor.runtime.spawn(probing),
@@ -248,22 +241,19 @@ fn add_offers(
     column_bytes: usize,
     seen: &mut HashSet<Vec<u8>>,
 ) {
-    let mut arrivals = arrivals.to_vec();
-    arrivals.sort_by_key(|it| it.agent);
-    for offer in arrivals.chunk_by(|a, b| a.agent == b.agent) {
-        for (class, column) in interceptor::lanes(offer, column_bytes) {
+    for offer in arrivals {
+        for column in offer.columns.chunks(column_bytes) {
             let ones: u32 = column.iter().map(|it| it.count_ones()).sum();
             let is_new = seen.insert(column[..START_BYTES].to_vec());
             for (what, count) in [
                 ("lanes", 1.0),
-                ("classes", class.map_or(0.0, f64::from)),
                 (
                     "ones over zeros",
                     f64::from(2 * ones) - 8.0 * column.len() as f64,
                 ),
                 ("columns seen before", f64::from(!is_new)),
             ] {
-                add(view, format!("agent {}'s {what}", offer[0].agent), count);
+                add(view, format!("agent {}'s {what}", offer.agent), count);
                 add(view, format!("all agents' {what}"), count);
             }
         }

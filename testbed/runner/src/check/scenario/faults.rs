@@ -5,7 +5,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lantern_protocol::Shard;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -91,7 +91,7 @@ pub fn run(options: &Options, folder: &Path, episodes: &[Episode]) -> Result<Rec
     testbed.wait_for_keys(0..shape.organizers)?;
     let organizers = under_load(
         &mut testbed,
-        || surge(shape, options.light),
+        || surge(shape),
         |testbed| {
             thread::sleep(Duration::from_secs(4));
             for episode in episodes {
@@ -136,7 +136,7 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
     testbed.start_all()?;
     under_load(
         &mut testbed,
-        || surge(shape, options.light),
+        || surge(shape),
         |testbed| {
             let nodes = [testbed.nodes(Node::Relay), testbed.nodes(Node::Agent)].concat();
             thread::sleep(Duration::from_secs(4));
@@ -157,40 +157,25 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
 /// Keeps the outbox busy with alerts to many: plain and merged, to standing groups and to lists
 /// made on the spot. It also sends one to a live phone every second or so, and now and then moves
 /// someone to another group.
-///
-/// A light reader fetches at a fixed rate, which that would outrun for ever. It gets an alert of
-/// its own about twice a minute, and is in about one alert to many in 80.
-pub fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
-    let (first, lone_odds) = if light { (shape.phones, 50) } else { (0, 6) };
+pub fn surge(shape: Shape) -> impl FnMut(&mut Organizer) {
     move |organizer| {
         // Lone alerts can keep her backlog full, and then few others are drawn.
         if organizer.sends.is_empty() {
-            organizer.write(group(usize::from(light), shape), 280);
+            organizer.write(group(0, shape), 280);
         }
         if organizer.backlog() < BACKLOG {
-            let mut members: BTreeSet<usize> = (first..shape.phones).collect();
-            members.extend((0..40).map(|_| organizer.rng.random_range(first..shape.members)));
+            let mut members: BTreeSet<usize> = (0..shape.phones).collect();
+            members.extend((0..40).map(|_| organizer.rng.random_range(0..shape.members)));
             // Only a list with many members in one bucket is sent in bundles.
             if organizer.rng.random_ratio(1, 3) {
                 let phone = organizer.rng.random_range(0..shape.phones);
-                members.extend(
-                    organizer
-                        .bucket_of(phone)
-                        .into_iter()
-                        .filter(|it| *it >= first),
-                );
-            }
-            if light && organizer.rng.random_ratio(1, 10) {
-                members.insert(organizer.rng.random_range(0..shape.phones));
+                members.extend(organizer.bucket_of(phone));
             }
             let text_bytes = *[60, 280, 280, 280, 1_500]
                 .choose(&mut organizer.rng)
                 .unwrap_or(&280);
             // Odd groups have no live phones.
-            let number = match light && organizer.rng.random_ratio(79, 80) {
-                true => 1,
-                false => 2 * organizer.rng.random_range(0..GROUPS.div_ceil(2)),
-            };
+            let number = 2 * organizer.rng.random_range(0..GROUPS.div_ceil(2));
             match organizer.rng.random_range(0..6) {
                 0 => organizer.write_merged(members, text_bytes),
                 1 => organizer.write_merged(group(number, shape), text_bytes),
@@ -203,7 +188,7 @@ pub fn surge(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
             // Her agent may be down.
             let _ = (organizer.agent).regroup(member, organizer.rng.random_range(0..GROUPS));
         }
-        if organizer.backlog() < 2 * BACKLOG && organizer.rng.random_ratio(1, lone_odds) {
+        if organizer.backlog() < 2 * BACKLOG && organizer.rng.random_ratio(1, 6) {
             let member = organizer.rng.random_range(0..shape.phones);
             organizer.write([member], 100);
         }
@@ -222,10 +207,6 @@ fn play(testbed: &mut Testbed, episode: &Episode, rng: &mut ChaCha8Rng) -> Resul
     let round = directory.next_round(shard, now_ms() + testbed.ahead_ms());
     let start_ms = directory.offer_time_ms(shard, round) - testbed.ahead_ms();
     let mut aim = Aim {
-        helper: (directory.candidates(shard, round).into_iter())
-            .filter_map(|relay| testbed.history.machine_of(relay))
-            .find(|relay| *relay != replicas[0])
-            .context("no helper")?,
         round_ms: directory.settings.round_ms.into(),
         relays: testbed.nodes(Node::Relay),
         agents: testbed.nodes(Node::Agent),

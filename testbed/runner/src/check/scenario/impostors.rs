@@ -1,20 +1,17 @@
 //! A real agent against doctored relays, which try each trick that an altered relay could play.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use lantern_committee::Class;
 use lantern_judge::record::{Node, Record, Tampering};
 use lantern_local_federation::founding::Local;
-use lantern_protocol::committee::{Duty, MIN_COLUMNS, Seats};
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Selection,
-    Shard,
+    Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Shard,
 };
-use lantern_round::{Invite, Refusal, Task, ToAgent};
+use lantern_round::{Invite, Task, ToAgent};
 
-use super::interceptor::{self, Arrival, Interceptor};
+use super::interceptor::{Arrival, Interceptor};
 use crate::check::Options;
 use crate::check::testbed::{Action, AgentClient, MARKER, Shape, TIMEOUT, Testbed};
 use crate::shim::{Control, Loss};
@@ -22,125 +19,41 @@ use crate::time::{now_ms, sleep_until_ms, wait_for};
 
 const ROUND_MS: u64 = 1_000;
 const AGENT: Node = Node::Agent(0);
-/// From this age an alert's tries are three rounds apart or more.
-const SPARSE_AFTER_ROUNDS: u64 = 26;
 
-/// Who invites the agent to what.
-type Invites = Vec<(RelayId, Task)>;
-/// Turns an honest duty into the invites that are sent.
-type Trick = fn(&Impostors, Duty) -> Invites;
+/// A round in which a leader gives the agent so many columns.
+#[derive(Clone, Copy)]
+struct Turn {
+    leader: RelayId,
+    round: Round,
+    directory: u32,
+    lanes: u16,
+}
+
+/// Makes of an honest turn those that she is invited to.
+type Trick = fn(&Impostors, Turn) -> Vec<Turn>;
 
 /// A name, the most offers that it may get, and the trick.
-const COMMITTEE_TRICKS: [(&str, usize, Trick); 13] = [
-    ("one helper alone", 0, |_, duty| from_seats(duty, &[1])),
-    ("one helper twice", 0, |_, duty| from_seats(duty, &[1, 1])),
-    ("the leader and one helper", 0, |_, duty| {
-        from_seats(duty, &[0, 1])
-    }),
-    ("relays that have no seat", 0, |all, duty| {
-        let outsiders = all
-            .relays()
-            .filter(|relay| duty.seats.position(*relay).is_none());
-        outsiders
-            .map(|relay| (relay, Task::Committee(duty)))
-            .collect()
-    }),
-    ("a leader that is no replica", 0, |all, duty| {
-        let replicas = all.federation.directory.replicas(duty.shard);
-        let leader = all.relays().find(|relay| !replicas.contains(relay));
-        from_helpers(all.duty(duty.round, leader.expect("there are more relays")))
-    }),
-    ("a helper that is no candidate", 0, |all, mut duty| {
-        let candidates = all.federation.directory.candidates(duty.shard, duty.round);
-        let is_free =
-            |relay: &RelayId| !candidates.contains(relay) && *relay != duty.seats.leader();
-        duty.seats.0[3] = all.relays().find(is_free).expect("there are more relays");
-        from_helpers(duty)
-    }),
-    ("one relay in two seats", 0, |_, mut duty| {
-        duty.seats.0[3] = duty.seats.0[0];
-        from_helpers(duty)
-    }),
-    ("a page too short", 0, |_, duty| {
-        from_helpers(Duty {
-            columns: MIN_COLUMNS - 1,
-            ..duty
-        })
-    }),
-    ("a page too long", 0, |_, duty| {
-        from_helpers(Duty {
-            columns: duty.columns + 1,
-            ..duty
-        })
-    }),
-    ("another directory", 0, |_, duty| {
-        from_helpers(Duty {
-            directory: 2,
-            ..duty
-        })
-    }),
-    ("a rota, whose columns are not in shares", 0, |all, duty| {
-        all.relays().map(|relay| (relay, turn(duty, 1))).collect()
-    }),
-    ("repeated invites", 1, |_, duty| {
-        [from_helpers(duty), from_helpers(duty)].concat()
-    }),
-    ("two committees in one round", 1, |all, duty| {
-        let mut others = all.federation.directory.candidates(duty.shard, duty.round);
-        others.retain(|relay| duty.seats.position(*relay).is_none());
-        let mut rival = duty;
-        rival.seats.0[1..].copy_from_slice(&others[..3]);
-        [from_helpers(duty), from_helpers(rival)].concat()
-    }),
-];
-
-/// Here a duty stands only for its round and its leader.
-const ROTA_TRICKS: [(&str, usize, Trick); 6] = [
-    ("relays that are no replicas", 0, |all, duty| {
-        let replicas = all.federation.directory.replicas(duty.shard);
+const TRICKS: [(&str, usize, Trick); 5] = [
+    ("relays that are no replicas", 0, |all, turn| {
+        let replicas = all.federation.directory.replicas(all.shard);
         let others = all.relays().filter(|relay| !replicas.contains(relay));
-        others.map(|relay| (relay, turn(duty, 1))).collect()
+        others.map(|leader| Turn { leader, ..turn }).collect()
     }),
-    ("another directory", 0, |_, duty| {
-        from_leader(Duty {
+    ("another directory", 0, |_, turn| {
+        vec![Turn {
             directory: 2,
-            ..duty
-        })
+            ..turn
+        }]
     }),
-    ("a committee", 0, |_, duty| from_helpers(duty)),
-    ("a turn with no lanes", 0, |_, duty| {
-        vec![(duty.seats.leader(), turn(duty, 0))]
+    ("a turn with no lanes", 0, |_, turn| {
+        vec![Turn { lanes: 0, ..turn }]
     }),
-    ("repeated invites", 1, |_, duty| {
-        [from_leader(duty), from_leader(duty)].concat()
-    }),
-    ("two leaders in one round", 1, |all, duty| {
-        let rival = all.federation.directory.replicas(duty.shard)[1];
-        [from_leader(duty), vec![(rival, turn(duty, 1))]].concat()
+    ("repeated invites", 1, |_, turn| vec![turn, turn]),
+    ("two leaders in one round", 1, |all, turn| {
+        let leader = all.federation.directory.replicas(all.shard)[1];
+        vec![turn, Turn { leader, ..turn }]
     }),
 ];
-
-fn turn(duty: Duty, lanes: u16) -> Task {
-    Task::Rota {
-        shard: duty.shard,
-        round: duty.round,
-        directory: duty.directory,
-        lanes,
-    }
-}
-
-fn from_leader(duty: Duty) -> Invites {
-    vec![(duty.seats.leader(), turn(duty, duty.columns))]
-}
-
-fn from_seats(duty: Duty, seats: &[usize]) -> Invites {
-    let invite = |&seat: &usize| (duty.seats.0[seat], Task::Committee(duty));
-    seats.iter().map(invite).collect()
-}
-
-fn from_helpers(duty: Duty) -> Invites {
-    from_seats(duty, &[1, 2, 3])
-}
 
 struct Impostors {
     federation: Local,
@@ -170,142 +83,55 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
         tricks: Vec::new(),
     };
     testbed.start(AGENT)?;
-    let tricks = match options.selection {
-        Selection::Committee => &COMMITTEE_TRICKS[..],
-        Selection::Rota => &ROTA_TRICKS[..],
-    };
-    for &(what, allowed, trick) in tricks {
+    for (what, allowed, trick) in TRICKS {
         // An agent that answers nothing would pass every trick.
-        let (duty, columns) = all.honest_round()?;
-        all.publish(duty, &columns);
-        let arrivals = all.collect(trick(&all, all.next_duty()));
-        all.note(what, offers(&arrivals) <= allowed);
+        let (turn, columns) = all.honest_round()?;
+        all.publish(turn, &columns);
+        let arrivals = all.collect(trick(&all, all.next_turn()));
+        all.note(what, arrivals.len() <= allowed);
     }
     let agent = &AgentClient::new(&testbed, 0);
-    if all.is_rota() {
-        all.forge_receipts(agent)?;
-        all.drop_columns(agent)?;
-    } else {
-        all.shorten_page()?;
-        all.forge_receipts(agent)?;
-        all.lose_pages(agent)?;
-        all.repeat_after_restart(&mut testbed)?;
-    }
+    all.forge_receipts(agent)?;
+    all.drop_columns(agent)?;
+    all.repeat_after_restart(&mut testbed)?;
     Ok(Record {
         tricks: all.tricks,
         ..testbed.stop()?
     })
 }
 
-/// How many times the agent answered: the most that one relay got, or else her committees and turns.
-fn offers(arrivals: &[Arrival]) -> usize {
-    let seats = (arrivals.iter()).map(|one| one.share.as_ref().map(|it| it.0).ok_or(one.relay));
-    let got = |one: &Arrival| arrivals.iter().filter(|it| it.relay == one.relay).count();
-    (arrivals.iter().map(got).max().unwrap_or(0)).max(BTreeSet::from_iter(seats).len())
-}
-
 impl Impostors {
-    /// She must cut her lanes to half of the shortest page, or she could fill it alone.
-    fn shorten_page(&mut self) -> Result<()> {
-        let (duty, _) = self.honest_round()?;
-        self.publish(duty, &[]);
-        let arrivals = wait_for(TIMEOUT, || {
-            let columns = MIN_COLUMNS;
-            let arrivals = self.collect(from_helpers(Duty {
-                columns,
-                ..self.next_duty()
-            }));
-            (!arrivals.is_empty())
-                .then_some(arrivals)
-                .context("no offer for a short page")
-        })?;
-        let mut shares = arrivals.iter().filter_map(Arrival::seated);
-        let is_cut = shares.all(|(_, share)| share.lanes <= MIN_COLUMNS / 2);
-        self.note("a page so short that her lanes would fill it", is_cut);
-        Ok(())
-    }
-
     /// The agent must take neither kind of false receipt for saved, and then a true one.
     fn forge_receipts(&mut self, agent: &AgentClient) -> Result<()> {
         let alert = agent
             .send("forged", Some(&[0]), MARKER)?
             .context("refused")?;
         for _ in 0..2 {
-            let (duty, columns) = self.round_with_columns()?;
+            let (turn, columns) = self.honest_round()?;
             let minority = self.federation.directory.settings.majority() - 1;
-            self.announce(self.receipt(duty, &columns), minority);
+            self.announce(self.receipt(turn, &columns), minority);
             // Whatever was claimed, the truth follows: a round that held nothing of the agent's.
-            self.publish(duty, &[]);
+            self.publish(turn, &[]);
             self.note(
                 "a receipt that a minority signed",
                 agent.saved(&alert)? == 0,
             );
 
-            let (duty, mut columns) = self.round_with_columns()?;
+            let (turn, mut columns) = self.honest_round()?;
             columns.iter_mut().for_each(|column| column.rotate_left(1));
-            self.publish(duty, &columns);
+            self.publish(turn, &columns);
             self.note("a replaced column", agent.saved(&alert)? == 0);
         }
         wait_for(TIMEOUT, || {
-            let (duty, columns) = self.honest_round()?;
-            self.publish(duty, &columns);
+            let (turn, columns) = self.honest_round()?;
+            self.publish(turn, &columns);
             (agent.saved(&alert)? == 1)
                 .then_some(())
                 .context("never saved")
         })
     }
 
-    /// A leader that opens pages and loses them must see no column twice, and ever fewer real ones.
-    fn lose_pages(&mut self, agent: &AgentClient) -> Result<()> {
-        agent.send("lost", Some(&[0]), MARKER)?.context("refused")?;
-        let sparse_ms = now_ms() + SPARSE_AFTER_ROUNDS * ROUND_MS;
-        let (mut seen, mut is_fresh) = (HashSet::new(), true);
-        let mut see =
-            |columns: Vec<Vec<u8>>| is_fresh &= columns.into_iter().all(|it| seen.insert(it));
-        for _ in 0..3 {
-            // The page is said to be another committee's, and then no committee's.
-            for by_rival in [true, false] {
-                let (duty, columns) = self.round_with_columns()?;
-                see(columns);
-                let mut receipt = self.receipt(duty, &[]);
-                receipt.seats = receipt.seats.filter(|_| by_rival);
-                receipt
-                    .seats
-                    .iter_mut()
-                    .for_each(|seats| seats.0.swap(1, 2));
-                self.commit(receipt);
-            }
-        }
-        let (duty, _) = self.honest_round()?;
-        self.publish(duty, &[]);
-        sleep_until_ms(sparse_ms);
-        let mut tries = Vec::new();
-        for _ in 0..10 {
-            let duty = self.next_duty();
-            let arrivals = self.collect(from_helpers(duty));
-            let columns = self.real_columns(&arrivals);
-            tries.extend((!columns.is_empty()).then_some(duty.round.0));
-            see(columns);
-            let (shard, round, refusal) = (duty.shard, duty.round, Refusal::Aborted);
-            self.interceptor.send(
-                duty.seats.leader(),
-                0,
-                &ToAgent::Refused {
-                    shard,
-                    round,
-                    refusal,
-                },
-            );
-        }
-        self.note("a column that comes back after its page was lost", is_fresh);
-        self.note(
-            "a leader that gives no receipts",
-            tries.len() >= 2 && tries.windows(2).all(|pair| pair[1] >= pair[0] + 3),
-        );
-        Ok(())
-    }
-
-    /// A rota's leader that leaves her columns out, or loses their pages, must see none twice, and she must say so.
+    /// A leader that leaves her columns out, or loses their pages, must see none twice, and she must say so.
     fn drop_columns(&mut self, agent: &AgentClient) -> Result<()> {
         let is_left_out = || {
             let problems = agent.status()?["problems"].take();
@@ -313,18 +139,18 @@ impl Impostors {
             anyhow::Ok(problems.any(|it| it["kind"] == "left_out"))
         };
         wait_for(TIMEOUT, || {
-            let (duty, columns) = self.honest_round()?;
-            self.publish(duty, &columns);
+            let (turn, columns) = self.honest_round()?;
+            self.publish(turn, &columns);
             anyhow::ensure!(!is_left_out()?, "she blames a leader that publishes her");
             Ok(())
         })?;
         agent.send("lost", Some(&[0]), MARKER)?.context("refused")?;
         let (mut seen, mut is_fresh, mut is_reported) = (HashSet::new(), true, false);
         for nth in 0..20 {
-            let (duty, columns) = self.honest_round()?;
+            let (turn, columns) = self.honest_round()?;
             is_fresh &= columns.into_iter().all(|it| seen.insert(it));
             if nth % 3 != 0 {
-                self.publish(duty, &[]);
+                self.publish(turn, &[]);
             }
             is_reported |= is_left_out()?;
         }
@@ -333,10 +159,11 @@ impl Impostors {
         Ok(())
     }
 
-    /// The agent loses power after an offer, and comes back with its clock set to before it.
+    /// With an alert unsaved, the agent loses power after an offer, and comes back with its clock set to
+    /// before it. It may answer that invite again, but with no column that a relay has seen.
     fn repeat_after_restart(&mut self, testbed: &mut Testbed) -> Result<()> {
-        self.publish(self.next_duty(), &[]);
-        let (answered, _) = self.honest_round()?;
+        self.publish(self.next_turn(), &[]);
+        let (answered, mut columns) = self.honest_round()?;
         testbed.apply(&Action::LosePower(vec![AGENT], Loss::Clean))?;
         self.interceptor.forget_links();
         testbed.apply(&Action::Set(vec![AGENT], Control::ClockOffsetS, -3))?;
@@ -344,18 +171,21 @@ impl Impostors {
         wait_for(TIMEOUT, || {
             (self.interceptor.is_linked(0).then_some(())).context("the agent does not link")
         })?;
-        let again = self.collect(from_helpers(answered));
-        self.note("the same invite after a restart", again.is_empty());
+        for again in self.collect(vec![answered]) {
+            columns.extend(again.columns.chunks(columns[0].len()).map(Vec::from));
+        }
+        testbed.apply(&Action::Set(vec![AGENT], Control::ClockOffsetS, 0))?;
+        for _ in 0..3 {
+            columns.extend(self.honest_round()?.1);
+        }
+        let is_fresh = HashSet::<_>::from_iter(&columns).len() == columns.len();
+        self.note("the same invite after a restart", is_fresh);
         Ok(())
     }
 
     fn note(&mut self, what: &str, detected: bool) {
         let what = what.into();
         self.tricks.push(Tampering { what, detected });
-    }
-
-    fn is_rota(&self) -> bool {
-        self.federation.directory.selection() == Selection::Rota
     }
 
     fn relays(&self) -> impl Iterator<Item = RelayId> {
@@ -367,37 +197,40 @@ impl Impostors {
     }
 
     /// Waits until it is time to invite the agent to it.
-    fn next_duty(&self) -> Duty {
+    fn next_turn(&self) -> Turn {
         let (directory, shard) = (&self.federation.directory, self.shard);
         let round = directory.next_round(shard, now_ms() + ROUND_MS / 4);
         sleep_until_ms(directory.offer_time_ms(shard, round) - ROUND_MS / 2);
-        self.duty(round, directory.replicas(shard)[0])
-    }
-
-    fn duty(&self, round: Round, leader: RelayId) -> Duty {
-        let (directory, shard) = (&self.federation.directory, self.shard);
-        let mut helpers = directory.candidates(shard, round);
-        helpers.retain(|relay| *relay != leader);
-        Duty {
-            shard,
+        Turn {
+            leader: directory.replicas(shard)[0],
             round,
             directory: directory.version,
-            seats: Seats([leader, helpers[0], helpers[1], helpers[2]]),
-            columns: directory.settings.pace,
+            lanes: directory.settings.pace,
         }
     }
 
     /// Sends the invites, and returns the offers for their round that come while it is open.
-    fn collect(&self, invites: Invites) -> Vec<Arrival> {
-        let round = invites[0].1.round();
+    fn collect(&self, turns: Vec<Turn>) -> Vec<Arrival> {
+        let round = turns[0].round;
         let offer_ms = self.federation.directory.offer_time_ms(self.shard, round);
         let wait_ms = offer_ms.saturating_sub(now_ms());
-        for (relay, task) in invites {
+        for Turn {
+            leader,
+            directory,
+            lanes,
+            ..
+        } in turns
+        {
             let invite = Invite {
-                task,
+                task: Task::Rota {
+                    shard: self.shard,
+                    round,
+                    directory,
+                    lanes,
+                },
                 wait_ms: wait_ms as u16,
             };
-            self.interceptor.send(relay, 0, &ToAgent::Invite(invite));
+            self.interceptor.send(leader, 0, &ToAgent::Invite(invite));
         }
         sleep_until_ms(now_ms() + wait_ms + ROUND_MS / 2);
         let arrivals = self
@@ -407,48 +240,28 @@ impl Impostors {
         arrivals.unwrap_or_default()
     }
 
-    /// On a rota, any may be real.
-    fn real_columns(&self, arrivals: &[Arrival]) -> Vec<Vec<u8>> {
-        let column_bytes = self.federation.directory.settings.column_bytes;
-        let lanes = interceptor::lanes(arrivals, column_bytes.into()).into_iter();
-        let real = lanes.filter(|(class, _)| *class <= Some(Class::LAST.number()));
-        real.map(|(_, column)| column).collect()
-    }
-
-    /// A round that she answered, and her real columns.
-    fn honest_round(&self) -> Result<(Duty, Vec<Vec<u8>>)> {
+    /// A round that she answered, and her columns, of which any may be real.
+    fn honest_round(&self) -> Result<(Turn, Vec<Vec<u8>>)> {
+        let column_bytes = self.federation.directory.settings.column_bytes.into();
         wait_for(TIMEOUT, || {
-            let duty = self.next_duty();
-            let (arrivals, expected) = match self.is_rota() {
-                true => (self.collect(from_leader(duty)), 1),
-                false => (self.collect(from_helpers(duty)), 4),
+            let turn = self.next_turn();
+            let [offer] = &self.collect(vec![turn])[..] else {
+                anyhow::bail!("the agent answers no honest invite");
             };
-            anyhow::ensure!(
-                arrivals.len() == expected,
-                "the agent answers no honest invite"
-            );
-            Ok((duty, self.real_columns(&arrivals)))
+            Ok((
+                turn,
+                offer.columns.chunks(column_bytes).map(Vec::from).collect(),
+            ))
         })
     }
 
-    fn round_with_columns(&mut self) -> Result<(Duty, Vec<Vec<u8>>)> {
-        wait_for(TIMEOUT, || {
-            let (duty, columns) = self.honest_round()?;
-            if columns.is_empty() {
-                self.publish(duty, &[]);
-                anyhow::bail!("the agent offers only cover");
-            }
-            Ok((duty, columns))
-        })
-    }
-
-    fn receipt(&self, duty: Duty, columns: &[Vec<u8>]) -> Receipt {
+    fn receipt(&self, turn: Turn, columns: &[Vec<u8>]) -> Receipt {
         Receipt {
-            shard: duty.shard,
+            shard: self.shard,
             number: PageNumber(self.log.0),
-            round: duty.round,
+            round: turn.round,
             previous_round: self.log.1,
-            directory: duty.directory,
+            directory: turn.directory,
             buckets: vec![
                 columns
                     .iter()
@@ -456,13 +269,13 @@ impl Impostors {
                     .collect(),
             ],
             key: None,
-            seats: (!self.is_rota()).then_some(duty.seats),
+            seats: None,
             absent: None,
         }
     }
 
-    fn publish(&mut self, duty: Duty, columns: &[Vec<u8>]) {
-        self.commit(self.receipt(duty, columns));
+    fn publish(&mut self, turn: Turn, columns: &[Vec<u8>]) {
+        self.commit(self.receipt(turn, columns));
     }
 
     fn commit(&mut self, receipt: Receipt) {

@@ -8,7 +8,6 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use lantern_link::{Acceptor, Credentials, Link, Sender, connect};
 use lantern_local_federation::founding::Local;
-use lantern_protocol::committee::Seats;
 use lantern_protocol::{CertifiedReceipt, Columns, RelayEntry, RelayId, Round, Shard};
 use lantern_round::{Invite, Offer, ToAgent, ToRelay};
 use parking_lot::Mutex;
@@ -16,7 +15,6 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, sleep_until};
 
-use super::shares::{Known, Share};
 use crate::check::testbed::{Testbed, mesh_listener};
 use crate::network::INTERCEPTOR;
 use crate::time::now_ms;
@@ -25,13 +23,7 @@ use crate::time::now_ms;
 #[derive(Clone)]
 pub struct Arrival {
     pub agent: usize,
-    pub relay: RelayId,
-    /// `None` for columns that are not in shares.
-    pub share: Option<(Seats, Share)>,
-    /// Those on a rota.
-    pub columns: Option<Bytes>,
-    /// Whether the relay pretended that it never came.
-    pub ignored: bool,
+    pub columns: Bytes,
 }
 
 pub type Arrivals = BTreeMap<(Shard, Round), Vec<Arrival>>;
@@ -41,8 +33,8 @@ pub type Invites = BTreeMap<(Shard, Round), u32>;
 /// What the relays behind the interceptor do differently.
 #[derive(Clone, Copy)]
 pub struct Meddling {
-    /// Whether this seat ignores this agent's offer in this round. A rota's leader is seat 0.
-    pub ignores: fn(usize, usize, Round) -> bool,
+    /// Whether the leader ignores this agent's offer in this round.
+    pub ignores: fn(usize, Round) -> bool,
     /// What becomes of this relay's receipt to this agent for this round.
     pub receipt: fn(RelayId, usize, Round) -> Fate,
 }
@@ -150,7 +142,7 @@ impl Shared {
         (self.links.lock()).insert((relay.id, agent), near.sender.clone());
         let Some(meddling) = self.meddling else {
             loop {
-                self.note(relay.id, agent, &near.receiver.receive().await?);
+                self.note(agent, &mut near.receiver.receive().await?);
             }
         };
         let (address, me) = (mesh_listener(&relay)?, Credentials::new(&organizers[agent]));
@@ -160,8 +152,8 @@ impl Shared {
             let due = held.front().map(|(due, _)| *due);
             tokio::select! {
                 frame = near.receiver.receive() => {
-                    let frame = self.flawed(agent, frame?);
-                    if self.note(relay.id, agent, &frame) {
+                    let mut frame = frame?;
+                    if self.note(agent, &mut frame) {
                         far.sender.send(&frame).await?;
                     }
                 }
@@ -198,74 +190,25 @@ impl Shared {
         Duration::from_millis(due_ms.saturating_sub(now_ms()))
     }
 
-    fn flawed(&self, agent: usize, mut frame: ToRelay) -> ToRelay {
-        if let Some(flaw) = &mut *self.flaw.lock()
-            && let ToRelay::Offer {
-                shard,
-                round,
-                offer,
-            } = &mut frame
-            && let Offer::Columns(bytes) | Offer::Channels(Columns { bytes, .. }) = offer
-        {
-            flaw(
-                agent,
-                self.federation.directory.offer_time_ms(*shard, *round),
-                bytes,
-            );
-        }
-        frame
-    }
-
     /// Returns whether the frame goes on.
-    fn note(&self, relay: RelayId, agent: usize, frame: &ToRelay) -> bool {
-        let ToRelay::Offer {
+    fn note(&self, agent: usize, frame: &mut ToRelay) -> bool {
+        let &mut ToRelay::Offer {
             shard,
             round,
-            offer,
+            offer: Offer::Columns(ref mut bytes) | Offer::Channels(Columns { ref mut bytes, .. }),
         } = frame
         else {
             return true;
         };
-        let (share, columns) = match offer {
-            Offer::Shares(seats, offer) => (Some((*seats, Share::of(offer))), None),
-            Offer::Columns(columns) => (None, Some(columns.clone())),
-            Offer::Channels(columns) => (None, Some(columns.bytes.clone())),
-        };
-        let seat = (share.as_ref()).map_or(Some(0), |(seats, _)| seats.position(relay));
-        let ignored =
-            (self.meddling.zip(seat)).is_some_and(|(how, seat)| (how.ignores)(seat, agent, *round));
-        let arrival = Arrival {
-            agent,
-            relay,
-            share,
-            columns,
-            ignored,
-        };
-        self.arrivals
-            .lock()
-            .entry((*shard, *round))
-            .or_default()
-            .push(arrival);
-        !ignored
-    }
-}
-
-/// What all relays together read in one agent's offer to a shard of one bucket: each lane's column, and
-/// with a committee its class.
-pub fn lanes(offer: &[Arrival], column_bytes: usize) -> Vec<(Option<u8>, Vec<u8>)> {
-    let known = Known::of(offer.iter().filter_map(Arrival::seated), |_| true);
-    let shared = known.lanes(1, column_bytes).into_iter();
-    let plain = offer.iter().filter_map(|it| it.columns.as_ref());
-    let plain = plain.flat_map(|it| it.chunks(column_bytes));
-    (shared.map(|(class, column)| (Some(class), column)))
-        .chain(plain.map(|column| (None, column.to_vec())))
-        .collect()
-}
-
-impl Arrival {
-    /// The seat that it came to, and that seat's share.
-    pub fn seated(&self) -> Option<(usize, Share)> {
-        let (seats, share) = self.share.as_ref()?;
-        Some((seats.position(self.relay)?, share.clone()))
+        if let Some(flaw) = &mut *self.flaw.lock() {
+            flaw(
+                agent,
+                self.federation.directory.offer_time_ms(shard, round),
+                bytes,
+            );
+        }
+        let columns = bytes.clone();
+        (self.arrivals.lock().entry((shard, round)).or_default()).push(Arrival { agent, columns });
+        !self.meddling.is_some_and(|how| (how.ignores)(agent, round))
     }
 }

@@ -94,7 +94,7 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     let replicas = testbed.record.replicas[testbed.members.buckets[0]].clone();
     under_load(
         &mut testbed,
-        || surge(shape, false),
+        || surge(shape),
         |testbed| {
             for role in [Role::Front, Role::Partner] {
                 for &relay in &replicas {

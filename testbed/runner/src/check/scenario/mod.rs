@@ -1,6 +1,5 @@
 //! What is run, and for how long.
 
-mod altered;
 mod collusion;
 mod fake_replicas;
 mod faults;
@@ -15,7 +14,6 @@ mod replicas;
 mod rogue;
 mod scripts;
 mod sealer;
-mod shares;
 mod skipped;
 mod twin;
 mod twins;
@@ -29,7 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lantern_audit::{Flaw, Plan};
-use lantern_protocol::{PaceFor, Selection};
+use lantern_protocol::PaceFor;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -48,13 +46,7 @@ const FAULT_MESHES: usize = 4;
 /// so many at a time.
 const TIMED: [&str; 2] = ["privacy", "control-leaky"];
 const TIMED_JOBS: usize = 2;
-/// These test what only one selection promises. A whole check leaves out the other's.
-const ONLY_ON: [(&str, Selection); 2] = [
-    ("collusion", Selection::Rota),
-    ("altered", Selection::Committee),
-];
-
-/// The same for the paces.
+/// These test what only one pace promises. A whole check leaves out the other's.
 const ONLY_AT: [(&str, PaceFor); 3] = [
     ("replicas", PaceFor::Light),
     ("budget", PaceFor::Whole),
@@ -171,12 +163,6 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             Breaks(&[Promise::Traffic, Promise::Seizure]),
             collusion::control,
         ),
-        scenario("altered", Tests(twins::RULES), altered::run),
-        scenario(
-            "control-altered",
-            Breaks(&[Promise::Seizure]),
-            altered::control,
-        ),
         scenario("budget", Tests(&[Rule::Audit]), move |options, _| {
             audit(options, 200 * minutes as u32, None)
         }),
@@ -251,10 +237,7 @@ fn select(options: &Options, wanted: &str) -> Result<Vec<Scenario>> {
 pub fn check(options: &Options, only: &[String], folder: &Path) -> Result<Report> {
     ensure!(cfg!(target_os = "linux"), "the checker's faults need Linux");
     let applies = |scenario: &Scenario| {
-        (ONLY_ON.iter())
-            .all(|(name, on)| *on == options.selection || !scenario.name.ends_with(name))
-            && (ONLY_AT.iter())
-                .all(|(name, at)| *at == options.pace_for || !scenario.name.contains(name))
+        (ONLY_AT.iter()).all(|(name, at)| *at == options.pace_for || !scenario.name.contains(name))
     };
     let mut chosen = scenarios(options);
     chosen.retain(|scenario| only.is_empty() && applies(scenario));

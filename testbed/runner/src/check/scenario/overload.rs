@@ -71,7 +71,7 @@ pub fn run(options: &Options, folder: &Path, length: Duration) -> Result<Record>
     testbed.start_all()?;
     let mut overload = Overload::default();
     let work = |testbed: &mut Testbed| flood(testbed, length).map(|seen| overload = seen);
-    let organizers = under_load(&mut testbed, || crush(shape, options.light), work)?;
+    let organizers = under_load(&mut testbed, || crush(shape), work)?;
     let progress = |organizer: Organizer| (organizer.index, organizer.progress_ms);
     overload.progress_ms = organizers.into_iter().map(progress).collect();
     let sends = &testbed.record.sends;
@@ -143,14 +143,7 @@ fn flood(testbed: &Testbed, length: Duration) -> Result<Overload> {
 }
 
 /// The first organizer sends half of the load. Each also alerts one live phone every 4 s.
-///
-/// A light reader drains a burst at its fixed rate, so most of those go to other members.
-fn crush(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
-    let (first, targets) = if light {
-        (shape.phones, 10 * shape.phones * shape.organizers)
-    } else {
-        (0, shape.phones)
-    };
+fn crush(shape: Shape) -> impl FnMut(&mut Organizer) {
     let (start, mut bulk, mut lone) = (Instant::now(), 0, 0);
     move |organizer| {
         let share = if organizer.index == 0 {
@@ -160,7 +153,7 @@ fn crush(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
         };
         let seconds = start.elapsed().as_secs_f64();
         while (bulk as f64) < share * TIMES_PEAK * f64::from(shape.peak) * seconds / 120.0 {
-            let draw = |_| organizer.rng.random_range(first..shape.members);
+            let draw = |_| organizer.rng.random_range(0..shape.members);
             let members: BTreeSet<usize> = (0..RECIPIENTS_A_BUCKET * usize::from(shape.relays))
                 .map(draw)
                 .collect();
@@ -168,7 +161,7 @@ fn crush(shape: Shape, light: bool) -> impl FnMut(&mut Organizer) {
             organizer.write(members, 280);
         }
         if f64::from(lone) < seconds / 4.0 - 1.0 {
-            organizer.write([(lone as usize + organizer.index * 11) % targets], 100);
+            organizer.write([(lone as usize + organizer.index * 11) % shape.phones], 100);
             lone += 1;
         }
     }

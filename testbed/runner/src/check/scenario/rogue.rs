@@ -3,16 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use lantern_committee::{Class, split};
 use lantern_link::{Credentials, connect};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::RelayId;
-use lantern_protocol::committee::{Duty, SEATS};
 use lantern_round::{Offer, Task, ToAgent, ToRelay};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::shares::Share;
 use crate::check::testbed::mesh_listener;
 
 /// What each relay is sent.
@@ -67,35 +64,13 @@ pub async fn play(
     }
 }
 
-/// Each seat that has a share is sent it.
-pub fn deal(duty: &Duty, shares: [Option<Share>; SEATS]) -> Offers {
-    let dealt = duty.seats.0.into_iter().zip(shares);
-    let offer = |share: Share| Offer::Shares(duty.seats, share.offer());
-    Vec::from_iter(dealt.filter_map(|(relay, share)| Some((relay, offer(share?)))))
-}
-
-/// A sound offer of one lane, with this column in each of the shard's buckets.
-pub fn shares(federation: &Local, duty: &Duty, class: Class, column: &[u8]) -> [Share; SEATS] {
-    let directory = &federation.directory;
-    let lane = |_, _| Some((class, column));
-    let offers = split(directory, duty, 1, lane, &mut rand::rng());
-    offers.each_ref().map(Share::of)
-}
-
 pub fn random_column(federation: &Local) -> Vec<u8> {
     let bytes = federation.directory.settings.column_bytes;
     rand::random_iter().take(bytes.into()).collect()
 }
 
 /// Each shard gets one kind of garbage in every round, so a kind that aborts rounds stalls it.
-pub fn garbage(federation: &Local, inviter: RelayId, task: &Task) -> Offers {
-    match task {
-        Task::Committee(duty) => deal(duty, garbage_shares(federation, duty)),
-        Task::Rota { .. } => garbage_columns(federation, inviter, task),
-    }
-}
-
-fn garbage_columns(federation: &Local, leader: RelayId, task: &Task) -> Offers {
+pub fn garbage(federation: &Local, leader: RelayId, task: &Task) -> Offers {
     let column = random_column(federation);
     let offer = |to, bytes: &[u8]| (to, Offer::Columns(bytes.to_vec().into()));
     let relays = federation.directory.relays.iter();
@@ -112,29 +87,4 @@ fn garbage_columns(federation: &Local, leader: RelayId, task: &Task) -> Offers {
         // More lanes than she has.
         _ => vec![offer(leader, &[column, random_column(federation)].concat())],
     }
-}
-
-fn garbage_shares(federation: &Local, duty: &Duty) -> [Option<Share>; SEATS] {
-    let sound = || shares(federation, duty, Class::FIRST, &random_column(federation));
-    let (mut offer, other) = (sound().map(Some), sound());
-    let seat = duty.round.0 as usize % SEATS;
-    let all = offer.iter_mut().flatten();
-    match duty.shard.0 % 6 {
-        // Noise in the first class.
-        0 => {}
-        // One seat, or two, get another offer.
-        1 => offer[seat] = Some(other[seat].clone()),
-        2 => [seat, (seat + 1) % SEATS]
-            .into_iter()
-            .for_each(|n| offer[n] = Some(other[n].clone())),
-        // Only the first seats get one.
-        3 => offer[seat..].fill(None),
-        // The columns are not the ones that she vouched for.
-        4 => all
-            .zip(&other)
-            .for_each(|(one, other)| one.piece = other.piece.clone()),
-        // More lanes than she has, and no bytes for them.
-        _ => all.skip(seat).for_each(|one| one.lanes = u16::MAX),
-    }
-    offer
 }

@@ -20,8 +20,6 @@ pub type Script = Vec<(u64, Action)>;
 pub struct Aim {
     /// The replicas of one shard, its leader first.
     pub replicas: Vec<usize>,
-    /// The first choice of helper for the shard's round at time 0.
-    pub helper: usize,
     pub relays: Vec<Node>,
     pub agents: Vec<Node>,
     pub phones: Vec<Node>,
@@ -56,15 +54,11 @@ pub const FAULTS: &[Fault] = &[
     fault("kill-leader", |aim| {
         down(aim.in_commit(), aim.minority(), HOLD_MS)
     }),
-    fault("kill-helper", |aim| {
-        down(0, vec![Node::Relay(aim.helper)], HOLD_MS)
-    }),
+    fault("kill-replica", |aim| down(0, aim.second(), HOLD_MS)),
     fault("pause-leader", |aim| {
         paused(aim.in_commit(), aim.minority())
     }),
-    fault("pause-helper", |aim| {
-        paused(0, vec![Node::Relay(aim.helper)])
-    }),
+    fault("pause-replica", |aim| paused(0, aim.second())),
     fault("cut-leader", |aim| {
         cut(aim.in_commit(), side(aim.minority()))
     }),
@@ -86,13 +80,13 @@ pub const FAULTS: &[Fault] = &[
             },
         )
     }),
-    fault("mute-helper", |aim| {
-        let helper = side(vec![Node::Relay(aim.helper)]);
+    fault("mute-replica", |aim| {
+        let second = side(aim.second());
         cut(
             0,
             Side {
                 inward: false,
-                ..helper
+                ..second
             },
         )
     }),
@@ -159,7 +153,6 @@ pub const FAULTS: &[Fault] = &[
     fault("restart-with-two-down", restart_with_two_down),
     fault("new-pace", |aim| unheard(aim, Change::Pace)),
     fault("new-budget", |aim| unheard(aim, Change::Budget)),
-    fault("new-selection", |aim| unheard(aim, Change::Selection)),
     fault("new-layout", |aim| unheard(aim, Change::Layout)),
     fault("other-pace-and-back", other_pace_and_back),
     fault("silent-pairs", silent_pairs),
@@ -180,8 +173,8 @@ impl Fault {
     /// Whether a federation that is founded at this pace can suffer it.
     pub fn applies(&self, pace_for: PaceFor) -> bool {
         match self.name {
-            "new-budget" | "new-selection" => pace_for == PaceFor::Whole,
-            "new-layout" | "other-pace-and-back" | "silent-pairs" => pace_for == PaceFor::Light,
+            "new-budget" => pace_for == PaceFor::Whole,
+            "new-layout" | "silent-pairs" => pace_for == PaceFor::Light,
             _ => true,
         }
     }
@@ -198,6 +191,11 @@ impl Aim {
             .iter()
             .map(|&relay| Node::Relay(relay))
             .collect()
+    }
+
+    /// A replica that does not lead.
+    fn second(&self) -> Vec<Node> {
+        self.first(2).split_off(1)
     }
 
     /// How many replicas may be down.
@@ -309,12 +307,8 @@ fn trickling(aim: &mut Aim) -> Script {
 
 fn clocks(aim: &mut Aim, offset_s: i64) -> Script {
     let nodes = [&aim.first(1), &aim.agents[..1], &aim.phones[..2]].concat();
-    let helper = set(
-        vec![Node::Relay(aim.helper)],
-        Control::ClockOffsetS,
-        -offset_s,
-    );
-    [set(nodes, Control::ClockOffsetS, offset_s), helper].concat()
+    let second = set(aim.second(), Control::ClockOffsetS, -offset_s);
+    [set(nodes, Control::ClockOffsetS, offset_s), second].concat()
 }
 
 /// Syncs are slowed first, so that the power fails while many writes are waiting for theirs.

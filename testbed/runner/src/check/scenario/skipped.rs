@@ -1,6 +1,6 @@
 //! Agents whose columns are published while they believe them lost.
 //!
-//! Now and then an agent's offer reaches no seat. The receipts that would tell her come late, so she
+//! Now and then an agent's offer does not reach the leader. The receipts that would tell her come late, so she
 //! offers columns that link to the lost ones, and those are published. Their receipt never comes, and
 //! in the end she skips to the newest. She then packs again what is already in pages. Nobody whom she
 //! calls saved may be left waiting for a lost column.
@@ -39,7 +39,7 @@ const BACKLOG: usize = 700;
 
 const MEDDLING: Meddling = Meddling {
     // Once the first receipt has come, she offers the first round's columns again.
-    ignores: |_, agent, round| matches!(phase(agent, round), 0 | 4..=7),
+    ignores: |agent, round| matches!(phase(agent, round), 0 | 4..=7),
     receipt: |_, agent, round| match phase(agent, round) {
         0 | 1 => Fate::HeldUntil(Round(round.0 + 3)),
         2 => Fate::Withheld,

@@ -17,7 +17,6 @@ const MEMBERS: usize = 300;
 /// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
 const THIN_UPLINK_MBIT: f64 = 0.1;
 const CROWD: usize = 4;
-/// With a committee, 50,000 keys take about five minutes.
 const ROSTER_KEYS_TIMEOUT: Duration = Duration::from_secs(900);
 /// An alert's few syncs still fit in a trial.
 const SLOW_SYNC_MS: i64 = 100;
@@ -97,10 +96,6 @@ impl Twin {
             ..options.clone()
         };
         let mut testbed = Testbed::found(options, folder, shape)?;
-        // A light reader's usual tick is longer than a trial.
-        testbed.phone_argument = options
-            .light
-            .then(|| format!("--tick-ms={}", 2 * options.trial_round_ms));
         // The long roster's keys would keep her agent signing for minutes, in "silence" too.
         testbed.keyless = (!matches!(setting, Setting::KeyedRoster(_))).then_some(2);
         let agents: Vec<AgentClient> = (0..shape.organizers)

@@ -5,9 +5,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use lantern_agent::{Agent, AlertDecision, Decisions, InvitationDecision, Lock};
-use lantern_protocol::{
-    CHANNEL_MEMBERS, Directory, DirectoryStore, OrganizerId, PaceFor, Selection,
-};
+use lantern_protocol::{CHANNEL_MEMBERS, Directory, DirectoryStore, OrganizerId, PaceFor};
 use serde::Serialize;
 
 use super::Testbed;
@@ -27,8 +25,6 @@ pub enum Change {
     Layout,
     /// Switches the budget on or off.
     Budget,
-    /// Switches between a committee and a rota.
-    Selection,
     /// Leaves the agent running.
     Revoke(usize),
     /// Moves the store of a revoked agent that is down to a new device.
@@ -44,6 +40,9 @@ impl Testbed {
         let listed = |id| latest.organizer(OrganizerId(id as u32)).is_some();
         let command = match *change {
             Change::PaceFor if latest.layout.is_some() => "set --pace-for whole".into(),
+            Change::PaceFor if latest.settings.budget.is_some() => {
+                "set --epsilon 0 --pace-for light --retention-days 1".into()
+            }
             Change::PaceFor => "set --pace-for light --retention-days 1".into(),
             Change::Layout if latest.layout.is_none() => return Ok(()),
             Change::Layout => {
@@ -58,12 +57,9 @@ impl Testbed {
                 let factor = if latest.settings.pace == first { 2 } else { 1 };
                 format!("set --pace {}", first * factor)
             }
+            Change::Budget if latest.layout.is_some() => return Ok(()),
             Change::Budget if latest.settings.budget.is_some() => "set --epsilon 0".into(),
             Change::Budget => "set --epsilon 32".into(),
-            Change::Selection if latest.selection() == Selection::Rota => {
-                "set --selection committee".into()
-            }
-            Change::Selection => "set --selection rota".into(),
             Change::Revoke(id) if !listed(id) => return Ok(()),
             Change::ReplaceOrganizer(id) if listed(id) => return Ok(()),
             Change::Revoke(id) => {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lantern_protocol::{Bucket, Directories, Directory, RelayEntry, RelayId};
+use lantern_protocol::{Bucket, Directories, Directory, RelayEntry};
 use parking_lot::Mutex;
 
 use lantern_judge::page::Published;
@@ -37,15 +37,6 @@ impl History {
         let address = entries().nth(machine).map(|first| &first.mesh_address);
         let newest = entries().rev().find(|r| Some(&r.mesh_address) == address);
         newest.expect("the machine exists").clone()
-    }
-
-    pub fn machine_of(&self, relay: RelayId) -> Option<usize> {
-        let directories = self.get();
-        let entry = directories
-            .iter()
-            .find_map(|version| version.relay(relay))?;
-        let mut entries = directories.iter().flat_map(|version| &version.relays);
-        entries.position(|first| first.mesh_address == entry.mesh_address)
     }
 
     /// What pages of this version are verified against.

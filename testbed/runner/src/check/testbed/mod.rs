@@ -74,7 +74,6 @@ pub struct Testbed {
     pub agent_argument: Option<String>,
     /// This organizer makes no audience keys, and so is idle unless she is told to send.
     pub keyless: Option<usize>,
-    pub phone_argument: Option<String>,
     /// These members' phones print only alerts and warnings, and to no screen.
     pub apps: BTreeMap<usize, App>,
     /// How far ahead all the right clocks in the cluster are.
@@ -144,7 +143,6 @@ impl Testbed {
             agent_argument: None,
             keyless: None,
             ahead_s: 0,
-            phone_argument: None,
             apps: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             shares: Vec::new(),
@@ -284,8 +282,6 @@ impl Testbed {
                 command
                     .args(["member", "run"])
                     .args(app.is_none().then_some("--json"))
-                    .args(self.options.light.then_some("--reads=light"))
-                    .args(&self.phone_argument)
                     .stdout(app.map_or(Ok(Stdio::piped()), App::output)?)
             }
             _ => command

@@ -30,7 +30,6 @@ impl Shape {
         settings.round_ms = self.round_ms;
         settings.pace = sizing::pace(&settings);
         settings.budget = (epsilon > 0.0).then(|| Budget::new((epsilon * 1000.0) as u32));
-        settings.selection = Some(options.selection);
         settings.pace_for = options.pace_for;
         // Shortened rounds are there to fit more pages in a run.
         let page_rounds = if self.round_ms < USUAL_ROUND_MS { 1 } else { 2 };

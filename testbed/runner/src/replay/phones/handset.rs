@@ -27,8 +27,6 @@ pub struct Handset {
     pub first_page: u64,
     /// Whether it has caught up at least once.
     pub connected: AtomicBool,
-    /// Whether this run's last word was that it is current, and not cut off.
-    pub current: AtomicBool,
     /// With Unix times.
     pub shown: Mutex<Vec<(u64, Alert)>>,
     pub alarms: Mutex<Vec<String>>,
@@ -46,7 +44,6 @@ impl Handset {
             steps: Mutex::default(),
             first_page,
             connected: AtomicBool::default(),
-            current: AtomicBool::default(),
             shown: Mutex::default(),
             alarms: Mutex::default(),
         }
@@ -57,7 +54,6 @@ impl Handset {
     }
 
     pub fn set_online(&self, online: bool) {
-        self.current.fetch_and(online, Relaxed);
         self.online.store(online, Relaxed);
     }
 
@@ -65,11 +61,7 @@ impl Handset {
         match event {
             Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
             Event::Page(page) => self.pass(page.header().round.0),
-            Event::Current => {
-                self.connected.store(true, Relaxed);
-                self.current.store(true, Relaxed);
-            }
-            Event::CutOff => self.current.store(false, Relaxed),
+            Event::Current => self.connected.store(true, Relaxed),
             Event::Fork(fork) => self.alarm(format_args!("{fork:?}")),
             _ => {}
         }

@@ -77,9 +77,9 @@ impl<'a> Deliveries<'a> {
         Ok(matcher.deliveries)
     }
 
-    /// Members who are not live were timed on whole pages, which a light reader gets nothing from
-    /// until its next fetch. Each is made as much later as a live phone was, or else by `tick_ms`.
-    pub fn delay_as_light_readers(&mut self, received: &[Received], tick_ms: u64) {
+    /// Members who are not live were timed on pushed pages, which a dozing phone gets nothing from
+    /// until it wakes. Each is made as much later as a live phone was, or else by `tick_ms`.
+    pub fn delay_as_dozing(&mut self, received: &[Received], tick_ms: u64) {
         let whole = received.iter().flat_map(|part| &part.with_whole_reads);
         let whole: HashMap<_, _> = whole.copied().collect();
         let delay_ms = |row: &Row| {

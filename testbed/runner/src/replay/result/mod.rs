@@ -48,7 +48,7 @@ pub fn merge(stage: &Stage, records: Vec<Record>, relays: &[Load], out: &Path) -
     let mut deliveries = Deliveries::new(workload, &evidence.sent, received)?;
     let absences = Absences::of(workload);
     if let Some(tick) = stage.shared.tick() {
-        deliveries.delay_as_light_readers(received, tick.as_millis() as u64);
+        deliveries.delay_as_dozing(received, tick.as_millis() as u64);
     }
     let mut pages: Vec<&PageRow> = received.iter().flat_map(|part| &part.pages).collect();
     pages.sort_unstable();
@@ -154,11 +154,10 @@ impl<'a> Evidence<'a> {
         let small = small_organizers(workload);
         let refusals = deliveries.refusals.iter();
         let way_of = |member| match self.stage.shared.reads_of(member) {
-            Reads::Stream if self.stage.shared.subscribes(member) => "light",
-            Reads::Stream => "stream",
             Reads::Poll => "poll",
             Reads::Doze { .. } => "doze",
-            Reads::Light(_) => "light",
+            _ if self.stage.shared.subscribes(member) => "light",
+            _ => "stream",
         };
         let ways = BTreeSet::from_iter(members.clone().map(|it| way_of(it.id)));
         let usual_phone_ms = (self.received.iter()).map(|it| it.usual_phones * it.load.wall_ms);

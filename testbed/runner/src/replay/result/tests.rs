@@ -52,8 +52,6 @@ fn stage() -> Stage {
             seed: 1,
             pace_for: PaceFor::Whole,
             reads: Reads::Whole,
-            light_tick_ms: None,
-            light_columns: None,
             greedy: 0,
             bystanders: 1,
             cold: false,
@@ -250,9 +248,9 @@ fn only_an_offline_phone_or_a_lost_majority_excuses_a_missing_notification() {
 }
 
 #[test]
-fn under_light_reads_swept_members_are_as_late_as_live_phones() {
+fn under_dozing_swept_members_are_as_late_as_live_phones() {
     let (_, rows) = verdict(|run| {
-        run.stage.shared.reads = Reads::Light;
+        run.stage.shared.reads = Reads::LightDoze;
         run.received.members[0].shown[0].0 = 5900;
         run.received.with_whole_reads = vec![((1, ALERT), 900)];
     });
