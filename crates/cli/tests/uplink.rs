@@ -16,19 +16,14 @@ fn command(folder: &Path, line: &str) -> Command {
 
 #[test]
 fn relays_that_are_short_of_uplink_skip_at_most_half_the_rounds_and_lose_nothing() {
-    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its committees 2.
-    skip_rounds_and_lose_nothing("committee", "4.8");
-    // A rota takes 1.1 less than a committee, so this leaves the phones as short.
-    skip_rounds_and_lose_nothing("rota", "3.7");
-}
-
-fn skip_rounds_and_lose_nothing(selection: &str, uplink_mbit: &str) {
+    // At the full pace each relay's 60 phones would take 3.6 Mbit/s, and its rounds 0.9.
+    let uplink_mbit = "3.7";
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
     let workload = "workload trickle --members 2000 --organizers 4 --over 6 --out .";
     assert!(command(root, workload).status().unwrap().success());
     let settings = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --pace 15 --column-bytes 224 --phones 360 --cold";
-    let line = format!("replay . --out result {settings} --selection {selection}");
+    let line = format!("replay . --out result {settings}");
     let mut replay = command(root, &line);
     let output = replay
         .env("LANTERN_UPLINK_MBIT", uplink_mbit)
@@ -41,7 +36,7 @@ fn skip_rounds_and_lose_nothing(selection: &str, uplink_mbit: &str) {
     assert_eq!(summary["saved"], 600, "{summary}");
     assert_eq!(summary["wait_all"]["count"], 600, "{summary}");
     let settings = serde_json::from_value(summary["settings"].clone()).unwrap();
-    let places = usize::from(selection == "rota") * Places::wire_bytes(15);
+    let places = Places::wire_bytes(15);
     let full = (CertifiedPage::wire_bytes(&settings, 15) + places).to_string();
     let sizes = summary["page_bytes"].as_object().unwrap();
     assert!(sizes.keys().eq([&full]), "{summary}");

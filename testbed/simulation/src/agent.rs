@@ -12,7 +12,7 @@ use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayI
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
     Batch, Bookings, Channel, Handoff, LinkState, Links, Notice, Notification, Now, Opening,
-    Output, Recipients, Sender, Source, TimetableKey, Timetables, Transport, Trouble,
+    Output, Recipients, Sender, Source, Timetables, Transport, Trouble,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -230,24 +230,6 @@ impl Agent {
         let mut shown = shown.filter(|it| it.0 == id);
         let first = shown.next().map(|(_, at_ms)| *at_ms);
         (first, first.iter().count() + shown.count())
-    }
-
-    /// The columns that she would offer to a bucket in a round if nothing had ever been saved. An alert
-    /// counts from the round before its first, whose offer may be late.
-    pub fn held(&self, bucket: Bucket, round: Round) -> usize {
-        let directory = self.sender.directory();
-        let timetable_key = TimetableKey::new(&self.disk.device, directory);
-        let fates = self.fates.keys();
-        let here = fates.filter(|it| self.members[it.person as usize].bucket == bucket);
-        let tries = BTreeSet::from_iter(here.map(|it| it.alert))
-            .into_iter()
-            .map(|alert| {
-                let tries = self.disk.alerts[alert as usize].2.tries(directory, bucket);
-                let fast_rounds = self.clock_ahead_ms.max(0) as u64 / crate::ROUND_MS;
-                let is_sent = round.0 + 2 + fast_rounds > tries.start().0;
-                tries.in_round(&timetable_key, round) * usize::from(is_sent)
-            });
-        tries.sum::<usize>().min(self.sender.lanes())
     }
 
     /// What her status would say of the links.

@@ -1,17 +1,13 @@
-//! One bucket's real senders and readers, around a model of the committee that picks the best classes.
+//! One bucket's real senders and readers, around a model of the rota.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_committee::Class;
 use lantern_local_federation::founding;
 use lantern_notification::{Columns, Layout};
-use lantern_protocol::committee::{Duty, Seats};
 use lantern_protocol::feed::SPAN_PAGES;
-use lantern_protocol::{
-    Directories, PageHashes, PageNumber, RelayId, Selection, Settings, Shard, SignedDirectory,
-};
+use lantern_protocol::{Directories, PageNumber, Round, Settings, Shard, SignedDirectory};
 use lantern_round::Task;
 use lantern_sending::{Arrangement, Handoff, Notice, Outcome, Portion, Published};
 use rand::rngs::StdRng;
@@ -49,8 +45,8 @@ pub struct Contest {
     pub mishaps: Mishaps,
     /// The real columns in each round's page, or `None` if the round was lost.
     pub rounds: Vec<Option<usize>>,
-    /// On a rota, the rounds from one of an organizer's turns to the next.
-    cycle: Option<u64>,
+    /// The rounds from one of an organizer's turns to the next.
+    cycle: u64,
     directory: SignedDirectory,
     pages: Vec<Columns>,
     strays: Vec<Bytes>,
@@ -63,24 +59,13 @@ pub struct Contest {
 }
 
 impl Contest {
-    /// Each organizer has so many lanes, and so many members in the bucket.
-    pub fn new(pace: u16, organizers: &[(u16, usize)], seed: u64) -> Self {
-        Self::with_turns(None, pace, organizers, seed)
-    }
-
-    /// With a `cycle` it is a rota, on which each organizer has one turn in so many rounds.
-    pub fn with_turns(
-        cycle: Option<u64>,
-        pace: u16,
-        organizers: &[(u16, usize)],
-        seed: u64,
-    ) -> Self {
+    /// Each organizer has so many lanes, so many members in the bucket, and one turn in `cycle` rounds.
+    pub fn new(cycle: u64, pace: u16, organizers: &[(u16, usize)], seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let settings = Settings {
             shards: 1,
             buckets: 1,
             pace,
-            selection: Some(cycle.map_or(Selection::Committee, |_| Selection::Rota)),
             ..Settings::sized_for(7, 1000)
         };
         let addresses = Vec::from_iter((0..7).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
@@ -154,21 +139,14 @@ impl Contest {
         self.now_ms += STEP_MS;
         let (now_ms, settings) = (self.now_ms, &self.directory.settings);
         let is_offer = self.directory.next_round(Shard(0), now_ms) != round;
-        let duty = Duty {
+        let task = Task::Rota {
             shard: Shard(0),
             round,
             directory: self.directory.version,
-            seats: Seats(std::array::from_fn(|it| RelayId(it as u16))),
-            columns: settings.pace,
+            lanes: settings.pace,
         };
-        let task = self.cycle.map_or(Task::Committee(duty), |_| Task::Rota {
-            shard: Shard(0),
-            round,
-            directory: duty.directory,
-            lanes: duty.columns,
-        });
         let take = |handoff: &Handoff| {
-            let place = (Shard(0), round, self.cycle.is_none().then_some(duty.seats));
+            let place = (Shard(0), round, None);
             handoff.take(
                 place,
                 Portion::all(Arrangement::Whole, u16::MAX),
@@ -177,8 +155,8 @@ impl Contest {
         };
         let mut offered = Vec::new();
         for (nth, agent) in self.agents.iter_mut().enumerate() {
-            let is_turn = |cycle| (round.0 + nth as u64).is_multiple_of(cycle);
-            let (mut plan, is_offer) = (None, is_offer && self.cycle.is_none_or(is_turn));
+            let is_turn = (round.0 + nth as u64).is_multiple_of(self.cycle);
+            let (mut plan, is_offer) = (None, is_offer && is_turn);
             if is_offer && !self.starved[nth] {
                 plan = take(agent.handoff());
             }
@@ -196,36 +174,33 @@ impl Contest {
                 agent.hear(Notice::Offered(task), now_ms);
                 let lanes = plan.iter().flat_map(|it| &it.channels[0]);
                 let counts = !self.rng.random_bool(self.mishaps.late_offer);
-                offered.extend(
-                    lanes
-                        .filter(|_| counts)
-                        .map(|it| (it.class, it.bytes.clone())),
-                );
+                offered.extend(lanes.filter(|_| counts).map(|it| it.bytes.clone()));
                 self.starved[nth] = self.rng.random_bool(self.mishaps.starved);
             }
         }
         if is_offer {
-            self.choose(&duty, offered);
+            self.choose(round, offered);
         }
     }
 
-    fn choose(&mut self, duty: &Duty, mut offered: Vec<(Class, Bytes)>) {
+    fn choose(&mut self, round: Round, mut offered: Vec<Bytes>) {
         let rng = &mut self.rng;
         let strays = Vec::from_iter(self.strays.extract_if(.., |_| rng.random_bool(0.2)));
-        offered.extend(strays.into_iter().map(|it| (Class::FIRST, it)));
+        offered.extend(strays);
         offered.shuffle(rng);
-        offered.sort_by_key(|it| it.0);
-        let chosen = offered.into_iter().take(duty.columns.into()).map(|it| it.1);
+        let chosen = offered
+            .into_iter()
+            .take(self.directory.settings.pace.into());
         if self.losses.random_bool(self.mishaps.lost_round) {
             (self.strays).extend(chosen.filter(|_| rng.random_bool(self.mishaps.stray)));
             return self.rounds.push(None);
         }
-        self.publish(duty, &Vec::from_iter(chosen));
+        self.publish(round, &Vec::from_iter(chosen));
     }
 
-    fn publish(&mut self, duty: &Duty, columns: &[Bytes]) {
+    fn publish(&mut self, round: Round, columns: &[Bytes]) {
         let (settings, number) = (&self.directory.settings, self.pages.len() as u64);
-        let (start_ms, layout) = (settings.round_start_ms(duty.round), Layout::of(settings));
+        let (start_ms, layout) = (settings.round_start_ms(round), Layout::of(settings));
         let page = Columns::new(number, start_ms, layout, columns.concat().into());
         for member in self.agents.iter_mut().flat_map(|it| &mut it.members) {
             member.read(page.clone(), self.now_ms + LAG_MS);
@@ -233,19 +208,11 @@ impl Contest {
         self.pages.push(page);
         self.rounds.push(Some(columns.len()));
         let receipt = Outcome {
-            shard: duty.shard,
+            shard: Shard(0),
             number: PageNumber(number),
-            round: duty.round,
-            directory: duty.directory,
-            published: match self.cycle {
-                Some(_) => Published::Columns(vec![columns.concat().into()]),
-                None => Published::Chosen {
-                    seats: duty.seats,
-                    buckets: vec![PageHashes::of(None, columns.iter().map(|it| &it[..]))],
-                    key: None,
-                    has_left_her_out: false,
-                },
-            },
+            round,
+            directory: self.directory.version,
+            published: Published::Columns(vec![columns.concat().into()]),
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use lantern_fake_network::Message;
 use lantern_protocol::{RelayId, Shard};
-use lantern_relay_core::ToPeer;
 use lantern_round::{ToAgent, ToRelay};
 use serde::Serialize;
 
@@ -21,7 +20,6 @@ impl From<RelayId> for Party {
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Frame {
-    Round(ToPeer),
     Raft(Shard, Bytes),
     Budget(Bytes),
     ToRelay(ToRelay),

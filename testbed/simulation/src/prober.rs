@@ -1,9 +1,8 @@
 //! The adversary's organizer. She fills her lanes with columns that she knows, and counts those that
-//! get in. They are of the last class, so any honest column can displace one.
+//! get in.
 
 use std::collections::BTreeSet;
 
-use lantern_committee::{Class, split};
 use lantern_protocol::{Bucket, Directories, RelayId, Round};
 use lantern_round::{Invite, Offer, Task, ToAgent, ToRelay};
 use rand::rngs::StdRng;
@@ -22,7 +21,7 @@ impl Prober {
         Self { agent, answered }
     }
 
-    /// She takes every turn, and offers to every committee that she hears of.
+    /// She takes every turn, and offers at once.
     pub fn answer(
         &mut self,
         (from, frame): (RelayId, Frame),
@@ -35,27 +34,21 @@ impl Prober {
             return Vec::new();
         }
         let (shard, round, directory) = (task.shard(), task.round(), directories.at(task.round()));
-        let lanes = match task {
-            Task::Committee(duty) => duty.lanes(directory.organizers[self.agent].lanes),
-            Task::Rota { lanes, .. } => lanes,
+        let Task::Rota { lanes, .. } = task else {
+            return Vec::new();
         };
         let width = usize::from(directory.settings.column_bytes);
         let buckets = directory.settings.buckets_of(shard);
         let all = Vec::from_iter(buckets.map(|it| columns(it, round, lanes.into(), width)));
-        let frame = |offer| ToRelay::Offer {
-            shard,
-            round,
-            offer,
-        };
-        let Task::Committee(duty) = task else {
-            return vec![(from, frame(Offer::Columns(all.concat().into())))];
-        };
-        let lane =
-            |bucket: usize, lane: usize| Some((Class::LAST, &all[bucket][lane * width..][..width]));
-        let rng = &mut StdRng::seed_from_u64(round.0);
-        let frames = split(directory, &duty, lanes, lane, rng)
-            .map(|share| frame(Offer::Shares(duty.seats, share)));
-        duty.seats.0.into_iter().zip(frames).collect()
+        let offer = Offer::Columns(all.concat().into());
+        vec![(
+            from,
+            ToRelay::Offer {
+                shard,
+                round,
+                offer,
+            },
+        )]
     }
 }
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lantern_budget::Sums;
 use lantern_local_federation::founding::Local;
 use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard};
-use lantern_relay_core::{Body, Core, Due, Feed, Input, Output, ToPeer, Wanted};
-use lantern_replica::{Certified, Event, MemoryReplica, Proposal, Status, Witness, last_repair};
+use lantern_relay_core::{Core, Due, Feed, Input, Output, Wanted};
+use lantern_replica::{Certified, Event, MemoryReplica, Proposal, Witness, last_repair};
 use lantern_round::{ToAgent, ToRelay};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -32,9 +32,6 @@ pub trait Alteration {
         Some(frame)
     }
 
-    /// What to tell its core of a replica's status.
-    fn status(&mut self, _status: &mut Status) {}
-
     /// What else to do at this time.
     fn act(&mut self, _now_ms: u64) -> Vec<Output> {
         Vec::new()
@@ -50,7 +47,7 @@ pub(crate) struct Relay {
     pub clock_ahead_ms: i64,
     pub alteration: Box<dyn Alteration>,
     pub carried_percent: u8,
-    /// The offers and committee steps that its processor handles in a second. Any other frame costs
+    /// The offers that its processor handles in a second. Any other frame costs
     /// a twentieth of one, and all wait their turn.
     pub frames_per_s: Option<u64>,
     pub outgoing: Vec<(Party, Frame)>,
@@ -161,11 +158,7 @@ impl Relay {
     }
 
     pub fn step(&mut self, true_ms: u64, step_ms: u64) {
-        let statuses = self.replicas.iter().map(|(shard, it)| {
-            let mut status = it.status();
-            self.alteration.status(&mut status);
-            (*shard, status)
-        });
+        let statuses = (self.replicas.iter()).map(|(shard, it)| (*shard, it.status()));
         let statuses = Input::Replicas(statuses.collect());
         self.tell(statuses, true_ms);
         self.tell(Input::Carried(self.carried_percent), true_ms);
@@ -174,11 +167,7 @@ impl Relay {
             && let Some((from, frame)) = self.waiting.pop_front()
         {
             let cost_us = match &frame {
-                Frame::Round(ToPeer {
-                    body: Body::Committee(_),
-                    ..
-                })
-                | Frame::ToRelay(ToRelay::Offer { .. }) => 1_000_000,
+                Frame::ToRelay(ToRelay::Offer { .. }) => 1_000_000,
                 _ => 50_000,
             };
             self.busy_until_us += self.frames_per_s.map_or(0, |speed| cost_us / speed);
@@ -209,7 +198,6 @@ impl Relay {
 
     fn take_call(&mut self, from: RelayId, frame: Frame, true_ms: u64) {
         match frame {
-            Frame::Round(message) => self.tell(Input::Peer(from, message), true_ms),
             Frame::Budget(message) => self.tell(Input::PeerBudget(from, message), true_ms),
             Frame::Raft(shard, message) => {
                 if let Some(answers) =
@@ -294,7 +282,6 @@ impl Relay {
                 (0..self.agents.len())
                     .for_each(|it| self.send(Party::Agent(it), Frame::ToAgent(frame.clone())));
             }
-            Output::Peer(to, message) => self.send(to.into(), Frame::Round(message)),
             Output::Budget(to, message) => self.send(to.into(), Frame::Budget(message)),
             Output::Propose {
                 shard,
@@ -321,7 +308,7 @@ impl Relay {
                 self.tell(Input::Noise(noise), true_ms);
             }
             Output::Sums(sums) => self.sums = sums,
-            Output::Ended { .. } => {}
+            Output::Ended { .. } | Output::Peer(..) => {}
         }
     }
 

@@ -9,7 +9,7 @@ use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{Columns, Era, Layout};
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Directory, PaceFor, Page, PageNumber, RelayId, Repair,
-    Round, Selection, Settings, Shard,
+    Round, Settings, Shard,
 };
 use lantern_relay_core::Input;
 use lantern_round::ToAgent;
@@ -35,7 +35,6 @@ pub struct Plan {
     pub shards: u16,
     pub buckets: u16,
     pub pace: u16,
-    pub selection: Selection,
     /// `Some` at the light pace.
     pub page_rounds: Option<u16>,
     /// For each organizer. At the light pace they are her channels.
@@ -75,7 +74,6 @@ impl Default for Plan {
             shards: 2,
             buckets: 3,
             pace: 6,
-            selection: Selection::Committee,
             page_rounds: None,
             lanes: vec![2, 2, 3, 2],
             members: 24,
@@ -94,7 +92,6 @@ impl World {
             shards: plan.shards,
             buckets: plan.buckets,
             pace: plan.pace,
-            selection: Some(plan.selection),
             pace_for: plan.page_rounds.map_or(PaceFor::Whole, |_| PaceFor::Light),
             page_rounds: plan.page_rounds,
             ..usual
@@ -372,16 +369,8 @@ impl World {
             }
         }
         let mut certified = Vec::new();
-        let clocks = reachable.iter().map(|it| Party::from(*it)).zip(&reachable);
-        let clocks = clocks.filter(|(party, _)| !stopped.contains_key(party));
-        let clocks = Vec::from_iter(
-            clocks.map(|(party, id)| (party, self.relays[usize::from(id.0)].clock_ahead_ms)),
-        );
         for (me, relay) in (0..).map(Party::Relay).zip(&mut self.relays) {
             if !stopped.contains_key(&me) {
-                let others = clocks.iter().filter(|it| it.0 != me);
-                let offsets_ms = others.map(|it| it.1 - relay.clock_ahead_ms).collect();
-                relay.tell(Input::Clocks(offsets_ms), now_ms);
                 relay.step(now_ms, STEP_MS);
             }
             (relay.outgoing.drain(..))
@@ -428,9 +417,6 @@ impl World {
     /// Replaces all of a party's links with new ones.
     fn relink(&mut self, party: Party) {
         for (index, relay) in self.relays.iter_mut().enumerate() {
-            if let Party::Relay(other) = party {
-                relay.tell(Input::PeerDown(RelayId(other as u16)), self.now_ms);
-            }
             for (nth, agent) in self.agents.iter_mut().enumerate() {
                 if [Party::Relay(index), Party::Agent(nth)].contains(&party) {
                     relay.handle_link(nth, self.now_ms);

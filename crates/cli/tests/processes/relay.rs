@@ -15,7 +15,7 @@ use lantern_protocol::clock::now_ms;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
     Bucket, CertifiedPage, Identity, LastContact, OrganizerEntry, OrganizerId, Page, PageNumber,
-    Pass, PublicKey, RelayId, Release, Round, Selection, Shard,
+    Pass, PublicKey, RelayId, Release, Round, Shard,
 };
 use lantern_relay::operate::Status;
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
@@ -26,12 +26,6 @@ use tokio::time::timeout;
 use crate::support::{LANTERN, assert_fails, within};
 
 const DEADLINE: Duration = Duration::from_secs(60);
-
-fn with_committee() -> Plan {
-    let mut plan = Plan::small(1);
-    plan.settings.selection = Some(Selection::Committee);
-    plan
-}
 
 fn founded(plan: Plan) -> (Cluster, TempDir) {
     let root = crate::support::folder();
@@ -267,22 +261,6 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
     );
 }
 
-#[test]
-fn rounds_go_on_when_their_first_helper_is_paused() {
-    let (mut cluster, _root) = running(Plan {
-        relays: 7,
-        ..with_committee()
-    });
-    let directory = cluster.federation().directory.clone();
-    let first = |round| directory.candidates(Shard(0), round)[0];
-    let holds_none = |relay: &RelayId| !directory.replicas(Shard(0)).contains(relay);
-    let paused = (0..7).map(RelayId).find(holds_none).unwrap();
-    cluster.pause(paused.0.into()).unwrap();
-    let since = round_now(&cluster).next();
-    let its_turn = |page: &Page| page.header.round > since && first(page.header.round) == paused;
-    eventually(|| pages(&cluster).iter().any(its_turn).then_some(()));
-}
-
 #[tokio::test]
 async fn strangers_and_bad_frames_lose_their_links_and_nothing_else() {
     // With five, relay 0 lacks a shard.
@@ -352,12 +330,6 @@ async fn idle_strangers_cannot_lock_an_agent_out() {
     let replicas = cluster.federation().directory.replicas(Shard(0)).to_vec();
     let leader = eventually(|| status(&cluster, 0)?.shards.first()?.replica.leader);
     is_invited_past_strangers(&cluster, leader, &replicas).await;
-}
-
-#[tokio::test]
-async fn nor_out_of_a_committee() {
-    let (cluster, _root) = running(with_committee());
-    is_invited_past_strangers(&cluster, RelayId(5), &[RelayId(5)]).await;
 }
 
 /// The first invite from any of `relays`. On a rota only the leader invites, and any replica may lead.
@@ -473,17 +445,9 @@ async fn a_relay_remembers_an_agent_over_a_restart_and_tells_only_her_and_the_ad
 
 #[tokio::test]
 async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() {
-    spreads_and_takes_effect(Plan::small(1), &[0, 2, 3, 4, 5].map(RelayId)).await;
-}
-
-#[tokio::test]
-async fn so_it_does_with_a_committee() {
-    spreads_and_takes_effect(with_committee(), &[RelayId(5)]).await;
-}
-
-/// The first of `inviters` is the likeliest to invite.
-async fn spreads_and_takes_effect(plan: Plan, inviters: &[RelayId]) {
-    let (mut cluster, _root) = running(plan);
+    // The first is the likeliest to invite.
+    let inviters = &[0, 2, 3, 4, 5].map(RelayId);
+    let (mut cluster, _root) = running(Plan::small(1));
     let keys = cluster.federation().clone();
     let mut revoked = link(&cluster, inviters[0], &keys.organizers[0]).await;
     greet(&mut revoked).await;
@@ -520,7 +484,7 @@ async fn spreads_and_takes_effect(plan: Plan, inviters: &[RelayId]) {
         eventually(|| status(&cluster, relay.0.into()).filter(|status| status.directory == 2));
     }
     let round_and_version = |task| match task {
-        Task::Committee(duty) => (duty.round, duty.directory),
+        Task::Committee(_) => unreachable!(),
         Task::Rota {
             round, directory, ..
         } => (round, directory),

@@ -33,7 +33,7 @@ fn shown(agent: &Agent, alert: u32) -> BTreeSet<u32> {
 }
 
 /// An alert is corrected once it has been cancelled, for those who may have it by then.
-/// On a rota, whose `cycle` is given, some texts take several turns, and she has fewer lanes.
+/// With no `cycle` she has six lanes in every round. With one she has fewer, and some texts take several turns.
 fn play(
     seed: u64,
     mishaps: Mishaps,
@@ -45,8 +45,8 @@ fn play(
     // In every second score of seeds, idle organizers fill the cycle, so that she packs for it.
     let idle = cycle.map_or(0, |it| (it - 1) * (seed / 20 % 2));
     organizers.extend((0..idle).map(|_| (20, 0)));
-    let mut contest = Contest::with_turns(cycle, 20, &organizers, seed);
     let cycle = cycle.unwrap_or(1);
+    let mut contest = Contest::new(cycle, 20, &organizers, seed);
     let (mut sent, mut cancelled, mut corrected) = ([0; 2], Vec::new(), Vec::new());
     contest.mishaps = mishaps;
     contest.run(rng.random_range(0..20 * ROUND_MS));
@@ -97,7 +97,7 @@ fn all_is_saved_in_the_end_saved_means_shown_and_a_correction_reaches_all_who_we
 }
 
 #[test]
-fn so_it_is_on_a_rota_however_far_apart_her_turns_are() {
+fn so_it_is_however_far_apart_her_turns_are() {
     for_each_seed("0..40", |seed| {
         play_and_judge(seed, Some([1, 2, 5, 15, 30][seed as usize % 5]))
     });
@@ -112,42 +112,36 @@ fn play_and_judge(seed: u64, cycle: Option<u64>) {
     }
 }
 
-/// Returns how many were published again, which the packer does once for a text that is just too far back.
-fn play_with_prompt_receipts(seed: u64) -> usize {
+/// The packer publishes a record once more if its text is just too far back.
+#[test]
+fn with_prompt_receipts_only_a_near_miss_goes_twice() {
     let mishaps = Mishaps {
         late_offer: 0.3,
         ..Mishaps::default()
     };
-    let (mut contest, corrected) = play(seed, mishaps, None);
-    let repeats = contest.repeats();
-    assert!(repeats.iter().all(|it| *it == (2, true)), "{repeats:?}");
-    for (nth, alert, _) in corrected {
-        let agent = &mut contest.agents[nth];
-        assert_eq!(agent.may_have(alert), shown(agent, alert));
-    }
-    repeats.len()
+    for_each_seed("0..10", |seed| {
+        let repeats = play(seed, mishaps, None).0.repeats();
+        assert!(repeats.iter().all(|it| *it == (2, true)), "{repeats:?}");
+    });
 }
 
+/// A leader may keep an offer that it calls late, so those whom that was for may have the alert too.
 #[test]
-fn with_prompt_receipts_only_a_near_miss_goes_twice_and_a_correction_goes_to_nobody_else() {
-    for_each_seed("0..10", |seed| _ = play_with_prompt_receipts(seed));
+fn while_no_offer_is_lost_a_correction_goes_to_nobody_else() {
+    for_each_seed("0..10", |seed| {
+        let (mut contest, corrected) = play(seed, Mishaps::default(), None);
+        for (nth, alert, _) in corrected {
+            let agent = &mut contest.agents[nth];
+            assert_eq!(agent.may_have(alert), shown(agent, alert));
+        }
+    });
 }
 
-#[test]
-fn a_record_that_was_just_too_far_from_its_text_goes_again() {
-    assert!(
-        [6034, 6322]
-            .map(play_with_prompt_receipts)
-            .iter()
-            .all(|it| *it > 0)
-    );
-}
-
-/// How many pages a hundred organizers fill with lists of 2 to 200 members.
-fn full_pages(mishaps: Mishaps) -> usize {
+/// How many pages it takes to show three lists of up to 200 members.
+fn pages_taken(mishaps: Mishaps) -> usize {
     let rng = &mut StdRng::seed_from_u64(1);
-    let organizers = Vec::from_iter((1..=100).map(|nth| (if nth < 4 { 6 } else { 2 }, 200 / nth)));
-    let mut contest = Contest::new(20, &organizers, 1);
+    let organizers = Vec::from_iter((1..=3).map(|nth| (6, 200 / nth)));
+    let mut contest = Contest::new(1, 20, &organizers, 1);
     contest.mishaps = mishaps;
     for (agent, (_, members)) in contest.agents.iter_mut().zip(organizers) {
         agent.send(
@@ -157,16 +151,16 @@ fn full_pages(mishaps: Mishaps) -> usize {
             contest.now_ms,
         );
     }
-    while !contest.agents.iter().all(Agent::is_done) {
+    let is_shown = |agent: &Agent| agent.fates.keys().all(|it| agent.shown(it).0.is_some());
+    while !contest.agents.iter().all(is_shown) {
         contest.run(ROUND_MS);
     }
-    let pages = contest.rounds.iter().flatten();
-    pages.filter(|it| **it == 20).count()
+    contest.rounds.iter().flatten().count()
 }
 
 #[test]
-fn lost_rounds_and_late_receipts_fill_at_most_two_more_pages() {
-    let healthy = full_pages(Mishaps::default());
+fn lost_rounds_and_late_receipts_take_at_most_two_more_pages() {
+    let healthy = pages_taken(Mishaps::default());
     for (lost_round, lateness_ms) in [(0.3, 0), (0.0, 2 * ROUND_MS), (0.3, 2 * ROUND_MS)] {
         let mishaps = Mishaps {
             lost_round,
@@ -174,7 +168,6 @@ fn lost_rounds_and_late_receipts_fill_at_most_two_more_pages() {
             lateness_ms,
             ..Mishaps::default()
         };
-        // Spares fill the last pages, where they keep nothing out.
-        assert!(full_pages(mishaps) <= healthy + 2, "{mishaps:?}");
+        assert!(pages_taken(mishaps) <= healthy + 2, "{mishaps:?}");
     }
 }

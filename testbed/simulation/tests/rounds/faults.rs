@@ -34,14 +34,10 @@ fn suffer(world: &mut World, rng: &mut StdRng, mut load: impl FnMut(&mut World))
 }
 
 fn plan(seed: u64) -> Plan {
-    let (relays, selection) = [
-        (7, Selection::Committee),
-        (5, Selection::Committee),
-        (4, Selection::Rota),
-    ][seed as usize % 3];
+    let (relays, page_rounds) = [(7, Some(1)), (5, None), (4, None)][seed as usize % 3];
     Plan {
         relays,
-        selection,
+        page_rounds,
         ..Plan::default()
     }
 }
@@ -50,7 +46,7 @@ fn plan(seed: u64) -> Plan {
 fn crowded_rota(seed: u64) -> Plan {
     Plan {
         relays: [7, 6, 5][seed as usize % 3],
-        selection: Selection::Rota,
+
         lanes: vec![2, 2, 3, 2, 6, 1, 2, 2],
         ..Plan::default()
     }

@@ -4,28 +4,11 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lantern_local_federation::founding;
-use lantern_protocol::{Bucket, Settings};
+use lantern_protocol::Bucket;
 use lantern_round::{Offer, ToRelay};
 use lantern_simulation::{Alteration, Frame};
 
 use super::*;
-
-/// With the selection that such a federation gets if nobody chooses one.
-fn as_founded() -> Plan {
-    let plan = Plan::default();
-    let addresses =
-        Vec::from_iter((0..plan.relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-    let (settings, rng) = (
-        Settings::sized_for(plan.relays, 1000),
-        &mut StdRng::seed_from_u64(1),
-    );
-    let keys = founding::local(settings, &addresses, &[1], rng).unwrap();
-    Plan {
-        selection: keys.directory.selection(),
-        ..plan
-    }
-}
 
 /// Whether an organizer who fills her lanes finds other counts of her columns in a surge than in silence.
 fn a_surge_shows(plan: &Plan) -> bool {
@@ -46,16 +29,8 @@ fn a_surge_shows(plan: &Plan) -> bool {
 }
 
 #[test]
-fn by_default_an_organizer_cannot_tell_a_citywide_alert_from_silence() {
-    assert!(!a_surge_shows(&as_founded()));
-}
-
-#[test]
-fn with_a_committee_she_can() {
-    assert!(a_surge_shows(&Plan {
-        selection: Selection::Committee,
-        ..Plan::default()
-    }));
+fn an_organizer_cannot_tell_a_citywide_alert_from_silence() {
+    assert!(!a_surge_shows(&Plan::default()));
 }
 
 /// Every offer that the relays which share it have had.
@@ -72,9 +47,9 @@ impl Alteration for Notes {
 }
 
 #[test]
-fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
+fn all_relays_together_cannot_tell_an_alert_from_cover() {
     let [in_silence, in_a_surge] = [false, true].map(|is_surge| {
-        let (plan, notes) = (as_founded(), Notes::default());
+        let (plan, notes) = (Plan::default(), Notes::default());
         let mut world = running(&plan, 1);
         (0..plan.relays).for_each(|relay| world.alter(RelayId(relay), notes.clone()));
         if is_surge {
@@ -85,7 +60,7 @@ fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
         let bytes = Vec::from_iter(notes.0.take().into_iter().flat_map(|offer| match offer {
             Offer::Columns(columns) => columns,
             Offer::Channels(columns) => columns.bytes,
-            Offer::Shares(..) => panic!("two seats add up these shares to each lane's class"),
+            Offer::Shares(..) => unreachable!(),
         }));
         let words = Vec::from_iter(bytes.windows(6));
         assert_eq!(BTreeSet::from_iter(&words).len(), words.len());
@@ -107,7 +82,7 @@ fn by_default_all_relays_together_cannot_tell_an_alert_from_cover() {
 #[test]
 fn a_members_wait_tells_her_that_her_organizer_is_busy_in_her_bucket() {
     let wait_ms = |others: u32| {
-        let mut world = running(&as_founded(), 1);
+        let mut world = running(&Plan::default(), 1);
         let (sent_ms, text) = (world.now_ms, noise(900, &mut StdRng::seed_from_u64(1)));
         if others > 0 {
             world.agents[0].send(&text, Priority::Bulk, 1..=others, sent_ms);

@@ -8,7 +8,6 @@ use super::*;
 
 fn plan(page_rounds: u16) -> Plan {
     Plan {
-        selection: Selection::Rota,
         page_rounds: Some(page_rounds),
         lanes: vec![2, 1, 3, 1],
         ..Plan::default()

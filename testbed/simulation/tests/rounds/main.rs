@@ -7,12 +7,11 @@ mod fates;
 mod faults;
 mod insiders;
 mod light;
+mod outages;
 mod review;
 mod rota;
-mod slow;
 mod stalls;
 mod strain;
-mod timetables;
 mod timing;
 mod turns;
 mod twins;
@@ -22,7 +21,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lantern_notification::Priority;
 use lantern_protocol::planted::{self, Flaw};
-use lantern_protocol::{RelayId, Selection, Shard};
+use lantern_protocol::{RelayId, Shard};
 use lantern_simulation::{Agent, Conditions, Party, Plan, ROUND_MS, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -37,6 +36,15 @@ fn for_each_seed(default: &str, run: impl Fn(u64)) {
             "replay with LANTERN_SEEDS={seed}..{}",
             seed + 1
         );
+    }
+}
+
+/// Every lane fits in a page, so each organizer has a turn in every round.
+fn every_round() -> Plan {
+    let plan = Plan::default();
+    Plan {
+        pace: plan.lanes.iter().sum(),
+        ..plan
     }
 }
 

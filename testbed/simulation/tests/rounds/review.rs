@@ -4,17 +4,15 @@ use std::cell::RefCell;
 use std::collections::{BTreeSet, HashSet};
 use std::rc::Rc;
 
-use lantern_fake_network::Flights;
-use lantern_protocol::committee::{self, SignedDuty};
 use lantern_protocol::{Bucket, Round};
-use lantern_relay_core::{Body, Output, ToPeer};
+use lantern_relay_core::Output;
 use lantern_round::{Refusal, ToAgent, ToRelay};
 use lantern_simulation::{Agent, Alteration, Frame};
 
-use super::altered::{Deciding, Sending, catches, discarding, one_shard};
+use super::altered::{Deciding, catches, discarding, one_shard};
 use super::*;
 
-struct Receiving<F>(F);
+pub struct Receiving<F>(pub F);
 
 impl<F: FnMut(Party, Frame) -> Option<Frame>> Alteration for Receiving<F> {
     fn receive(&mut self, from: Party, frame: Frame) -> Option<Frame> {
@@ -34,47 +32,7 @@ pub fn published(world: &World) -> BTreeSet<Round> {
     BTreeSet::from_iter(world.logs[&Bucket(0)].iter().map(|it| it.header.round))
 }
 
-/// Sees every frame that any relay is sent.
-fn watch(world: &mut World, see: impl Fn(RelayId, Party, &Frame) + Clone + 'static) {
-    for relay in relays(world) {
-        let see = see.clone();
-        let watching = Receiving(move |from, frame| {
-            see(relay, from, &frame);
-            Some(frame)
-        });
-        world.alter(relay, watching);
-    }
-}
-
-/// Rule 3. The signatures cover the padded pages, which another pad and other pages also give.
-#[test]
-fn a_leader_cannot_trade_a_pad_for_other_pages() {
-    for nth in 0..committee::HELPERS {
-        let mut world = one_shard(20);
-        let trading = Deciding(move |mut output| {
-            if let Output::Propose {
-                pages,
-                attestation: Some(attestation),
-                ..
-            } = &mut output
-            {
-                let (mut all, pad) = (pages.concat(), &mut attestation.pads[nth]);
-                committee::apply(pad, &mut all);
-                pad[0] ^= 1;
-                committee::apply(pad, &mut all);
-                *pages = Vec::from_iter(all.chunks(pages[0].len()).map(|it| it.to_vec().into()));
-            }
-            vec![output]
-        });
-        world.alter(first_leader(&world), trading);
-        world.run(ROUND_MS);
-        let before = published(&world);
-        world.run(2 * ROUND_MS);
-        assert_eq!(published(&world), before, "pad {nth}");
-    }
-}
-
-/// Rule 3. A copy that kept its proof or its text's ciphertext would be as telling as a whole column.
+/// A copy that kept its proof or its text's ciphertext would be as telling as a whole column.
 #[test]
 fn no_part_of_a_lost_column_comes_back() {
     let (mut world, seen) = (one_shard(21), Rc::new(RefCell::new(Vec::new())));
@@ -97,39 +55,7 @@ fn no_part_of_a_lost_column_comes_back() {
     assert!(seen.windows(8).all(|run| runs.insert(run)));
 }
 
-/// Rule 2. Seated again, a helper would choose a second page from the same offers.
-#[test]
-fn a_leader_cannot_seat_a_helper_twice_in_one_round() {
-    let (mut world, dealt) = (one_shard(22), Rc::new(RefCell::new(Vec::new())));
-    let heard = Rc::clone(&dealt);
-    watch(&mut world, move |to, from, frame| {
-        if let Some(round) = round_of_step(frame, "Deal") {
-            heard.borrow_mut().push((round, from, to));
-        }
-    });
-    let mut last: Option<SignedDuty> = None;
-    let repeating = Sending(move |to, frame: Frame| {
-        let mut frames = vec![(to, frame.clone())];
-        if let Frame::Round(ToPeer { shard, round, body }) = frame {
-            if let Body::Seat(duty) = body {
-                last = Some(duty);
-            }
-            let again = last.into_iter().flat_map(|it| {
-                let directory = it.duty.directory;
-                [Body::Probe { directory }, Body::Seat(it)]
-            });
-            frames.extend(again.map(|body| (to, Frame::Round(ToPeer { shard, round, body }))));
-        }
-        frames
-    });
-    world.alter(first_leader(&world), repeating);
-    world.run(6 * ROUND_MS);
-    let dealt = dealt.borrow();
-    assert!(dealt.len() >= 30);
-    assert_eq!(BTreeSet::from_iter(dealt.iter()).len(), dealt.len());
-}
-
-/// Rule 5. Each seat gets its own damaged or stale copy of what one agent sent.
+/// The leader gets a damaged or stale copy of what one agent sent.
 #[test]
 fn an_agent_that_garbles_her_offers_stops_no_round() {
     for_each_seed("0..3", |seed| {
@@ -240,52 +166,11 @@ fn a_follower_reads_a_page_before_it_is_published() {
     assert!(heard.borrow()[..known].windows(16).any(|it| it == start));
 }
 
-/// The committee keeps its steps to itself, so they are told by their names.
-pub fn round_of_step(frame: &Frame, step: &str) -> Option<Round> {
-    let Frame::Round(ToPeer {
-        round,
-        body: Body::Committee(message),
-        ..
-    }) = frame
-    else {
-        return None;
-    };
-    let is_step = format!("{message:?}").starts_with(&format!("Step({step}"));
-    is_step.then_some(*round)
-}
-
-/// Rule 5. She offers at the first invite, so a helper has her columns to pass on before the next has sat.
 #[test]
 fn an_agent_that_offers_at_once_stops_no_round() {
-    #[derive(Default)]
-    struct SeatingOneLate(u64, Flights<Output>);
-    impl Alteration for SeatingOneLate {
-        fn decide(&mut self, output: Output) -> Vec<Output> {
-            if let Output::Peer(
-                to,
-                ToPeer {
-                    round,
-                    body: Body::Seat(it),
-                    ..
-                },
-            ) = &output
-                && *to == it.duty.seats.helpers()[round.0 as usize % committee::HELPERS]
-            {
-                self.1.push(self.0 + ROUND_MS / 8, output);
-                return Vec::new();
-            }
-            vec![output]
-        }
-
-        fn act(&mut self, now_ms: u64) -> Vec<Output> {
-            self.0 = now_ms;
-            self.1.take(now_ms, |_| true)
-        }
-    }
     let mut world = one_shard(26);
     world.set_conditions(Conditions::LOOPBACK);
     world.probe_as(0);
-    world.alter(first_leader(&world), SeatingOneLate::default());
     world.run(ROUND_MS / 2);
     let before = published(&world).len();
     world.run(9 * ROUND_MS);

@@ -14,7 +14,6 @@ const CYCLE: u64 = 4;
 
 fn rota(shards: u16) -> World {
     let plan = Plan {
-        selection: Selection::Rota,
         shards,
         buckets: shards,
         pace: 4,
@@ -173,7 +172,6 @@ fn one_relays_word_that_her_offers_are_late_takes_none_of_her_lanes() {
 #[test]
 fn a_change_of_leader_that_puts_off_her_turn_is_no_stall() {
     let plan = Plan {
-        selection: Selection::Rota,
         shards: 1,
         buckets: 1,
         pace: 1,

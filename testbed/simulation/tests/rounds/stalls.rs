@@ -1,20 +1,17 @@
 //! Shards whose replicas are well, and whose rounds fail or carry no offer.
 
-use lantern_fake_network::Flights;
-use lantern_protocol::{Bucket, PageHashes, Round};
-use lantern_relay_core::{Body, Output, ToPeer};
+use lantern_protocol::{Bucket, Round};
 use lantern_simulation::{Alteration, Frame};
 
 use super::*;
 
-fn one_shard(relays: u16, selection: Selection) -> World {
-    running(&plan_of_one_shard(relays, selection), 1)
+fn one_shard(relays: u16) -> World {
+    running(&plan_of_one_shard(relays), 1)
 }
 
-fn plan_of_one_shard(relays: u16, selection: Selection) -> Plan {
+fn plan_of_one_shard(relays: u16) -> Plan {
     Plan {
         relays,
-        selection,
         shards: 1,
         buckets: 1,
         lanes: vec![2, 2, 2],
@@ -30,7 +27,7 @@ fn pages_in(world: &mut World, rounds: u64) -> usize {
 
 #[test]
 fn an_agent_that_cannot_reach_the_leader_directly_is_served() {
-    let mut world = one_shard(3, Selection::Rota);
+    let mut world = one_shard(3);
     world.sever(0, first_leader(&world));
     let wait_ms = lone_wait_ms(&mut world, 0);
     assert!(wait_ms <= 10 * ROUND_MS);
@@ -42,7 +39,7 @@ fn an_agent_that_cannot_reach_the_leader_directly_is_served() {
 
 #[test]
 fn agents_that_are_each_cut_from_another_replica_are_all_served() {
-    let mut world = one_shard(3, Selection::Rota);
+    let mut world = one_shard(3);
     (0..3).for_each(|it| world.sever(it, RelayId(it as u16)));
     for agent in [0, 1, 2, 2, 1, 0] {
         let wait_ms = lone_wait_ms(&mut world, agent);
@@ -60,7 +57,7 @@ fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
             (!matches!(&frame, Frame::Raft(_, it) if has_it(it))).then_some(frame)
         }
     }
-    let mut plan = plan_of_one_shard(2, Selection::Rota);
+    let mut plan = plan_of_one_shard(2);
     plan.replicas = Some(1);
     let mut world = running(&plan, 1);
     world.run(110 * ROUND_MS);
@@ -77,9 +74,9 @@ fn alerts_are_saved_while_a_lone_replicas_successor_copies_the_archive() {
 }
 
 #[test]
-fn a_committee_sits_with_two_wrong_clocks_of_five() {
+fn rounds_go_on_with_two_wrong_clocks_of_five() {
     for errors_ms in [[30_000, 30_000], [-30_000, -30_000], [86_400_000, -5_000]] {
-        let mut world = one_shard(5, Selection::Committee);
+        let mut world = one_shard(5);
         assert!(pages_in(&mut world, 4) >= 3);
         for errors_ms in [errors_ms, [0, 0]] {
             (3..5)
@@ -89,67 +86,4 @@ fn a_committee_sits_with_two_wrong_clocks_of_five() {
             assert!(pages_in(&mut world, 30) >= 28, "{errors_ms:?}");
         }
     }
-}
-
-/// The fewest pages in 30 rounds, whichever helper it is.
-fn pages_beside_a_dawdler(replicas: u8, seed: u64) -> usize {
-    struct Delaying(u64, Flights<Output>);
-    impl Alteration for Delaying {
-        fn decide(&mut self, output: Output) -> Vec<Output> {
-            let is_step = |it: &ToPeer| matches!(it.body, Body::Committee(_));
-            if matches!(&output, Output::Peer(_, it) if is_step(it)) {
-                self.1.push(self.0 + 2_600, output);
-                return Vec::new();
-            }
-            vec![output]
-        }
-
-        fn act(&mut self, now_ms: u64) -> Vec<Output> {
-            self.0 = now_ms;
-            self.1.take(now_ms, |_| true)
-        }
-    }
-    let fewest = (1..6).map(|after| {
-        let plan = Plan {
-            replicas: Some(replicas),
-            ..plan_of_one_shard(6, Selection::Committee)
-        };
-        let mut world = running(&plan, seed);
-        let helper = RelayId((first_leader(&world).0 + after) % 6);
-        world.alter(helper, Delaying(world.now_ms, Flights::default()));
-        pages_in(&mut world, 30)
-    });
-    fewest.min().unwrap()
-}
-
-#[test]
-fn a_helper_that_delays_every_message_costs_one_round_in_ten_at_most() {
-    for replicas in [5, 6] {
-        for seed in 1..=6 {
-            let pages = pages_beside_a_dawdler(replicas, seed);
-            assert!(pages >= 27, "{pages} of {replicas}, seed {seed}");
-        }
-    }
-}
-
-/// Two seats that collude can try pages until one has a column with the hash of one that was left out.
-fn receipt_bits(replicas: u8) -> usize {
-    let plan = Plan {
-        replicas: Some(replicas),
-        ..plan_of_one_shard(6, Selection::Committee)
-    };
-    let mut world = running(&plan, 1);
-    assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS);
-    8 * PageHashes::wire_bytes(&world.keys.directory.settings, Selection::Committee, 1)
-}
-
-#[test]
-fn a_receipts_hashes_are_too_long_to_search_among_six() {
-    assert!(receipt_bits(6) >= 96);
-}
-
-#[test]
-#[should_panic(expected = "open bug: short-receipt-hashes")]
-fn a_receipts_hashes_are_too_long_to_search_among_five() {
-    assert!(receipt_bits(5) >= 96, "open bug: short-receipt-hashes");
 }

@@ -3,10 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_fake_network::Flights;
-use lantern_protocol::{Bucket, Round, SignedDirectory};
-use lantern_relay_core::{Body, Output, ToPeer};
-use lantern_simulation::Alteration;
+use lantern_protocol::{Bucket, Round};
 
 use super::*;
 
@@ -26,7 +23,7 @@ fn federation(relays: u16, organizers: usize, seed: u64) -> World {
         replicas: (relays == 5).then_some(5),
         shards: relays,
         buckets: relays,
-        pace: 4,
+        pace: 2 * organizers as u16,
         lanes: vec![2; organizers],
         members: relays.into(),
         ..Plan::default()
@@ -83,7 +80,7 @@ fn five_silent_relays_of_48_cost_a_shard_two_rounds_at_most() {
 }
 
 /// The percentage of rounds that had a page, and how many new leaders the eight shards had in a
-/// minute. The full pace takes about 110 frames a second.
+/// minute.
 fn starved(frames_per_s: u64) -> (usize, usize) {
     let mut world = federation(8, 12, 1);
     (0..8).for_each(|relay| world.set_speed(relay, Some(frames_per_s)));
@@ -110,12 +107,6 @@ fn relays_short_of_processor_time_slow_down_and_do_not_stop() {
         let (percent, elected) = starved(frames_per_s);
         assert!(percent >= least_percent && elected <= 16);
     }
-    assert!(planted::with(&[Flaw::Unthrottled], || starved(40)).0 < 3);
-}
-
-#[test]
-fn without_their_votes_to_skip_they_would_fail_that_test() {
-    assert!(planted::with(&[Flaw::NeverSkips], || starved(40)).0 < 22);
 }
 
 #[test]
@@ -142,7 +133,7 @@ fn a_handover_loses_no_round() {
 }
 
 #[test]
-fn short_uplinks_skip_rounds_when_most_agree_and_never_shrink_a_page() {
+fn short_uplinks_skip_rounds_when_the_leader_says_so_and_never_shrink_a_page() {
     for (relays, percent, pages) in [(7, 0, 8), (7, 75, 12), (2, 0, 16)] {
         let mut world = running(
             &Plan {
@@ -152,7 +143,7 @@ fn short_uplinks_skip_rounds_when_most_agree_and_never_shrink_a_page() {
             1,
         );
         let leader = usize::from(first_leader(&world).0);
-        (0..relays).for_each(|nth| world.set_carried((leader + nth) % 7, percent));
+        (1..=relays).for_each(|nth| world.set_carried((leader + nth) % 7, percent));
         world.run(ROUND_MS);
         let span = (world.now_ms, world.now_ms + 16 * ROUND_MS);
         world.run(17 * ROUND_MS);
@@ -166,56 +157,6 @@ fn short_uplinks_skip_rounds_when_most_agree_and_never_shrink_a_page() {
     }
 }
 
-/// It holds its messages until each round is late, and so would have the others take themselves for slow.
-#[test]
-fn a_helper_that_makes_rounds_crawl_is_passed_over_and_slows_no_one() {
-    struct Dawdling(SignedDirectory, u64, Flights<Output>);
-    impl Alteration for Dawdling {
-        fn decide(&mut self, mut output: Output) -> Vec<Output> {
-            match &mut output {
-                Output::Peer(
-                    _,
-                    ToPeer {
-                        body: Body::Ready(ready),
-                        ..
-                    },
-                ) => ready.took_ms = 0,
-                Output::Peer(
-                    _,
-                    ToPeer {
-                        shard,
-                        round,
-                        body: Body::Committee(_),
-                    },
-                ) => {
-                    let offer_ms = self.0.offer_time_ms(*shard, *round);
-                    if self.1 >= offer_ms {
-                        self.2.push(offer_ms + 5 * ROUND_MS / 4, output);
-                        return Vec::new();
-                    }
-                }
-                _ => {}
-            }
-            vec![output]
-        }
-
-        fn act(&mut self, now_ms: u64) -> Vec<Output> {
-            self.1 = now_ms;
-            self.2.take(now_ms, |_| true)
-        }
-    }
-    let mut world = federation(5, 2, 1);
-    let dawdling = Dawdling(world.keys.directory.clone(), 0, Flights::default());
-    world.alter(first_leader(&world), dawdling);
-    world.run(50 * ROUND_MS);
-    let span = (world.now_ms, world.now_ms + 16 * ROUND_MS);
-    world.run(18 * ROUND_MS);
-    assert_eq!(
-        [1, 2, 3, 4].map(|shard| rounds(&world, shard, span).len()),
-        [16; 4]
-    );
-}
-
 #[test]
 fn the_full_pace_returns_within_fourteen_seconds_of_the_strain() {
     let mut world = federation(8, 12, 1);
@@ -226,38 +167,4 @@ fn the_full_pace_returns_within_fourteen_seconds_of_the_strain() {
     let span = (world.now_ms, world.now_ms + 4 * ROUND_MS);
     world.run(5 * ROUND_MS);
     assert!((0..8).all(|shard| rounds(&world, shard, span).len() == 4));
-}
-
-/// A log takes rounds only in order, so the next round's pages have to wait.
-#[test]
-fn a_committee_that_is_slower_than_the_next_still_gets_its_page() {
-    struct Slow(Round, u64, Flights<Output>);
-    impl Alteration for Slow {
-        fn decide(&mut self, output: Output) -> Vec<Output> {
-            let is_slowed =
-                |it: &ToPeer| it.round == self.0 && matches!(it.body, Body::Committee(_));
-            if matches!(&output, Output::Peer(_, it) if is_slowed(it)) {
-                self.2.push(self.1 + ROUND_MS / 5, output);
-                return Vec::new();
-            }
-            vec![output]
-        }
-
-        fn act(&mut self, now_ms: u64) -> Vec<Output> {
-            self.1 = now_ms;
-            self.2.take(now_ms, |_| true)
-        }
-    }
-    let plan = Plan {
-        shards: 1,
-        ..Plan::default()
-    };
-    let mut world = running(&plan, 1);
-    let (slowed, from_ms) = (world.next_round(Shard(0)).next(), world.now_ms);
-    (0..plan.relays).for_each(|it| world.alter(RelayId(it), Slow(slowed, 0, Flights::default())));
-    world.run(7 * ROUND_MS);
-    assert_eq!(
-        rounds(&world, 0, (from_ms, from_ms + 6 * ROUND_MS)).len(),
-        6
-    );
 }

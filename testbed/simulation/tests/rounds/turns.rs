@@ -14,7 +14,6 @@ const CYCLE: u64 = 10;
 
 fn rota(seed: u64) -> World {
     let plan = Plan {
-        selection: Selection::Rota,
         relays: 4,
         shards: 1,
         buckets: 1,

@@ -11,8 +11,6 @@ use super::*;
 const ROUNDS: u64 = 70;
 const STEPS: usize = 5;
 const HONEST: usize = 12;
-/// What her six lanes leave of a page.
-const ROOM: usize = 14;
 /// People with even numbers are in the first bucket, and the others in the second. She is person 1 of
 /// every organizer, and person 0 of this one.
 const SHARED_ORGANIZER: usize = 0;
@@ -21,8 +19,7 @@ const SHARED_ORGANIZER: usize = 0;
 enum Move {
     Lose,
     Delay(u64),
-    Rival,
-    /// Ignores them, or lures them to a doomed committee.
+    /// Ignores them.
     Victimize(Vec<usize>),
     Stall,
     Cut(Vec<Party>),
@@ -36,6 +33,7 @@ enum Move {
 /// Each move's first round, and how many it lasts.
 type Schedule = Vec<(u64, u64, Move)>;
 
+#[derive(PartialEq)]
 struct View {
     traffic: Vec<(u64, Party, Party, usize)>,
     /// In each page that was published or that her relay read: her organizer's columns, and the
@@ -45,9 +43,7 @@ struct View {
 
 struct Run {
     view: View,
-    /// The first round in which honest timetables held more columns for a bucket than there is room for.
-    crowded: Round,
-    /// The most that were offered to the first bucket in a round before that.
+    /// The most that were offered to the first bucket in a round.
     offered: usize,
 }
 
@@ -60,8 +56,7 @@ fn draw(rng: &mut StdRng) -> (u64, u64, Move) {
     let (longest, next) = match rng.random_range(0..11) {
         0 => (ROUNDS, Move::Lose),
         1 => (20, Move::Delay(rng.random_range(0..2 * ROUND_MS))),
-        2 => (ROUNDS, Move::Rival),
-        3 => (ROUNDS, Move::Victimize(agents)),
+        2 | 3 => (ROUNDS, Move::Victimize(agents)),
         4 => (ROUNDS, Move::Stall),
         5 => (
             ROUNDS,
@@ -81,7 +76,6 @@ fn make(world: &mut World, puppet: &Puppet, (rounds, next): (u64, &Move), is_on:
     let for_ms = rounds * ROUND_MS;
     match next {
         Move::Delay(delay_ms) => puppet.orders().delay_ms = delay_ms * u64::from(is_on),
-        Move::Rival => puppet.orders().seats_rivals = is_on,
         Move::Victimize(agents) => {
             puppet.orders().victims = agents.iter().copied().filter(|_| is_on).collect()
         }
@@ -133,7 +127,7 @@ fn play(seed: u64, schedule: &Schedule, twin: u64) -> Run {
     };
     let mut world = running(&plan, seed);
     let relay = world.keys.directory.replicas(Shard(0))[seed as usize % 2];
-    let (puppet, first) = (Puppet::new(relay), world.next_round(Shard(0)).0);
+    let (puppet, first) = (Puppet::default(), world.next_round(Shard(0)).0);
     world.alter(relay, puppet.clone());
     world.probe_as(HONEST);
     let [common, own] = &mut [0, 1 + twin].map(|it| StdRng::seed_from_u64(seed << 2 | it));
@@ -156,13 +150,6 @@ fn play(seed: u64, schedule: &Schedule, twin: u64) -> Run {
         world.run(ROUND_MS);
     }
     let rounds = (first..=first + ROUNDS).map(Round);
-    let held = |bucket, round| {
-        (world.agents.iter().map(|it| it.held(Bucket(bucket), round))).sum::<usize>()
-    };
-    let crowded = rounds
-        .clone()
-        .find(|it| held(0, *it).max(held(1, *it)) > ROOM);
-    let crowded = crowded.unwrap_or(Round(u64::MAX));
     let offered = |round| {
         (world
             .agents
@@ -171,12 +158,7 @@ fn play(seed: u64, schedule: &Schedule, twin: u64) -> Run {
         .sum()
     };
     Run {
-        crowded,
-        offered: rounds
-            .filter(|it| *it < crowded)
-            .map(offered)
-            .max()
-            .unwrap_or(0),
+        offered: rounds.map(offered).max().unwrap_or(0),
         view: view(&world, &puppet),
     }
 }
@@ -208,7 +190,7 @@ fn view(world: &World, puppet: &Puppet) -> View {
 }
 
 /// Climbs towards schedules that put the most honest columns in one round. Returns one under which the
-/// twins look different, before their timetables have held more than the page has room for.
+/// twins look different.
 fn search(seed: u64) -> Option<Schedule> {
     let rng = &mut StdRng::seed_from_u64(!seed);
     let (mut best, mut pressure) = (Vec::from_iter((0..4).map(|_| draw(rng))), 0);
@@ -217,17 +199,10 @@ fn search(seed: u64) -> Option<Schedule> {
         schedule.remove(rng.random_range(0..schedule.len()));
         schedule.extend([draw(rng), draw(rng)]);
         let [one, other] = [0, 1].map(|twin| play(seed, &schedule, twin));
-        assert!(one.view.traffic == other.view.traffic, "{schedule:?}");
-        let (crowded, offered) = (
-            one.crowded.min(other.crowded),
-            one.offered.max(other.offered),
-        );
-        let [pages, twins] = [&one, &other]
-            .map(|run| Vec::from_iter(run.view.pages.iter().filter(|it| it.1 < crowded)));
-        let (compared, all) = (pages.len(), one.view.pages.len());
-        println!("seed {seed}: {offered} offered at most; {compared} of {all} pages compared");
+        let (offered, pages) = (one.offered.max(other.offered), one.view.pages.len());
+        println!("seed {seed}: {offered} offered at most; {pages} pages compared");
         assert!(one.view.pages.iter().any(|it| it.2 > 0), "she never probed");
-        if pages != twins {
+        if one.view != other.view {
             return Some(schedule);
         }
         if offered >= pressure {
@@ -246,33 +221,6 @@ fn twins_look_the_same_under_every_schedule_that_the_search_finds() {
 }
 
 #[test]
-fn the_search_catches_the_rules_of_release_0_3() {
-    is_caught(Flaw::RELEASE_0_3);
-}
-
-#[test]
-fn the_search_catches_tries_in_every_round_even_with_six_lanes() {
-    is_caught(&[Flaw::TriesEveryRound]);
-}
-
-/// With `LANTERN_SEEDS` it only says which seeds catch them.
-fn is_caught(flaws: &[Flaw]) {
-    let catches = |seed| planted::with(flaws, || search(seed)).is_some();
-    match std::env::var("LANTERN_SEEDS") {
-        Ok(_) => for_each_seed("", |seed| {
-            println!("seed {seed} caught {flaws:?}: {}", catches(seed))
-        }),
-        Err(_) => assert!(any_on_all_cores(&[0, 1, 2, 3, 4, 5, 6, 7], catches)),
-    }
-}
-
-/// Each seed has a thread of its own, since flaws are planted by thread.
-fn any_on_all_cores(seeds: &[u64], holds: impl Fn(u64) -> bool + Sync) -> bool {
-    let (cores, holds) = (std::thread::available_parallelism().unwrap().get(), &holds);
-    seeds.chunks(cores).any(|seeds| {
-        std::thread::scope(|scope| {
-            let runs = Vec::from_iter(seeds.iter().map(|seed| scope.spawn(move || holds(*seed))));
-            runs.into_iter().any(|run| run.join().unwrap())
-        })
-    })
+fn the_search_catches_an_agent_that_offers_later_when_it_is_busy() {
+    assert!(planted::with(&[Flaw::SlowWhenBusy], || search(0)).is_some());
 }

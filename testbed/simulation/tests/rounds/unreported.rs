@@ -1,12 +1,9 @@
 //! What one relay may do without anyone being told: breaks 13 and on of journal/full-pages-review.md.
 
-use lantern_fake_network::Flights;
-use lantern_protocol::committee::Duty;
-use lantern_protocol::{Bucket, SignedDirectory};
-use lantern_relay_core::{Body, Output, ToPeer};
+use lantern_relay_core::Output;
 use lantern_round::{Invite, Task, ToAgent};
 use lantern_sending::Trouble;
-use lantern_simulation::{Alteration, Frame};
+use lantern_simulation::Frame;
 
 use super::altered::{Deciding, Sending, one_shard};
 use super::review::{follower, relays};
@@ -16,7 +13,7 @@ use super::*;
 fn misdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
     if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
         (to, &mut frame)
-        && let Task::Committee(Duty { round, .. }) = task
+        && let Task::Rota { round, .. } = task
     {
         round.0 += 1000;
     }
@@ -38,7 +35,7 @@ fn break_13_one_relay_cannot_have_an_agent_blame_her_own_clock() {
     world.alter(follower(&world), Sending(misdate));
     world.run(10 * ROUND_MS);
     let troubles = world.agents[0].troubles(world.now_ms);
-    assert_eq!(troubles, [Trouble::LeftOut(vec![Shard(0)])]);
+    assert_eq!(troubles, [Trouble::Stalled(vec![Shard(0)])]);
 }
 
 #[test]
@@ -49,82 +46,18 @@ fn an_agent_whose_clock_is_wrong_says_so() {
     assert_eq!(world.agents[0].troubles(world.now_ms), [Trouble::Clock]);
 }
 
-/// It is slow only in the shards that it leads, where nobody can pass it over.
-struct Dawdling(SignedDirectory, Vec<Shard>, u64, Flights<Output>);
-
-impl Alteration for Dawdling {
-    fn decide(&mut self, output: Output) -> Vec<Output> {
-        if let Output::Peer(_, ToPeer { shard, round, body }) = &output
-            && matches!(body, Body::Committee(_))
-            && self.1.contains(shard)
-            && let offer_ms = self.0.offer_time_ms(*shard, *round)
-            && self.2 >= offer_ms
-        {
-            self.3.push(offer_ms + 5 * ROUND_MS / 4, output);
-            return Vec::new();
-        }
-        vec![output]
-    }
-
-    fn act(&mut self, now_ms: u64) -> Vec<Output> {
-        self.2 = now_ms;
-        self.3.take(now_ms, |_| true)
-    }
-
-    fn receive(&mut self, _: Party, mut frame: Frame) -> Option<Frame> {
-        if let Frame::Round(ToPeer {
-            body: Body::Ready(ready),
-            ..
-        }) = &mut frame
-        {
-            ready.skips = false;
-        }
-        Some(frame)
-    }
-}
-
-/// A replica can take the lead of all five shards that it holds. Here it is their first replica.
-#[test]
-fn break_14_a_leader_that_makes_its_rounds_crawl_slows_no_other_shard() {
-    for relays in [6, 8] {
-        let plan = Plan {
-            relays,
-            shards: relays,
-            buckets: relays,
-            pace: 4,
-            lanes: vec![2; 2],
-            members: relays.into(),
-            usurper: Some(RelayId(0)),
-            ..Plan::default()
-        };
-        let mut world = running(&plan, 1);
-        let directory = world.keys.directory.clone();
-        let held = Vec::from_iter(directory.shards_held_by(RelayId(0)));
-        let dawdling = Dawdling(directory.clone(), held.clone(), 0, Flights::default());
-        world.alter(RelayId(0), dawdling);
-        world.run(20 * ROUND_MS);
-        let pages = |world: &World, shard: u16| world.logs[&Bucket(shard)].len();
-        let others = Vec::from_iter((0..relays).filter(|it| !held.contains(&Shard(*it))));
-        let before = Vec::from_iter(others.iter().map(|it| pages(&world, *it)));
-        world.run(32 * ROUND_MS);
-        let made = (others.iter().zip(before)).map(|(it, before)| pages(&world, *it) - before);
-        let made = Vec::from_iter(made);
-        assert!(made.iter().all(|it| *it >= 31), "{made:?}");
-    }
-}
-
-/// It seats few committees, so no offer is lost, and no gap is long enough for a stall.
+/// It runs few rounds, so no offer is lost, and no gap is long enough for a stall.
 #[test]
 fn break_15_a_leader_that_runs_one_round_in_four_is_reported() {
     for (period, is_reported) in [(2, false), (3, true), (4, true)] {
         let mut world = one_shard(5);
-        let idling = Deciding(move |output| match &output {
-            Output::Peer(_, ToPeer { round, body, .. })
-                if matches!(body, Body::Probe { .. }) && round.0 % period != 0 =>
-            {
-                Vec::new()
-            }
-            _ => vec![output],
+        let idling = Deciding(move |output| {
+            let round = match &output {
+                Output::Agent(_, ToAgent::Invite(invite)) => invite.task.round(),
+                Output::Propose { round, .. } => *round,
+                _ => return vec![output],
+            };
+            Vec::from_iter((round.0 % period == 0).then_some(output))
         });
         world.alter(first_leader(&world), idling);
         world.run(15 * ROUND_MS);
@@ -143,19 +76,18 @@ const DAY_MS: u64 = 86_400_000;
 fn postdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
     if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
         (to, &mut frame)
+        && let Task::Rota { round, .. } = task
     {
-        let (Task::Committee(Duty { round, .. }) | Task::Rota { round, .. }) = task;
         round.0 += DAY_MS / ROUND_MS;
     }
     vec![(to, frame)]
 }
 
-/// On a rota the leader alone invites, so its clock and hers are enough.
+/// The leader alone invites, so its clock and hers are enough.
 #[test]
 fn what_was_offered_in_a_round_of_tomorrow_goes_again_once_her_clock_is_set() {
     let plan = Plan {
         shards: 1,
-        selection: Selection::Rota,
         ..Plan::default()
     };
     let mut world = running(&plan, 6);
@@ -175,23 +107,13 @@ fn what_was_offered_in_a_round_of_tomorrow_goes_again_once_her_clock_is_set() {
 /// While her clock is a day ahead, one relay invites her to a round of that day.
 #[test]
 fn break_16_a_round_that_was_taken_by_a_wrong_clock_does_not_silence_her() {
-    for (selection, restarts) in [
-        (Selection::Committee, true),
-        (Selection::Rota, true),
-        (Selection::Rota, false),
-    ] {
+    for restarts in [true, false] {
         let plan = Plan {
             shards: 1,
-            selection,
             ..Plan::default()
         };
         let mut world = running(&plan, 6);
-
-        let liar = if selection == Selection::Rota {
-            first_leader(&world)
-        } else {
-            follower(&world)
-        };
+        let liar = first_leader(&world);
         world.alter(liar, Sending(postdate));
         world.set_clock(Party::Agent(0), DAY_MS as i64);
         world.run(8 * ROUND_MS);
@@ -201,6 +123,6 @@ fn break_16_a_round_that_was_taken_by_a_wrong_clock_does_not_silence_her() {
             world.crash(Party::Agent(0), ROUND_MS);
         }
         world.run(2 * ROUND_MS);
-        assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS, "{selection:?}");
+        assert!(lone_wait_ms(&mut world, 0) <= 3 * ROUND_MS, "{restarts}");
     }
 }

@@ -157,14 +157,11 @@ fn relays_have_uplinks_of_their_own_and_the_pace_fits_their_sum() {
     world.ok("org --dir ana init --name Ana --roster 250000");
     world.ok("fed init");
     let relays: String = (0..6).map(|n| format!("r{n}/request.json ")).collect();
-    let settings = "--peak 600000 --selection committee";
+    let settings = "--peak 600000";
     let found = format!("fed found --name M {settings} {relays} ana/request.json");
     world.refused(&format!("{found} --uplink 6=100"), "no such id");
     let said = world.ok(&format!("{found} --uplink 0=1500 --uplink 1=500"));
-    assert!(
-        said.contains("c1, 500 Mbit/s") && said.contains("cannot fill a page"),
-        "{said}"
-    );
+    assert!(said.contains("c1, 500 Mbit/s"), "{said}");
     let pace = world.newest().settings.pace;
     assert!(
         world

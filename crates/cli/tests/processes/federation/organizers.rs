@@ -1,7 +1,7 @@
 //! Organizers and settings change while alerts flow.
 
+use lantern_protocol::Round;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Round, Selection};
 
 use super::world::World;
 use crate::support::printed;
@@ -37,19 +37,6 @@ fn organizers_come_and_go_and_a_stolen_laptop_is_shut_out() {
         world.inbox(),
         ["first", "newcomer", "meanwhile", "recovered"]
     );
-}
-
-#[test]
-fn the_selection_changes_both_ways_on_a_running_cluster() {
-    let world = World::founded(6);
-    for (name, selection) in [
-        ("committee", Selection::Committee),
-        ("auto", Selection::Rota),
-    ] {
-        world.change(&format!("set --selection {name}"));
-        assert_eq!(world.newest().selection(), selection);
-        world.deliver("ana", name);
-    }
 }
 
 #[test]

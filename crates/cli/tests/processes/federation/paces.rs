@@ -24,7 +24,6 @@ fn founding_shows_both_paces_and_refuses_what_the_light_one_cannot_have() {
     let (world, found) = founders(&["a", "b", "c", "d", "e", "f"]);
     for (options, cause) in [
         ("--epsilon 1", "budget above zero"),
-        ("--selection committee", "cannot have a committee"),
         ("--page-seconds 3", "whole number of rounds of 2 s"),
         ("--page-seconds 0", "whole number of rounds"),
         ("--page-seconds NaN", "whole number of rounds"),
@@ -101,7 +100,6 @@ fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force
         let version = world.newest().version;
         for (line, cause) in [
             ("set --epsilon 1 --yes", "budget above zero"),
-            ("set --selection committee --yes", "cannot have a committee"),
             ("set --fit-mbit 5 --yes", "cannot carry"),
             ("set --members 9000000 --yes", "cannot carry"),
             // Two fast relays cannot make up for these, since a subscription takes three.
@@ -150,7 +148,7 @@ fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
     };
     hurried(&world, &format!("set {LIGHT} --page-seconds 1"));
     all_is_well(&world, 8);
-    agree(&world, "light-reads");
+    world.agree("light-reads");
     world.deliver("ana", "light");
 
     world.ok("org --dir bo init --name Bo --roster 100");
@@ -172,16 +170,7 @@ fn a_running_federation_changes_pace_both_ways_and_its_organizers_meanwhile() {
     world.change(&format!("withdraw {}", world.newest().version));
     hurried(&world, "set --pace-for whole");
     all_is_well(&world, world.newest().settings.pace);
-    agree(&world, "whole-pace");
+    world.agree("whole-pace");
     world.deliver("ana", "whole");
     assert_eq!(world.inbox(), ["light", "resized", "whole"]);
-}
-
-/// The member answers, once her phone has asked.
-fn agree(world: &World, way: &str) {
-    world.wait_for("the question", || {
-        let status = world.run("member --dir phone status").stdout;
-        String::from_utf8_lossy(&status).contains(&format!("agree {way}"))
-    });
-    world.ok(&format!("member --dir phone agree {way}"));
 }

@@ -16,16 +16,7 @@ fn wait_for_code(world: &World, line: &str, code: i32) -> Value {
 
 #[test]
 fn the_status_is_not_clean_while_an_organizer_can_send_nothing() {
-    names_the_organizer_who_can_send_nothing("rota");
-}
-
-#[test]
-fn nor_is_it_with_a_committee() {
-    names_the_organizer_who_can_send_nothing("committee");
-}
-
-fn names_the_organizer_who_can_send_nothing(selection: &str) {
-    let mut world = World::founded_with(5, &format!("--buckets 2 --selection {selection}"));
+    let mut world = World::founded(5);
     let release = env!("CARGO_PKG_VERSION");
     assert_eq!(
         wait_for_code(&world, "status", 0)["organizers"][0]["release"],

@@ -194,6 +194,15 @@ impl World {
         self.wait_for_page_after(version);
     }
 
+    /// The member answers, once her phone has asked.
+    pub fn agree(&self, way: &str) {
+        self.wait_for("the question", || {
+            let status = self.run("member --dir phone status").stdout;
+            String::from_utf8_lossy(&status).contains(&format!("agree {way}"))
+        });
+        self.ok(&format!("member --dir phone agree {way}"));
+    }
+
     pub fn rebalance(&mut self) {
         self.rebalance_with("");
     }

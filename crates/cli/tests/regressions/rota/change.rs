@@ -1,14 +1,11 @@
-//! Changing between a rota and a committee.
+//! Changing between the two paces.
 
-use lantern_protocol::Selection;
 use serde_json::Value;
 
 use crate::federation_world::World;
 
-const HOW_TO_CHANGE: &str = "lantern fed set --selection rota";
-
-/// Changes the selection while alerts are queued that take twenty rounds or more.
-fn change_with_alerts_queued(world: &World, name: &str, sent: &mut Vec<String>) {
+/// Changes the pace while alerts are queued that take twenty rounds or more.
+fn change_with_alerts_queued(world: &World, (name, way): (&str, &str), sent: &mut Vec<String>) {
     for nth in 0..8 {
         // Digits that do not compress, so that each text takes many columns.
         let digits = String::from_iter((0..200).map(|_| rand::random::<u64>().to_string()));
@@ -16,23 +13,21 @@ fn change_with_alerts_queued(world: &World, name: &str, sent: &mut Vec<String>) 
         world.ok(&format!("org --dir ana send --to m1 {text}"));
         sent.push(text);
     }
-    world.change(&format!("set --selection {name}"));
+    world.ok(&format!(
+        "fed set --pace-for {name} --retention-days 7 --in 2 --yes"
+    ));
+    world.ok("fed publish --yes");
+    world.wait_for_page_after(world.newest().version - 1);
+    world.agree(way);
     world.wait_for("every alert", || world.inbox().len() >= sent.len());
 }
 
 #[test]
-fn alerts_that_are_queued_across_a_change_of_selection_are_each_shown_once() {
+fn alerts_that_are_queued_across_a_change_of_pace_are_each_shown_once() {
     let world = World::founded_with(6, "--buckets 1 --pace 4");
-    assert_eq!(world.newest().selection(), Selection::Rota);
     let mut sent = Vec::new();
-    for (name, selection) in [
-        ("committee", Selection::Committee),
-        ("rota", Selection::Rota),
-    ] {
-        change_with_alerts_queued(&world, name, &mut sent);
-        assert_eq!(world.newest().selection(), selection);
-        let is_told = world.ok("fed show").contains(HOW_TO_CHANGE);
-        assert_eq!(is_told, selection == Selection::Committee);
+    for pace in [("light", "light-reads"), ("whole", "whole-pace")] {
+        change_with_alerts_queued(&world, pace, &mut sent);
     }
     world.wait_for("every receipt", || {
         let status: Value =

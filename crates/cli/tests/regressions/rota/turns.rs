@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use lantern_agent::{Concern, Status};
-use lantern_protocol::Selection;
 use lantern_protocol::clock::now_ms;
 use lantern_testbed::shim::Control;
 use rand::distr::Alphanumeric;
@@ -98,10 +97,11 @@ fn an_alert_in_several_channels_is_shown_once_on_each_phone_across_a_crash() {
     }
 }
 
-/// Each lease has run out before it is on the disk. The status waits for the disk too, so the relays
+/// The status waits for the disk too, so the relays
 /// are stopped before it is asked.
-fn offers_go_on_while_the_disk_stalls(selection: Selection) {
-    let mut rota = Rota::with_selection(0, false, selection);
+#[test]
+fn a_disk_that_stalls_costs_no_offer() {
+    let mut rota = Rota::new(0, false);
     let before = rota.status();
     rota.shim.set(Control::SyncDelayMs, 15_000).unwrap();
     let past_any_lease_ms = now_ms() + 13_000;
@@ -117,14 +117,4 @@ fn offers_go_on_while_the_disk_stalls(selection: Selection) {
         pages(&after) - pages(&before),
     );
     assert!(10 * made >= 8 * pages, "{made} offers for {pages} pages");
-}
-
-#[test]
-fn a_disk_that_stalls_costs_no_offer() {
-    offers_go_on_while_the_disk_stalls(Selection::Rota);
-}
-
-#[test]
-fn nor_does_it_with_a_committee() {
-    offers_go_on_while_the_disk_stalls(Selection::Committee);
 }

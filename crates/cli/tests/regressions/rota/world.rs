@@ -6,7 +6,6 @@ use std::time::Duration;
 use lantern_agent::Status;
 use lantern_agent::http::Client;
 use lantern_cluster::{Cluster, Plan};
-use lantern_protocol::Selection;
 use lantern_testbed::shim::Shim;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -30,14 +29,10 @@ pub struct Rota {
 impl Rota {
     /// So many `others` have a lane each, and take their turns if they `run`.
     pub fn new(others: u16, run: bool) -> Self {
-        Self::with_selection(others, run, Selection::Rota)
-    }
-
-    pub fn with_selection(others: u16, run: bool, selection: Selection) -> Self {
         let mut plan = Plan::small(0);
         let settings = &mut plan.settings;
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 1);
-        (settings.round_ms, settings.selection) = (ROUND_MS as u32, Some(selection));
+        settings.round_ms = ROUND_MS as u32;
         plan.lanes = vec![1; 1 + usize::from(others)];
         Self::start(plan, if run { others.into() } else { 0 })
     }
