@@ -126,15 +126,16 @@ def proved(name: bytes, columns: list[Column], start: int) -> Run:
     rest = (body.number(2), body.take(16)) if shape >> 9 & 1 else (0, b"")
     size = max(len(data) - len(body.rest), len(first))
     proof = Fields(data[size:])
-    challenge, response = proof.take(16), proof.take(32)
+    in_salt = columns[0].salt if start == 0 and records <= len(columns[0].cells()) else b""
+    response, hashed = proof.take(32), proof.take(16 - len(in_salt)) + in_salt
     if len(proof.rest) >= len(columns[-1].data) - SALT:
         raise Invalid("the proof ends in an earlier column")
 
     device = columns[-1].device
     statement = h("run", device + name + data[:size] + b"".join(spots))
     blinds = stream(h("run blinds", statement, 16), bytes(8), 32 * pseudonyms)
-    committed = commitment(device, blinds, challenge, response)
-    if challenge != h("run challenge", statement + committed, 16):
+    challenge = h("run challenge", statement + hashed, 16)
+    if hashed != h("run commitment", commitment(device, blinds, challenge, response), 16):
         raise Invalid("the proof fails")
     return Run(spots, cohorts, fields, message, *rest)
 

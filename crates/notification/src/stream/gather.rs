@@ -100,6 +100,7 @@ impl Run {
                 spots.push(Spot { salt, cell, record });
             }
         }
+        body.extend(&columns[0][..progress.in_salt]);
         let proof = body.split_off(shape.body_bytes());
         let mut statement = Statement::new(device, name, shape, &body);
         spots.iter().for_each(|it| statement.add(it));

@@ -19,7 +19,7 @@ use crate::symmetric::{Secret, hash, hasher, mask};
 /// The most members of a cohort. Its record encodes this many pseudonyms, whatever its size.
 pub const COHORT_MEMBERS: usize = 64;
 
-/// The challenge (16) and the response (32).
+/// The response (32) and the hash of the commitment (16).
 pub(crate) type Proof = [u8; 48];
 type Challenge = [u8; 16];
 /// Little-endian, and never clamped.
@@ -41,6 +41,29 @@ pub(crate) struct Statement {
     pseudonyms: usize,
 }
 
+/// Recipients know the blinds, so two answers to one of these would give them the device key.
+pub(crate) struct Commitment {
+    nonce: Zeroizing<Scalar>,
+    hash: [u8; 16],
+}
+
+impl Commitment {
+    /// `seed` must decide the whole statement.
+    pub fn new(device: &SigningKey, seed: &Secret<32>) -> Self {
+        let nonce = Sha512::new_with_prefix(b"lantern1 run nonce\0")
+            .chain_update(device.as_bytes())
+            .chain_update(seed.0);
+        let nonce = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&nonce.finalize().into()));
+        let hash = point_hash(EdwardsPoint::mul_base(&nonce));
+        Self { nonce, hash }
+    }
+
+    /// That of the column which its run leads.
+    pub fn salt(&self) -> Salt {
+        prefix(&self.hash[self.hash.len() - size_of::<Salt>()..])
+    }
+}
+
 impl Statement {
     /// The body begins with the shape, and so says its own length.
     pub fn new(device: &VerifyingKey, name: &Name, shape: Shape, body: &[u8]) -> Self {
@@ -56,25 +79,32 @@ impl Statement {
         self.hasher.update(spot.record);
     }
 
-    /// Recipients know the blinds, so one repeated nonce would give them the device key. Hashing in the
-    /// statement rules that out even if the generator repeats itself.
+    /// With a commitment that nothing else has had, even if the generator repeats itself.
     pub fn prove(&self, device: &SigningKey, rng: &mut impl CryptoRng) -> Proof {
+        let random = Secret::<32>::generate(rng);
+        let seed = Secret(prefix(
+            &self.hasher.clone().chain_update(random.0).finalize(),
+        ));
+        self.answer(device, Commitment::new(device, &seed))
+    }
+
+    pub fn answer(&self, device: &SigningKey, commitment: Commitment) -> Proof {
         let (secret, (statement, blinds)) = (Zeroizing::new(device.to_scalar()), self.finish());
-        let nonce = Sha512::new_with_prefix(b"lantern1 run nonce\0")
-            .chain_update(secret.as_bytes())
-            .chain_update(Secret::<32>::generate(rng).0)
-            .chain_update(statement);
-        let nonce = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&nonce.finalize().into()));
-        let challenge = challenge(&statement, EdwardsPoint::mul_base(&nonce));
-        let response = *nonce + fold(&challenge, &blinds) * *secret;
-        prefix(&[&challenge[..], response.as_bytes()].concat())
+        let folded = fold(&challenge(&statement, &commitment.hash), &blinds);
+        let response = *commitment.nonce + folded * *secret;
+        prefix(&[&response.as_bytes()[..], &commitment.hash].concat())
     }
 
     /// The blinds of the pseudonyms, if the proof holds. `device` must have prime order.
     pub fn verify(&self, device: &VerifyingKey, proof: &Proof) -> Option<Vec<Blind>> {
-        let ((statement, blinds), (found, response)) = (self.finish(), proof.split_first_chunk()?);
-        let commitment = commitment(device, found, &blinds, prefix(response))?;
-        (challenge(&statement, commitment) == *found).then_some(blinds)
+        let ((statement, blinds), (response, found)) = (self.finish(), proof.split_last_chunk()?);
+        let point = commitment(
+            device,
+            &challenge(&statement, found),
+            &blinds,
+            prefix(response),
+        )?;
+        (point_hash(point) == *found).then_some(blinds)
     }
 
     fn finish(&self) -> ([u8; 32], Vec<Blind>) {
@@ -130,8 +160,12 @@ fn add_product(sum: &mut [u64; 8], x: &[u8; 32], y: &[u8; 32]) {
     }
 }
 
-fn challenge(statement: &[u8; 32], commitment: EdwardsPoint) -> Challenge {
-    hash("run challenge", &[statement, &commitment.compress().0])
+fn challenge(statement: &[u8; 32], commitment: &[u8; 16]) -> Challenge {
+    hash("run challenge", &[statement, commitment])
+}
+
+fn point_hash(point: EdwardsPoint) -> [u8; 16] {
+    hash("run commitment", &[&point.compress().0])
 }
 
 #[cfg(test)]

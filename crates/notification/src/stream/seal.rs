@@ -6,7 +6,7 @@ use ed25519_dalek::SigningKey;
 use rand::CryptoRng;
 
 use super::column::{self, Back, CELL_BYTES, Digest, Name, Nonce, START_BYTES, Salt, Signs};
-use super::proof::{Proof, Spot, Statement};
+use super::proof::{Commitment, Proof, Spot, Statement};
 use super::record::RecordKey;
 use super::rest;
 use super::shape::{Progress, Shape};
@@ -19,6 +19,8 @@ pub(crate) struct Draft<'a> {
     pub device: &'a SigningKey,
     pub layout: Layout,
     pub salt: Salt,
+    /// That of the run which leads it, until that is written.
+    pub commitment: Option<Commitment>,
     pub payload: &'a mut [u8],
 }
 
@@ -155,7 +157,10 @@ impl Cursor {
             self.statement.add(&Spot { salt, cell, record });
         }
         if self.progress.records == shape.records && self.proof.is_none() {
-            self.proof = Some(self.statement.prove(draft.device, rng));
+            self.proof = Some(match draft.commitment.take() {
+                Some(it) => self.statement.answer(draft.device, it),
+                None => self.statement.prove(draft.device, rng),
+            });
         }
         let bytes = body.iter().chain(self.proof.iter().flatten());
         for (place, byte) in part.places().zip(bytes.skip(before.bytes)) {

@@ -6,10 +6,11 @@
 //! ```
 //!
 //! A run starts at a cell, and each record fills one. The other bytes follow with no gap.
+//! One that starts a column and has all its records there *leads* it: the salt is then the end of its proof.
 
 use std::ops::Range;
 
-use super::column::{CELL_BYTES, START_BYTES};
+use super::column::{CELL_BYTES, SALT_BYTES, START_BYTES};
 use super::proof::{COHORT_MEMBERS, Proof};
 use super::rest::{self, LINK_BYTES};
 use crate::Layout;
@@ -39,6 +40,8 @@ pub(crate) struct Shape {
 pub(crate) struct Progress {
     pub records: usize,
     pub bytes: usize,
+    /// How many of its last bytes its first salt stands for.
+    pub in_salt: usize,
 }
 
 /// What one payload has of a run.
@@ -52,7 +55,7 @@ pub(crate) struct Part {
 
 /// One member's fields must fit a column with the proof, since turns may be further apart than the look-back.
 pub(crate) fn most_field_bytes(layout: Layout) -> usize {
-    let others = START_BYTES + SHAPE_BYTES + LINK_BYTES + size_of::<Proof>();
+    let others = START_BYTES + SHAPE_BYTES + LINK_BYTES + size_of::<Proof>() - SALT_BYTES;
     (layout.payload_bytes() - others).min(u8::MAX.into())
 }
 
@@ -116,14 +119,21 @@ impl Shape {
         self.body_bytes() + size_of::<Proof>()
     }
 
+    pub fn leads(self, cell: usize, layout: Layout) -> bool {
+        cell == 0 && self.records <= layout.cells()
+    }
+
     /// Whether the proof has ended.
     pub fn ends_at(self, progress: Progress) -> bool {
-        progress.bytes == self.bytes()
+        progress.bytes + progress.in_salt == self.bytes()
     }
 
     /// The next column's part. A run starts at any `cell`, and goes on at 0.
     pub fn advance(self, progress: &mut Progress, cell: usize, layout: Layout) -> Part {
         let (payload, start) = (layout.payload_bytes(), cell * CELL_BYTES);
+        if progress.records == 0 {
+            progress.in_salt = usize::from(self.leads(cell, layout)) * SALT_BYTES;
+        }
         let first = match progress.records {
             0 => start + START_BYTES..start + CELL_BYTES,
             _ => 0..0,
@@ -135,7 +145,7 @@ impl Shape {
             true => payload,
             false => cells.end * CELL_BYTES,
         };
-        let end = payload.min(from + self.bytes() - progress.bytes);
+        let end = payload.min(from + self.bytes() - progress.bytes - progress.in_salt);
         progress.bytes += end - from;
         let bytes = [first, from..end];
         Part { cells, bytes, end }
@@ -146,7 +156,9 @@ impl Shape {
         let last = cell + self.records - 1;
         let records_end = last / layout.cells() * layout.payload_bytes()
             + (last % layout.cells() + 1) * CELL_BYTES;
-        records_end + self.bytes() - FIRST_BYTES
+        records_end + self.bytes()
+            - FIRST_BYTES
+            - usize::from(self.leads(cell, layout)) * SALT_BYTES
     }
 
     /// Up to the end of its proof.

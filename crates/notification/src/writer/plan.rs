@@ -10,9 +10,10 @@ use super::job::{BatchId, Cargo, Order, Piece};
 use super::{Column, ColumnId, Turn, Writer};
 use crate::pair::Day;
 use crate::stream::column::{self, CELL_BYTES, SALT_BYTES, prefix};
+use crate::stream::proof::Commitment;
 use crate::stream::seal::{Cursor, Draft};
 use crate::stream::shape::Shape;
-use crate::symmetric::{Secret, hasher, mask};
+use crate::symmetric::{Secret, hash, hasher, mask};
 use crate::{Priority, Role};
 
 /// Stands for the batch that a job will cut next.
@@ -260,13 +261,22 @@ impl Writer {
     ) -> (Vec<u8>, Vec<Option<Cursor>>) {
         let (seed, day) = (self.seed(planned, turn, rng), Day::at(turn.start_ms));
         let mut bytes = vec![0; self.layout.column_bytes];
-        mask(&seed, &[0; 8], &mut bytes);
-        let mut salt = prefix(&bytes);
-        if let Step::GoOn(head) = &planned[0].step
-            && let Some((cursor, batch)) =
-                head.cursor.as_ref().zip(self.batches.get_mut(&head.batch))
-        {
-            salt = cursor.next_salt(&head.digest, salt, || batch.fresh_nonce(&seed.0));
+        mask(&Secret(hash("filler", &[&seed.0])), &[0; 8], &mut bytes);
+        let (mut salt, mut commitment) = (prefix(&bytes), None);
+        match &planned[0].step {
+            Step::Start(shape) if shape.leads(0, self.layout) => {
+                salt = commitment
+                    .insert(Commitment::new(&self.device, &seed))
+                    .salt();
+            }
+            Step::Start(_) => {}
+            Step::GoOn(head) => {
+                if let Some((cursor, batch)) =
+                    head.cursor.as_ref().zip(self.batches.get_mut(&head.batch))
+                {
+                    salt = cursor.next_salt(&head.digest, salt, || batch.fresh_nonce(&seed.0));
+                }
+            }
         }
         let (start, payload) = bytes.split_at_mut(SALT_BYTES);
         start.copy_from_slice(&salt);
@@ -275,6 +285,7 @@ impl Writer {
             device,
             layout,
             salt,
+            commitment,
             payload,
         };
         let write = |it: &Planned| {
@@ -296,11 +307,12 @@ impl Writer {
         (bytes, cursors)
     }
 
-    /// A key for the column's salt and filler. It depends on all that the column holds, so that a
-    /// generator that repeats itself does not give two different columns the same pads.
-    fn seed(&self, planned: &[Planned], turn: Turn, rng: &mut impl CryptoRng) -> Secret<16> {
+    /// A key for the column's salt, filler and commitment. It depends on all that the column holds, so that a
+    /// generator that repeats itself does not give two different columns the same pads or nonce.
+    fn seed(&self, planned: &[Planned], turn: Turn, rng: &mut impl CryptoRng) -> Secret<32> {
         let (random, day) = (Secret::<32>::generate(rng), Day::at(turn.start_ms));
-        let numbers = [self.serial, turn.start_ms].map(u64::to_be_bytes);
+        let numbers =
+            [self.serial, turn.start_ms, self.layout.column_bytes as u64].map(u64::to_be_bytes);
         let mut hasher = hasher(
             "seed",
             &[self.device.as_bytes(), &random.0, numbers.as_flattened()],
@@ -310,7 +322,8 @@ impl Writer {
                 Step::GoOn(head) => hasher.update(head.digest),
                 Step::Start(shape) => {
                     hasher.update(shape.encode());
-                    hasher.update(self.jobs[&it.batch.0].cargo.message(day, self.layout));
+                    let message = self.jobs[&it.batch.0].cargo.message(day, self.layout);
+                    hasher.update(hash::<32>("message", &[&message]));
                     for recipient in &self.batches[&it.batch].recipients {
                         hasher.update(recipient.key(day, self.device.as_ref().as_ref()).0.0);
                         hasher.update(&recipient.fields);

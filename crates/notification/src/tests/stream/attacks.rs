@@ -10,7 +10,7 @@ use super::forged::{Forged, day_key, name_in};
 use super::*;
 use crate::pair::Day;
 use crate::stream::column::{self, Back, SALT_BYTES, prefix};
-use crate::stream::proof::commitment;
+use crate::stream::proof::Commitment;
 use crate::symmetric::{Secret, xor};
 
 fn stored_bytes(member: &Member) -> usize {
@@ -19,25 +19,29 @@ fn stored_bytes(member: &Member) -> usize {
 
 #[test]
 fn another_organizer_cannot_forge_even_with_the_pair_secret() {
-    let mut world = World::new(1, 1);
-    let mut forged = Forged::of_alert(&mut world, "true", 1);
-    forged.set_message(
-        Alert::new(content(1, "forged"))
-            .unwrap()
-            .message(world.layout),
-    );
-    for (device, shown) in [(&*world.device, 1), (&SigningKey::from_bytes(&[6; 32]), 0)] {
-        assert_eq!(
-            world.shown_by(0, &forged.signed(device).page()).len(),
-            shown
+    for cell in [0, 1] {
+        let mut world = World::new(1, 1);
+        let mut forged = Forged::of_alert(&mut world, "true", 1, cell);
+        forged.set_message(
+            Alert::new(content(1, "forged"))
+                .unwrap()
+                .message(world.layout),
         );
+        for (device, shown) in [(&*world.device, 1), (&SigningKey::from_bytes(&[6; 32]), 0)] {
+            forged.salt = Commitment::new(device, &Secret([0; 32])).salt();
+            forged.address(&day_key(&world, 0), 0);
+            assert_eq!(
+                world.shown_by(0, &forged.signed(device).page()).len(),
+                shown
+            );
+        }
     }
 }
 
 #[test]
 fn notification_is_not_shown_as_another_organizers() {
     let mut world = World::new(2, 1);
-    let page = Forged::of_alert(&mut world, "hello", 1).page();
+    let page = Forged::of_alert(&mut world, "hello", 1, 1).page();
     world.device = Arc::new(SigningKey::from_bytes(&[6; 32]));
     assert_eq!(world.shown_by(0, &page), []);
 }
@@ -65,80 +69,87 @@ fn no_flipped_bit_changes_what_is_shown() {
 
 #[test]
 fn replay_repeats_the_id_and_fails_on_another_day_or_salt() {
-    let mut world = World::new(4, 2);
-    let mut replay = Forged::of_alert(&mut world, "once", 2);
-    world.publish(&[replay.page(), replay.page()].concat());
-    assert_eq!(world.members[1].inbox, [content(1, "once")]);
-    world.time_ms += RATCHET_MS;
-    assert_eq!(world.shown_by(1, &replay.page()), []);
-    world.time_ms = NOW_MS;
-    replay.salt[0] ^= 1;
-    replay.address(&day_key(&world, 1), 1);
-    assert_eq!(world.shown_by(1, &replay.page()), []);
-    assert_eq!(
-        world
-            .shown_by(1, &replay.signed(&world.device).page())
-            .len(),
-        1
-    );
+    for cell in [0, 1] {
+        let mut world = World::new(4, 2);
+        let mut replay = Forged::of_alert(&mut world, "once", 2, cell);
+        world.publish(&[replay.page(), replay.page()].concat());
+        assert_eq!(world.members[1].inbox, [content(1, "once")]);
+        world.time_ms += RATCHET_MS;
+        assert_eq!(world.shown_by(1, &replay.page()), []);
+        world.time_ms = NOW_MS;
+        replay.salt[0] ^= 1;
+        replay.address(&day_key(&world, 1), 1);
+        assert_eq!(world.shown_by(1, &replay.page()), []);
+        assert_eq!(
+            world
+                .shown_by(1, &replay.signed(&world.device).page())
+                .len(),
+            1
+        );
+    }
 }
 
 /// The forger holds the victim's pair secret, and so can make her records.
 #[test]
 fn record_cannot_be_redirected_moved_or_added() {
-    let mut world = World::new(5, 4);
-    let own = Forged::of_alert(&mut world, "for three", 3);
-    for (victim, cell) in [(3, 0), (3, 1), (3, 3), (1, 2), (1, 0)] {
-        let mut forged = own.clone();
-        forged.shape.records = own.records.len().max(cell + 1);
-        forged
-            .records
-            .resize(forged.shape.records, Default::default());
-        forged.address(&day_key(&world, victim), cell);
-        assert_eq!(world.shown_by(victim, &forged.page()), []);
-        assert_ne!(
-            world.shown_by(victim, &forged.signed(&world.device).page()),
-            []
-        );
+    for cell in [0, 1] {
+        let mut world = World::new(5, 4);
+        let own = Forged::of_alert(&mut world, "for three", 3, cell);
+        for (victim, nth) in [(3, 0), (3, 1), (3, 3), (1, 2), (1, 0)] {
+            let mut forged = own.clone();
+            forged.shape.records = own.records.len().max(nth + 1);
+            forged
+                .records
+                .resize(forged.shape.records, Default::default());
+            forged.address(&day_key(&world, victim), nth);
+            assert_eq!(world.shown_by(victim, &forged.page()), []);
+            assert_ne!(
+                world.shown_by(victim, &forged.signed(&world.device).page()),
+                []
+            );
+        }
     }
 }
 
 #[test]
 fn fellow_recipient_cannot_put_anything_under_the_victims_record() {
-    let mut world = World::new(9, 3);
-    let true_one = Forged::of_alert(&mut world, "Q7#z 8f3ak2zq 91xx0c7d", 3);
-    let changes: [fn(&mut Forged); 9] = [
-        |it| *it.body.last_mut().unwrap() ^= 1,
-        |it| (it.shape.has_rest, it.shape.message_bytes) = (true, it.body.len() - 18),
-        |it| (it.shape.field_bytes, it.shape.message_bytes) = (1, it.body.len() - 3),
-        |it| it.shape.cohorts = 1,
-        |it| it.name.0[0] ^= 1,
-        |it| it.records[2][0] ^= 1,
-        |it| it.records.swap(1, 2),
-        |it| it.proof[0] ^= 1,
-        |it| {
-            let mut carry = 1;
-            for (byte, order_less_one) in it.proof[16..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
-                carry += u16::from(*byte) + u16::from(order_less_one);
-                (*byte, carry) = (carry as u8, carry >> 8);
-            }
-        },
-    ];
-    for change in changes {
-        let mut forged = true_one.clone();
-        change(&mut forged);
-        world.publish(&forged.page());
+    for cell in [0, 1] {
+        let mut world = World::new(9, 3);
+        let true_one = Forged::of_alert(&mut world, "Q7#z 8f3ak2zq 91xx0c7d", 3, cell);
+        let changes: [fn(&mut Forged); 10] = [
+            |it| *it.body.last_mut().unwrap() ^= 1,
+            |it| (it.shape.has_rest, it.shape.message_bytes) = (true, it.body.len() - 18),
+            |it| (it.shape.field_bytes, it.shape.message_bytes) = (1, it.body.len() - 3),
+            |it| it.shape.cohorts = 1,
+            |it| it.name.0[0] ^= 1,
+            |it| it.records[2][0] ^= 1,
+            |it| it.records.swap(1, 2),
+            |it| it.proof[0] ^= 1,
+            |it| it.proof[32] ^= 1,
+            |it| {
+                let mut carry = 1;
+                for (byte, order_less_one) in it.proof.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+                    carry += u16::from(*byte) + u16::from(order_less_one);
+                    (*byte, carry) = (carry as u8, carry >> 8);
+                }
+            },
+        ];
+        for change in changes {
+            let mut forged = true_one.clone();
+            change(&mut forged);
+            world.publish(&forged.page());
+        }
+        assert_eq!((world.shown(), world.members[1].contact.pending()), (0, 0));
+        world.publish(&true_one.page());
+        assert_eq!(world.shown(), 3);
     }
-    assert_eq!((world.shown(), world.members[1].contact.pending()), (0, 0));
-    world.publish(&true_one.page());
-    assert_eq!(world.shown(), 3);
 }
 
 /// He shifts her record and the name alike, which would work if a record were only a pad XOR a name.
 #[test]
 fn fellow_recipient_cannot_have_the_victim_watch_for_names_of_his_own() {
     let mut world = World::new(10, 2);
-    let true_one = Forged::of_alert(&mut world, "for two", 2);
+    let true_one = Forged::of_alert(&mut world, "for two", 2, 1);
     for has_her_key in [false, true] {
         let before = stored_bytes(&world.members[1]);
         for bit in 0..120 {
@@ -172,51 +183,55 @@ fn a_lying_organizer_fills_a_bounded_store_that_empties_by_itself() {
 
 #[test]
 fn holder_of_a_cohorts_key_cannot_pass_his_own_alert_to_the_cohort() {
-    let mut world = World::new(11, 2);
-    let key = world
-        .cohort(1, 0..2)
-        .day_key(Day::at(NOW_MS), &world.device.verifying_key());
-    let mut forged = Forged::of_alert(&mut world, "for the first alone", 1);
-    forged.address(&key, 0);
-    for cohorts in [0, 1] {
-        forged.shape.cohorts = cohorts;
-        assert_eq!(world.shown_by(1, &forged.page()), []);
-        assert_eq!(
-            world
-                .shown_by(1, &forged.signed(&world.device).page())
-                .len(),
-            cohorts
-        );
+    for cell in [0, 1] {
+        let mut world = World::new(11, 2);
+        let key = world
+            .cohort(1, 0..2)
+            .day_key(Day::at(NOW_MS), &world.device.verifying_key());
+        let mut forged = Forged::of_alert(&mut world, "for the first alone", 1, cell);
+        forged.address(&key, 0);
+        for cohorts in [0, 1] {
+            forged.shape.cohorts = cohorts;
+            assert_eq!(world.shown_by(1, &forged.page()), []);
+            assert_eq!(
+                world
+                    .shown_by(1, &forged.signed(&world.device).page())
+                    .len(),
+                cohorts
+            );
+        }
     }
 }
 
 #[test]
 fn a_key_is_taken_only_from_her_own_record_under_the_organizers_proof() {
-    let mut world = World::new(16, 1);
-    let shared = world
-        .cohort(1, 0..1)
-        .day_key(Day::at(NOW_MS), &world.device.verifying_key());
-    let (own, new) = (
-        day_key(&world, 0),
-        CohortKey::generate(2, NOW_MS, &mut world.rng),
-    );
-    let (device, other) = (world.device.clone(), SigningKey::from_bytes(&[6; 32]));
-    let mut forged = Forged::of_alert(&mut world, "text", 1);
-    let cases = [
-        (&shared, 1, &*device, 0, 1),
-        (&own, 0, &other, 0, 1),
-        (&own, 0, &device, 64, 1),
-        (&own, 0, &device, 63, 2),
-    ];
-    for (key, cohorts, signer, position, held) in cases {
-        forged.shape.cohorts = cohorts;
-        forged.set_message(&new.message(Day::at(NOW_MS), position));
-        forged.address(key, 0);
-        world.publish(&forged.signed(signer).page());
-        assert_eq!(
-            (world.members[0].contact.audience_keys(), world.shown()),
-            (held, 0)
+    for cell in [0, 1] {
+        let mut world = World::new(16, 1);
+        let shared = world
+            .cohort(1, 0..1)
+            .day_key(Day::at(NOW_MS), &world.device.verifying_key());
+        let (own, new) = (
+            day_key(&world, 0),
+            CohortKey::generate(2, NOW_MS, &mut world.rng),
         );
+        let (device, other) = (world.device.clone(), SigningKey::from_bytes(&[6; 32]));
+        let mut forged = Forged::of_alert(&mut world, "text", 1, cell);
+        let cases = [
+            (&shared, 1, &*device, 0, 1),
+            (&own, 0, &other, 0, 1),
+            (&own, 0, &device, 64, 1),
+            (&own, 0, &device, 63, 2),
+        ];
+        for (key, cohorts, signer, position, held) in cases {
+            forged.shape.cohorts = cohorts;
+            forged.set_message(&new.message(Day::at(NOW_MS), position));
+            forged.address(key, 0);
+            world.publish(&forged.signed(signer).page());
+            assert_eq!(
+                (world.members[0].contact.audience_keys(), world.shown()),
+                (held, 0)
+            );
+        }
     }
 }
 
@@ -301,23 +316,13 @@ fn the_true_column_shows_everything_after_a_copy_with_any_byte_spoiled() {
 #[test]
 fn stuck_generator_never_repeats_a_nonce() {
     let mut world = World::new(13, 2);
-    let (first, device) = (Forged::of_alert(&mut world, "text", 2), &*world.device);
+    let (first, device) = (Forged::of_alert(&mut world, "text", 2, 1), &*world.device);
     let commitment = |change: fn(&mut Forged)| {
         let mut it = first.clone();
         change(&mut it);
-        let proof = it.signed(device).proof;
-        let blinds = it
-            .statement(device)
-            .verify(device.as_ref(), &proof)
-            .unwrap();
-        commitment(
-            device.as_ref(),
-            &prefix(&proof),
-            &blinds,
-            prefix(&proof[16..]),
-        )
-        .unwrap()
-        .compress()
+        it.statement(device)
+            .prove(device, &mut ChaCha8Rng::seed_from_u64(1))[32..]
+            .to_vec()
     };
     let changes: [fn(&mut Forged); 6] = [
         |_| {},
@@ -377,7 +382,7 @@ fn a_recipient_cannot_unmask_another_alert_in_her_column() {
 fn mutated_columns_shapes_and_messages_never_panic() {
     let mut world = World::new(8, 3);
     let sent = content(1, "Meet at the hall at 7. Собрание в семь. 七点开会。");
-    let true_one = Forged::of_alert(&mut world, &sent.text, 3);
+    let true_one = Forged::of_alert(&mut world, &sent.text, 3, 1);
     let ([column], mut rng) = (true_one.page(), world.rng.clone());
     let mut mutate = |bytes: &[u8]| {
         let mut bytes = bytes.to_vec();

@@ -155,6 +155,28 @@ fn any_lone_alert_of_280_bytes_takes_two_columns_and_ordinary_language_one() {
 }
 
 #[test]
+fn one_column_holds_a_coded_text_of_129_bytes_for_a_member_or_a_cohort() {
+    let mut world = World::new(7, 20);
+    let key = world.cohort(1, 0..20);
+    let (noise, mut most) = (world.noise(200), 0);
+    for bytes in 120..200 {
+        let mut sent = content(bytes as u64, &noise[..bytes]);
+        sent.revision = Some(1 << 47);
+        let coded = text::compress(sent.text.as_bytes(), world.layout.format)
+            .1
+            .len();
+        world.push(&sent, Priority::Bulk, [0]);
+        assert_eq!(world.step().len(), usize::from(coded <= 129));
+        world.drain();
+        world.push_cohort(&Alert::new(sent).unwrap(), &key, 0..20);
+        world.step();
+        most = most.max(coded * usize::from(world.have(bytes as u64) == 20));
+        world.drain();
+    }
+    assert_eq!(most, 129);
+}
+
+#[test]
 fn backlog_of_personal_texts_leaves_little_of_a_column_empty() {
     let mut world = World::new(8, 40);
     for index in 0..40 {

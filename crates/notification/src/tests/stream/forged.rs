@@ -3,10 +3,10 @@
 use super::*;
 use crate::pair::{Day, DayKey};
 use crate::stream::column::{self, CELL_BYTES, Name, START_BYTES, Salt, Signs, prefix};
-use crate::stream::proof::{Proof, Spot, Statement};
+use crate::stream::proof::{Commitment, Proof, Spot, Statement};
 use crate::stream::record::{Record, RecordKey};
 use crate::stream::shape::{SHAPE_BYTES, Shape};
-use crate::symmetric::xor;
+use crate::symmetric::{Secret, xor};
 
 pub fn day_key(world: &World, member: usize) -> DayKey {
     world.members[member]
@@ -23,6 +23,8 @@ pub fn name_in(key: &DayKey, column: &[u8]) -> Name {
 #[derive(Clone)]
 pub struct Forged {
     layout: Layout,
+    /// Where it starts. At 0 it leads.
+    cell: usize,
     pub salt: Salt,
     pub name: Name,
     pub shape: Shape,
@@ -33,10 +35,17 @@ pub struct Forged {
 }
 
 impl Forged {
-    /// An alert to the first members.
-    pub fn of_alert(world: &mut World, text: &str, members: usize) -> Self {
+    /// An alert to the first members, from `cell` on. It has a salt that [`Self::signed`] can keep.
+    pub fn of_alert(world: &mut World, text: &str, members: usize, cell: usize) -> Self {
         world.push(&content(1, text), Priority::Bulk, 0..members);
-        let it = Self::of_next_column(world);
+        let salt = Commitment::new(&world.device, &Secret([0; 32])).salt();
+        let mut it = Self {
+            cell,
+            salt,
+            ..Self::of_next_column(world)
+        };
+        (0..members).for_each(|nth| it.address(&day_key(world, nth), nth));
+        let it = it.signed(&world.device);
         assert_eq!(world.shown_by(members - 1, &it.page()).len(), 1);
         it
     }
@@ -49,12 +58,13 @@ impl Forged {
         xor(&mut plain, payload);
         let shape = Shape::decode(prefix(&plain[START_BYTES..])).unwrap();
         let part = shape.advance(&mut Default::default(), 0, layout);
-        let bytes = Vec::from_iter(part.places().map(|it| plain[it]));
+        let bytes = Vec::from_iter(part.places().map(|it| plain[it]).chain(salt));
         let (body, &proof) = bytes[SHAPE_BYTES..].split_last_chunk().unwrap();
         let mut records = payload.as_chunks().0[part.cells].to_vec();
         records[0] = Record::default();
         Self {
             layout,
+            cell: 0,
             salt,
             name,
             shape,
@@ -64,12 +74,13 @@ impl Forged {
         }
     }
 
-    /// Makes the run open for `key` at `cell`.
-    pub fn address(&mut self, key: &DayKey, cell: usize) {
-        if cell == 0 {
-            self.name = name_in(key, &self.salt);
+    /// Makes the run's `nth` record one for `key`.
+    pub fn address(&mut self, key: &DayKey, nth: usize) {
+        let key = RecordKey::to_seal(key);
+        if nth == 0 {
+            self.name = key.pad(&self.salt, self.cell);
         }
-        self.records[cell] = RecordKey::to_seal(key).seal(&self.salt, cell, &self.name);
+        self.records[nth] = key.seal(&self.salt, self.cell + nth, &self.name);
     }
 
     pub fn set_message(&mut self, message: &[u8]) {
@@ -80,18 +91,17 @@ impl Forged {
     pub fn statement(&self, device: &SigningKey) -> Statement {
         let body = [&self.shape.encode(), &self.body[..]].concat();
         let mut statement = Statement::new(device.as_ref(), &self.name, self.shape, &body);
-        for (cell, &record) in (0..).zip(&self.records) {
+        for (cell, &record) in (self.cell as u8..).zip(&self.records) {
             let salt = self.salt;
             statement.add(&Spot { salt, cell, record });
         }
         statement
     }
 
-    /// The generator is stuck.
     pub fn signed(&self, device: &SigningKey) -> Self {
         let proof = self
             .statement(device)
-            .prove(device, &mut ChaCha8Rng::seed_from_u64(1));
+            .answer(device, Commitment::new(device, &Secret([0; 32])));
         Self {
             proof,
             ..self.clone()
@@ -100,14 +110,17 @@ impl Forged {
 
     pub fn page(&self) -> [Vec<u8>; 1] {
         let mut payload = column::key_stream(&self.name, &self.salt, self.layout.payload_bytes());
-        let part = self.shape.advance(&mut Default::default(), 0, self.layout);
+        let part = self
+            .shape
+            .advance(&mut Default::default(), self.cell, self.layout);
         let bytes = [&self.shape.encode(), &self.body[..], &self.proof].concat();
         part.places()
             .zip(bytes)
             .for_each(|(at, byte)| payload[at] ^= byte);
-        payload[..START_BYTES].copy_from_slice(&Signs::new(&self.salt).of(&self.name).start());
+        payload[self.cell * CELL_BYTES..][..START_BYTES]
+            .copy_from_slice(&Signs::new(&self.salt).of(&self.name).start());
         let records = self.records[1..].as_flattened();
-        payload[CELL_BYTES..][..records.len()].copy_from_slice(records);
+        payload[(self.cell + 1) * CELL_BYTES..][..records.len()].copy_from_slice(records);
         [[&self.salt[..], &payload].concat()]
     }
 }

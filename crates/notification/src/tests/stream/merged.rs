@@ -72,7 +72,7 @@ fn fellow_recipient_can_neither_read_change_nor_swap_fields() {
 #[test]
 fn a_template_is_never_shown_without_fields() {
     let mut world = World::new(3, 2);
-    let mut forged = Forged::of_alert(&mut world, "text", 1);
+    let mut forged = Forged::of_alert(&mut world, "text", 1, 0);
     let plain = Alert::new(content(1, "plain")).unwrap();
     for (alert, shown) in [(push(&mut world, &TEMPLATE), 0), (plain, 1)] {
         forged.set_message(alert.message(world.layout));
