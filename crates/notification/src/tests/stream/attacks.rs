@@ -84,7 +84,8 @@ fn replay_repeats_the_id_and_fails_on_another_day_or_salt() {
             world
                 .shown_by(1, &replay.signed(&world.device).page())
                 .len(),
-            1
+            cell,
+            "a salt that leads must be part of the proof"
         );
     }
 }
