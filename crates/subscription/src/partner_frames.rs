@@ -52,7 +52,8 @@ pub enum ToPartner {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ToFront {
-    /// Comes first, and then twice a second. It has the next page of each shard that both hold.
+    /// Comes first, and then twice a second. For each shard that both hold, it has the first page
+    /// that the partner neither has nor expects at any moment.
     Here {
         key: SignedKey,
         shards: Vec<(Shard, u64)>,

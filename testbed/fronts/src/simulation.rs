@@ -35,6 +35,8 @@ pub struct Simulation {
     pub damaged: BTreeSet<(usize, u64)>,
     /// These partners do no work and say nothing.
     pub frozen: BTreeSet<usize>,
+    /// These relays know that they are out of touch with the shard.
+    pub stale: BTreeSet<usize>,
     /// These phones' sockets take no backlog.
     pub blocked: BTreeSet<Phone>,
     pub words: Vec<Word>,
@@ -51,6 +53,7 @@ pub struct Simulation {
 struct View {
     directories: Arc<Directories>,
     held: Range<u64>,
+    is_current: bool,
     words: Vec<Word>,
     share_bytes: usize,
     now_ms: u64,
@@ -70,6 +73,7 @@ impl Simulation {
             archive,
             damaged: BTreeSet::new(),
             frozen: BTreeSet::new(),
+            stale: BTreeSet::new(),
             blocked: BTreeSet::new(),
             words: Vec::new(),
             share_bytes: usize::MAX,
@@ -225,6 +229,7 @@ impl Simulation {
         View {
             directories: self.archive.directories(),
             held: self.held[relay].clone(),
+            is_current: !self.stale.contains(&relay),
             words: self.words.clone(),
             share_bytes: self.share_bytes,
             now_ms: self.now_ms,
@@ -257,7 +262,7 @@ impl Replica for View {
     }
 
     fn is_current(&self, _: Bucket) -> bool {
-        true
+        self.is_current
     }
 
     fn words(&self, _: Bucket) -> Vec<Word> {

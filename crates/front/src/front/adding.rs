@@ -46,6 +46,11 @@ impl Adding {
         Some(self.sums.front()?.1.as_ref()?.2)
     }
 
+    /// Whether a partner has answered page `next`, and the front itself has not.
+    pub fn is_front_behind(&self) -> bool {
+        self.sums.front().is_some_and(|(_, facts)| facts.is_none())
+    }
+
     /// Adds the answer for the page that is [`Self::owed_by`] the relay.
     pub fn add(&mut self, relay: RelayId, answer: &[u8], facts: Option<&Facts>) {
         let Some((_, page)) = self.replicas.iter_mut().find(|(it, _)| *it == relay) else {

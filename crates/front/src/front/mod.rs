@@ -160,7 +160,8 @@ struct Fetch {
 
 struct Link {
     key: Option<SignedKey>,
-    /// Those in which it was not behind this relay, when it last said.
+    /// Those in which it was not behind this relay, when it last said. In the others it is offered only if
+    /// the rest are too few.
     level_shards: Vec<Shard>,
     heard_at_ms: u64,
     answered_at_ms: u64,

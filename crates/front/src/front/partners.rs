@@ -12,8 +12,6 @@ use crate::Replica;
 
 /// The pages by which one replica may be ahead of another in a following.
 const MOST_AHEAD: u64 = 10;
-/// A partner that is more pages behind than this is offered only if the others are too few.
-const BEHIND_PAGES: u64 = 1;
 
 impl Front {
     /// There is a new link from a relay that has proved to be `partner`. It is asked for all that it owes.
@@ -60,8 +58,7 @@ impl Front {
                 let level = shards.into_iter().filter_map(|(shard, next)| {
                     let bucket = (shard.0 < settings.shards)
                         .then(|| settings.buckets_of(shard).next())??;
-                    (next.saturating_add(BEHIND_PAGES) >= replica.pages(bucket)?.end)
-                        .then_some(shard)
+                    (next >= replica.pages(bucket)?.end).then_some(shard)
                 });
                 link.level_shards = level.collect();
                 link.key = Some(key).filter(|it| it.relay == partner);

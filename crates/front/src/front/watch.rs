@@ -137,12 +137,17 @@ impl Front {
             Some(fetch) if !fetch.has_begun => u64::MAX,
             Some(fetch) if fetch.is_scan || self.is_busy(relay, now_ms) => FETCH_LIMIT_MS,
             Some(_) => SILENT_WITHIN_MS,
-            None if self.is_busy(relay, now_ms) => SILENT_WITHIN_MS - 2 * WATCH_EVERY_MS,
+            None if self.is_busy(relay, now_ms)
+                && self.is_level(relay, reading.bucket, replica) =>
+            {
+                SILENT_WITHIN_MS - 2 * WATCH_EVERY_MS
+            }
             None => SILENT_WITHIN_MS / 2,
         };
         let silent = (reading.adding.awaited())
             .filter(|it| !self.hears(*it, now_ms) || waited_ms >= limit_ms(*it));
         let mut causes = Vec::from_iter(silent.map(|relay| (relay, Trouble::Silent)));
+        causes.extend(is_left_behind(reading, replica).then_some((self.me, Trouble::Silent)));
         if let Some(fetch) = &reading.fetch {
             // No partner is blamed for a fetch that the front itself has not finished.
             if waited_ms >= FETCH_LIMIT_MS.min(limit_ms(self.me))
@@ -185,7 +190,7 @@ impl Front {
         let doubtful = self
             .readings
             .iter()
-            .filter(|(_, it)| has_lost_one || is_late(it));
+            .filter(|(_, it)| has_lost_one || is_late(it) || is_left_behind(it, replica));
         self.overloaded.clear();
         for ticket in Vec::from_iter(doubtful.map(|(ticket, _)| *ticket)) {
             self.watch_reading(ticket, replica);
@@ -202,6 +207,12 @@ impl Front {
         self.links
             .get(&relay)
             .is_some_and(|it| now_ms < it.answered_at_ms + BUSY_MS)
+    }
+
+    fn is_level(&self, relay: RelayId, bucket: Bucket, replica: &impl Replica) -> bool {
+        let shard = replica.directories().latest().settings.shard_of(bucket);
+        (self.links.get(&relay).zip(shard))
+            .is_some_and(|(it, shard)| it.level_shards.contains(&shard))
     }
 
     fn is_overdue(&self, bucket: Bucket, now_ms: u64) -> bool {
@@ -240,4 +251,13 @@ impl Front {
             self.unsubscribe(share, Some(trouble));
         }
     }
+}
+
+/// Whether a following waits for a page that will not come here soon, as on a full disk. Partners may make
+/// a page up, so their answers count only if the relay itself knows that it is out of touch.
+fn is_left_behind(reading: &Reading, replica: &impl Replica) -> bool {
+    reading.fetch.is_none()
+        && reading.adding.is_front_behind()
+        && !replica.is_current(reading.bucket)
+        && (replica.pages(reading.bucket)).is_none_or(|held| held.end <= reading.adding.next)
 }

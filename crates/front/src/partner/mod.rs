@@ -434,7 +434,8 @@ impl Partner {
         let directory = replica.directories().at_time(replica.now().unix_ms);
         let shards = (directory.shards_held_by(front)).filter_map(|shard| {
             let bucket = directory.settings.buckets_of(shard).next()?;
-            Some((shard, replica.pages(bucket)?.end))
+            let expected = u64::from(replica.is_current(bucket));
+            Some((shard, replica.pages(bucket)?.end + expected))
         });
         if let Some(key) = self.keys.newest() {
             let shards = shards.take(u8::MAX.into()).collect();

@@ -59,6 +59,34 @@ fn a_second_silent_partner_is_named_too() {
 }
 
 #[test]
+fn a_front_names_itself_once_it_is_out_of_touch_and_a_partner_is_ahead() {
+    let shard = &mut shard(1, 100);
+    let mut member = Member::following(shard);
+    shard.stale.insert(0);
+    shard.wait(SILENT_WITHIN_MS);
+    assert_eq!(member.hear(shard), pages([]), "there may be no page");
+    shard.stale.clear();
+    shard.publish(&[0, 1]);
+    shard.wait(SILENT_WITHIN_MS);
+    assert_eq!(member.hear(shard), pages([]), "two partners may lie");
+    shard.stale.insert(0);
+    shard.wait(200);
+    assert_eq!(member.hear(shard), trouble(0, Trouble::Silent));
+}
+
+#[test]
+fn a_partner_that_is_out_of_touch_is_not_offered_once_it_lacks_a_page() {
+    let shard = &mut shard(1, 100);
+    shard.stale.insert(1);
+    shard.wait(600);
+    assert_eq!(offered(shard, 0).len(), 6);
+    shard.publish(&[1, 2]);
+    shard.wait(600);
+    let relays = Vec::from_iter(offered(shard, 0).iter().map(|it| it.relay.0));
+    assert_eq!(relays, [0, 2, 3, 4, 5]);
+}
+
+#[test]
 fn a_partner_waits_briefly_for_a_page_and_then_refuses() {
     let shard = &mut shard(1, 100);
     let mut member = Member::subscribe(shard, [0, 1, 2, 3], 0);
