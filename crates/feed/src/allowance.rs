@@ -6,7 +6,7 @@ use crate::queue::{Class, Network};
 /// over this time.
 const STREAMS: f64 = 2.0;
 const AT_ONCE_US: u64 = 6_000_000;
-/// At a small pace, enough for a light reader or for polling a head.
+/// At a small pace, enough for polling a head.
 const LEAST_BYTES_PER_S: f64 = 5000.0;
 /// With the promised 10 s, dozing phones that only just missed them would wait behind all who came later.
 pub(crate) const JUST_BACK_US: u64 = 30_000_000;

@@ -27,6 +27,6 @@ pub use dispatcher::{
 };
 pub use follower::Follower;
 pub use load::Load;
-pub use queue::{Class, LIGHT_RECENT_PAGES, Network};
+pub use queue::{Class, Network};
 pub use recent::Recent;
 pub use refusal::{Refusal, Unavailable, within};

@@ -32,10 +32,6 @@ pub enum Class {
 
 /// About what a stream gets in a round.
 pub(crate) const SMALL_BYTES: usize = 4 << 10;
-/// The widest query of a light reader that dozes or has just restarted.
-pub const LIGHT_RECENT_PAGES: u64 = 320;
-/// Larger replies to a light reader are a long backlog's.
-const LIGHT_RUN_BYTES: usize = 16 << 10;
 
 /// The virtual time that a byte of each class takes. When all are waiting, handshakes get a fifth of the
 /// link. Backlog keeps a little, so that no number of streams can stop it.
@@ -95,16 +91,6 @@ impl Class {
             ..=1 => Self::Newest,
             _ if pages <= MAX_NEWEST + SPAN_PAGES => Self::LeadIn,
             _ if pages <= RECENT_PAGES => Self::Recent,
-            _ => Self::Old,
-        }
-    }
-
-    /// The class of a light reader's digests or sums, which reach back so many pages. It reads them in order.
-    pub fn of_light_reply(pages: u64, bytes: usize) -> Self {
-        match bytes {
-            ..=SMALL_BYTES => Self::Newest,
-            _ if pages <= LIGHT_RECENT_PAGES => Self::LeadIn,
-            _ if bytes <= LIGHT_RUN_BYTES => Self::Recent,
             _ => Self::Old,
         }
     }

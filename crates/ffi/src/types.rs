@@ -71,6 +71,7 @@ pub struct LightTerms {
 pub struct Pace {
     pub from_ms: u64,
     pub has_begun: bool,
+    pub has_ended: bool,
     pub choice: Option<Choice>,
     pub whole_bytes_a_day: u64,
     pub light: Option<LightTerms>,
@@ -135,7 +136,7 @@ pub enum Reads {
     Cache { url: String },
     /// Read at each push, and at least this often.
     Doze { every_seconds: u32 },
-    /// Digests and private fetches, at the default rate.
+    /// By subscription. At the whole pace it reads nothing until the member has agreed to `WholePace`.
     Light,
     /// Light reads at each push, and at least this often.
     LightDoze { every_seconds: u32 },
@@ -196,8 +197,6 @@ pub struct Status {
     pub cut_off: bool,
     /// That is because its federation needs a newer release of the app.
     pub too_old: bool,
-    /// It is cut off only because light reads are still fetching a queue. The connection is sound.
-    pub has_queue: bool,
     pub clock_ahead_ms: Option<i64>,
     pub repairs: u32,
     pub damaged: bool,
@@ -250,8 +249,6 @@ pub enum Event {
         held: Vec<u8>,
         offered: Vec<u8>,
     },
-    /// Light reads have a queue, so alerts may be waiting until the next `Current`.
-    Fetching,
     /// Today's key for her was erased too soon, so her alerts cannot be opened. A new invitation mends that.
     Unreadable {
         organizer: u32,
@@ -328,7 +325,6 @@ impl Event {
             Current => Self::Current,
             CutOff => Self::CutOff,
             TooOld => Self::TooOld,
-            Fetching => Self::Fetching,
             Pruned(pages) => Self::Pruned {
                 pages: pages.end - pages.start,
             },
@@ -443,7 +439,6 @@ impl From<phone::Status> for Status {
             cut_off: status.cut_off,
             too_old: status.too_old,
             pace: status.pace,
-            has_queue: status.has_queue,
             pruned_pages: status.pruned_pages,
             overflowed: status.overflowed,
             forked: !status.forked_pages.is_empty(),

@@ -17,7 +17,6 @@ pub(crate) struct BufferedConnection<C: ?Sized = dyn Connection> {
     refusal: Option<Trouble>,
     has_ended: bool,
     has_failed: bool,
-    is_light: bool,
     signs_of_life: u64,
     pub asked_ms: u64,
     /// When the first bytes came of the item that is being read, or else of the last.
@@ -47,7 +46,6 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
             refusal: None,
             has_ended: true,
             has_failed: false,
-            is_light: false,
             signs_of_life: 0,
             asked_ms: 0,
             item_ms: 0,
@@ -58,10 +56,9 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
         }
     }
 
-    /// Whether the last answer has ended, and the server will take this request.
-    pub fn takes(&self, request: Request<'_>) -> bool {
-        let fits = !self.is_light || request.is_light();
-        fits && self.has_ended && !self.has_failed && !self.connection.is_closing()
+    /// Whether the last answer has ended, and the server will take another request.
+    pub fn is_reusable(&self) -> bool {
+        self.has_ended && !self.has_failed && !self.connection.is_closing()
     }
 
     pub fn is_excused(&self) -> bool {
@@ -71,7 +68,6 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
     pub fn send(&mut self, request: Request<'_>, now_ms: u64) {
         (self.asked_ms, self.is_within_item, self.lead) = (now_ms, false, None);
         (self.body, self.refusal, self.has_ended) = (Vec::new(), None, false);
-        self.is_light = request.is_light();
         self.connection.send(request);
     }
 

@@ -4,10 +4,8 @@ mod channels;
 mod page;
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use lantern_notification::{Era, LOOKBACK_PAGES};
-use lantern_protocol::light::{BareRun, Digest, Run};
 use lantern_protocol::{Bucket, Directories, Hash, Header, PageNumber, Round, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
@@ -17,25 +15,12 @@ pub(crate) use page::{Followed, WeakPage};
 
 const REREAD_STEP_PAGES: u64 = 2048;
 
-/// The digest of a certified page, or of one that a replica says follows it.
-#[derive(Clone, Debug)]
-pub(crate) struct ChainedDigest {
-    checked: Arc<Checked<Digest>>,
-    certified: bool,
-}
-
 #[derive(Debug)]
 struct Checked<T> {
     page: T,
     link: Link,
     directory: SignedDirectory,
     era: Era,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ColumnId {
-    pub page: PageNumber,
-    pub index: usize,
 }
 
 /// The verified part of a page that places it in its bucket's chain.
@@ -54,84 +39,6 @@ pub(crate) struct Cursor {
     /// The page at `next` is from this round or a later one. Without this, relays that have been
     /// retired could go on under a round in which they still served.
     pub round: Round,
-}
-
-impl ChainedDigest {
-    /// Checks a run of digests that must start at page `from`. It may be empty.
-    pub fn certified(
-        directories: &Directories,
-        bucket: Bucket,
-        from: PageNumber,
-        run: Run,
-    ) -> Result<Vec<Self>, Trouble> {
-        let Some(version) = run.directory() else {
-            return Ok(Vec::new());
-        };
-        let directory = directories
-            .version(version)
-            .ok_or(Trouble::NeedsDirectory(version))?;
-        let digests = run.verify(directory, bucket, from)?;
-        Self::all(directories, digests, true)
-    }
-
-    /// The pages that a replica says follow this one.
-    pub fn extend(&self, directories: &Directories, run: BareRun) -> Result<Vec<Self>, Trouble> {
-        let Link { header, head } = *self.link();
-        let digests = run.chain(self.directory(), header, head)?;
-        Self::all(directories, digests, false)
-    }
-
-    fn all(
-        directories: &Directories,
-        digests: Vec<(Digest, Hash)>,
-        certified: bool,
-    ) -> Result<Vec<Self>, Trouble> {
-        let chained = |(page, head): (Digest, Hash)| {
-            let header = page.header;
-            let (directory, era) = named_by(directories, &header)?;
-            let checked = Arc::new(Checked {
-                page,
-                link: Link { header, head },
-                directory,
-                era,
-            });
-            Ok(Self { checked, certified })
-        };
-        digests.into_iter().map(chained).collect()
-    }
-
-    pub fn is_certified(&self) -> bool {
-        self.certified
-    }
-
-    pub fn digest(&self) -> &Digest {
-        &self.checked.page
-    }
-
-    pub fn link(&self) -> &Link {
-        &self.checked.link
-    }
-
-    pub fn number(&self) -> PageNumber {
-        self.checked.link.header.number
-    }
-
-    pub fn time_ms(&self) -> u64 {
-        self.checked.time_ms()
-    }
-
-    pub fn directory(&self) -> &SignedDirectory {
-        &self.checked.directory
-    }
-
-    pub fn era(&self) -> Era {
-        self.checked.era
-    }
-
-    pub fn columns(&self) -> impl Iterator<Item = ColumnId> + use<> {
-        let page = self.number();
-        (0..self.digest().columns()).map(move |index| ColumnId { page, index })
-    }
 }
 
 fn named_by(directories: &Directories, page: &Header) -> Result<(SignedDirectory, Era), Trouble> {
@@ -155,14 +62,6 @@ impl<T> Checked<T> {
 }
 
 impl Cursor {
-    pub fn before(link: &Link) -> Self {
-        Self {
-            next: link.header.number,
-            previous: Some(link.header.previous),
-            round: link.header.round,
-        }
-    }
-
     /// The earliest point to which one of these versions takes the bucket back.
     pub fn repaired(
         directories: &Directories,

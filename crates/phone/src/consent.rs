@@ -29,10 +29,10 @@ pub(crate) struct Consent {
     light: Option<AtLight>,
     /// She reads at a whole pace that began by this round.
     whole: Option<Round>,
-    /// Her last run asked for digests, which placed pages do not have.
-    pub wants_digests: bool,
-    /// She reads those pages whole instead.
-    forgoes_digests: bool,
+    /// Her last run asked for light reads, which the whole pace does not have.
+    pub wants_light: bool,
+    /// She reads its pages whole all the same.
+    forgoes_light: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,21 +76,13 @@ impl Consent {
             },
         }),
         whole: Some(Round(u64::MAX)),
-        wants_digests: false,
-        forgoes_digests: false,
+        wants_light: false,
+        forgoes_light: true,
     };
 
     /// Joining a federation is her word for its pace, and for any change that it has announced.
     pub fn on_joining(directories: &Directories, shard: Shard) -> Self {
         (Self::default().with(Choice::LightReads, directories, shard)).unwrap_or_default()
-    }
-
-    /// Whether she asked for digests, and has yet to agree to whole reads in their place.
-    pub fn misses_digests(self, version: &Directory) -> bool {
-        self.wants_digests
-            && !self.forgoes_digests
-            && version.layout.is_none()
-            && version.places_pages()
     }
 
     /// How she reads the pages that name `version`. `None` until she has said.
@@ -100,7 +92,7 @@ impl Consent {
             (PaceFor::Light, light) => {
                 (light.filter(|it| it.covers(version) && began() <= it.began)).map(|it| it.way)
             }
-            _ if self.misses_digests(version) => None,
+            (PaceFor::Whole, _) if self.wants_light && !self.forgoes_light => None,
             (PaceFor::Whole, Some(light)) if light.way == Way::Subscription => {
                 (Some(began()) <= self.whole.max(Some(light.began))).then_some(Way::Whole)
             }
@@ -111,7 +103,7 @@ impl Consent {
 
     /// `None` if the federation has never offered that, nor announced it.
     pub fn with(mut self, choice: Choice, directories: &Directories, shard: Shard) -> Option<Self> {
-        self.forgoes_digests |= choice != Choice::LightReads;
+        self.forgoes_light |= choice != Choice::LightReads;
         // A version that was withdrawn does not count.
         let last = |pace_for| {
             (directories.current_and_coming(0)).rfind(|it| it.settings.pace_for == pace_for)

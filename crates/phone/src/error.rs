@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lantern_notification::AlertId;
-use lantern_protocol::light::Refused;
 use lantern_protocol::{DirectoryError, NamingError, OrganizerId, PageError};
 
 /// A failure that the member or the app must deal with.
@@ -62,10 +61,6 @@ pub enum Error {
     BadProxy(#[from] lantern_link::dial::BadProxy),
     #[error("quiet hours are two different times of day, as in 22:00-07:00")]
     BadQuietHours,
-    #[error("light reads need two replicas of different cooperatives, and cannot use a cache")]
-    NoSecondReplica,
-    #[error("light reads fetch from 1 to 16 columns, at a tick of from 0.2 s to an hour")]
-    BadRate,
 }
 
 /// Why the phone left a source. It tries another by itself.
@@ -95,8 +90,6 @@ pub enum Trouble {
     NeedsDirectory(u32),
     #[error("it served a page that a repair has made void")]
     Void,
-    #[error("no replica of another cooperative is left to fetch with it")]
-    NoPartner,
     #[error("it has no signed key that is good at this time")]
     NoKey,
     #[error(transparent)]
@@ -112,15 +105,6 @@ impl From<DirectoryError> for Trouble {
         match error {
             DirectoryError::LaterFormat(format) => Self::TooOld(format),
             error => Self::BadDirectory(error),
-        }
-    }
-}
-
-impl From<Refused> for Trouble {
-    fn from(Refused { status, retry_s }: Refused) -> Self {
-        match retry_s {
-            0 => Self::Status(status),
-            _ => Self::Busy(Duration::from_secs(retry_s.into())),
         }
     }
 }

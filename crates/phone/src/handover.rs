@@ -1,7 +1,7 @@
 //! The queue from the reader to the keeper.
 //!
 //! The keeper's speed depends on what it finds, so the reader never waits for it. If the queue is full,
-//! what the reader has read is dropped, and is read again: with whole reads by a new reader, once the
+//! what the reader has read is dropped, and is read again: by a new reader, once the
 //! keeper has got to the gap.
 
 use std::sync::Arc;
@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
-use crate::chain::{ChainedDigest, VerifiedPage};
+use crate::chain::VerifiedPage;
 use crate::clock::Moment;
 use crate::report::Report;
 
-/// By default that is seven hours of whole reads, a day of light ones, or 20 s of a backlog.
+/// By default that is seven hours of whole reads, or 20 s of a backlog.
 const QUEUED_BYTES: usize = 64 << 20;
 /// About what anything takes in memory beside its contents.
 const OVERHEAD_BYTES: usize = 512;
@@ -88,14 +88,11 @@ impl ReportReceiver {
 }
 
 fn bytes_of(report: &Report) -> usize {
-    let digest_bytes = |it: &ChainedDigest| it.digest().starts().len() + OVERHEAD_BYTES;
     let contents = match report {
         Report::Pages(pages) | Report::Preview(pages) => {
             pages.iter().map(VerifiedPage::bytes).sum()
         }
         Report::Contradiction(page) | Report::Searched(page) => page.bytes(),
-        Report::Digests { digests, .. } => digests.iter().map(digest_bytes).sum(),
-        Report::Columns { columns, .. } => columns.iter().map(|(_, it)| it.len()).sum(),
         _ => 0,
     };
     contents + OVERHEAD_BYTES

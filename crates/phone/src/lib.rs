@@ -2,8 +2,8 @@
 //!
 //! A running phone has two halves, each on a thread of its own. The `reader` decides every request from public data alone: it has
 //! no access to the member's keys. It hands verified pages to the `keeper`, which scans them and
-//! fills the inbox. Nothing flows back but a light reader's choice of columns, which its queries
-//! hide, so nothing that a replica sees can depend on what was found.
+//! fills the inbox. Nothing flows back but the member's own acts,
+//! so nothing that a replica sees can depend on what was found.
 //!
 //! Both halves are free of I/O, and build for WebAssembly. [`Phone`] is their native shell, which exists
 //! only on Unix: `net` opens sockets, `store` touches the disk and `system_clock` reads the time. There is no

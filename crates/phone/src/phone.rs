@@ -22,7 +22,7 @@ use crate::keeper::{
 };
 use crate::lookup::Lookup;
 use crate::net::{Control, Courier, EventLoop, Sockets, look_up, post};
-use crate::options::{Options, Reads};
+use crate::options::Options;
 use crate::pool::Pool;
 use crate::postbag::{Attempt, Posting};
 use crate::reader::{Reader, Resources};
@@ -224,14 +224,6 @@ impl Phone {
         control: &Control,
         on_event: impl FnMut(Event),
     ) -> Result<(), Error> {
-        if let Reads::Light(light) = options.reads {
-            let mut versions = (self.directories()).current_and_coming(Moment::now().wall_ms);
-            if options.cache.is_some() || versions.any(|it| it.settings.replicas < 2) {
-                return Err(Error::NoSecondReplica);
-            } else if !light.is_valid() {
-                return Err(Error::BadRate);
-            }
-        }
         if options.cache.is_some() && self.status().pace.now.choice == Some(Choice::LightReads) {
             return Err(Error::CacheNeedsWholeReads);
         }

@@ -1,15 +1,13 @@
 //! All that passes between the reader and the keeper.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::{Bucket, Directories, Directory, PageNumber, SignedDirectory};
-use parking_lot::Mutex;
+use lantern_protocol::{Bucket, Directories, PageNumber, SignedDirectory};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::chain::{ChainedDigest, ColumnId, Cursor, Followed, VerifiedPage};
-use crate::consent::{Consent, Way};
+use crate::chain::{Cursor, Followed, VerifiedPage};
+use crate::consent::Consent;
 use crate::error::Trouble;
 use crate::transport::Source;
 
@@ -39,8 +37,6 @@ pub(crate) struct Start {
     pub created_ms: u64,
     /// No earlier page can be opened with the phone's keys. `None` if it has joined nobody.
     pub first_day_ms: Option<u64>,
-    #[serde(skip)]
-    pub wanted: Wanted,
 }
 
 /// Only the member's own acts change these, and a new reader then takes over.
@@ -49,26 +45,6 @@ pub(crate) struct Choices {
     /// One slot each, whether she is listed, blocked or neither.
     pub followed: Vec<Followed>,
     pub consent: Consent,
-    /// Digests ended without her word for whole reads, so older pages wait for it too.
-    pub holds_whole_pace: bool,
-}
-
-impl Choices {
-    /// How to read the pages that name `version`. `None` until the member has said.
-    pub fn way(&self, directories: &Directories, version: &Directory) -> Option<Way> {
-        (self.consent.way(directories, version))
-            .filter(|_| !self.holds_whole_pace || version.layout.is_some())
-    }
-}
-
-/// The columns that the keeper would like next, in order, for each [`Track`].
-pub(crate) type Wanted = Arc<Mutex<[Vec<ColumnId>; 2]>>;
-
-/// A light reader that is far behind reads in two places.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Track {
-    InOrder,
-    Preview,
 }
 
 /// What the reader tells the keeper, in order.
@@ -96,18 +72,6 @@ pub(crate) enum Report {
     Pruned(Range<u64>, u64),
     /// A certified page that does not extend the cursor.
     Contradiction(VerifiedPage),
-    /// The next digests, on one replica's word, and their columns that will be read in the open.
-    Digests {
-        track: Track,
-        digests: Vec<ChainedDigest>,
-        repeats: Vec<ColumnId>,
-    },
-    /// Verified columns, wanted or not, from a fetch over `pages`. A second replica holds those too.
-    Columns {
-        track: Track,
-        columns: Vec<(ColumnId, Vec<u8>)>,
-        pages: Range<PageNumber>,
-    },
     /// For the first time in this run, the cursor has reached a source's newest page, and it is recent.
     Level,
     /// The keeper was too far behind, so reports are missing here.
@@ -125,7 +89,6 @@ impl Report {
     pub fn newest_ms(&self) -> Option<u64> {
         match self {
             Self::Pages(pages) | Self::Preview(pages) => pages.last().map(VerifiedPage::time_ms),
-            Self::Digests { digests, .. } => digests.last().map(ChainedDigest::time_ms),
             _ => None,
         }
     }

@@ -7,7 +7,6 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use lantern_protocol::feed::Signal;
-use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::page::{CONTEXT_BYTES, HEADER_BYTES, WITHOUT_CONTEXT};
 use lantern_protocol::{Bucket, CertifiedPage, RelayEntry, RelayId};
 use lantern_subscription::{frames, wire};
@@ -68,11 +67,6 @@ pub trait Connection {
 pub enum Request<'a> {
     Get(&'a str),
     Post(&'a str, &'a [u8]),
-    /// A light reader's frame, after which the connection carries only those. The answer is the
-    /// reply without its length.
-    Light(Bucket, &'a Ask),
-    /// Sends nothing. The answer is the digests that an [`Ask::FetchAndFollow`] asked for.
-    Pushed,
     /// Turns the connection into a stream of bytes each way, for the bucket's subscriptions. The answer
     /// is all that the relay sends from then on.
     Subscription(Bucket),
@@ -86,12 +80,6 @@ pub enum Piece {
     Refused(Trouble),
     Bytes(Bytes),
     End,
-}
-
-impl Request<'_> {
-    pub(crate) fn is_light(self) -> bool {
-        matches!(self, Self::Light(..) | Self::Pushed)
-    }
 }
 
 impl Head {
@@ -161,12 +149,4 @@ pub(crate) fn read_reply(body: &mut &[u8]) -> Result<Option<frames::Reply>, Trou
     let frame = (body.split_off(..bytes)).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
     let reply = wire::Frame::decode(Bytes::copy_from_slice(frame));
     reply.map(Some).or(Err(Trouble::Malformed))
-}
-
-/// A refusal is a [`Trouble`].
-pub(crate) fn parse_reply(body: &[u8]) -> Result<Reply, Trouble> {
-    match Reply::decode(body).or(Err(Trouble::Malformed))? {
-        Reply::Refused(refused) => Err(refused.into()),
-        reply => Ok(reply),
-    }
 }

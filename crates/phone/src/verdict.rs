@@ -1,4 +1,4 @@
-//! When a run tells its app that the phone is current, has a queue, or is cut off.
+//! When a run tells its app that the phone is current or cut off.
 
 use std::mem::{Discriminant, discriminant};
 
@@ -33,8 +33,7 @@ impl Verdict {
         };
         let (event, holds_ms) = match self.has_caught_up {
             _ if left_ms == 0 => (Event::CutOff, u64::MAX),
-            _ if state.has_queue(now) => (Event::Fetching, left_ms),
-            true => (Event::Current, state.complete_for_ms(now)),
+            true => (Event::Current, left_ms),
             false => return (None, left_ms),
         };
         let is_news = self.said.replace(discriminant(&event)) != Some(discriminant(&event));

@@ -10,7 +10,6 @@ mod browser;
 mod cache;
 mod directory;
 mod fanout;
-mod light;
 mod listen;
 mod reply_drop;
 mod response;

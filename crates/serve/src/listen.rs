@@ -28,7 +28,6 @@ use tokio_rustls::server::TlsStream;
 use crate::admission::{Admission, Place};
 use crate::browser::Extras;
 use crate::fanout::{Fanout, Subscriber, Subscription};
-use crate::light;
 use crate::response::{NO_STORE, binary, date, refusing};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
@@ -58,7 +57,6 @@ pub(crate) struct Listener {
     pub admission: Arc<Admission>,
     pub routes: Routes,
     pub fanout: Fanout,
-    pub light_threads: light::Threads,
 }
 
 pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener> {
@@ -165,31 +163,6 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             // A backlog goes whole, so that a phone can show a page that does not follow its last.
             let chained_from = if chained { end } else { u64::MAX };
             (bucket, Subscription::Stream { next, chained_from })
-        }
-        Answer::Light(bucket, window) => {
-            let light = listener.routes.light();
-            let converse = |mut stream: Stream| async move {
-                let _place = place;
-                light::switch(&mut stream).await?;
-                _ = light::converse(
-                    &mut stream,
-                    &light,
-                    (bucket, window),
-                    allowance.into_inner(),
-                )
-                .await;
-                stream.shutdown().await
-            };
-            return listener.light_threads.hand_over(bucket, stream, converse);
-        }
-        Answer::WebSocket(bucket, socket) => {
-            let light = listener.routes.light();
-            let converse = move |mut bytes| async move {
-                let (_place, allowance) = (place, allowance.into_inner());
-                _ = light::converse(&mut bytes, &light, (bucket, None), allowance).await;
-            };
-            let carry = |stream| socket.carry(stream, converse);
-            return listener.light_threads.hand_over(bucket, stream, carry);
         }
         Answer::Subscriptions(caller) => {
             return (listener.routes.subscriptions).take_over(caller, Box::new(stream), place);

@@ -10,13 +10,10 @@ use hyper::{Method, Request};
 use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
 use lantern_feed::{Class, Network, Pages, Refusal};
 use lantern_protocol::{Bucket, RecordFormat, feed};
-use parking_lot::RwLock;
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::browser::WebSocket;
 use crate::directory;
-use crate::light::{self, Light};
 use crate::reply_drop::ReplyDrop;
 use crate::response::{IMMUTABLE, NO_STORE, Response, binary, json, refusing};
 use crate::shared::Shared;
@@ -26,7 +23,6 @@ use crate::uploads::Uploads;
 pub(crate) struct Routes {
     pub shared: Arc<Shared>,
     pub subscriptions: Subscriptions,
-    light: RwLock<Arc<Light>>,
     uploads: Uploads,
     drop: ReplyDrop,
 }
@@ -39,10 +35,6 @@ pub(crate) enum Answer {
         from: u64,
         chained: bool,
     },
-    /// The connection goes on with a light reader's frames, or those of a source.
-    Light(Bucket, Option<light::Window>),
-    /// The same frames, for a browser.
-    WebSocket(Bucket, WebSocket),
     Subscriptions(Caller),
 }
 
@@ -50,20 +42,10 @@ impl Routes {
     pub fn new(shared: Arc<Shared>, subscriptions: Subscriptions) -> Self {
         Self {
             subscriptions,
-            light: RwLock::new(Arc::new(Light::new(shared.clone()))),
             drop: ReplyDrop::open(shared.cache.source.drop_folder()),
             uploads: Uploads::new(shared.cache.source.clone()),
             shared,
         }
-    }
-
-    pub fn light(&self) -> Arc<Light> {
-        self.light.read().clone()
-    }
-
-    /// Drops the pages that are kept for light readers.
-    pub fn renew_light(&self) {
-        *self.light.write() = Arc::new(Light::new(self.shared.clone()));
     }
 
     pub async fn answer(&self, request: Request<Incoming>, from: Network) -> Answer {
@@ -102,28 +84,6 @@ async fn route(
         }
         (&Method::GET, ["v1", "partner"]) => {
             return (routes.subscriptions.admit_partner(&head.headers)).map(Answer::Subscriptions);
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "light"]) => {
-            let bucket = number(bucket)?;
-            source.pages(bucket)?;
-            if let Some(socket) = WebSocket::asked_by(&head.headers) {
-                return Ok(Answer::WebSocket(bucket, socket));
-            }
-            let header = head.headers.get(light::SOURCE_HEADER);
-            let window = (header.and_then(|it| it.to_str().ok()))
-                .and_then(|header| shared.sources.window(header, &source.directories()));
-            return Ok(Answer::Light(bucket, window));
-        }
-        (&Method::GET, ["v1", "buckets", bucket, "digests"]) => {
-            light::digests(
-                &routes.light(),
-                number(bucket)?,
-                parameter("from")?.unwrap_or(0),
-            )
-            .await?
-        }
-        (&Method::POST, ["v1", "buckets", bucket, "columns"]) => {
-            light::columns(&routes.light(), number(bucket)?, body).await?
         }
         (&Method::GET, ["v1", "directory"]) => {
             binary(source.directories().latest().bytes().clone(), NO_STORE)

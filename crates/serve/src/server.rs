@@ -13,7 +13,6 @@ use tokio::runtime::Runtime;
 
 use crate::admission::Admission;
 use crate::fanout::{Fanout, FanoutThread};
-use crate::light;
 use crate::listen::{self, Listener};
 use crate::routes::Routes;
 use crate::shared::{Shared, lower_priority};
@@ -28,7 +27,7 @@ pub struct Limits {
     pub subscriptions: usize,
     /// What their long shares may take.
     pub share_mib: usize,
-    /// Threads for handshakes and pulls. Light readers have as many again, and streams one more.
+    /// Threads for handshakes and pulls. Streams have one more.
     pub threads: usize,
     /// What the relay's link carries, packet headers included. `None` takes the directory's figure.
     pub uplink_bits_per_s: Option<u64>,
@@ -86,7 +85,6 @@ impl Server {
             .build()?;
         let shared = Arc::new(Shared::new(
             source,
-            credentials.identity().clone(),
             limits.uplink_bits_per_s.map(|it| it / 1000),
             (limits.room_kib, limits.share_mib),
         ));
@@ -103,7 +101,6 @@ impl Server {
             admission,
             routes: Routes::new(shared, subscriptions),
             fanout,
-            light_threads: light::Threads::new(limits.threads),
         });
         runtime.spawn(listener.clone().accept(socket));
         let starting = listener.clone();
@@ -136,7 +133,6 @@ impl Server {
             self.listener.fanout.forget(bucket);
             self.listener.routes.subscriptions.tell(News::Void(bucket));
         }
-        self.listener.routes.renew_light();
     }
 
     /// Call it for what the relay sends to relays and agents. Pages then wait until the uplink has

@@ -7,12 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use lantern_feed::{Conditions, Load, Refusal, load};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{CertifiedPage, Identity, PaceFor};
+use lantern_protocol::{CertifiedPage, PaceFor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::cache::PageCache;
-use crate::light::Sources;
 use crate::source::Source;
 use crate::uplink::Uplink;
 
@@ -24,7 +23,6 @@ pub(crate) const OWN_BYTES: usize = 16 << 10;
 pub(crate) struct Shared {
     pub cache: Arc<PageCache>,
     pub uplink: Uplink,
-    pub sources: Sources,
     /// The volunteer's figure, which overrides the directory's.
     own_uplink_kbit: Option<u64>,
     pub load: Mutex<Load>,
@@ -43,7 +41,6 @@ pub(crate) struct Room(Option<OwnedSemaphorePermit>);
 impl Shared {
     pub fn new(
         source: Arc<dyn Source>,
-        identity: Identity,
         own_uplink_kbit: Option<u64>,
         (room_kib, share_mib): (usize, usize),
     ) -> Self {
@@ -55,7 +52,6 @@ impl Shared {
         };
         Self {
             uplink: Uplink::new(&conditions),
-            sources: Sources::new(identity),
             own_uplink_kbit,
             cache: Arc::new(PageCache::new(source)),
             load: Mutex::default(),

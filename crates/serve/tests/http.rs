@@ -198,7 +198,10 @@ fn a_follower_serves_its_recent_pages_and_never_calls_one_pruned() {
     let fixture = with_pages(0);
     let status = |path| get(&fixture, &format!("/v1/buckets/4/{path}")).0[9..12].to_owned();
     fixture.pages.behind.store(true, SeqCst);
-    assert_eq!(["head", "feed", "light"].map(status), ["503", "503", "404"]);
+    assert_eq!(
+        ["head", "feed", "subscription"].map(status),
+        ["503", "503", "404"]
+    );
     for number in [50, 51, 49] {
         (fixture.server).publish(Bucket(4), PageNumber(number), page(number, BYTES));
     }
@@ -366,21 +369,4 @@ fn only_a_browser_is_sent_leave_to_read_each_kind_of_answer() {
             assert_eq!(has_leave, !origin.is_empty(), "{head}");
         }
     }
-}
-
-#[test]
-fn a_browser_exchanges_light_frames_over_a_websocket_however_it_cuts_them() {
-    use lantern_protocol::light::{Ask, Frame, Reply};
-    use tokio_tungstenite::tungstenite::{self, Message};
-
-    let fixture = with_pages(3);
-    let stream = send(&fixture, b"").into_inner();
-    let (mut socket, _) = tungstenite::client("wss://lantern/v1/buckets/3/light", stream).unwrap();
-    for byte in Ask::Meet.frame() {
-        socket.send(Message::binary(vec![byte])).unwrap();
-    }
-    let frame = socket.read().unwrap().into_data();
-    assert_eq!(Reply::length(&frame[..1]).unwrap(), Some(frame.len() - 1));
-    assert!(matches!(Reply::decode(&frame[1..]), Ok(Reply::Met(..))));
-    assert!(socket.read().unwrap().is_close());
 }

@@ -32,9 +32,6 @@ struct Options {
     /// A tenth of the phones poll and a tenth doze, in any case.
     #[arg(long)]
     mixed: bool,
-    /// A tenth of the phones read lightly.
-    #[arg(long)]
-    light: bool,
     /// The pages before the one that saves an alert in which it may begin.
     #[arg(long)]
     span: Option<u64>,
@@ -70,7 +67,6 @@ fn main() {
     scenario.is_mixed |= options.mixed;
     scenario.history_pages = options.history.unwrap_or(scenario.history_pages);
     scenario.outages.retain(|_| !options.no_outages);
-    scenario.has_light_readers = options.light;
     scenario.restarted_tenths = options.restarted;
     scenario.span_pages = options.span.unwrap_or(scenario.span_pages);
     let greed = scenario.greed.map_or(

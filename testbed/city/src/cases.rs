@@ -72,7 +72,6 @@ impl Case {
             sharing_tenths: 10,
             is_mixed: self == Self::Mixed,
             is_half_polling: false,
-            has_light_readers: false,
             span_pages: SPAN_PAGES,
             greed: None,
             starved: None,

@@ -1,14 +1,13 @@
 //! One thread's phones, and how long each waited for each page.
 //!
-//! For promise 1, a page counts as read once those that its alerts may begin in are read too. A light
-//! reader has read it once enough fetches for a whole alert have covered it.
+//! For promise 1, a page counts as read once those that its alerts may begin in are read too.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use lantern_fake_network::Flights;
 use lantern_notification::MemberKey;
-use lantern_phone::{Event, Light, Member, Pool, Reads, SimulatedPhone};
+use lantern_phone::{Event, Member, Pool, Reads, SimulatedPhone};
 use lantern_protocol::{Directories, PageNumber, Shard};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -21,8 +20,6 @@ use crate::world::{BEGINS_MS, PROMISED_MS, SETTLED_MS, Saved, World};
 const STARTS_WITHIN_MS: u64 = 10_000;
 /// Phones that were away come back within this time.
 const RETURNS_WITHIN_MS: u64 = 1000;
-/// A bundle, its voucher and the text. Each names the next.
-const ALERT_FETCHES: usize = 3;
 const DOZE: Duration = Duration::from_secs(60);
 
 pub struct Crowd<'a> {
@@ -47,8 +44,6 @@ struct Handset {
     /// Later ones that it has.
     ahead: Vec<u32>,
     span_pages: u64,
-    /// The pages that a light reader's last fetches covered, the latest last.
-    fetches: [Range<u64>; ALERT_FETCHES],
     wake_ms: u64,
     /// Its earliest entry among the timers, which may be sooner.
     timer_ms: u64,
@@ -91,7 +86,6 @@ impl<'a> Crowd<'a> {
         let group = match (&absence, rng.random_range(0..10)) {
             (_, 0) if scenario.is_mixed => Group::Polling,
             (_, 5..) if scenario.is_half_polling => Group::Polling,
-            (_, 2) if scenario.has_light_readers => Group::Light,
             (Some(_), _) => Group::Returning,
             (_, 1) if scenario.is_mixed => Group::Dozing,
             _ => Group::Streaming,
@@ -129,7 +123,6 @@ impl<'a> Crowd<'a> {
             next,
             ahead: Vec::new(),
             span_pages: scenario.span_pages,
-            fetches: Default::default(),
             wake_ms: u64::MAX,
             timer_ms: u64::MAX,
         });
@@ -156,9 +149,6 @@ impl<'a> Crowd<'a> {
 
     pub fn step(&mut self, index: usize, now_ms: u64) {
         let (handset, mut events, mut pages) = (&mut self.phones[index], Vec::new(), Vec::new());
-        if let Some(fetched) = self.wires.borrow_mut().fetched.take() {
-            pages.extend(handset.note_fetch(fetched));
-        }
         let stepped =
             (handset.phone).step_noting(BEGINS_MS + now_ms, &mut events, |it| pages.push(it.0));
         handset.wake_ms = (stepped.expect("memory does not fail") - BEGINS_MS).max(now_ms + 1);
@@ -211,7 +201,6 @@ impl<'a> Crowd<'a> {
         let reads = match handset.group {
             Group::Polling => Reads::Poll,
             Group::Dozing => Reads::Doze { every: DOZE },
-            Group::Light => Reads::Light(Light::default()),
             _ => Reads::Stream,
         };
         (handset.phone).go_online(
@@ -239,14 +228,6 @@ impl Handset {
 
     fn has_span(&self, last: u64) -> bool {
         (last.saturating_sub(self.span_pages)..=last).all(|number| self.has(number))
-    }
-
-    /// Returns the pages that this fetch and those before it have all covered.
-    fn note_fetch(&mut self, pages: Range<u64>) -> Range<u64> {
-        self.fetches.rotate_left(1);
-        self.fetches[ALERT_FETCHES - 1] = pages;
-        let common = |a: Range<u64>, b: &Range<u64>| a.start.max(b.start)..a.end.min(b.end);
-        self.fetches.iter().fold(self.next..u64::MAX, common)
     }
 
     /// Returns the pages that count as read now, and did not before.

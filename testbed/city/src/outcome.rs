@@ -15,15 +15,13 @@ pub enum Group {
     Returning,
     Polling,
     Dozing,
-    Light,
 }
 
-const GROUPS: [Group; 5] = [
+const GROUPS: [Group; 4] = [
     Group::Streaming,
     Group::Returning,
     Group::Polling,
     Group::Dozing,
-    Group::Light,
 ];
 
 /// The weight of each wait, in milliseconds.

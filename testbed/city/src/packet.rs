@@ -1,12 +1,9 @@
 //! What crosses the network, and the post that takes it from one thread to another.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use lantern_fake_network::Conditions;
-use lantern_feed::{Class, Load, Network, Refusal, follower};
-use lantern_protocol::light::Ask;
-use lantern_protocol::{Bucket, RelayId, Shard};
+use lantern_feed::{Load, Network, Refusal, follower};
+use lantern_protocol::{RelayId, Shard};
 use rand::rngs::StdRng;
 
 /// With the wait for the next tick, a round trip takes 40 to 80 ms.
@@ -27,10 +24,6 @@ pub enum Packet {
 pub enum ToRelay {
     Dial(ConnectionId, Network),
     Get(ConnectionId, String),
-    Light(ConnectionId, Bucket, Box<Ask>),
-    /// A source passes on a reader's fetch of this number, with its sums' class and bytes.
-    Pass(RelayId, (ConnectionId, u64), (Class, usize)),
-    Passed((ConnectionId, u64)),
     HangUp(ConnectionId),
     Follow(RelayId, Shard, follower::Message),
     Ping(RelayId, Load),
@@ -46,8 +39,6 @@ pub enum ToClient {
     /// Signals and a page of a feed.
     Fed(Vec<u8>, Bytes),
     Answer(Result<Bytes, Refusal>),
-    /// With the pages that it covers, if it has sums.
-    Light(Bytes, Option<Range<u64>>),
     Reset,
 }
 

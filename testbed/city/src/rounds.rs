@@ -133,7 +133,6 @@ impl<'a> Rounds<'a> {
         let mut starts = (saved_ms..world.scenario.duration_ms).step_by(100);
         let saved = Saved {
             pages: pages.collect(),
-            prepared: Default::default(),
             round,
             saved_ms,
             promised_from_ms: starts.find(has_time).unwrap_or(world.scenario.duration_ms),

@@ -55,8 +55,6 @@ pub struct Scenario {
     pub is_mixed: bool,
     /// Half of the phones poll.
     pub is_half_polling: bool,
-    /// A tenth of the phones read lightly.
-    pub has_light_readers: bool,
     /// An alert may begin so many pages before the one that saves it.
     pub span_pages: u64,
     /// One client's connections to each relay, from the surge on.

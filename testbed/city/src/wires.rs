@@ -3,11 +3,9 @@
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::rc::Rc;
 
 use lantern_phone::{Connection, Network, Piece, Request, Trouble};
-use lantern_protocol::light::Refused;
 use lantern_protocol::{RelayEntry, RelayId};
 
 use crate::packet::{ConnectionId, Packet, Post, ToClient, ToRelay};
@@ -17,8 +15,6 @@ pub struct Wires {
     pub now_ms: u64,
     pub post: Post,
     pub dials: u32,
-    /// The pages of the fetch that the last packet answered.
-    pub fetched: Option<Range<u64>>,
     thread: u16,
     ends: HashMap<ConnectionId, End>,
 }
@@ -53,7 +49,6 @@ impl Wires {
             now_ms: 0,
             post,
             dials: 0,
-            fetched: None,
             thread,
             ends: HashMap::new(),
         }))
@@ -80,14 +75,9 @@ impl Wires {
             ToClient::Answer(answer) => {
                 let piece = answer.map(Piece::Bytes).unwrap_or_else(|refusal| {
                     let (status, retry_s) = refusal.status(true);
-                    let retry_s = retry_s.unwrap_or(0);
-                    Piece::Refused(Refused { status, retry_s }.into())
+                    Piece::Refused(Trouble::of_status(status, retry_s.map(u64::from)))
                 });
                 end.pieces.extend([Ok(piece), Ok(Piece::End)]);
-            }
-            ToClient::Light(reply, pages) => {
-                end.pieces.extend([Ok(Piece::Bytes(reply)), Ok(Piece::End)]);
-                self.fetched = pages;
             }
             ToClient::Reset => {
                 end.signs_of_life -= 1;
@@ -142,8 +132,6 @@ impl Connection for Wire {
         let (wires, connection) = (&mut *self.0.borrow_mut(), self.1);
         let request = match request {
             Request::Get(path) => ToRelay::Get(connection, path.to_owned()),
-            Request::Light(bucket, ask) => ToRelay::Light(connection, bucket, ask.clone().into()),
-            Request::Pushed => return,
             Request::Post(..) => panic!("phones post nothing"),
             Request::Subscription(_) | Request::Frames(_) => {
                 panic!("this city is paced for whole reads")

@@ -1,12 +1,11 @@
 //! What all threads share: the scenario, the federation and the shards' logs.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
-use lantern_protocol::light::Prepared;
 use lantern_protocol::{
-    Bucket, Budget, CertifiedPage, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
+    Bucket, Budget, Directories, Directory, RelayId, Round, Settings, Shard, sizing,
 };
 use parking_lot::RwLock;
 use rand::SeedableRng;
@@ -41,8 +40,6 @@ pub struct World {
 pub struct Saved {
     /// One for each bucket.
     pub pages: Vec<Bytes>,
-    /// The same, once a light reader has needed them.
-    pub prepared: OnceLock<Vec<Arc<Prepared>>>,
     pub round: Round,
     /// 0 in the history.
     pub saved_ms: u64,
@@ -60,10 +57,6 @@ impl World {
         (settings.buckets, settings.shards) = (size.buckets, size.buckets.min(size.relays));
         settings.pace = scenario.pace.unwrap_or_else(usual_pace);
         settings.budget = scenario.rests_until_ms.map(|_| Budget::new(1000));
-        if scenario.has_light_readers {
-            // Only a committee's pages have digests.
-            settings.selection = Some(lantern_protocol::Selection::Committee);
-        }
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); size.relays.into()];
         let mut rng = StdRng::seed_from_u64(size.seed);
         let mut local = founding::local(settings, &addresses, &[1], &mut rng).expect("sound sizes");
@@ -113,16 +106,6 @@ impl World {
 
     pub fn page(&self, bucket: Bucket, number: u64) -> Bytes {
         self.saved(self.shard_of(bucket), number).pages[self.place(bucket)].clone()
-    }
-
-    pub fn prepared(&self, bucket: Bucket, number: u64) -> Arc<Prepared> {
-        let saved = self.saved(self.shard_of(bucket), number);
-        let prepare = |page: &Bytes| {
-            let page = CertifiedPage::decode(page.clone()).expect("a sound page");
-            Arc::new(Prepared::new(page, self.directory()))
-        };
-        let all = (saved.prepared).get_or_init(|| saved.pages.iter().map(prepare).collect());
-        all[self.place(bucket)].clone()
     }
 
     fn place(&self, bucket: Bucket) -> usize {

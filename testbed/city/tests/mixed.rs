@@ -1,4 +1,4 @@
-//! Phones that stream, poll, doze and read lightly side by side, and alerts whose pieces are far apart.
+//! Phones that stream, poll and doze side by side, and alerts whose pieces are far apart.
 
 use lantern_city::{Case, Greed, Group, Outcome, Scenario, Size, run};
 
@@ -14,7 +14,6 @@ fn mixed(case: Case, seed: u64) -> Scenario {
     Scenario {
         duration_ms: 115_000,
         is_mixed: true,
-        has_light_readers: true,
         ..case.scenario(Size { seed, ..SMALL })
     }
 }
@@ -45,7 +44,7 @@ fn assert_whole_readers_in_time(outcome: &Outcome) {
 }
 
 #[test]
-fn phones_that_poll_or_read_lightly_are_never_late_when_a_third_return() {
+fn phones_that_poll_are_never_late_when_a_third_return() {
     let (feeds, pulls) = (Some((Greed::Streams, 30)), Some((Greed::Pulls, 150)));
     for (seed, greed) in [(1, None), (1, feeds), (2, feeds), (1, pulls)] {
         let outcome = play(Scenario {
@@ -53,7 +52,6 @@ fn phones_that_poll_or_read_lightly_are_never_late_when_a_third_return() {
             ..third_returns(seed)
         });
         assert_whole_readers_in_time(&outcome);
-        assert_eq!(late(&outcome, Group::Light), 0);
     }
 }
 
@@ -70,37 +68,6 @@ fn phones_that_poll_are_never_late_when_all_relays_restart() {
     let outcome = play(mixed(Case::AllRestart, 1));
     assert_eq!(late(&outcome, Group::Streaming), 0);
     assert_eq!(late(&outcome, Group::Polling), 0);
-}
-
-/// Each light reader that returns needs the digests of 292 pages, which are as large as 34 whole ones.
-fn long_absence() -> Outcome {
-    play(Scenario {
-        history_pages: 250,
-        is_mixed: false,
-        ..mixed(Case::Night, 1)
-    })
-}
-
-#[test]
-fn light_readers_that_have_much_to_catch_up_make_no_feed_late() {
-    let outcome = long_absence();
-    assert_eq!(late(&outcome, Group::Streaming), 0);
-    assert_eq!(late(&outcome, Group::Returning), 0);
-}
-
-#[test]
-#[should_panic(expected = "open bug: light-backlog")]
-fn light_readers_that_have_much_to_catch_up_are_never_late_in_a_crowd() {
-    let late = late(&long_absence(), Group::Light);
-    assert_eq!(late, 0, "open bug: light-backlog");
-}
-
-#[test]
-#[should_panic(expected = "open bug: light-margin")]
-fn light_readers_are_never_late_when_their_replica_fails_in_a_crowd() {
-    let outcomes = [Case::ThirdReturns, Case::AllRestart].map(|case| play(mixed(case, 1)));
-    let late = outcomes.map(|it| late(&it, Group::Light));
-    assert_eq!(late, [0, 0], "open bug: light-margin");
 }
 
 #[test]
@@ -131,7 +98,6 @@ fn half_poll(networks: u32, sharing_tenths: u32, seed: u64) -> Scenario {
         pace: Some(18),
         is_half_polling: true,
         is_mixed: false,
-        has_light_readers: false,
         ..third_returns(seed)
     }
 }

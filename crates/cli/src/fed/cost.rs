@@ -1,10 +1,7 @@
 //! What a federation's settings cost each party, and what they hide.
 
-use std::time::Duration;
-
 use lantern_budget::Terms;
 use lantern_federation::TOO_FULL;
-use lantern_phone::Light;
 use lantern_protocol::committee::MIN_COLUMNS;
 use lantern_protocol::costs::{self, DAY_S, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
@@ -12,7 +9,6 @@ use lantern_protocol::{Directory, OrganizerEntry, Selection, egress, sizing};
 
 use super::{describe, paces};
 
-const DOZE: Duration = Duration::from_secs(60);
 const COMMITTEE_NOTICE: &str = "With this committee alerts need not wait for a turn, but any organizer \
     can tell a citywide alert, and two relays together can name a round's senders. A rota shows \
     neither: `lantern fed set --selection rota` changes to one.";
@@ -101,27 +97,6 @@ fn print_reading(directory: &Directory, members: Option<u64>) {
     row("A phone that reads its whole bucket", "MB a day", &|pace| {
         per_s(pace, egress::with_tls(streamed(pace))) * DAY_S / 1e6
     });
-    for (what, light) in [
-        ("A phone with light reads", Light::default()),
-        ("The same, waking once a minute", Light::dozing(DOZE)),
-    ] {
-        if directory.places_pages() {
-            break;
-        }
-        let at = |pace, gap_ms| light.wire_bytes_per_s(settings, pace, gap_ms) * DAY_S / 1e6;
-        let quiet = silent_paces.as_ref().map(|paces| {
-            let pages = paces.iter().filter(|pace| **pace > 0).count().max(1);
-            let columns: usize = paces.iter().map(|pace| usize::from(*pace)).sum();
-            let gap_ms = u64::from(settings.round_ms) * paces.len() as u64 / pages as u64;
-            at(((columns + pages / 2) / pages) as u16, gap_ms)
-        });
-        print_row(
-            what,
-            "MB a day",
-            quiet,
-            at(settings.pace, settings.round_ms.into()),
-        );
-    }
     if let Some(phones) = members.map(|count| count as f64 / relays) {
         row(
             "A relay's uplink to phones, with headers",

@@ -31,11 +31,10 @@ pub struct Run {
     /// Seconds between the simulated wake-up pushes of `--reads doze` and `light-doze`.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     wake_every: u64,
-    /// Milliseconds between the fetches of `--reads light`.
-    #[arg(long, default_value_t = Light::default().tick.as_millis() as u64)]
-    tick_ms: u64,
-    /// Columns in each fetch [default: 1, or 2 with light-doze].
-    #[arg(long)]
+    /// Ignored, like the next. A phone that is started as under release 0.5.0 must go on running.
+    #[arg(long, hide = true)]
+    tick_ms: Option<u64>,
+    #[arg(long, hide = true)]
     columns: Option<u8>,
     /// Stop once the phone is current. Exits with 3 if it is cut off instead.
     #[arg(long)]
@@ -53,7 +52,7 @@ enum Mode {
     Poll,
     /// Read only at each wake-up.
     Doze,
-    /// Read digests, and fetch a few columns privately from two relays.
+    /// Read by subscription. At the whole pace, ask before reading anything.
     Light,
     /// Make light reads at each wake-up, and stay silent in between.
     LightDoze,
@@ -62,11 +61,6 @@ enum Mode {
 impl Run {
     pub fn follow(self, dir: &Path, json: bool) -> anyhow::Result<ExitCode> {
         let (reads, cache) = (self.reads(), self.cache);
-        let is_whole = !matches!(reads, Reads::Light(_));
-        anyhow::ensure!(
-            is_whole || !self.once,
-            "--once cannot be used with light reads: the time that it took would tell how much came"
-        );
         let mut phone = Phone::open(dir)?;
         let agreed = phone.status().pace;
         if let (Some(Mode::Whole | Mode::Poll), Some(Choice::LightReads))
@@ -116,7 +110,7 @@ impl Run {
                     control.could_not_announce();
                 }
                 // Relays see a run end, so nothing may end it that an alert can bring about. An alert
-                // can fill a log, and can hold up a light reader until it says that it is cut off.
+                // can fill a log.
                 if matches!(event, Event::Page(_)) && error.kind() == io::ErrorKind::BrokenPipe {
                     control.stop();
                 }
@@ -127,24 +121,14 @@ impl Run {
     }
 
     fn reads(&self) -> Reads {
-        let (tick, every) = (
-            Duration::from_millis(self.tick_ms),
-            Duration::from_secs(self.wake_every),
-        );
-        let light = |usual: Light| {
-            let columns = self.columns.unwrap_or(usual.columns);
-            Reads::Light(Light { columns, ..usual })
-        };
+        let every = Duration::from_secs(self.wake_every);
         match self.reads {
             None if self.cache.is_some() => Reads::Poll,
             None | Some(Mode::Stream | Mode::Whole) => Reads::Stream,
             Some(Mode::Poll) => Reads::Poll,
             Some(Mode::Doze) => Reads::Doze { every },
-            Some(Mode::Light) => light(Light {
-                tick,
-                ..Light::default()
-            }),
-            Some(Mode::LightDoze) => light(Light::dozing(every)),
+            Some(Mode::Light) => Reads::Light(Light::default()),
+            Some(Mode::LightDoze) => Reads::Light(Light::dozing(every)),
         }
     }
 }

@@ -18,8 +18,8 @@ const CUT_OFF: &str = "CUT OFF: there may be alerts that this phone has not got"
 const TOO_OLD: &str = "TOO OLD: the federation needs a newer release of Lantern. Upgrade this phone, \
     and it gets the alerts that it has missed.";
 
-const OVERFLOW: &str = "WAITING: more came at once than the phone could take. \
-    `lantern member run --once` gets the rest, and shows a relay roughly when that was. \
+const OVERFLOW: &str = "WAITING: some pages must be read again, and may hold alerts. \
+    `lantern member run --once` does that, and shows a relay roughly which they are. \
     After an upgrade it can take `lantern member run` some minutes.";
 
 /// An alert that went this long after its organizer's clock says it was sent shows both times.
@@ -104,7 +104,6 @@ fn event_json(event: &Event) -> Value {
         Event::Overflow => json!({ "event": "overflow" }),
         Event::CutOff => json!({ "event": "cut_off" }),
         Event::TooOld => json!({ "event": "too_old" }),
-        Event::Fetching => json!({ "event": "fetching" }),
         Event::Current => json!({ "event": "current" }),
         Event::Switched { from, trouble } => json!({
             "event": "switched",
@@ -197,10 +196,6 @@ impl Events {
             }
             Event::TooOld => writeln!(out, "{TOO_OLD}"),
             Event::Overflow => writeln!(out, "{OVERFLOW}"),
-            Event::Fetching => writeln!(
-                out,
-                "FETCHING: light reads have a queue, so alerts may be waiting."
-            ),
             Event::Current => {
                 self.cause = None;
                 match self.said_waiting {
@@ -381,11 +376,6 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
         None => writeln!(
             out,
             "{CUT_OFF}. It has never read a page: use `lantern member run`."
-        )?,
-        Some(ms) if status.has_queue => writeln!(
-            out,
-            "FETCHING: light reads have a queue, so alerts since {} may be still to come.",
-            time(ms)
         )?,
         Some(ms) if status.cut_off => writeln!(out, "{CUT_OFF}. Last current at {}.", time(ms))?,
         Some(ms) => writeln!(out, "Current as of {}.", time(ms))?,

@@ -40,13 +40,6 @@ impl World {
         Self::of(Plan::small(organizers))
     }
 
-    /// Only a committee's pages have digests.
-    fn with_digests() -> Self {
-        let mut plan = Plan::small(1);
-        plan.settings.selection = Some(lantern_protocol::Selection::Committee);
-        Self::of(plan)
-    }
-
     fn of(plan: Plan) -> Self {
         let (root, organizers) = (crate::support::folder(), plan.lanes.len());
         let mut cluster = Cluster::found(LANTERN, root.path(), plan).unwrap();
@@ -268,8 +261,10 @@ fn every_way_of_reading_survives_two_bad_replicas_and_being_cut_off_shows() {
 }
 
 #[test]
-fn so_do_digests() {
-    survive_two_bad_replicas(World::with_digests(), |_| true);
+fn so_does_each_at_the_light_pace() {
+    survive_two_bad_replicas(World::of(Plan::small(1).light()), |way| {
+        !way.contains("cache")
+    });
 }
 
 fn survive_two_bad_replicas(mut world: World, has_way: fn(&&str) -> bool) {
@@ -446,7 +441,6 @@ fn bad_input_is_refused_and_leaves_no_phone() {
     for (line, complaint) in [
         ("inbox", "join an organizer first"),
         ("join nonsense", "invitation"),
-        ("run --once --reads light", "how much came"),
     ] {
         let mut command = Command::new(LANTERN);
         let output = command

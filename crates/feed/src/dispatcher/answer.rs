@@ -1,6 +1,6 @@
 //! Where the answer to a request waits.
 //!
-//! A phone that polls or reads lightly asks for one thing after another. If each answer waited out the lag
+//! A phone that polls asks for one thing after another. If each answer waited out the lag
 //! that a crowd causes, the waits would add up to over 10 s.
 
 use lantern_protocol::egress;
@@ -15,7 +15,7 @@ pub(super) enum Haste {
     None,
     /// Its network keeps asking for lead-ins, so the link idles for a while after it.
     Heavy,
-    /// A head, or a light reader's tick. The next request waits for it, and it delays nobody by much.
+    /// A head. The next request waits for it, and it delays nobody by much.
     Small,
     /// It goes on its network's credit, as a feed's does, but behind those of feeds that are due.
     LeadIn,

@@ -488,14 +488,6 @@ fn answer_in_a_crowd_us(answer: (Class, usize), rounds: u64) -> u64 {
 }
 
 #[test]
-fn a_light_readers_ticks_and_its_catching_up_wait_for_no_crowd() {
-    for bytes in [300, 4200, 17_000] {
-        let wait_us = answer_in_a_crowd_us((Class::of_light_reply(160, bytes), bytes), 1);
-        assert!(wait_us < SECOND / 2, "{bytes}: {wait_us}");
-    }
-}
-
-#[test]
 fn backlog_that_a_phone_pulls_is_level_with_that_of_feeds() {
     let wait_us = answer_in_a_crowd_us((Class::of_age(20), 4500), 6);
     assert!(wait_us < 10 * SECOND, "{wait_us}");

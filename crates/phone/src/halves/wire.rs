@@ -41,7 +41,6 @@ impl Sent {
             Report::Pages(pages) => return each(pages, Self::Page),
             Report::Preview(pages) => return each(pages, Self::Preview),
             Report::Left(..) => return Vec::new(),
-            Report::Digests { .. } | Report::Columns { .. } => unreachable!("reads are whole"),
             Report::Placed(first) => Self::Placed(first),
             Report::Time { federation_ms } => Self::Time(federation_ms),
             Report::Dated { source_ms } => Self::Dated(source_ms),

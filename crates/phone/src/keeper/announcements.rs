@@ -120,7 +120,7 @@ impl State {
 
     pub(super) fn forget_deleted(&mut self) {
         // Pages that wait to be read again may hold them.
-        let read_ms = (self.progress.as_of_ms).filter(|_| !self.needs_whole_reads());
+        let read_ms = (self.progress.as_of_ms).filter(|_| !self.must_read_again());
         self.inbox.forget_deleted(read_ms.unwrap_or(0));
         (self.announcements.silenced).retain(|it| self.inbox.get(it).is_some());
     }

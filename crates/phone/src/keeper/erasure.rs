@@ -88,7 +88,6 @@ impl State {
         if self.awaits_search() {
             self.member.forget_keys_before(era, time_ms);
         } else {
-            self.forget_unsearched();
             self.member.forget_before(era, time_ms);
         }
     }

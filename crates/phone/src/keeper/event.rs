@@ -66,11 +66,7 @@ pub enum Event {
     Page(VerifiedPage),
     /// No recent page has come. Until the next [`Event::Current`], silence means nothing.
     CutOff,
-    /// Pages come, but light reads have a queue, so alerts may be waiting until the next [`Event::Current`].
-    /// It depends on what came, so nothing visible may follow from it.
-    Fetching,
-    /// The phone has caught up, at the start of a run or after either of those. With light reads its
-    /// time depends on what came, so nothing visible may follow from it, stopping the run included.
+    /// The phone has caught up, at the start of a run or after that.
     Current,
     /// The phone's clock is this far ahead of the federation's, or behind it. That costs no alert.
     WrongClock {
@@ -85,9 +81,7 @@ pub enum Event {
     Fork(Fork),
     /// These pages were past the federation's retention before the phone could read them.
     Pruned(Range<u64>),
-    /// More came at once than light reads could fetch, or than the phone could hold while it was held up.
-    /// A run with whole reads gets the rest, and any other repeats this at its start. It also
-    /// comes before `Current` if an earlier release left half an alert, and the search for the rest goes on.
+    /// An earlier release left half an alert, and the search for the rest goes on. It comes before `Current`.
     Overflow,
     Directory(SignedDirectory),
 }

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Content, Era, Invitation, Layout, Leave, MemberKey, Notice, Pair,
-    RATCHET_MS, Reply, Starts, Want,
+    AlertId, Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair,
+    RATCHET_MS, Reply,
 };
 use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -17,7 +17,7 @@ use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
 use super::people::{Outlook, People, Who};
 use super::window::{Devices, Window};
-use crate::chain::{ChainedDigest, ColumnId, Followed, VerifiedPage};
+use crate::chain::{Followed, VerifiedPage};
 use crate::error::Error;
 
 /// One key, and so one bucket, for any number of organizers and of people who share the phone.
@@ -321,18 +321,6 @@ impl Member {
         others: impl Iterator<Item = &'a VerifiedPage> + Clone,
         pass: Pass,
     ) -> Vec<Found> {
-        let earlier = |followed| others.clone().map(|it| it.columns(followed)).collect();
-        self.scan_columns(devices, |followed| page.columns(followed), earlier, pass)
-    }
-
-    /// `page` and `earlier` give one organizer's part of the page in hand, and of those around it.
-    pub(super) fn scan_columns(
-        &mut self,
-        devices: &Devices,
-        page: impl Fn(Followed) -> Columns,
-        earlier: impl Fn(Followed) -> Vec<Columns>,
-        pass: Pass,
-    ) -> Vec<Found> {
         let (mut found, mut marks) = (Vec::new(), Vec::new());
         for index in 0..self.enrolments.len() {
             let organizer = self.enrolments[index].organizer;
@@ -341,12 +329,13 @@ impl Member {
                 continue;
             };
             let followed = self.followed_by(&self.enrolments[index], directory);
-            let (page, enrolment) = (&page(followed), &mut self.enrolments[index]);
+            let (page, enrolment) = (&page.columns(followed), &mut self.enrolments[index]);
             let number = PageNumber(page.number());
             let earlier = &Earlier(LazyCell::new(|| {
-                let (mut earlier, revoked_ms) = (earlier(followed), devices.revoked_ms(organizer));
-                earlier.retain(|it| revoked_ms.is_none_or(|ms| it.time_ms() < ms));
-                earlier
+                let revoked_ms = devices.revoked_ms(organizer);
+                let unrevoked =
+                    (others.clone()).filter(|it| revoked_ms.is_none_or(|ms| it.time_ms() < ms));
+                unrevoked.map(|it| it.columns(followed)).collect()
             }));
             let scan = |contact: &mut Contact| contact.scan(&self.key, device, page, earlier);
             let completed = match pass {
@@ -450,37 +439,6 @@ impl Member {
     fn shown_standings(&self, organizer: OrganizerId) -> Vec<EnrolmentStatus> {
         let shown = self.with(organizer).filter(|it| !self.is_superseded(it));
         shown.map(|it| self.status_of(it)).collect()
-    }
-
-    /// The columns of a page that may hold something for this member, once for each reason, and
-    /// whether that stems from an organizer whom she has blocked.
-    pub(super) fn wanted(
-        &mut self,
-        devices: &Devices,
-        digest: &ChainedDigest,
-        pass: Pass,
-    ) -> Vec<(ColumnId, Want, bool)> {
-        let (page, settings) = (digest.number(), &digest.directory().settings);
-        let starts = digest.digest().starts().clone();
-        let starts = Starts::new(page.0, digest.time_ms(), Layout::of(settings), starts)
-            .in_era(digest.era());
-        let mut wanted = Vec::new();
-        for enrolment in &mut self.enrolments {
-            let Some((_, device)) = devices.get(enrolment.organizer) else {
-                continue;
-            };
-            let wants = |contact: &mut Contact| contact.wants(&self.key, device, &starts);
-            let mut wants = match pass {
-                Pass::Ahead => enrolment.contact.ahead(wants),
-                Pass::InOrder | Pass::Back => wants(&mut enrolment.contact),
-            };
-            // Of a blocked organizer only notices matter, which no cohort gets.
-            let is_blocked = enrolment.blocks.hide(digest.time_ms());
-            wants.retain(|(_, want)| !(is_blocked && matches!(want, Want::Cohort { .. })));
-            let named = |(index, want)| (ColumnId { page, index }, want, is_blocked);
-            wanted.extend(wants.into_iter().map(named));
-        }
-        wanted
     }
 
     pub(super) fn forget_ahead(&mut self) {

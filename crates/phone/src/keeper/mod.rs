@@ -3,7 +3,6 @@
 mod absence;
 mod announcements;
 mod blocks;
-mod digests;
 mod enrolment;
 mod entry;
 mod erasure;
@@ -15,7 +14,6 @@ mod pace;
 mod people;
 mod posting;
 mod preferences;
-mod rank;
 mod reports;
 mod state;
 mod status;

@@ -19,7 +19,7 @@ pub struct PaceStatus {
     pub now: Pace,
     /// If another pace is announced, or other terms for this one.
     pub next: Option<Pace>,
-    /// The first that the phone has yet to read at, and that she has not agreed to. Put it before her,
+    /// One that the phone has yet to read at, and that she has not agreed to. Put it before her,
     /// and give her answer to `agree`.
     pub question: Option<Pace>,
 }
@@ -29,6 +29,8 @@ pub struct PaceStatus {
 pub struct Pace {
     pub from_ms: u64,
     pub has_begun: bool,
+    /// Another has taken its place, so only pages of the backlog are at this pace.
+    pub has_ended: bool,
     /// `None` while she is undecided.
     pub choice: Option<Choice>,
     /// What reading the whole bucket takes. That trusts nobody.
@@ -67,7 +69,7 @@ impl State {
         PaceStatus {
             now: pace(in_force),
             next: next.map(pace),
-            question: self.unanswered(now).map(pace),
+            question: self.question(now).map(pace),
         }
     }
 
@@ -79,28 +81,29 @@ impl State {
 
     /// Each run asks, and asks again when the change comes into force.
     pub fn pace_question(&mut self, now: Moment) -> Option<Event> {
-        let question = self.unanswered(now).map(|it| self.pace(it, None, now));
+        let question = self.question(now).map(|it| self.pace(it, None, now));
         let asked = question.map(|it| (it.from_ms, it.has_begun));
         let is_news = std::mem::replace(&mut self.run.asked, asked) != asked;
         question.filter(|_| is_news).map(Event::PaceQuestion)
     }
 
+    /// The pace in force comes first, since new alerts wait for that answer alone.
+    fn question(&self, now: Moment) -> Option<&SignedDirectory> {
+        let in_force = self.directories.at_time(self.time_ms(now));
+        let is_open = self.consent.way(&self.directories, in_force).is_none();
+        is_open.then_some(in_force).or_else(|| self.unanswered(now))
+    }
+
     fn unanswered(&self, now: Moment) -> Option<&SignedDirectory> {
         let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
-        let first = self
-            .directories
-            .at_time(self.record.created.wall_ms.min(self.time_ms(now)))
-            .version;
-        let mut unread = (self.directories.current_and_coming(read_ms))
-            .filter(|it| it.version >= first || !self.consent.misses_digests(it));
+        let mut unread = self.directories.current_and_coming(read_ms);
         unread.find(|it| self.consent.way(&self.directories, it).is_none())
     }
 
     /// All that her word is about.
-    fn terms(&self, version: &Directory) -> (Option<(u16, usize)>, bool) {
+    fn terms(&self, version: &Directory) -> Option<(u16, usize)> {
         let colluders = || version.colluders(shard_of(&self.member, &self.directories));
-        let light = version.settings.page_rounds.map(|it| (it, colluders()));
-        (light, self.consent.misses_digests(version))
+        version.settings.page_rounds.map(|it| (it, colluders()))
     }
 
     fn pace_begins_ms(&self, version: &SignedDirectory) -> u64 {
@@ -125,6 +128,7 @@ impl State {
         Pace {
             from_ms,
             has_begun: from_ms <= self.time_ms(now),
+            has_ended: from_ms < self.pace_begins_ms(self.directories.at_time(self.time_ms(now))),
             choice: self.consent.way(&self.directories, version).map(choice),
             whole_bytes_a_day: costs::whole_bytes_a_day(settings) as u64,
             light: shard.map(|shard| LightTerms {
@@ -154,11 +158,7 @@ impl State {
         followed.sort();
         followed.dedup();
         let consent = self.consent;
-        Choices {
-            followed,
-            consent,
-            holds_whole_pace: false,
-        }
+        Choices { followed, consent }
     }
 
     /// Call it between a change by the member and the next report. If the reader must read otherwise,
@@ -170,7 +170,8 @@ impl State {
             (self.member.followed(directories.latest())).any(|it| !told.followed.contains(&it));
         let differs = |version: &_| {
             let way = self.consent.way(directories, version);
-            way != told.way(directories, version) || (lacks_slot && way == Some(Way::Subscription))
+            way != told.consent.way(directories, version)
+                || (lacks_slot && way == Some(Way::Subscription))
         };
         if (lacks_slot || told.consent != self.consent)
             && !self.is_between_readers()

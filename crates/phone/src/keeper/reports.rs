@@ -8,39 +8,29 @@ use std::ops::Range;
 use bytes::Bytes;
 use lantern_protocol::{CertifiedPage, PageNumber};
 
-use super::digests::Digests;
 use super::event::{Event, Fork};
 use super::member::{Found, Pass};
 use super::state::{Gap, Run, State};
 use super::window::Preview;
-use crate::chain::{ChainedDigest, Cursor, VerifiedPage};
+use crate::chain::{Cursor, VerifiedPage};
 use crate::clock::Moment;
 use crate::error::Error;
 use crate::options::Reads;
-use crate::report::{Report, Start, Track};
+use crate::report::{Report, Start};
 
 /// Fewer would wear a phone's flash, and more would cost more data after a crash.
 const CHECKPOINT_PAGES: u64 = 512;
-/// For a light reader's backlog. Its pages soon pass out of reach, so the keeper must seldom wait for the disk.
-const BACKLOG_CHECKPOINT_PAGES: u64 = 16 * CHECKPOINT_PAGES;
 /// Enough to prove the point. Replicas that fork at will must not fill the phone.
 const MAX_FORKS: usize = 8;
-
-impl From<Track> for Pass {
-    fn from(track: Track) -> Self {
-        match track {
-            Track::InOrder => Self::InOrder,
-            Track::Preview => Self::Ahead,
-        }
-    }
-}
 
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.member.forget_ahead();
-        self.consent.wants_digests = matches!(reads, Reads::Light(_));
+        // One who joined at the light pace is asked about a later whole one anyway.
+        let joined = self.directories.at_time(self.record.created.wall_ms);
+        self.consent.wants_light = matches!(reads, Reads::Light(_)) && joined.layout.is_none();
         self.run.choices = self.choices();
         self.announcements.begin_run();
         self.note_revocations(now, &mut Vec::new());
@@ -52,15 +42,11 @@ impl State {
             self.run.told_until = Some((next_checkpoint, now));
         }
         self.record.pause_ms = reads.pause().as_millis() as u64;
-        self.run.dozes = matches!(reads, Reads::Light(light) if light.doze);
-        self.run.is_whole = !matches!(reads, Reads::Light(_));
-        if let Some(page) = self.record.overflow.take_if(|_| self.run.is_whole) {
+        if let Some(page) = self.record.overflow.take() {
             self.progress.cursor = Some(Cursor::well_before(page));
             self.progress.as_of_ms = None;
             self.checkpoint();
         }
-        let first = self.progress.cursor.map(|it| it.next).unwrap_or_default();
-        self.run.digests[Track::InOrder as usize] = Digests::with_records_from(first);
         self.start(now)
     }
 
@@ -83,7 +69,7 @@ impl State {
             bucket: self.bucket(),
             cursor: self.progress.cursor,
             unsearched: self.pages_to_search(),
-            has_lookback: self.run.is_whole && self.has_lookback(),
+            has_lookback: self.has_lookback(),
             choices: self.run.choices.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
@@ -92,7 +78,6 @@ impl State {
             trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,
             first_day_ms: self.member.first_day_ms(),
-            wanted: self.run.wanted.clone(),
         }
     }
 
@@ -117,7 +102,7 @@ impl State {
 
     /// Whether this run has dealt with all that was there when it began.
     pub fn has_caught_up(&self) -> bool {
-        self.run.level && self.run.digests[Track::InOrder as usize].is_complete()
+        self.run.level
     }
 
     pub fn apply(
@@ -126,18 +111,17 @@ impl State {
         now: Moment,
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
-        let is_reading = matches!(
-            report,
-            Report::Pages(_) | Report::Columns { .. } | Report::Level
-        );
+        let is_reading = matches!(report, Report::Pages(_) | Report::Level);
         self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
         match report {
             Report::WentBack => {
                 self.run.gap = Some(Gap::Closing);
                 self.heed_choices();
             }
-            // The next reader brings these again. Her alerts need not wait for that.
-            Report::Pages(pages) | Report::Preview(pages) if self.is_between_readers() => {
+            // The next reader brings these again. Unless the keeper is behind, her alerts need not wait for that.
+            Report::Pages(pages) | Report::Preview(pages)
+                if self.is_between_readers() && self.record.overflow.is_none() =>
+            {
                 let next = self.progress.cursor.map(|it| it.next);
                 let unread = pages
                     .into_iter()
@@ -178,39 +162,17 @@ impl State {
                 self.member.people.note_missed(next_ms);
                 self.skip(pages, events)
             }
-            Report::Digests {
-                track,
-                digests,
-                repeats,
-            } => {
-                let held = &mut self.run.digests[track as usize];
-                held.add((&mut self.member, track.into()), digests, repeats);
-                self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
-            }
-            Report::Columns {
-                track,
-                columns,
-                pages,
-            } => {
-                let held = &mut self.run.digests[track as usize];
-                let found = held.scan((&mut self.member, track.into()), columns, pages.start);
-                self.run.wanted.lock()[track as usize] = held.wanted(self.run.dozes);
-                self.keep(found, now, events);
-                if track == Track::InOrder {
-                    self.settle(pages, now, events);
-                }
-            }
-            Report::Dropped if self.run.is_whole => {
+            Report::Dropped => {
                 (self.run.gap, self.run.hides_place) = (Some(Gap::Found), true);
                 self.set_search_back();
                 // In case the run ends first.
-                self.read_again_from(self.next_page().unwrap_or_default(), &mut Vec::new());
+                let page = self.next_page().unwrap_or_default();
+                self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
+                self.unsaved = true;
             }
-            Report::Dropped => self.read_again_from(self.next_page().unwrap_or_default(), events),
             Report::Level => {
                 self.run.level = true;
-                events
-                    .extend((self.run.is_whole && self.awaits_search()).then_some(Event::Overflow));
+                events.extend(self.awaits_search().then_some(Event::Overflow));
             }
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
             Report::Directory(directory) => {
@@ -271,10 +233,8 @@ impl State {
         self.absences.forget_from(first);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);
-        (self.window, self.run.preview, self.run.reached) = Default::default();
+        (self.window, self.run.preview) = Default::default();
         self.member.forget_ahead();
-        self.run.digests[Track::Preview as usize] = Digests::default();
-        self.run.digests[Track::InOrder as usize].go_back_to(first);
         self.checkpoint();
     }
 
@@ -299,10 +259,6 @@ impl State {
         if self.is_between_readers() {
             return;
         }
-        if !self.run.is_whole {
-            // Digests have been given up, and pages come again from the cursor.
-            (self.run.digests, self.run.reached) = Default::default();
-        }
         self.window.push(page.clone());
         self.run.heard = now;
         let number = page.header().number;
@@ -311,7 +267,7 @@ impl State {
             return self.keep(found, now, events);
         }
         if self.run.gap.take().is_some() && std::mem::take(&mut self.run.hides_place) {
-            self.record.overflow.take_if(|_| self.run.is_whole);
+            self.record.overflow = None;
             self.checkpoint();
         }
         let found = self.member.search(&self.window, Pass::InOrder);
@@ -321,7 +277,7 @@ impl State {
         self.forget_before(page.era(), number, page.time_ms(), now);
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = page.whole().map(|_| page.encoded());
-        self.move_cursor(Cursor::after(page.link()), CHECKPOINT_PAGES);
+        self.move_cursor(Cursor::after(page.link()));
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();
             self.member.forget_ahead();
@@ -339,54 +295,18 @@ impl State {
     }
 
     fn skip(&mut self, pruned: Range<u64>, events: &mut Vec<Event>) {
-        self.move_cursor(
-            Cursor::starting_at(PageNumber(pruned.end)),
-            CHECKPOINT_PAGES,
-        );
+        self.move_cursor(Cursor::starting_at(PageNumber(pruned.end)));
         self.absences.forget_from(PageNumber(0));
         self.record.pruned_pages += pruned.end - pruned.start;
         self.checkpoint();
         events.push(Event::Pruned(pruned));
     }
 
-    /// Moves the cursor up to the first of the pages that a light reader's fetch covered. Resuming
-    /// from the first column that is still wanted would give that column away.
-    fn settle(&mut self, pages: Range<PageNumber>, now: Moment, events: &mut Vec<Event>) {
-        let missed = self.run.digests[Track::InOrder as usize].take_missed();
-        (missed.into_iter()).for_each(|page| self.read_again_from(page, events));
-        let digests = &self.run.digests[Track::InOrder as usize];
-        let as_of_ms = digests.complete_to(pages.end).map(ChainedDigest::time_ms);
-        if as_of_ms > self.progress.as_of_ms {
-            (self.progress.as_of_ms, self.progress.moved) = (as_of_ms, now);
-        }
-        let newest = digests.page(PageNumber(pages.end.0.saturating_sub(1)));
-        let reached_ms = newest.map(ChainedDigest::time_ms);
-        if reached_ms > self.run.reached.map(|(ms, _)| ms) {
-            self.run.reached = reached_ms.map(|ms| (ms, now));
-        }
-        self.run.heard = now;
-        if let Some(oldest) = digests.page(pages.start).cloned() {
-            let every = match pages.end.0 - pages.start.0 > CHECKPOINT_PAGES {
-                true => BACKLOG_CHECKPOINT_PAGES,
-                false => CHECKPOINT_PAGES,
-            };
-            self.move_cursor(Cursor::before(oldest.link()), every);
-            self.forget_before(oldest.era(), oldest.number(), oldest.time_ms(), now);
-        }
-    }
-
-    /// Leaves the pages from this one on to the next run with whole reads.
-    fn read_again_from(&mut self, page: PageNumber, events: &mut Vec<Event>) {
-        events.extend(self.record.overflow.is_none().then_some(Event::Overflow));
-        self.record.overflow = Some(self.record.overflow.unwrap_or(page).min(page));
-        self.unsaved = true;
-    }
-
-    fn move_cursor(&mut self, to: Cursor, checkpoint_pages: u64) {
+    fn move_cursor(&mut self, to: Cursor) {
         if self.progress.cursor.is_none_or(|it| it.next < to.next) {
             self.progress.cursor = Some(to);
         }
-        let step = |cursor: Option<Cursor>| cursor.map(|it| it.next.0 / checkpoint_pages);
+        let step = |cursor: Option<Cursor>| cursor.map(|it| it.next.0 / CHECKPOINT_PAGES);
         if step(self.progress.cursor) > step(self.record.checkpoint.cursor) {
             self.checkpoint();
         }

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::absence::Absences;
 use super::announcements::Announcements;
-use super::digests::Digests;
 use super::enrolment::Enrolment;
 use super::erasure::Erasure;
 use super::event::{Event, Fork};
@@ -26,7 +25,7 @@ use crate::clock::{Moment, Zone};
 use crate::consent::Consent;
 use crate::error::Error;
 use crate::postbag::Postbag;
-use crate::report::{Choices, Wanted};
+use crate::report::Choices;
 
 pub(crate) struct State {
     pub directories: Directories,
@@ -61,15 +60,9 @@ pub(crate) struct State {
 pub(super) struct Run {
     /// The newest pages, while the cursor is far behind them. They come again in order.
     pub preview: Preview,
-    /// Indexed by track.
-    pub digests: [Digests; 2],
-    pub wanted: Wanted,
-    /// Whether it reads lightly, and only when it is woken.
-    pub dozes: bool,
     /// For quiet hours.
     pub zone: Zone,
     pub level: bool,
-    pub is_whole: bool,
     pub gap: Option<Gap>,
     /// Whether the next reader must not show where the keeper stood.
     pub hides_place: bool,
@@ -82,8 +75,6 @@ pub(super) struct Run {
     pub dated: Option<(u64, Moment)>,
     /// The time of the newest page that has come, in order or not.
     pub newest_ms: Option<u64>,
-    /// The time of the newest page that light reads have reached in order, and when they did.
-    pub reached: Option<(u64, Moment)>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
     /// The versions of the directory, in force and latest, by which `revoked` are so.
@@ -123,7 +114,7 @@ pub(crate) struct Record {
     /// The federation's time at that moment.
     pub time: Option<(u64, Moment)>,
     pub pruned_pages: u64,
-    /// The first page that has to be read again, as for a wanted column that light reads did not fetch.
+    /// The first page that has to be read again, because reports were dropped, or release 0.5.0 left columns unfetched.
     pub overflow: Option<PageNumber>,
     /// How long the last run went between reads on purpose.
     pub pause_ms: u64,
@@ -165,8 +156,6 @@ pub(crate) struct Progress {
 pub(crate) struct RunStatus {
     pub next_page: u64,
     pub as_of_ms: u64,
-    /// The time of the newest page reached in order. Light reads may still want columns before it.
-    pub reached_ms: u64,
     /// When that last changed.
     pub moved_uptime_ms: u64,
 }
@@ -316,20 +305,11 @@ impl State {
         if self.unstored.is_some() {
             return None;
         }
-        let (reached_ms, moved) = self.reached()?;
         Some(RunStatus {
             next_page: self.progress.cursor?.next.0,
             as_of_ms: self.progress.as_of_ms?,
-            reached_ms,
-            moved_uptime_ms: moved.uptime_ms,
+            moved_uptime_ms: self.progress.moved.uptime_ms,
         })
-    }
-
-    /// The time of the newest page that this handle has reached in order, and when it did.
-    pub(super) fn reached(&self) -> Option<(u64, Moment)> {
-        let as_of_ms = self.progress.as_of_ms?;
-        let further = self.run.reached.filter(|(ms, _)| *ms > as_of_ms);
-        Some(further.unwrap_or((as_of_ms, self.progress.moved)))
     }
 
     /// Joining is asking for the organizer's alerts, so it lifts a block.
@@ -400,10 +380,7 @@ impl State {
     }
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {
-        // A light reader's cursor stays behind the pages that it is done with.
-        let is_reached =
-            self.next_page() >= Some(alert.page) || self.as_of_ms() >= alert.published_ms;
-        let is_ahead = !is_reached || self.needs_whole_reads();
+        let is_ahead = self.next_page() < Some(alert.page) || self.must_read_again();
         (self.inbox).entry(&self.member, alert, is_ahead, self.announcing_time_ms(now))
     }
 

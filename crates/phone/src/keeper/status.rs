@@ -13,13 +13,14 @@ use super::pace::PaceStatus;
 use super::people::Outlook;
 use super::state::{State, shard_of};
 use crate::clock::Moment;
-use crate::options::Light;
 
 /// How much older than the usual gap between pages the newest may be. It covers the promised 10 s
 /// and the round in which that page was made.
 const CURRENT_WITHIN_MS: u64 = 12_000;
 /// From the first moment at which the next page can have been saved.
 const PROMISED_MS: u64 = 10_000;
+/// A phone that pauses for longer cannot keep that promise.
+const SHORT_PAUSE_MS: u64 = 2400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Status {
@@ -36,13 +37,11 @@ pub struct Status {
     pub too_old: bool,
     /// It is also cut off while [`PaceStatus::is_undecided`].
     pub pace: PaceStatus,
-    /// It is cut off only because light reads are still fetching a queue. The connection is sound.
-    pub has_queue: bool,
     /// How far the phone's clock is ahead of the federation's, if it is wrong by 10 s or more.
     pub clock_ahead_ms: Option<i64>,
     /// Pages that the relays dropped before the phone read them. They may have held alerts.
     pub pruned_pages: u64,
-    /// Light reads left columns unfetched. A run with whole reads gets them.
+    /// Pages that the cursor has passed must be read again. A run does that.
     pub overflowed: bool,
     /// Pages for which [`crate::Phone::forks`] has evidence.
     pub forked_pages: Vec<PageNumber>,
@@ -123,13 +122,12 @@ impl State {
             bucket: self.bucket(),
             next_page: self.record.overflow.or(self.next_page()),
             as_of_ms: self.as_of_ms(),
-            cut_off: self.complete_for_ms(now) == 0,
+            cut_off: self.current_for_ms(now) == 0,
             too_old: self.is_too_old(),
             pace: self.pace_status(None, now),
-            has_queue: self.has_queue(now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
-            overflowed: self.needs_whole_reads(),
+            overflowed: self.must_read_again(),
             forked_pages: self.forks.iter().map(|fork| fork.page).collect(),
             repairs: self.record.repairs,
             damaged: self.record.damaged,
@@ -171,27 +169,13 @@ impl State {
         let next = settings.round_at(page_ms + settings.page_gap_ms());
         let late_ms =
             directory.offer_time_ms(settings.shard_of(self.bucket())?, next) + PROMISED_MS;
-        (self.record.pause_ms <= Light::default().tick_ms()).then(|| late_ms.saturating_sub(now_ms))
-    }
-
-    /// How much longer no alert can be late that light reads have yet to fetch.
-    pub fn complete_for_ms(&self, now: Moment) -> u64 {
-        let times = self.reached_by_any_run(now).zip(self.as_of_ms());
-        let behind_ms = times.map_or(0, |((reached_ms, _), ms)| reached_ms.saturating_sub(ms));
-        self.current_for_ms(now).saturating_sub(behind_ms)
-    }
-
-    /// Whether light reads keep up with the pages, but are late with the columns that she wants.
-    pub fn has_queue(&self, now: Moment) -> bool {
-        self.current_for_ms(now) > 0 && self.complete_for_ms(now) == 0
+        (self.record.pause_ms <= SHORT_PAUSE_MS).then(|| late_ms.saturating_sub(now_ms))
     }
 
     /// What earlier runs warned of, and still holds.
     pub fn standing_warnings(&self) -> impl Iterator<Item = Event> {
         let forks = self.forks.iter().cloned().map(Event::Fork);
-        let waits = !self.run.is_whole && self.needs_whole_reads();
-        (forks.chain(waits.then_some(Event::Overflow)))
-            .chain(self.is_too_old().then_some(Event::TooOld))
+        forks.chain(self.is_too_old().then_some(Event::TooOld))
     }
 
     /// Tells of each organizer who has left the directory since the last call, or has come back. A
@@ -248,10 +232,10 @@ impl State {
     /// With the time since that last changed, if it is known.
     fn reached_by_any_run(&self, now: Moment) -> Option<(u64, Option<u64>)> {
         let Some(run_status) = self.run_status else {
-            return self.reached().map(|(ms, moved)| (ms, now.since(moved)));
+            return Some((self.progress.as_of_ms?, now.since(self.progress.moved)));
         };
         let unmoved_ms = now.uptime_ms.saturating_sub(run_status.moved_uptime_ms);
-        Some((run_status.reached_ms, Some(unmoved_ms)))
+        Some((run_status.as_of_ms, Some(unmoved_ms)))
     }
 
     fn outlook(&self) -> Outlook {

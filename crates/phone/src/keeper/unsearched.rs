@@ -112,20 +112,8 @@ impl State {
             self.record.pruned_pages = self.record.pruned_pages.max(pages.end - pages.start);
             events.push(Event::Pruned(pages));
         }
-        self.end_search();
-    }
-
-    fn end_search(&mut self) {
         self.searched = Window::default();
         self.unsaved |= self.record.unsearched.take().is_some();
-    }
-
-    /// Once light reads have outlasted any record of that time, there is nothing to search for.
-    pub(super) fn forget_unsearched(&mut self) {
-        let next = self.progress.cursor.map_or(0, |it| it.next.0);
-        if !self.run.is_whole && self.pages_to_search().is_some_and(|it| next >= it.end) {
-            self.end_search();
-        }
     }
 
     /// Whether a record from before the upgrade waits, and the search may yet find its text.
@@ -134,8 +122,8 @@ impl State {
             .is_some_and(|old| (self.member.waiting_records()).any(|it| old.records.contains(&it)))
     }
 
-    /// Whether an alert may lie in pages that only a run with whole reads goes back for.
-    pub(super) fn needs_whole_reads(&self) -> bool {
+    /// Whether an alert may lie in pages that the cursor has passed.
+    pub(super) fn must_read_again(&self) -> bool {
         self.record.overflow.is_some() || self.awaits_search()
     }
 }

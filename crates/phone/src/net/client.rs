@@ -5,7 +5,6 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lantern_protocol::light::{Ask, Frame, Reply};
 use lantern_protocol::{Bucket, CertifiedPage, PageNumber, RelayEntry, SignedDirectory};
 
 use super::connection::HttpConnection;
@@ -14,7 +13,7 @@ use super::endpoint::Endpoint;
 use super::event_loop::EventLoop;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
-use crate::transport::{Head, Request, parse_reply, read_page};
+use crate::transport::{Head, Request, read_page};
 
 /// A kept-alive, pinned connection to one relay's public listener.
 pub struct Client {
@@ -84,16 +83,6 @@ impl Client {
         self.request(Request::Post(path, body))
     }
 
-    /// One exchange of a light reader's frames. The connection then serves that bucket's frames only.
-    pub fn ask(&mut self, bucket: Bucket, ask: &Ask) -> Result<Reply, Trouble> {
-        parse_reply(&self.exchange(Request::Light(bucket, ask), Reply::MAX_BYTES)?)
-    }
-
-    /// Waits for the digests that an [`Ask::FetchAndFollow`] asked for.
-    pub fn pushed(&mut self) -> Result<Reply, Trouble> {
-        parse_reply(&self.exchange(Request::Pushed, Reply::MAX_BYTES)?)
-    }
-
     fn request(&mut self, request: Request<'_>) -> Result<Bytes, ClientError> {
         let trouble = match self.exchange(request, SignedDirectory::MAX_BYTES) {
             Ok(answer) => return Ok(answer.into()),
@@ -118,7 +107,7 @@ impl Client {
         let open = match self
             .open
             .take()
-            .filter(|(_, connection)| connection.takes(request))
+            .filter(|(_, connection)| connection.is_reusable())
         {
             Some(open) => open,
             None => {

@@ -7,7 +7,6 @@ use std::io::{self, ErrorKind};
 
 use httparse::Status;
 use jiff::fmt::rfc2822::DateTimeParser;
-use lantern_protocol::light::{Frame, Reply, UPGRADE};
 
 use crate::error::Trouble;
 use crate::transport::{Piece, Request};
@@ -16,7 +15,6 @@ const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_HEADERS: usize = 128;
 /// Such as 103 Early Hints, before the final response.
 const MAX_INTERIM_RESPONSES: usize = 8;
-const MAX_FRAME_PREFIX_BYTES: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Http {
@@ -27,7 +25,6 @@ pub(super) struct Http {
     interim_responses: usize,
     /// The first frames, which wait for the upgrade.
     frame: Option<Vec<u8>>,
-    is_subscription: bool,
     is_upgraded: bool,
     is_closing: bool,
     is_closed: bool,
@@ -37,7 +34,6 @@ pub(super) struct Http {
 enum Expects {
     #[default]
     Headers,
-    FrameLength,
     Bytes(u64),
     ChunkSize,
     Chunk(u64),
@@ -63,7 +59,7 @@ impl Http {
                 [headers.as_bytes(), body].concat()
             }
             Request::Subscription(bucket) => {
-                (self.frame, self.is_subscription) = (Some(Vec::new()), true);
+                self.frame = Some(Vec::new());
                 let target = target(&format!("/v1/buckets/{bucket}/subscription"));
                 let upgrade = lantern_subscription::frames::UPGRADE;
                 format!("GET {target}Connection: upgrade\r\nUpgrade: {upgrade}\r\n\r\n").into()
@@ -75,19 +71,6 @@ impl Http {
                 }
                 None => bytes.into(),
             },
-            Request::Light(_, ask) if self.is_upgraded => {
-                self.expects = Expects::FrameLength;
-                ask.frame()
-            }
-            Request::Pushed => {
-                self.expects = Expects::FrameLength;
-                Vec::new()
-            }
-            Request::Light(bucket, ask) => {
-                self.frame = Some(ask.frame());
-                let target = target(&format!("/v1/buckets/{bucket}/light"));
-                format!("GET {target}Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n").into()
-            }
         }
     }
 
@@ -126,15 +109,6 @@ impl Http {
             }
             _ if self.input.is_empty() => {}
             Expects::Headers => return self.headers(),
-            Expects::FrameLength => {
-                for end in 1..=self.input.len().min(MAX_FRAME_PREFIX_BYTES) {
-                    let length = Reply::length(&self.input[..end]).or(Err(Trouble::Malformed))?;
-                    if let Some(bytes) = length {
-                        self.go_on(end, Expects::Bytes(bytes as u64));
-                        break;
-                    }
-                }
-            }
             Expects::Bytes(left) => return Ok(Some(self.body(left, Expects::Bytes))),
             Expects::Chunk(left) => {
                 let then = |left| match left {
@@ -205,8 +179,7 @@ impl Http {
         });
         let status = response.code.ok_or_else(malformed)?;
         let (expects, refusal) = match (status, number("retry-after"), self.frame.is_some()) {
-            (101, _, true) if self.is_subscription => (Expects::Close, None),
-            (101, _, true) => (Expects::FrameLength, None),
+            (101, _, true) => (Expects::Close, None),
             (100 | 102..200, ..) if self.interim_responses < MAX_INTERIM_RESPONSES => {
                 self.interim_responses += 1;
                 (Expects::Headers, None)

@@ -70,7 +70,7 @@ fn receive(response: &[u8]) -> Result<(Vec<u8>, bool), Trouble> {
         let mut connection = BufferedConnection::new(Box::new(Scripted(Http::default(), parts)));
         connection.send(Request::Get("/"), 0);
         match connection.body(100, 0) {
-            std::task::Poll::Ready(body) => Ok((body?, connection.takes(Request::Get("/")))),
+            std::task::Poll::Ready(body) => Ok((body?, connection.is_reusable())),
             std::task::Poll::Pending => unreachable!(),
         }
     });

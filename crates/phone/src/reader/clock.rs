@@ -46,12 +46,6 @@ impl Clock {
         .await;
     }
 
-    pub async fn sleep_until(&self, at_ms: u64) {
-        while !self.has_come(at_ms) {
-            self.next_step().await;
-        }
-    }
-
     /// Sleeps until `at_ms` or a push.
     pub async fn doze_until(&self, at_ms: u64) {
         while !self.is_pushed.take() && !self.has_come(at_ms) {

@@ -7,22 +7,20 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use lantern_protocol::{CertifiedPage, Directories, RelayEntry, RelayId, Round};
+use lantern_protocol::{Directories, RelayEntry, RelayId, Round, SignedDirectory};
 
 use super::clock::Clock;
-use crate::buffered::{BufferedConnection, Lead};
+use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::transport::{Network, Request, Source};
 
 /// What a server gets once a slow look-up or proxy has reached it.
 pub(super) const AFTER_EXCUSE_MS: u64 = 3000;
+/// What an answer that is waited for gets beyond its time, while bytes keep coming.
+const EXTENSION_MS: u64 = 1500;
 /// What a look-up or proxy gets at least, before another relay is tried. A proxy that cannot reach a
 /// relay may wait for minutes.
 const LEAST_PATIENCE_MS: u64 = 2500;
-/// The least that one gets to itself in a race, where it is not given up for the next.
-const LEAST_HEAD_START_MS: u64 = 700;
-/// What one gets in a race, as it does from the dialler.
-const RACE_MS: u64 = 30_000;
 /// Long enough to bridge two stalls with one page between. Each takes a relay's room for a phone.
 const SPARE_MS: u64 = 8000;
 const MAX_SPARES: usize = 4;
@@ -32,25 +30,12 @@ const FULL_RETRY: Duration = Duration::from_secs(5);
 /// a stranger's, and a browser, which pins no key, would tell her its bucket.
 const FORMER_ADDRESS_MS: u64 = 7 * 86_400_000;
 
-/// A request fails at `at_ms`, unless bytes are still coming. Those put it off only so far, or a
-/// server could hold the phone with one now and then.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Deadline {
-    pub at_ms: u64,
-    pub silence_ms: u64,
-    pub latest_ms: u64,
-}
-
-/// With whoever gave it.
-type Answer = (Source, Result<Vec<u8>, Trouble>);
-
 pub(super) struct Connections {
     network: Box<dyn Network>,
     clock: Rc<Clock>,
-    pub deadline: Deadline,
     /// Pages have shown that it has come.
     pub reached: Round,
-    /// The dialogue's is last. There may be one more, to a second opinion.
+    /// Those of the last two answers that were waited for.
     open: Vec<(Source, BufferedConnection)>,
     /// Idle ones, each with the time at which it is closed.
     spares: Vec<(Source, BufferedConnection, u64)>,
@@ -58,11 +43,7 @@ pub(super) struct Connections {
     unanswered: HashMap<Source, usize>,
     /// Twice what the last look-up or proxy took, or was given in vain.
     patience_ms: u64,
-    /// What the last took that got through.
-    reached_in_ms: u64,
     pub requests: u64,
-    /// When bytes last came.
-    pub heard_ms: u64,
 }
 
 impl Connections {
@@ -70,82 +51,46 @@ impl Connections {
         Self {
             network,
             clock,
-            deadline: Deadline::default(),
             reached,
             open: Vec::new(),
             spares: Vec::new(),
             patience_ms: LEAST_PATIENCE_MS,
-            reached_in_ms: 0,
             requests: 0,
             unanswered: HashMap::new(),
-            heard_ms: 0,
         }
     }
 
-    /// Begins a dialogue, on the open connection to `source` if there is one.
-    pub fn send(&mut self, directories: &Directories, source: Source, request: Request<'_>) {
-        let kept = self.open.iter().position(|(to, _)| *to == source);
-        let kept = kept.map(|index| self.open.remove(index).1);
-        let connection = self.send_on(kept, directories, source, request);
-        self.open.drain(..self.open.len().saturating_sub(1));
-        self.open.push((source, connection));
-    }
-
-    /// A dialogue with whichever of `sources` is reached first. The next is dialled only while all
-    /// before it wait for a name or a proxy. Also returns the others that failed or were overtaken.
-    pub async fn race(
+    /// Asks, and waits for the answer. Nothing else is read meanwhile.
+    pub async fn get(
         &mut self,
         directories: &Directories,
-        sources: &[Source],
-        request: Request<'_>,
-        max_bytes: usize,
-    ) -> (Answer, Vec<(Source, Trouble)>) {
-        self.send(directories, sources[0], request);
-        let (mut racing, mut failed) = (Vec::from_iter(self.open.pop()), Vec::new());
-        let (mut others, mut dialled_ms) = (sources[1..].iter(), self.clock.now_ms.get());
-        let (index, outcome) = loop {
+        source: Source,
+        path: &str,
+        allowed_ms: u64,
+    ) -> Result<Vec<u8>, Trouble> {
+        let kept = self.open.iter().position(|(to, _)| *to == source);
+        let kept = kept.map(|index| self.open.remove(index).1);
+        let mut connection = self.send_on(kept, directories, source, Request::Get(path));
+        self.open.drain(..self.open.len().saturating_sub(1));
+        let due_ms = self.clock.now_ms.get() + allowed_ms;
+        let outcome = loop {
             let now_ms = self.clock.now_ms.get();
-            let news =
-                (racing.iter_mut().enumerate()).find_map(
-                    |(index, (_, connection))| match connection.body(max_bytes, now_ms) {
-                        Poll::Ready(outcome) => Some((index, Some(outcome))),
-                        Poll::Pending if !connection.is_excused() => Some((index, None)),
-                        Poll::Pending => (self.clock.has_come(connection.asked_ms + RACE_MS))
-                            .then(|| (index, Some(Err(timed_out())))),
-                    },
-                );
-            let next_ms = dialled_ms + LEAST_HEAD_START_MS.max(2 * self.reached_in_ms);
-            match news {
-                Some((index, Some(Err(trouble)))) if racing.len() > 1 => {
-                    let (source, connection) = racing.remove(index);
-                    self.note_end(source, &connection);
-                    failed.push((source, trouble));
-                }
-                Some(news) => break news,
-                None if self.clock.has_come(next_ms)
-                    && let Some(&source) = others.next() =>
-                {
-                    racing.push((source, self.send_on(None, directories, source, request)));
-                    dialled_ms = now_ms;
-                }
-                None => self.clock.next_step().await,
+            if let Poll::Ready(outcome) = connection.body(SignedDirectory::MAX_BYTES, now_ms) {
+                break outcome;
             }
+            let over_ms = (connection.heard_ms + EXTENSION_MS)
+                .clamp(due_ms, due_ms + EXTENSION_MS)
+                .max(connection.excused_ms + AFTER_EXCUSE_MS);
+            if self.is_stuck(&connection)
+                || (!connection.is_excused() && self.clock.has_come(over_ms))
+            {
+                break Err(timed_out());
+            }
+            self.clock.next_step().await;
         };
-        let (source, connection) = racing.remove(index);
-        for (source, _) in racing.drain(..index) {
-            *self.unanswered.entry(source).or_default() += 1;
-            failed.push((source, timed_out()));
-        }
-        drop(racing);
-        if outcome.is_some() {
-            self.heard_ms = self.heard_ms.max(connection.heard_ms);
-            self.note_end(source, &connection);
-        }
+        self.note_end(source, &connection);
         self.open.push((source, connection));
-        match outcome {
-            Some(outcome) => ((source, outcome), failed),
-            None => ((source, self.body(max_bytes).await), failed),
-        }
+        outcome
     }
 
     /// On `kept` if it takes the request, or else on a spare connection or a new one.
@@ -161,9 +106,7 @@ impl Connections {
             let index = self.spares.iter().position(|(to, ..)| *to == source)?;
             Some(self.spares.remove(index).1)
         };
-        let kept = kept
-            .or_else(spare)
-            .filter(|connection| connection.takes(request));
+        let kept = kept.or_else(spare).filter(BufferedConnection::is_reusable);
         let mut connection = kept.unwrap_or_else(|| self.dial(directories, source));
         connection.send(request, self.clock.now_ms.get());
         self.requests += 1;
@@ -185,14 +128,9 @@ impl Connections {
     /// Keeps a connection that has failed only in what it answered, to spare a handshake later.
     pub fn put_back(&mut self, source: Source, connection: BufferedConnection) {
         self.note_end(source, &connection);
-        if connection.takes(Request::Get("")) && self.spares.len() < MAX_SPARES {
+        if connection.is_reusable() && self.spares.len() < MAX_SPARES {
             (self.spares).push((source, connection, self.clock.now_ms.get() + SPARE_MS));
         }
-    }
-
-    /// By the dialogue's last answer.
-    pub fn lead(&self) -> Option<Lead> {
-        self.open.last()?.1.lead
     }
 
     pub fn has_spare(&self, source: Source) -> bool {
@@ -217,9 +155,6 @@ impl Connections {
         let Some(took_ms) = connection.excused_ms.checked_sub(connection.asked_ms) else {
             return;
         };
-        if connection.heard_ms > 0 {
-            self.reached_in_ms = took_ms;
-        }
         if connection.heard_ms > 0 || took_ms >= self.patience_ms {
             self.patience_ms = LEAST_PATIENCE_MS.max(2 * took_ms);
         }
@@ -237,37 +172,6 @@ impl Connections {
         self.open.retain(|(to, _)| Some(*to) == kept);
         self.spares.clear();
     }
-
-    pub async fn body(&mut self, max_bytes: usize) -> Result<Vec<u8>, Trouble> {
-        self.wait(|connection, now_ms| connection.body(max_bytes, now_ms))
-            .await
-    }
-
-    pub async fn page(&mut self) -> Result<Option<CertifiedPage>, Trouble> {
-        self.wait(BufferedConnection::page).await
-    }
-
-    async fn wait<T>(
-        &mut self,
-        read: impl Fn(&mut BufferedConnection, u64) -> Poll<Result<T, Trouble>>,
-    ) -> Result<T, Trouble> {
-        let (source, mut connection) =
-            (self.open.pop()).ok_or(io::Error::from(ErrorKind::NotConnected))?;
-        let outcome = loop {
-            if let Poll::Ready(outcome) = read(&mut connection, self.clock.now_ms.get()) {
-                break outcome;
-            } else if self.is_stuck(&connection)
-                || self.clock.has_come(self.deadline.given(&connection))
-            {
-                break Err(timed_out());
-            }
-            self.clock.next_step().await;
-        };
-        self.heard_ms = self.heard_ms.max(connection.heard_ms);
-        self.note_end(source, &connection);
-        self.open.push((source, connection));
-        outcome
-    }
 }
 
 /// Whether a connection that has had no answer was turned away by a relay that is out of connections.
@@ -284,18 +188,6 @@ pub(super) fn says_full(connection: &BufferedConnection, trouble: &Trouble) -> b
 
 pub(super) fn timed_out() -> Trouble {
     io::Error::from(ErrorKind::TimedOut).into()
-}
-
-impl Deadline {
-    /// When to give up, if nothing more comes.
-    fn given(self, connection: &BufferedConnection) -> u64 {
-        match connection.is_excused() {
-            true => u64::MAX,
-            false => (connection.heard_ms + self.silence_ms)
-                .clamp(self.at_ms, self.latest_ms)
-                .max(connection.excused_ms + AFTER_EXCUSE_MS),
-        }
-    }
 }
 
 /// The relay as it is listed now, and then under other addresses. A wrong clock may pick the wrong

@@ -125,6 +125,11 @@ impl Follower {
                 None if is_long => subscriber.versions.ask_any(reading),
                 None => return,
             }
+            // A shard that is too small for a sharing grows only by a version that no page will show her.
+            let in_force = reading.directories.at_time(reading.federation_ms());
+            if lantern_subscription::shares(in_force, reading.shard).is_none() {
+                self.looks.reset();
+            }
             self.looks.note_try(reading);
         }
     }

@@ -7,11 +7,9 @@
 mod backlog;
 mod backoff;
 mod clock;
-mod congestion;
 mod connections;
 mod follow;
 mod held;
-mod light;
 mod opinions;
 mod order;
 mod paces;
@@ -33,7 +31,6 @@ use std::task::{Context, Waker};
 use lantern_protocol::Directories;
 
 use crate::consent::Way;
-use crate::options::Reads;
 use crate::report::{Report, Start};
 use backlog::Mixed;
 use clock::Clock;
@@ -94,13 +91,13 @@ impl Reader {
 }
 
 async fn run(mut reading: Box<Reading>) {
-    let (mut progress, mut held) = Default::default();
+    let mut held = Default::default();
     let mut mixed = Box::new(Mixed::new(&reading));
     loop {
         reading.take_offered_directories();
         let is_repaired = reading.follow_repair();
         if is_repaired {
-            (progress, held) = Default::default();
+            held = Default::default();
         }
         if is_repaired || reading.clock.has_new_network.get() {
             // No sharing, key or doubt outlasts either, or it would link the phone's addresses.
@@ -108,17 +105,8 @@ async fn run(mut reading: Box<Reading>) {
         }
         reading.follow_network();
         reading.order.forgive(reading.now_ms());
-        let in_force = reading.directories.at_time(reading.federation_ms());
-        let is_placed = in_force.layout.is_some() || in_force.places_pages();
-        match (reading.way(mixed.paces.of_newest(&reading)), reading.reads) {
-            (_, Reads::Light(_)) if is_placed || mixed.paces.is_mixed(&reading, &held) => {
-                reading.choices.holds_whole_pace = reading.choices.consent.misses_digests(in_force);
-                reading.give_up_digests(&progress)
-            }
-            (_, Reads::Light(rate)) => Box::pin(reading.visit_lightly(rate, &mut progress)).await,
-            (Some(Way::Whole), _) => {
-                Box::pin(whole::read(&mut reading, &mut held, &mut mixed)).await
-            }
+        match reading.way(mixed.paces.of_newest(&reading)) {
+            Some(Way::Whole) => Box::pin(whole::read(&mut reading, &mut held, &mut mixed)).await,
             _ => Box::pin(follow::read(&mut reading, &mut held, &mut mixed)).await,
         }
     }

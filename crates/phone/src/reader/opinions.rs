@@ -111,12 +111,6 @@ impl Reading {
         (self.opinions.as_ref()).is_some_and(|it| !self.fits(it.best))
     }
 
-    pub(super) async fn await_opinions(&mut self) {
-        while self.opinions.is_some() && !self.hear_opinions().await {
-            self.clock.next_step().await;
-        }
-    }
-
     /// Takes what has come. Returns whether that has settled the question.
     pub(super) async fn hear_opinions(&mut self) -> bool {
         let Some(mut opinions) = self.opinions.take() else {
@@ -236,8 +230,6 @@ impl Reading {
             _ if fits => self.tell_the_time(),
             schedule => self.timetable.set_error(schedule.age_ms(seen_ms)),
         }
-        self.visit_began_ms = self.now_ms();
-        self.renew_deadline();
     }
 
     fn next_check_ms(&self) -> u64 {

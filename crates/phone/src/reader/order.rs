@@ -93,10 +93,6 @@ impl Order {
         entry.map_or((false, 0), |it| (it.failed_ms > 0, it.rests_until_ms))
     }
 
-    pub fn rests(&self, source: Source, now_ms: u64) -> bool {
-        self.record(source).1 > now_ms
-    }
-
     /// One that comes before `source` in the order, to drift back to. Its silence is no reason not
     /// to, since the phone keeps `source` until the other answers.
     pub fn better(&self, source: Source, now_ms: u64) -> Option<Source> {

@@ -1,60 +1,14 @@
 //! Asking the source for whole pages, and verifying them.
 
-use lantern_protocol::{CertifiedPage, PageNumber, page};
+use lantern_protocol::{CertifiedPage, page};
 
 use super::visit::Reading;
 use crate::buffered::BufferedConnection;
-use crate::chain::{Cursor, VerifiedPage};
+use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
 
 impl Reading {
-    /// Fetches `count` pages that chain to each other. Those that came before a failure are kept.
-    pub(super) async fn fetch(
-        &mut self,
-        from: u64,
-        count: u64,
-    ) -> (Vec<VerifiedPage>, Result<(), Trouble>) {
-        let mut chain = Cursor::starting_at(PageNumber(from));
-        let mut pages = Vec::new();
-        let mut outcome = Ok(());
-        while outcome.is_ok() && (pages.len() as u64) < count {
-            let mut answer = Vec::new();
-            let received = self
-                .receive(chain.next, count - pages.len() as u64, &mut answer)
-                .await;
-            for page in answer {
-                let page = self.verify(page).await;
-                match page.and_then(|page| chain.advance(page.link()).map(|()| page)) {
-                    Ok(page) => pages.push(page),
-                    Err(trouble) => return (pages, Err(trouble)),
-                }
-            }
-            outcome = received;
-        }
-        (pages, outcome)
-    }
-
-    /// The whole answer is read first, since verifying a page may take other requests.
-    async fn receive(
-        &mut self,
-        from: PageNumber,
-        count: u64,
-        pages: &mut Vec<CertifiedPage>,
-    ) -> Result<(), Trouble> {
-        self.get(&self.pages_path(from.0, count));
-        while let Some(page) = self.connections.page().await? {
-            if pages.len() as u64 == count {
-                return Err(Trouble::WrongPage);
-            }
-            pages.push(page);
-        }
-        match pages.is_empty() {
-            true => Err(Trouble::Malformed),
-            false => Ok(()),
-        }
-    }
-
     /// A cache keeps single pages only.
     pub(super) fn pages_path(&self, from: u64, count: u64) -> String {
         match self.cached {
@@ -65,7 +19,10 @@ impl Reading {
 
     /// How the pages that name this version are read. `None` if they wait for the member's word.
     pub(super) fn way(&self, version: u32) -> Option<Way> {
-        let way = (self.choices).way(&self.directories, self.directories.version(version)?);
+        let way = self
+            .choices
+            .consent
+            .way(&self.directories, self.directories.version(version)?);
         // A cache answers no subscription, and she has chosen to read from nothing else.
         way.filter(|way| *way == Way::Whole || !self.cached)
     }

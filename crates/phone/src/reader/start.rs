@@ -9,34 +9,11 @@ use super::visit::Reading;
 use crate::chain::Cursor;
 use crate::error::Trouble;
 use crate::report::Report;
-use crate::transport::Head;
-
-const PREVIEW_PAGES: u64 = 5;
 
 /// A phone that claims to be this much older than its keys had no clock set.
 const UNSET_CLOCK_MS: u64 = 30 * 86_400_000;
 
 impl Reading {
-    /// With the time at which it came.
-    pub(super) async fn newest_page(&mut self, head: Head) -> Result<(Header, u64), Trouble> {
-        let (pages, outcome) = self.fetch(head.next.saturating_sub(1), 1).await;
-        outcome?;
-        Ok((*pages[0].header(), self.now_ms()))
-    }
-
-    pub(super) async fn preview(&mut self, head: Head) -> Result<(), Trouble> {
-        let wanted = self.cursor.map_or(1, |_| PREVIEW_PAGES);
-        let unseen = self.newest.map_or(0, |newest| newest.number.next().0);
-        let from = head.next.saturating_sub(wanted).max(head.first).max(unseen);
-        let (pages, outcome) = self.fetch(from, head.next.saturating_sub(from)).await;
-        if let Some(last) = pages.last() {
-            self.saw(last.header());
-            self.renew_deadline();
-            self.report(Report::Preview(pages));
-        }
-        outcome
-    }
-
     /// Starts a new phone early enough to see everything since it was set up. Where its clocks leave
     /// that in doubt, the first day of its keys decides. An interval has at most one page.
     pub(super) fn place(&mut self) -> Result<(), Trouble> {

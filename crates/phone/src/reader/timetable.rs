@@ -3,7 +3,7 @@
 //! A timer that every page resets would let a replica fall ever further behind by sending each page
 //! just in time. The deadline therefore follows the round of the newest page, not its arrival. The
 //! phone's clock may be wrong, so its error is learnt. That falls with any page that would be from the
-//! future, and rises only when enough sources have been tried and none did better.
+//! future, and rises only when a majority has nothing newer.
 //!
 //! That error also takes in any lag that all sources share. It is good for deadlines, but only the
 //! replicas' own clocks can show that the phone's is fast.
@@ -44,10 +44,6 @@ pub(super) struct Timetable {
     by_majority: Option<RangeInclusive<i64>>,
     /// The most that the clocks of that majority allow.
     most_ahead_ms: Option<i64>,
-    /// The least error that would excuse a page, since one was last on time.
-    least_excuse_ms: Option<i64>,
-    /// Sources that have failed since a page was last on time.
-    failures: usize,
 }
 
 impl Schedule {
@@ -87,24 +83,7 @@ impl Timetable {
     pub fn saw_page(&mut self, page: Schedule, now_ms: u64) -> bool {
         (self.newest, self.seen_ms) = (Some(page), now_ms);
         self.ahead_ms = self.ahead_ms.min(page.age_ms(now_ms));
-        let on_time = now_ms < self.overdue_ms();
-        if on_time {
-            (self.least_excuse_ms, self.failures) = (None, 0);
-        } else {
-            let excuse_ms = page.age_ms(now_ms) - page.lag_ms;
-            self.least_excuse_ms = Some(self.least_excuse_ms.unwrap_or(i64::MAX).min(excuse_ms));
-        }
-        on_time
-    }
-
-    /// Notes a failure, and returns whether that completes a fruitless tour of all `sources`.
-    pub fn source_failed(&mut self, sources: usize) -> bool {
-        self.failures += 1;
-        let toured = self.failures.is_multiple_of(sources);
-        if toured {
-            self.ahead_ms = self.least_excuse_ms.take().unwrap_or(self.ahead_ms);
-        }
-        toured
+        now_ms < self.overdue_ms()
     }
 
     /// For when a majority has no newer page. If the newest seemed late, the clock must be fast.
@@ -113,10 +92,6 @@ impl Timetable {
             .newest
             .map(|page| page.age_ms(self.seen_ms) - page.lag_ms);
         self.ahead_ms = self.ahead_ms.max(excuse_ms.unwrap_or(i64::MIN));
-    }
-
-    pub fn failures(&self) -> usize {
-        self.failures
     }
 
     /// Whether the error is one that a stalled shard or a full link would also explain.

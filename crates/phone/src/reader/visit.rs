@@ -11,10 +11,8 @@ use lantern_protocol::{
     Bucket, Directories, Header, PageNumber, Round, Settings, Shard, SignedDirectory, sizing,
 };
 use rand::Rng;
-use rand::seq::IndexedRandom;
 
 use super::clock::Clock;
-use super::congestion::Congestion;
 use super::connections::Connections;
 use super::opinions::Opinions;
 use super::order::{Listed, Order};
@@ -24,7 +22,7 @@ use crate::chain::{Cursor, Link};
 use crate::error::Trouble;
 use crate::options::Reads;
 use crate::pool::Pool;
-use crate::report::{Choices, Report, Start, Wanted};
+use crate::report::{Choices, Report, Start};
 use crate::transport::{Head, Network, Request, Source};
 
 /// The time that a source gets to connect and to show a recent page.
@@ -86,12 +84,9 @@ pub(super) struct Reading {
     pub(super) known_ms: u64,
     pub(super) opinions: Option<Opinions>,
     pub(super) recheck_ms: Option<u64>,
-    pub(super) congestion: Congestion,
     /// Where the pages of the source being visited ended, and when it said so.
     announced: Option<(u64, u64)>,
     pub(super) source: Source,
-    pub(super) visit_began_ms: u64,
-    pub(super) wanted: Wanted,
     /// Times in a row that a directory which a page named did not come.
     directory_failures: u32,
     /// The newest version whose repairs the cursor has followed.
@@ -121,7 +116,11 @@ impl Reading {
             reports,
             pool: resources.pool,
             rng: resources.rng,
-            reads: resources.reads,
+            reads: match (resources.reads, resources.reads.dozes_for()) {
+                (_, Some(every)) => Reads::Doze { every },
+                (Reads::Poll, _) => Reads::Poll,
+                _ => Reads::Stream,
+            },
             cached: resources.cached,
             shard: shard.expect("a member's bucket exists"),
             repaired: start.directories.latest().version,
@@ -147,11 +146,8 @@ impl Reading {
             known_ms: start.known_ms,
             opinions: None,
             recheck_ms: None,
-            congestion: Congestion::default(),
             announced: None,
             source: Source::Cache,
-            visit_began_ms: 0,
-            wanted: start.wanted,
         }
     }
 
@@ -170,17 +166,6 @@ impl Reading {
 
     pub(super) fn report(&self, report: Report) {
         self.reports.borrow_mut().push(report);
-    }
-
-    pub(super) async fn begin_visit(&mut self) {
-        self.list_sources();
-        let best = self.order.best(self.now_ms(), |it| it.is_replica);
-        let (source, at_ms) = best.expect("a shard has a replica");
-        self.clock.sleep_until(at_ms).await;
-        self.source = source;
-        self.announced = None;
-        self.visit_began_ms = self.now_ms();
-        self.renew_deadline();
     }
 
     pub(super) fn follow_network(&mut self) {
@@ -260,48 +245,6 @@ impl Reading {
 
     pub(super) fn widen_the_edge(&mut self) {
         self.edge_pages = (2 * self.edge_pages).clamp(1, MAX_EDGE_PAGES);
-    }
-
-    pub(super) async fn leave(&mut self, source: Source, trouble: Trouble) {
-        self.connections.hang_up(None);
-        if self.was_slow(&trouble) {
-            self.congestion.left_slow_source();
-        }
-        if matches!(trouble, Trouble::Status(410)) {
-            self.widen_the_edge();
-        }
-        let not_held = matches!(trouble, Trouble::Status(404) | Trouble::NoPartner);
-        let is_stuck = matches!(trouble, Trouble::Forked | Trouble::Stale);
-        self.blame(source, trouble);
-        let toured = self.timetable.source_failed(self.replicas().len());
-        if not_held || (toured && is_stuck) {
-            // The shard may have been handed over, repaired or given a second replica, under a directory
-            // that no page will name.
-            self.look_for_directories(source).await;
-        }
-        if toured {
-            self.look_for_new_replicas().await;
-        }
-    }
-
-    /// Whether the source ran out of time with something to send, rather than falling silent for
-    /// want of pages.
-    fn was_slow(&self, trouble: &Trouble) -> bool {
-        let timed_out = matches!(trouble, Trouble::Unreachable(error) if error.kind() == io::ErrorKind::TimedOut);
-        let heard_ms = self.connections.heard_ms;
-        let fell_behind = self.timetable.failures() == 0 && heard_ms > self.timetable.due_ms();
-        timed_out && heard_ms > self.visit_began_ms && (fell_behind || self.is_behind_source())
-    }
-
-    /// After a long absence all the replicas that the phone knows may be gone. Any relay can say so.
-    async fn look_for_new_replicas(&mut self) {
-        // A silent relay costs a whole visit, so short outages do without.
-        const TOURS: usize = 8;
-        if (self.timetable.failures()).is_multiple_of(TOURS * self.replicas().len())
-            && let Some(relay) = self.directories.latest().relays.choose(&mut self.rng)
-        {
-            self.look_for_directories(Source::Relay(relay.id)).await;
-        }
     }
 
     /// Takes all the newer versions that `source` has. Nearly always there is none.
@@ -423,10 +366,11 @@ impl Reading {
         as_changes: bool,
     ) -> Result<Vec<u8>, Trouble> {
         // Every phone asks at once, so an answer may have to queue.
-        self.allow(VISIT_MS << self.directory_failures.saturating_sub(1).min(3));
+        let allowed_ms = VISIT_MS << self.directory_failures.saturating_sub(1).min(3);
         let path = self.next_directory_path(as_changes);
-        (self.connections).send(&self.directories, source, Request::Get(&path));
-        self.connections.body(SignedDirectory::MAX_BYTES).await
+        self.connections
+            .get(&self.directories, source, &path, allowed_ms)
+            .await
     }
 
     pub(super) fn next_directory_path(&self, as_changes: bool) -> String {
@@ -438,11 +382,6 @@ impl Reading {
             ),
             false => format!("/v1/directory/{version}"),
         }
-    }
-
-    pub(super) fn get(&mut self, path_in_bucket: &str) {
-        let path = format!("/v1/buckets/{}/{path_in_bucket}", self.bucket);
-        (self.connections).send(&self.directories, self.source, Request::Get(&path));
     }
 
     /// Outside any dialogue.
@@ -462,37 +401,6 @@ impl Reading {
             Some(page) => &self.directories.at(page.round).settings,
             None => &self.directories.at_time(self.federation_ms()).settings,
         }
-    }
-
-    /// Makes the first replica that can be reached the source.
-    pub(super) async fn head(&mut self) -> Result<Head, Trouble> {
-        let path = format!("/v1/buckets/{}/head", self.bucket);
-        let asked = self.ask_any(self.source, &[], Request::Get(&path), Head::MAX_BYTES);
-        let body;
-        (self.source, body) = asked.await;
-        let mut head = Head::parse(&body?)?;
-        head.first = self.past_the_edge(head);
-        self.announce(head.next);
-        Ok(head)
-    }
-
-    /// Begins a dialogue with `first`. While that waits for a name or a proxy, other replicas that are
-    /// not `barred` are dialled too, and the first to be reached is kept.
-    pub(super) async fn ask_any(
-        &mut self,
-        first: Source,
-        barred: &[Source],
-        request: Request<'_>,
-        max_bytes: usize,
-    ) -> (Source, Result<Vec<u8>, Trouble>) {
-        let now_ms = self.now_ms();
-        let mut sources = self.replicas();
-        sources.retain(|it| *it != first && !barred.contains(it) && !self.order.rests(*it, now_ms));
-        sources.insert(0, first);
-        let race = (self.connections).race(&self.directories, &sources, request, max_bytes);
-        let (answer, failed) = race.await;
-        (failed.into_iter()).for_each(|(source, trouble)| self.blame(source, trouble));
-        answer
     }
 
     pub(super) fn announce(&mut self, next: u64) {
@@ -533,12 +441,6 @@ impl Reading {
         if on_time && self.bears_out_the_clock(header) {
             self.tell_the_time();
         }
-        let had_time = now_ms > self.visit_began_ms + VISIT_MS;
-        // To a fast clock every page is late, but catching up at once shows that the link is fine.
-        match on_time || (!had_time && !self.is_behind_source()) {
-            true => self.congestion.saw_timely_page(),
-            false => self.congestion.saw_late_page(had_time),
-        }
     }
 
     /// A stalled shard and a full link both look like a fast clock. A page that is newer than the
@@ -554,21 +456,6 @@ impl Reading {
 
     pub(super) fn schedule(&self, page: &Header) -> Schedule {
         Schedule::of(self.directories.at(page.round), self.shard, page)
-    }
-
-    pub(super) fn renew_deadline(&mut self) {
-        let at_ms = (self.timetable.overdue_ms()).max(self.visit_began_ms + VISIT_MS);
-        self.connections.deadline = self.congestion.deadline(at_ms);
-    }
-
-    /// Gives the next exchange this long, however late the next page is.
-    pub(super) fn allow(&mut self, ms: u64) {
-        let at_ms = self.now_ms() + ms;
-        self.connections.deadline = self.congestion.deadline(at_ms);
-    }
-
-    pub(super) fn is_behind_source(&self) -> bool {
-        self.announced.is_none_or(|(end, _)| self.next() < end)
     }
 
     pub(super) fn is_overdue(&self) -> bool {

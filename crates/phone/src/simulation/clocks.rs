@@ -26,6 +26,11 @@ fn every_way() -> [Reads; 4] {
     [Reads::Stream, Reads::Poll, Reads::Doze { every }, light]
 }
 
+/// With a page in every round at either pace.
+fn world_for(reads: Reads) -> World {
+    World::read_by(reads, |it| it.page_rounds = it.page_rounds.and(Some(1)))
+}
+
 /// The time of day so long after the world began.
 fn local(ms: i64) -> String {
     let time = Timestamp::from_millisecond(BEGINS_MS as i64 + ms).unwrap();
@@ -35,7 +40,7 @@ fn local(ms: i64) -> String {
 
 /// The phone is set up at page 100, and an alert is saved at once. It first runs two minutes later.
 fn first_run(created: impl Fn(u64) -> Moment, ahead_ms: i64, reads: Reads) -> usize {
-    let mut world = World::new(1, |_| {});
+    let mut world = world_for(reads);
     world.publish(100);
     let joined_ms = world.now_ms();
     let alert = world.send(100);
@@ -115,15 +120,15 @@ fn a_phone_that_was_restarted_before_its_first_run_reads_from_the_first_day_of_i
 
 #[test]
 fn a_wrong_clock_is_named_and_neither_cuts_a_phone_off_nor_expires_its_alerts() {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
-    let expires_ms = Some(BEGINS_MS + 600_000);
-    world.send_content(Content {
-        expires_ms,
-        ..Content::new(AlertId(1), Kind::Vote, BEGINS_MS, "At six")
-    });
-    world.publish(20);
     for reads in every_way() {
+        let mut world = world_for(reads);
+        world.publish(20);
+        let expires_ms = Some(BEGINS_MS + 600_000);
+        world.send_content(Content {
+            expires_ms,
+            ..Content::new(AlertId(1), Kind::Vote, BEGINS_MS, "At six")
+        });
+        world.publish(20);
         for ahead_ms in [HOUR_MS, -HOUR_MS, 30_000] {
             let mut trial = Trial::new(&world, 0);
             (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
@@ -141,9 +146,9 @@ fn a_wrong_clock_is_named_and_neither_cuts_a_phone_off_nor_expires_its_alerts() 
 
 #[test]
 fn a_clock_that_is_a_few_seconds_out_never_cuts_a_phone_off() {
-    let mut world = World::new(1, |_| {});
-    world.publish(50);
     for (seed, reads) in (0..).zip(every_way()) {
+        let mut world = world_for(reads);
+        world.publish(50);
         for ahead_ms in (-12_000..=12_000).step_by(750) {
             for new in [Trial::new, Trial::with_trusted_clock] {
                 let mut trial = new(&world, seed);
@@ -162,9 +167,9 @@ fn a_clock_that_is_a_few_seconds_out_never_cuts_a_phone_off() {
 
 #[test]
 fn a_stalled_shard_is_not_taken_for_a_fast_clock() {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
     for reads in every_way() {
+        let mut world = world_for(reads);
+        world.publish(20);
         let mut trial = Trial::new(&world, 0);
         trial.reads = reads;
         let end_ms = world.now_ms() + 700_000;
@@ -201,11 +206,11 @@ fn a_slow_clock_does_not_hide_replicas_that_lag() {
 
 #[test]
 fn nor_does_one_that_is_slow_by_just_as_much_as_they_lag() {
-    let mut world = World::new(1, |_| {});
-    world.publish(60);
-    let alert = world.send(100);
-    world.publish(10);
     for (seed, reads) in (0..20).zip(every_way().into_iter().cycle()) {
+        let mut world = world_for(reads);
+        world.publish(60);
+        let alert = world.send(100);
+        world.publish(10);
         let mut trial = Trial::new(&world, seed);
         (trial.phone_ahead_ms, trial.reads) = (-40_000, reads);
         let late = |relay: &_| FaultPeriod {
@@ -222,16 +227,16 @@ fn nor_does_one_that_is_slow_by_just_as_much_as_they_lag() {
 
 #[test]
 fn relays_that_lag_while_the_others_are_down_never_make_a_right_clock_wrong() {
-    let mut world = World::new(1, |_| {});
-    world.publish(200);
     let dozing = Reads::Light(Light::dozing(Duration::from_secs(20)));
-    let replicas = world.local.directory.replicas(SHARD);
     for (seed, reads) in (0..2).flat_map(|seed| {
         every_way()
             .into_iter()
             .chain([dozing])
             .map(move |it| (seed, it))
     }) {
+        let mut world = world_for(reads);
+        world.publish(200);
+        let replicas = world.local.directory.replicas(SHARD);
         for from_ms in [0, BEGINS_MS + 100_000] {
             let mut trial = Trial::new(&world, seed);
             let fault = |relay: &lantern_protocol::RelayEntry| FaultPeriod {
@@ -254,11 +259,11 @@ fn relays_that_lag_while_the_others_are_down_never_make_a_right_clock_wrong() {
 
 #[test]
 fn a_shard_that_saves_every_page_late_changes_nothing_that_a_phone_says_of_its_clock() {
-    let mut world = World::new(1, |_| {});
-    world.publish(150);
-    (world.pages[40..].iter_mut()).for_each(|page| page.saved_ms += 18_000);
-    let replicas = world.local.directory.replicas(SHARD);
     for (seed, reads) in (0..16).zip(every_way().into_iter().cycle()) {
+        let mut world = world_for(reads);
+        world.publish(150);
+        (world.pages[40..].iter_mut()).for_each(|page| page.saved_ms += 18_000);
+        let replicas = world.local.directory.replicas(SHARD);
         for (ahead_ms, relays_ms) in [(0, 0), (0, -60_000), (0, 60_000), (HOUR_MS, 60_000)] {
             let mut trial = Trial::new(&world, seed);
             (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
@@ -368,13 +373,13 @@ fn uptime_that_gains_during_a_run_does_not_cut_a_phone_off_behind_a_cache() {
 
 #[test]
 fn no_alert_after_an_unblocking_is_skipped_whichever_clock_has_gained() {
-    let mut world = World::new(1, |_| {});
-    world.publish(40);
-    let (lifted_ms, first) = (world.now_ms(), world.send(100));
-    world.publish(10);
-    let second = world.send(100);
-    world.publish(10);
     for reads in every_way() {
+        let mut world = world_for(reads);
+        world.publish(40);
+        let (lifted_ms, first) = (world.now_ms(), world.send(100));
+        world.publish(10);
+        let second = world.send(100);
+        world.publish(10);
         // If both have, only what is saved after the phone has learnt the time can be told apart.
         for (wall_ms, uptime_ms) in [(0, 60_000), (HOUR_MS, 0), (HOUR_MS, 60_000)] {
             let mut trial = Trial::with_trusted_clock(&world, 0);
@@ -398,16 +403,16 @@ fn no_alert_after_an_unblocking_is_skipped_whichever_clock_has_gained() {
 
 #[test]
 fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_wrong_clock() {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
-    for (id, lasts_ms) in [(1, 50_000), (2, HOUR_MS as u64)] {
-        world.send_content(Content {
-            expires_ms: Some(BEGINS_MS + lasts_ms),
-            ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
-        });
-    }
-    world.publish(40);
     for reads in every_way() {
+        let mut world = world_for(reads);
+        world.publish(20);
+        for (id, lasts_ms) in [(1, 50_000), (2, HOUR_MS as u64)] {
+            world.send_content(Content {
+                expires_ms: Some(BEGINS_MS + lasts_ms),
+                ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
+            });
+        }
+        world.publish(40);
         for ahead_ms in [0, 3 * HOUR_MS, -3 * HOUR_MS] {
             let mut trial = Trial::new(&world, 0);
             (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
@@ -447,17 +452,17 @@ fn uptime_that_has_gained_does_not_outweigh_a_clock_that_was_set_right_behind_a_
 
 #[test]
 fn an_alert_that_is_found_before_the_time_is_known_is_not_judged_by_a_stale_page() {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
-    for (id, lasts_ms) in [(1, HOUR_MS), (2, 3 * HOUR_MS)] {
-        world.send_content(Content {
-            expires_ms: Some(BEGINS_MS + lasts_ms as u64),
-            ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
-        });
-    }
-    world.publish(5);
-    let from_ms = BEGINS_MS + 2 * HOUR_MS as u64;
     for reads in every_way() {
+        let mut world = world_for(reads);
+        world.publish(20);
+        for (id, lasts_ms) in [(1, HOUR_MS), (2, 3 * HOUR_MS)] {
+            world.send_content(Content {
+                expires_ms: Some(BEGINS_MS + lasts_ms as u64),
+                ..Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six")
+            });
+        }
+        world.publish(5);
+        let from_ms = BEGINS_MS + 2 * HOUR_MS as u64;
         // Her quiet hours ended during the stall, or began during it.
         for (ahead_ms, quiet_ms, is_silent) in [
             (0, 0, false),

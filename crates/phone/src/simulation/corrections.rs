@@ -5,7 +5,6 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::light::light_trial;
 use super::people::{Household, SOMEONE_ELSE, said, same_as};
 use super::scenarios::verified;
 use super::world::{BEGINS_MS, ORGANIZER, World};
@@ -331,7 +330,10 @@ fn a_muted_correction_is_announced_after_all_if_an_urgent_original_is_published_
 #[test]
 fn a_correction_says_that_its_original_may_follow_only_while_earlier_pages_are_unread() {
     for (is_sent, is_light) in [(true, false), (false, false), (true, true), (false, true)] {
-        let mut world = World::new(1, |_| {});
+        let mut world = match is_light {
+            true => World::light(1, &[3, 3], |_| {}),
+            false => World::new(1, |_| {}),
+        };
         world.publish(10);
         if is_sent {
             world.send_content(nth(0, None));
@@ -343,10 +345,7 @@ fn a_correction_says_that_its_original_may_follow_only_while_earlier_pages_are_u
         world.publish(50);
         world.send_content(nth(3, Some(2)));
         world.publish(10);
-        let mut trial = match is_light {
-            true => light_trial(&world, 0),
-            false => Trial::new(&world, 0),
-        };
+        let mut trial = Trial::new(&world, 0);
         trial.run(&world, BEGINS_MS..BEGINS_MS + 10_000, 0);
         trial.state.end_run();
         trial.run(&world, back_ms..world.now_ms(), 0);

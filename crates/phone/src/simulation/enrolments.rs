@@ -209,18 +209,19 @@ fn alerts_are_deleted_on_time_and_not_by_a_fast_clock() {
 
 #[test]
 fn a_phone_learns_that_it_was_cut_off_under_a_slow_clock_or_while_it_blocks_the_organizer() {
-    for (removed_ms, blocked) in [(1, false), (3, true)] {
-        let mut world = World::new(1, |_| {});
-        for content in [
-            notice(Notice::Enrolled, 2, "Ada"),
-            alert(7, Kind::Vote, "At six"),
-            notice(Notice::Removed, removed_ms, ""),
-            notice(Notice::Enrolled, 2, "Ada"),
-        ] {
-            world.send_content(content);
-            world.publish(5);
-        }
-        for reads in [Reads::Stream, Reads::Light(Light::default())] {
+    for reads in [Reads::Stream, Reads::Light(Light::default())] {
+        for (removed_ms, blocked) in [(1, false), (3, true)] {
+            let mut world = World::read_by(reads, |_| {});
+            for content in [
+                notice(Notice::Enrolled, 2, "Ada"),
+                alert(7, Kind::Vote, "At six"),
+                notice(Notice::Removed, removed_ms, ""),
+                notice(Notice::Enrolled, 2, "Ada"),
+            ] {
+                world.send_content(content);
+                world.publish(5);
+            }
+
             let (mut trial, end) = (Trial::new(&world, 0), at(world.now_ms()));
             trial.reads = reads;
             (trial.state.set_blocked(ORGANIZER, blocked, at(BEGINS_MS))).unwrap();

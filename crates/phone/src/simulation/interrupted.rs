@@ -277,7 +277,11 @@ fn a_run_that_is_stopped_just_after_a_revoking_directory_leaves_the_warning_to_t
 #[test]
 fn a_voucher_from_after_its_devices_revocation_counts_in_no_order_of_reading() {
     let shown = |revokes: bool, split: usize, ahead: bool| {
-        let mut world = super::light::bundled_world();
+        let mut world = World::new(1, |settings| {
+            let format = lantern_protocol::RecordFormat::Bundled;
+            settings.set_columns(format, lantern_protocol::sizing::column_bytes(format));
+            settings.pace = 22;
+        });
         world.round.0 += 200;
         // A simulator's pair cannot go back to its device, as one that was agreed on can.
         for seed in [&[1; 32], world.local.organizers[0].seed()] {

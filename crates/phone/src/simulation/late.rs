@@ -4,99 +4,9 @@ use lantern_protocol::RelayId;
 
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
-use super::light::{light_trial, longest_wait_ms};
 use super::world::{BEGINS_MS, ORDINARY, World};
-use crate::{Event, Light, Reads};
 
 const PROMISED_MS: u64 = 10_000;
-
-fn world_with(texts: &[usize]) -> World {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
-    texts.iter().for_each(|bytes| _ = world.send(*bytes));
-    world.publish(100);
-    world
-}
-
-fn longest_light_wait_ms(texts: &[usize]) -> u64 {
-    let world = world_with(texts);
-    let mut trial = light_trial(&world, 0);
-    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-    longest_wait_ms(&world, &trial)
-}
-
-#[test]
-#[should_panic(expected = "open bug: light-long-text")]
-fn a_light_reader_shows_the_longest_text_in_time() {
-    let wait_ms = longest_light_wait_ms(&[4096]);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: light-long-text, {wait_ms} ms"
-    );
-}
-
-/// journal/light-limits.md has these prices.
-#[test]
-fn the_longest_text_is_in_time_from_seven_columns_a_tick_at_nearly_three_times_the_bytes() {
-    let mut world = super::light::bundled_world();
-    for _ in 0..6 {
-        world.publish(31);
-        world.send(4096);
-    }
-    world.publish(40);
-    let [one, six, seven] = [1, 6, 7].map(|columns| {
-        let light = Light {
-            columns,
-            ..Light::default()
-        };
-        let mut trial = Trial::new(&world, 0);
-        trial.reads = Reads::Light(light);
-        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-        let price = light.wire_bytes_per_s(&world.local.directory.settings, 22, 2000);
-        (longest_wait_ms(&world, &trial), price)
-    });
-    assert!(seven.0 <= PROMISED_MS && six.0 > PROMISED_MS);
-    assert!((2.5..3.0).contains(&(seven.1 / one.1)));
-}
-
-#[test]
-#[should_panic(expected = "open bug: light-burst")]
-fn a_light_reader_shows_a_burst_in_time() {
-    let wait_ms = longest_light_wait_ms(&[ORDINARY; 12]);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: light-burst, {wait_ms} ms"
-    );
-}
-
-#[test]
-fn a_light_reader_says_that_alerts_are_waiting_by_the_time_that_one_is_late() {
-    for (texts, seed) in [&[ORDINARY; 12][..], &[4096], &[ORDINARY]]
-        .into_iter()
-        .cycle()
-        .zip(0..24)
-    {
-        let world = world_with(texts);
-        let mut trial = light_trial(&world, seed);
-        trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-        assert_eq!(trial.shown().len(), texts.len());
-        for (shown_ms, id) in trial.shown() {
-            let late_ms = world.pages[world.sent[&id].page.unwrap()].saved_ms + PROMISED_MS;
-            assert!(!(late_ms..shown_ms).any(|ms| trial.seemed_current(ms)));
-        }
-        match &trial.verdicts[..] {
-            [(_, Event::Current)] => assert_eq!(texts, [ORDINARY]),
-            [_, (_, Event::Fetching), .., (_, Event::Current)] => assert_ne!(texts, [ORDINARY]),
-            other => panic!("{other:?}"),
-        }
-        assert!(
-            !trial
-                .verdicts
-                .iter()
-                .any(|it| matches!(it.1, Event::CutOff))
-        );
-    }
-}
 
 /// Every relay falls ever further behind, until the phone takes it for a full network. Then only its own does.
 /// Returns when each later page was saved and when it was read.

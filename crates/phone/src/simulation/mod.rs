@@ -13,15 +13,13 @@ mod fronts;
 mod halves;
 mod interrupted;
 mod late;
-mod light;
-mod light_chance;
-mod light_faults;
 mod lives;
 mod network;
 mod people;
 mod pieces;
 mod pool;
 mod proxies;
+mod pruning;
 mod relays;
 mod repaired_clocks;
 mod repeated_warnings;
@@ -44,7 +42,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use lantern_protocol::{Hash, PageNumber};
+use lantern_protocol::{Hash, PageNumber, Settings};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -118,6 +116,16 @@ fn seeds(count: u64) -> Range<u64> {
     };
     let (from, to) = range.split_once("..").expect("LANTERN_SEEDS is A..B");
     from.parse().unwrap()..to.parse().unwrap()
+}
+
+impl World {
+    /// At the pace that is meant for those reads.
+    fn read_by(reads: Reads, adjust: impl FnOnce(&mut Settings)) -> Self {
+        match reads {
+            Reads::Light(_) => Self::light(1, &[3, 3], adjust),
+            _ => Self::new(1, adjust),
+        }
+    }
 }
 
 impl Trial {
@@ -231,7 +239,7 @@ impl Trial {
         }
         drop(reader);
         let wires = Rc::into_inner(wires).unwrap().into_inner();
-        (self.link, self.link.made_up) = (wires.link, wires.replicas.made_up);
+        self.link = wires.link;
         self.requests.extend(wires.requests);
         self.state.record.may_be_ahead = false;
     }
@@ -262,11 +270,9 @@ impl Trial {
             first: self.first_held,
             prunes: self.link.prunes,
             notice_ms: self.link.notice_ms,
-            made_up: std::mem::take(&mut self.link.made_up),
             until_ms,
             at_ms: 0,
             answer: Default::default(),
-            introduction: None,
         };
         Wires {
             replicas,
@@ -295,6 +301,13 @@ impl Trial {
             _ => None,
         });
         shown.collect()
+    }
+
+    /// From an alert's save until it was shown. All must have been.
+    fn longest_alert_wait_ms(&self, world: &World) -> u64 {
+        assert_eq!(self.shown().len(), world.sent.len());
+        let wait_ms = |(at_ms, id)| at_ms - world.pages[world.sent[&id].page.unwrap()].saved_ms;
+        self.shown().into_iter().map(wait_ms).max().unwrap()
     }
 
     fn shown_ids(&self) -> Vec<AlertId> {

@@ -4,10 +4,8 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_protocol::light::{Ask, Follow, Introduction, Prepared};
 use lantern_protocol::{RelayEntry, RelayId};
 use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
@@ -42,7 +40,6 @@ pub struct Link {
     /// As in [`Replicas`].
     pub prunes: bool,
     pub notice_ms: u64,
-    pub made_up: Vec<Arc<Prepared>>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,
@@ -69,7 +66,6 @@ pub struct Request {
     pub at_ms: u64,
     pub relay: RelayId,
     pub path: String,
-    pub ask: Option<Ask>,
 }
 
 pub struct Wires {
@@ -89,14 +85,11 @@ struct Wire {
     wires: Simulated,
     relay: RelayId,
     /// The request on its way, and when it arrives.
-    asked: Option<(u64, String, Option<Ask>)>,
+    asked: Option<(u64, String)>,
     answer: Answer,
     front: Front,
     dial: usize,
     is_upgraded: bool,
-    introduction: Option<Introduction>,
-    /// What the relay will push, and when it would have had to be asked for.
-    owed: Option<(Follow, u64)>,
     /// When the segment that is crossing the link will have come.
     segment_ms: Option<u64>,
     received_bytes: u64,
@@ -118,8 +111,6 @@ impl Network for Simulated {
             front: Front::new(relay),
             dial: wires.link.dials.len(),
             is_upgraded: false,
-            introduction: None,
-            owed: None,
             segment_ms: None,
             received_bytes: 0,
             date_ms: None,
@@ -159,23 +150,10 @@ impl Connection for Wire {
     fn send(&mut self, request: transport::Request<'_>) {
         let wires = &mut *self.wires.0.borrow_mut();
         self.date_ms = None;
-        if let Some((follow, at_ms)) = self.owed.take() {
-            assert!(
-                matches!(request, transport::Request::Pushed),
-                "a relay that owes digests reads nothing"
-            );
-            let at_ms = wires
-                .now_ms
-                .max(at_ms + ROUND_TRIP_MS + wires.link.detour_ms);
-            wires.has_come(at_ms);
-            self.asked = Some((at_ms, String::new(), Some(Ask::Follow(follow))));
-            return;
-        }
-        let (path, ask) = match request {
-            transport::Request::Get(path) => (path.to_owned(), None),
-            transport::Request::Light(_, ask) => (String::new(), Some(ask.clone())),
+        let path = match request {
+            transport::Request::Get(path) => path.to_owned(),
             transport::Request::Post(..) => panic!("a phone posts nothing"),
-            transport::Request::Subscription(_) => (SUBSCRIPTION.to_owned(), None),
+            transport::Request::Subscription(_) => SUBSCRIPTION.to_owned(),
             transport::Request::Frames(mut bytes) => {
                 wires.link.sent_bytes += (bytes.len() + TLS_RECORD_BYTES) as u64;
                 let open_ms = self.asked.as_ref().map_or(0, |it| it.0);
@@ -193,11 +171,7 @@ impl Connection for Wire {
                 }
                 return;
             }
-            transport::Request::Pushed => panic!("no digests were asked for"),
         };
-        if let Some(Ask::FetchAndFollow(fetch, after_ms)) = &ask {
-            self.owed = Some((Follow::after(fetch), wires.now_ms + u64::from(*after_ms)));
-        }
         let is_first = self.received_bytes == 0
             && (wires.link.senders.first()).is_some_and(|(at_ms, _)| wires.now_ms < at_ms + 1000);
         if let Some(opinions) =
@@ -210,7 +184,6 @@ impl Connection for Wire {
             at_ms: wires.now_ms,
             relay: self.relay,
             path: path.clone(),
-            ask: ask.clone(),
         });
         let proxy_ms = wires.link.proxy_ms.filter(|_| self.received_bytes == 0);
         // For TCP, TLS and the upgrade.
@@ -219,17 +192,13 @@ impl Connection for Wire {
             + round_trips * (ROUND_TRIP_MS + wires.link.detour_ms)
             + proxy_ms.unwrap_or(0);
         wires.has_come(at_ms);
-        self.asked = Some((at_ms, path, ask));
+        self.asked = Some((at_ms, path));
     }
 
     fn receive(&mut self) -> Result<Option<Piece>, Trouble> {
         let wires = &mut *self.wires.0.borrow_mut();
-        if let Some((at_ms, path, ask)) = self.asked.take_if(|(at_ms, ..)| wires.has_come(*at_ms)) {
-            wires.replicas.introduction = self.introduction;
-            self.answer = wires
-                .replicas
-                .answer(self.relay, &path, ask.as_ref(), at_ms);
-            self.introduction = wires.replicas.introduction;
+        if let Some((at_ms, path)) = self.asked.take_if(|(at_ms, ..)| wires.has_come(*at_ms)) {
+            self.answer = wires.replicas.answer(self.relay, &path, at_ms);
             if path == SUBSCRIPTION
                 && !self
                     .answer
@@ -244,7 +213,7 @@ impl Connection for Wire {
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));
             let ahead_ms = wires.link.relays_ahead_ms.get(&self.relay).unwrap_or(&0);
             let date_ms = at_ms.saturating_add_signed(*ahead_ms) / 1000 * 1000;
-            self.date_ms = (is_heard && ask.is_none()).then_some(date_ms);
+            self.date_ms = is_heard.then_some(date_ms);
             if is_heard && self.received_bytes == 0 {
                 (self.answer).push_front((at_ms, Part::Overhead(HANDSHAKE_BYTES)));
                 (self.answer).push_front((at_ms, Part::Overhead(SYN_ACK_BYTES)));

@@ -21,7 +21,7 @@ use super::storage::stored_phone;
 use super::world::{BEGINS_MS, World};
 use super::{Trial, at, seeds};
 use crate::store::Store;
-use crate::{AlertId, Kind, Light, Reads, Window};
+use crate::{AlertId, Kind, Reads, Window};
 
 /// Past the first checkpoint.
 const PAGES: usize = 640;
@@ -224,21 +224,15 @@ fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
 #[test]
 fn so_does_any_mixture_of_ways_to_read() {
     let every = Duration::from_secs(20);
-    let [light, dozing] = [Light::default(), Light::dozing(every)].map(Reads::Light);
-    let ways = [Reads::Stream, Reads::Doze { every }, light, light, dozing];
+    let ways = [Reads::Stream, Reads::Doze { every }, Reads::Poll];
     for seed in seeds(6) {
         live(&History::busy(seed), seed, &ways, 90);
     }
 }
 
 #[test]
-fn a_light_reader_that_a_burst_has_outrun_knows_what_a_whole_read_must_make_up() {
+fn so_does_a_burst() {
     for seed in seeds(12) {
-        live(
-            &History::burst(seed),
-            seed,
-            &[Reads::Light(Light::default())],
-            5000,
-        );
+        live(&History::burst(seed), seed, &[Reads::Stream], 5000);
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::faults::{Fault, FaultPeriod};
-use super::light::{light_trial, longest_wait_ms};
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
 use super::{Trial, at};
 use crate::keeper::{Record, State};
@@ -13,13 +12,8 @@ use crate::{Event, Light, Reads};
 #[test]
 fn after_a_restart_a_slow_proxy_costs_an_alert_no_more_dials_in_a_row_than_in_any_run() {
     const PROXY_MS: u64 = 6000;
-    let mut world = World::new(1, |_| {});
-    let alert = world.send(ORDINARY);
-    world.publish(12);
-    let from_ms = world.now_ms();
-    world.publish(30);
     let every = Duration::from_secs(20);
-    // A backlog that is polled for takes a second connection, and so does a partner.
+    // A backlog that is polled for takes a second connection.
     let light = Reads::Light(Light::default());
     let ways = [
         (Reads::Stream, 1),
@@ -28,6 +22,11 @@ fn after_a_restart_a_slow_proxy_costs_an_alert_no_more_dials_in_a_row_than_in_an
         (light, 2),
     ];
     for (seed, (reads, dials)) in (0..20).zip(ways.into_iter().cycle()) {
+        let mut world = World::read_by(reads, |_| {});
+        let alert = world.send(ORDINARY);
+        world.publish(12);
+        let from_ms = world.now_ms();
+        world.publish(30);
         let mut trial = Trial::new(&world, seed);
         (trial.reads, trial.link.proxy_ms) = (reads, Some(PROXY_MS));
         trial.run(&world, from_ms..from_ms + 2 * PROXY_MS + 2000, 0);
@@ -41,7 +40,7 @@ fn after_a_restart_a_slow_proxy_costs_an_alert_no_more_dials_in_a_row_than_in_an
 
 #[test]
 fn two_dark_replicas_make_no_light_reader_late() {
-    let mut world = World::new(1, |_| {});
+    let mut world = World::light(1, &[3, 3], |_| {});
     world.publish(12);
     world.send(ORDINARY);
     world.publish(30);
@@ -53,7 +52,7 @@ fn two_dark_replicas_make_no_light_reader_late() {
         for second in replicas.iter().filter(|it| *it > first) {
             // The run begins after they have gone dark, or before.
             for from_ms in [saved_ms, BEGINS_MS + 4000] {
-                let mut trial = light_trial(&world, seed);
+                let mut trial = Trial::new(&world, seed);
                 trial.link.proxy_ms = Some(300);
                 trial
                     .periods
@@ -63,7 +62,7 @@ fn two_dark_replicas_make_no_light_reader_late() {
                         fault: Fault::Paused,
                     }));
                 trial.run(&world, from_ms..world.now_ms(), 0);
-                let wait_ms = longest_wait_ms(&world, &trial);
+                let wait_ms = trial.longest_alert_wait_ms(&world);
                 assert!(wait_ms <= 10_000, "{first} and {second}: {wait_ms} ms");
             }
         }

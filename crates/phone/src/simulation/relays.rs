@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use lantern_protocol::light::Ask;
 use lantern_protocol::{PageNumber, RelayId};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -329,11 +328,11 @@ fn relays_see_the_same_of_a_whole_reader_whether_or_not_anything_is_for_her() {
 
 #[test]
 fn relays_see_the_same_of_a_phone_whether_or_not_she_has_blocked_the_organizer() {
-    let world = World::busy(0, 200, 0.1);
     let lights = [Light::default(), Light::dozing(Duration::from_secs(20))].map(Reads::Light);
     let ways = [Reads::Stream, Reads::Poll, DOZE, lights[0], lights[1]];
     for (seed, reads) in (0..15).zip(ways.into_iter().cycle()) {
-        let [mut open, mut blocked] = [false, true].map(|blocks| {
+        let world = World::read_by(reads, |_| {}).made_busy(200, 0.1);
+        let [open, blocked] = [false, true].map(|blocks| {
             let mut schedule = super::schedules::Schedule::draw(&world, seed);
             schedule.trial.reads = reads;
             (schedule
@@ -345,12 +344,6 @@ fn relays_see_the_same_of_a_phone_whether_or_not_she_has_blocked_the_organizer()
             schedule.trial
         });
         assert!(!open.shown().is_empty() && blocked.shown().is_empty());
-        // Either replica sees a fetch's corrections as random bytes.
-        for request in open.requests.iter_mut().chain(&mut blocked.requests) {
-            if let Some(Ask::Fetch(_, fetch) | Ask::FetchAndFollow(fetch, _)) = &mut request.ask {
-                fetch.corrections = vec![0; fetch.corrections.len()].into();
-            }
-        }
         assert!(open.requests == blocked.requests, "seed {seed}");
         assert_eq!(open.link.dials, blocked.link.dials);
         assert_eq!(open.link.carried_bytes, blocked.link.carried_bytes);

@@ -298,13 +298,10 @@ fn an_alert_that_came_in_a_void_page_is_deleted_on_time() {
 fn a_dozing_phone_drops_the_time_that_void_pages_told_it() {
     const HOUR_MS: u64 = 3_600_000;
     let every = Duration::from_secs(15);
-    let light = Light {
-        doze: true,
-        ..Light::default()
-    };
+    let light = Light::dozing(Duration::from_millis(2400));
     for reads in [Reads::Doze { every }, Reads::Light(light)] {
         let [mut void, mut repaired] = [(); 2].map(|()| {
-            let mut world = World::new(1, |settings| settings.round_ms = 2000);
+            let mut world = World::read_by(reads, |settings| settings.round_ms = 2000);
             world.publish(5);
             world
         });

@@ -7,7 +7,7 @@ use lantern_protocol::{Identity, RelayId, Settings};
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORDINARY, World};
-use crate::{AlertId, Light, Reads};
+use crate::{AlertId, Reads};
 
 const RELAYS: u16 = 6;
 
@@ -62,16 +62,6 @@ fn so_slow_a_path_that_a_poll_never_seems_late_does_not_hide_the_successors() {
         let missed = dead_ends(Reads::Poll, detour_ms, Some(1500));
         assert!(missed.is_empty(), "{detour_ms} ms: {missed:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "open bug: light-reader-slow-to-find-successors")]
-fn a_light_reader_learns_of_the_successors_from_any_relay_in_a_minute() {
-    let missed = dead_ends(Reads::Light(Light::default()), 0, None);
-    assert!(
-        missed.is_empty(),
-        "open bug: light-reader-slow-to-find-successors: {missed:?}"
-    );
 }
 
 #[test]

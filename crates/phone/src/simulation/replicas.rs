@@ -3,14 +3,10 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_protocol::feed::{self, RECENT_PAGES, Signal};
-use lantern_protocol::light::{
-    Ask, Introduction, Key, Prepared, Query, Refused, Reply, Share, Ticket,
-};
 use lantern_protocol::page::CONTEXT_BYTES;
 use lantern_protocol::{Changes, Directories, Identity, RelayId};
 use rand::RngExt;
@@ -22,8 +18,6 @@ use crate::error::Trouble;
 
 pub const ROUND_TRIP_MS: u64 = 60;
 const RESPONSE_HEAD_BYTES: usize = 150;
-/// What a source gives its partner.
-const PARTNER_MS: u64 = 1200;
 
 pub struct Replicas {
     pub pages: Vec<Published>,
@@ -39,15 +33,11 @@ pub struct Replicas {
     pub first: u64,
     /// They drop each page as soon as the retention lets them.
     pub prunes: bool,
-    /// Until they are found out, replicas answer from these pages unless asked for a certificate.
-    pub made_up: Vec<Arc<Prepared>>,
     /// The end of the run, up to which feeds are laid out.
     pub until_ms: u64,
     /// How far the answer in hand has got, and its parts so far.
     pub at_ms: u64,
     pub answer: Answer,
-    /// That of the connection in hand.
-    pub introduction: Option<Introduction>,
 }
 
 /// Each part with the time at which it is sent.
@@ -66,26 +56,21 @@ pub enum Part {
 
 impl Replicas {
     /// To a request that arrives at `at_ms`.
-    pub fn answer(&mut self, relay: RelayId, path: &str, ask: Option<&Ask>, at_ms: u64) -> Answer {
+    pub fn answer(&mut self, relay: RelayId, path: &str, at_ms: u64) -> Answer {
         self.at_ms = at_ms;
-        let outcome = match (self.fault(relay, at_ms), ask) {
-            (Some(Fault::Dead), _) => {
+        let outcome = match self.fault(relay, at_ms) {
+            Some(Fault::Dead) => {
                 return [(at_ms, Part::Fails(io::ErrorKind::ConnectionRefused))].into();
             }
-            (Some(Fault::Paused), _) => return [(at_ms, Part::Silence)].into(),
-            (Some(Fault::Frozen), _) => {
+            Some(Fault::Paused) => return [(at_ms, Part::Silence)].into(),
+            Some(Fault::Frozen) => {
                 return [(at_ms, Part::Overhead(1)), (at_ms, Part::Silence)].into();
             }
-            (Some(Fault::Busy), _) => Err(Trouble::Busy(Duration::from_secs(1))),
-            (_, None) => {
+            Some(Fault::Busy) => Err(Trouble::Busy(Duration::from_secs(1))),
+            _ => {
                 (self.answer).push_back((at_ms, Part::Overhead(RESPONSE_HEAD_BYTES)));
                 self.get(relay, path)
             }
-            (_, Some(_)) if !self.is_replica(relay) => Err(Trouble::Status(404)),
-            (_, Some(ask)) => self.reply(relay, ask).map(|reply| {
-                let reply = postcard::to_stdvec(&reply).unwrap();
-                self.push(relay, self.at_ms, reply.into(), Part::Bytes);
-            }),
         };
         let refusal = outcome.err().map(Part::Refused);
         let end = refusal.into_iter().chain([Part::End]);
@@ -345,98 +330,5 @@ impl Replicas {
             _ => return Err(Trouble::Status(404)),
         }
         Ok(())
-    }
-
-    /// What a replica has of these pages, once it has waited a second for them.
-    fn pages_of(
-        &mut self,
-        relay: RelayId,
-        pages: Range<u64>,
-        lies: bool,
-    ) -> Result<Vec<Arc<Prepared>>, Trouble> {
-        if pages.end > self.held(relay).end {
-            let arrival_ms = self.arrival_ms(relay, pages.end - 1);
-            self.at_ms = arrival_ms.min(self.at_ms + 1000);
-        }
-        let held = self.held(relay);
-        match pages {
-            _ if pages.start < held.start => Err(Trouble::Status(410)),
-            _ if pages.end > held.end => Err(Trouble::Busy(Duration::from_secs(1))),
-            _ if lies && !self.made_up.is_empty() => {
-                Ok(self.made_up[pages.start as usize..pages.end as usize].to_vec())
-            }
-            _ => Ok(self.prepared(pages)),
-        }
-    }
-
-    fn sums(&mut self, relay: RelayId, query: Option<Query>) -> Result<Bytes, Trouble> {
-        let query = query.unwrap();
-        let pages = self.pages_of(relay, query.pages(), true)?;
-        query.answer(&pages).ok_or(Trouble::Status(400))
-    }
-
-    fn partners_sums(&mut self, partner: RelayId, query: Option<Query>) -> Result<Bytes, Trouble> {
-        self.at_ms += ROUND_TRIP_MS;
-        match self.fault(partner, self.at_ms) {
-            Some(Fault::Dead | Fault::Busy) => Err(Trouble::Status(502)),
-            Some(Fault::Paused | Fault::Frozen | Fault::Cuts) => {
-                self.at_ms += PARTNER_MS;
-                Err(Trouble::Status(502))
-            }
-            Some(Fault::FlipsABit) => {
-                Ok(self.sums(partner, query)?.iter().map(|it| it ^ 1).collect())
-            }
-            _ => self.sums(partner, query),
-        }
-    }
-
-    /// A ticket is its own key here.
-    fn reply(&mut self, relay: RelayId, ask: &Ask) -> Result<Reply, Trouble> {
-        Ok(match ask.clone() {
-            Ask::Follow(follow) => {
-                let next = self.held(relay).end;
-                let span = follow.span(next).ok_or(Trouble::Status(400))?;
-                let pages = self.pages_of(relay, span, !follow.check)?;
-                if follow.check && follow.from > 40 {
-                    self.made_up.clear();
-                }
-                let (digests, sent) = follow.answer(&pages, usize::MAX);
-                Reply::Digests {
-                    digests,
-                    more: follow.from + (sent as u64) < next,
-                    current: true,
-                }
-            }
-            Ask::Fetch(new, fetch) => {
-                let known = new.or(self.introduction).unwrap();
-                let counter = known.counter + 1;
-                self.introduction = Some(Introduction { counter, ..known });
-                let shares = Share::both(known.key, Key(known.ticket.0), known.counter);
-                let [own, other] = shares.map(|share| Query::private(fetch.clone(), share));
-                let own = self.sums(relay, own)?;
-                match self.partners_sums(known.partner, other) {
-                    Ok(other) if self.fault(relay, self.at_ms) != Some(Fault::BlamesPartners) => {
-                        Reply::Sums(own.iter().zip(other).map(|(a, b)| a ^ b).collect())
-                    }
-                    _ => Reply::PartnerRefused(Refused {
-                        status: 502,
-                        retry_s: 0,
-                    }),
-                }
-            }
-            Ask::FetchAndFollow(fetch, _) => self.reply(relay, &Ask::Fetch(None, fetch))?,
-            Ask::Read(read) => Reply::Sums(self.sums(relay, read.query())?),
-            Ask::Meet => {
-                let secret = self.rng.random();
-                Reply::Met(Ticket(secret), Key(secret))
-            }
-            Ask::Pass(_) => panic!("only a replica passes a fetch on"),
-        })
-    }
-
-    fn prepared(&self, pages: Range<u64>) -> Vec<Arc<Prepared>> {
-        pages
-            .map(|page| self.pages[page as usize].prepared.clone())
-            .collect()
     }
 }

@@ -305,24 +305,25 @@ fn one_lost_round_sends_no_phone_elsewhere_even_if_pages_take_their_whole_lag() 
 
 #[test]
 fn after_a_repair_a_phone_on_the_void_branch_goes_back_and_shows_each_alert_once() {
-    let alert = |id| Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six");
-    let [mut void, mut repaired] = [(); 2].map(|()| world());
-    void.publish(20);
-    void.send_content(alert(1));
-    void.publish(40);
-    repaired.publish(20);
-    let repair = Repair {
-        shard: SHARD,
-        page: PageNumber(20),
-        last_round: Some(Round(repaired.round.0 - 1)),
-        heads: vec![repaired.pages[19].head],
-    };
-    repaired.round = void.round;
-    repaired.amend(|directory| directory.repairs.push(repair));
-    repaired.send_content(alert(1));
-    repaired.send_content(alert(2));
-    repaired.publish(10);
     for reads in [Reads::Stream, Reads::Poll, Reads::Light(Light::default())] {
+        let alert = |id| Content::new(AlertId(id), Kind::Vote, BEGINS_MS, "At six");
+        let [mut void, mut repaired] = [(); 2].map(|()| World::read_by(reads, |_| {}));
+        void.publish(20);
+        void.send_content(alert(1));
+        void.publish(40);
+        repaired.publish(20);
+        let repair = Repair {
+            shard: SHARD,
+            page: PageNumber(20),
+            last_round: Some(Round(repaired.round.0 - 1)),
+            heads: vec![repaired.pages[19].head],
+        };
+        repaired.round = void.round;
+        repaired.amend(|directory| directory.repairs.push(repair));
+        repaired.send_content(alert(1));
+        repaired.send_content(alert(2));
+        repaired.publish(10);
+
         let mut trial = Trial::new(&void, 0);
         trial.reads = reads;
         trial.run(&void, BEGINS_MS..void.now_ms(), 0);
@@ -359,14 +360,17 @@ fn a_repair_takes_back_the_page_from_which_whole_reads_must_make_up_for_light_on
 
 #[test]
 fn pages_that_an_earlier_shorter_retention_let_go_are_skipped_and_no_others() {
-    for longer in [Some(100_000), None] {
-        let mut world = World::new(1, |settings| settings.retention_rounds = Some(300));
-        world.publish(330);
-        let alert = world.send(100);
-        world.publish(10);
-        world.amend(|directory| directory.settings.retention_rounds = longer);
-        world.publish(200);
-        for reads in [Reads::Stream, Reads::Light(Light::default())] {
+    for reads in [Reads::Stream, Reads::Light(Light::default())] {
+        for longer in [Some(100_000), None] {
+            let mut world = World::read_by(reads, |settings| {
+                settings.retention_rounds = Some(300 * settings.page_rounds())
+            });
+            world.publish(330);
+            let alert = world.send(100);
+            world.publish(10);
+            world.amend(|directory| directory.settings.retention_rounds = longer);
+            world.publish(200);
+
             for (first_held, pruned) in [(40, 40), (60, 0)] {
                 let mut trial = Trial::new(&world, 0);
                 (trial.first_held, trial.reads) = (first_held, reads);
@@ -382,7 +386,7 @@ fn pages_that_an_earlier_shorter_retention_let_go_are_skipped_and_no_others() {
 #[test]
 fn a_repair_that_keeps_the_other_branch_of_an_earlier_fork_takes_the_phone_over_to_it() {
     for reads in [Reads::Stream, Reads::Poll, Reads::Light(Light::default())] {
-        let (mut ours, mut theirs) = (world(), world());
+        let (mut ours, mut theirs) = (World::read_by(reads, |_| {}), World::read_by(reads, |_| {}));
         ours.publish(400);
         theirs.publish(160);
         let early = theirs.send(100);

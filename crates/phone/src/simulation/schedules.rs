@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, World};
-use crate::{Event, Light, Reads, Source};
+use crate::{Event, Reads, Source};
 
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
@@ -84,11 +84,10 @@ impl Schedule {
         trial.phone_ahead_ms = *[0, 0, 0, 5000, -5000, 86_400_000, -86_400_000]
             .choose(rng)
             .unwrap();
-        let light = Reads::Light(Light::default());
         let doze = Reads::Doze {
             every: Duration::from_secs(20),
         };
-        trial.reads = *[Reads::Stream, Reads::Stream, Reads::Poll, doze, light]
+        trial.reads = *[Reads::Stream, Reads::Stream, Reads::Poll, doze, Reads::Poll]
             .choose(rng)
             .unwrap();
         Self {
@@ -101,16 +100,6 @@ impl Schedule {
     pub fn play(&mut self, world: &World) {
         for session in &self.online {
             self.trial.run(world, session.clone(), 300);
-        }
-    }
-
-    /// What a member does when light reads say that columns are waiting.
-    fn finish_with_a_whole_read(&mut self, world: &World) {
-        if self.trial.state.record.overflow.is_some() {
-            let reads = std::mem::replace(&mut self.trial.reads, Reads::Stream);
-            let end_ms = self.online[self.online.len() - 1].end;
-            self.trial.run(world, end_ms..end_ms + 60_000, 0);
-            self.trial.reads = reads;
         }
     }
 
@@ -131,7 +120,7 @@ impl Schedule {
                 } if trouble.is_lie() && !self.has_lied(*relay, *at_ms) => {
                     return Err(format!("relay {relay} was accused wrongly: {trouble}"));
                 }
-                Event::Switched { .. } | Event::Directory(_) | Event::Overflow => {}
+                Event::Switched { .. } | Event::Directory(_) => {}
                 // Replicas that lag can put the estimate out while the others are down.
                 Event::WrongClock { .. } if self.trial.phone_ahead_ms.abs() > 10_000 => {}
                 other => return Err(format!("unexpected {other:?}")),
@@ -141,7 +130,7 @@ impl Schedule {
         if shown != saved.map(|(id, sent)| (*id, &sent.text)).collect() {
             return Err("the inbox is not what was saved".into());
         }
-        if passed_ms.len() != world.pages.len() && !matches!(self.trial.reads, Reads::Light(_)) {
+        if passed_ms.len() != world.pages.len() {
             return Err(format!("the cursor stopped at {}", passed_ms.len()));
         }
         let saved_ms = world.pages.iter().map(|page| page.saved_ms);
@@ -155,9 +144,7 @@ impl Schedule {
         }
     }
 
-    /// A light reader cannot tell which of two replicas lied.
     fn has_lied(&self, relay: RelayId, at_ms: u64) -> bool {
-        let is_light = matches!(self.trial.reads, Reads::Light(_));
         self.trial.periods.iter().any(|period| {
             let lies = matches!(
                 period.fault,
@@ -168,7 +155,7 @@ impl Schedule {
             );
             let is_recent = (period.during.start - PROMISED_MS..period.during.end + PROMISED_MS)
                 .contains(&at_ms);
-            lies && is_recent && (is_light || period.relay == relay)
+            lies && is_recent && period.relay == relay
         })
     }
 
@@ -192,7 +179,6 @@ fn every_alert_is_shown_once_and_in_time_under_any_schedule() {
         for &seed in seeds {
             let mut schedule = Schedule::draw(&world, seed);
             schedule.play(&world);
-            schedule.finish_with_a_whole_read(&world);
             let verdict = schedule.judge(&world);
             longest_ms = longest_ms.max(verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}")));
         }

@@ -3,15 +3,13 @@
 use lantern_protocol::{PageNumber, RelayId};
 
 use super::faults::{Fault, FaultPeriod};
-use super::light::{light_trial, longest_wait_ms};
 use super::scenarios::verified;
 use super::storage::stored_phone;
 use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
 use super::{Trial, at};
 use crate::report::Report;
 use crate::store::Store;
-use crate::verdict::Verdict;
-use crate::{Control, Event, Light, Options, OrganizerState, Phone, Reads};
+use crate::{Event, Light, OrganizerState, Reads};
 
 fn pages_told(trial: &Trial) -> Vec<u64> {
     let number = |(_, event): &(_, Event)| match event {
@@ -19,32 +17,6 @@ fn pages_told(trial: &Trial) -> Vec<u64> {
         _ => None,
     };
     trial.events.iter().filter_map(number).collect()
-}
-
-#[test]
-fn a_light_reader_with_a_queue_says_so_and_raises_no_alarm() {
-    let mut world = World::new(1, |_| {});
-    world.publish(20);
-    (0..20).for_each(|_| _ = world.send(ORDINARY));
-    world.publish(80);
-    for (after_ms, is_waiting) in [(80_000, true), (200_000, false)] {
-        let (mut trial, now) = (light_trial(&world, 0), at(BEGINS_MS + after_ms));
-        trial.run(&world, BEGINS_MS..now.wall_ms, 0);
-        for run_status in [None, trial.state.own_run_status()] {
-            trial.state.run_status = run_status;
-            let status = trial.state.status(now);
-            assert_eq!(status.alerts < 20, is_waiting);
-            assert_eq!((status.cut_off, status.has_queue), (is_waiting, is_waiting));
-            let later = trial.state.status(at(now.wall_ms + 20_000));
-            assert!(later.cut_off && !later.has_queue);
-        }
-        let (said, _) = Verdict::default().review(&trial.state, now);
-        match said {
-            Some(Event::Fetching) => assert!(is_waiting),
-            Some(Event::Current) => assert!(!is_waiting),
-            other => panic!("{other:?}"),
-        }
-    }
 }
 
 #[test]
@@ -75,18 +47,16 @@ fn a_deleted_alert_stays_deleted_while_its_page_waits_to_be_read_again() {
     trial.state.delete(&[alert]).unwrap();
     trial.state.record.overflow = Some(PageNumber(3));
     world.round.0 += 31 * 86_400_000 / u64::from(world.local.directory.settings.round_ms);
-    for reads in [Reads::Light(Light::default()), Reads::Stream] {
+    // The first run ends before it has read anything.
+    for online_ms in [0, 20_000] {
         let from_ms = world.now_ms();
         world.publish(10);
-        trial.reads = reads;
-        trial.run(&world, from_ms..world.now_ms(), 0);
+        trial.run(&world, from_ms..from_ms + online_ms, 0);
         trial.state.end_run();
-        assert!(!trial.state.status(at(world.now_ms())).cut_off);
-        let is_repeated = matches!(
-            trial.state.standing_warnings().next(),
-            Some(Event::Overflow)
+        assert_eq!(
+            trial.state.status(at(world.now_ms())).cut_off,
+            online_ms == 0
         );
-        assert_eq!(is_repeated, reads != Reads::Stream);
         let folder = tempfile::tempdir().unwrap();
         Store::create(folder.path(), &trial.state).unwrap();
         trial.state = Store::open(folder.path()).unwrap().1;
@@ -96,18 +66,19 @@ fn a_deleted_alert_stays_deleted_while_its_page_waits_to_be_read_again() {
 
 #[test]
 fn revoked_is_said_only_while_it_holds_and_is_taken_back() {
-    let mut world = World::new(1, |_| {});
-    let listed = world.directories.latest().organizers.clone();
-    let mut other = listed[0].clone();
-    other.id.0 += 1;
-    world.publish(5);
-    world.amend(|directory| directory.organizers = vec![other]);
-    world.publish(10);
-    world.amend(|directory| directory.organizers = listed);
-    world.publish(10);
-    let back_ms = world.now_ms();
-    world.publish(10);
     for reads in [Reads::Stream, Reads::Light(Light::default())] {
+        let mut world = World::read_by(reads, |_| {});
+        let listed = world.directories.latest().organizers.clone();
+        let mut other = listed[0].clone();
+        other.id.0 += 1;
+        world.publish(5);
+        world.amend(|directory| directory.organizers = vec![other]);
+        world.publish(10);
+        world.amend(|directory| directory.organizers = listed);
+        world.publish(10);
+        let back_ms = world.now_ms();
+        world.publish(10);
+
         for (from_ms, expected) in [(BEGINS_MS, &["revoked", "enrolled"][..]), (back_ms, &[])] {
             let mut trial = Trial::new(&world, 0);
             trial.reads = reads;
@@ -160,7 +131,7 @@ fn a_light_reader_follows_the_directory_while_its_shard_has_one_replica_and_then
 
 /// The shard has so many replicas in turn, and three again in the end.
 fn read_on_after_shrinking(counts: &[usize]) {
-    let mut world = World::new(1, |settings| settings.replicas = counts[0] as _);
+    let mut world = World::light(1, &[3], |settings| settings.replicas = counts[0] as _);
     let all = world.directories.latest().replicas(SHARD).to_vec();
     let have = |replicas: &[RelayId], directory: &mut lantern_protocol::Directory| {
         (directory.settings.replicas, directory.shards[0]) = (replicas.len() as _, replicas.into());
@@ -179,22 +150,23 @@ fn read_on_after_shrinking(counts: &[usize]) {
     world.amend(|directory| have(&all[..3], directory));
     let alert = world.send(ORDINARY);
     world.publish(10);
-    let mut trial = light_trial(&world, 0);
+    let mut trial = Trial::new(&world, 0);
     for version in world.directories.iter().take(counts.len()) {
         trial.state.directories.add(version.clone()).unwrap();
     }
+    trial.state.agree(crate::Choice::LightReads).unwrap();
     trial.run(&world, alone_ms..world.now_ms(), 0);
     assert_eq!(trial.shown_ids(), [alert]);
 }
 
 #[test]
 fn through_a_proxy_a_dark_replica_makes_no_light_reader_late() {
-    let mut world = World::new(1, |_| {});
+    let mut world = World::light(1, &[3, 3], |_| {});
     world.publish(12);
     world.send(ORDINARY);
     world.publish(30);
     for &relay in world.local.directory.replicas(SHARD) {
-        let mut trial = light_trial(&world, 0);
+        let mut trial = Trial::new(&world, 0);
         trial.link.proxy_ms = Some(200);
         trial.periods.push(FaultPeriod {
             relay,
@@ -202,17 +174,18 @@ fn through_a_proxy_a_dark_replica_makes_no_light_reader_late() {
             fault: Fault::Paused,
         });
         trial.run(&world, BEGINS_MS + 22_000..world.now_ms(), 0);
-        assert!(longest_wait_ms(&world, &trial) <= 10_000, "{relay}");
+        assert!(trial.longest_alert_wait_ms(&world) <= 10_000, "{relay}");
     }
 }
 
 #[test]
 fn a_proxy_that_is_slow_to_every_relay_gets_the_time_that_it_needs() {
-    let mut world = World::new(1, |_| {});
-    world.publish(200);
-    let (alert, from_ms) = (world.send(ORDINARY), world.now_ms());
-    world.publish(100);
     for reads in [Reads::Stream, Reads::Light(Light::default())] {
+        let mut world = World::read_by(reads, |_| {});
+        world.publish(200);
+        let (alert, from_ms) = (world.send(ORDINARY), world.now_ms());
+        world.publish(100);
+
         let mut trial = Trial::new(&world, 0);
         (trial.reads, trial.link.proxy_ms) = (reads, Some(12_000));
         trial.run(&world, from_ms..world.now_ms(), 0);
@@ -294,23 +267,4 @@ fn a_running_phone_follows_directories_that_came_by_hand() {
     trial.run(&world, BEGINS_MS + 20_000..world.now_ms(), 0);
     assert_eq!(trial.shown_ids(), [alert]);
     assert!(trial.shown()[0].0 > updated_ms);
-}
-
-#[test]
-fn a_run_with_light_reads_begins_by_saying_that_alerts_still_wait() {
-    let folder = stored_phone(&World::new(1, |_| {}));
-    let (mut store, mut state) = Store::open(folder.path()).unwrap();
-    (state.record.overflow, state.unsaved) = (Some(PageNumber(3)), true);
-    store.update(&mut state, false, |_| Ok(())).unwrap();
-    for (reads, waits) in [
-        (Reads::Light(Light::default()), true),
-        (Reads::Stream, false),
-    ] {
-        let (control, mut events) = (Control::default(), Vec::new());
-        control.stop();
-        let mut phone = Phone::open(folder.path()).unwrap();
-        let options = Options { reads, cache: None };
-        phone.run(&options, &control, |it| events.push(it)).unwrap();
-        assert_eq!(matches!(events[..], [Event::Overflow]), waits);
-    }
 }

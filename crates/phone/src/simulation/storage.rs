@@ -217,7 +217,6 @@ fn other_handles_see_how_far_a_run_has_got_until_it_ends() {
         let run_status = RunStatus {
             next_page,
             as_of_ms: BEGINS_MS,
-            reached_ms: BEGINS_MS + 1,
             moved_uptime_ms: 5,
         };
         lock.publish(run_status);

@@ -18,7 +18,7 @@ pub fn later_file(signer: &Identity) -> bytes::Bytes {
 
 /// An alert goes under version 2, of which relays serve a file in format 9 that `signer` has signed.
 fn meet_later_format(reads: Reads, signer: impl Fn(&World) -> &Identity) -> (World, Trial) {
-    let mut world = World::new(1, |_| {});
+    let mut world = World::read_by(reads, |_| {});
     world.publish(20);
     world.amend(|_| {});
     world.send(ORDINARY);

@@ -6,7 +6,6 @@ use lantern_notification::{Era, RATCHET_MS};
 use lantern_protocol::{PageNumber, Repair, Round};
 
 use super::interrupted::pages;
-use super::light::light_trial;
 use super::storage::stored_phone;
 use super::world::{SHARD, World};
 use super::{Trial, at};
@@ -250,28 +249,4 @@ fn dropped_reports_lose_nothing_of_the_search_and_show_no_relay_where_that_began
         trial.requests
     });
     assert!(early == late);
-}
-
-#[test]
-fn a_light_reader_says_that_an_alert_waits_only_for_a_record_from_before_the_upgrade() {
-    let mut world = World::new(1, |_| {});
-    let [earlier, later] = [(); 2].map(|()| {
-        world.send(300);
-        columns(&mut world)
-    });
-    for columns in [&earlier[1], &earlier[0], &later[1]] {
-        publish(&mut world, columns);
-        world.publish(19);
-    }
-    let (mut trial, now) = (light_trial(&world, 0), at(world.pages[0].saved_ms));
-    (trial.state.apply(pages(&world, 0..1), now, &mut Vec::new())).unwrap();
-    trial.state.note_upgrade();
-    trial.state.end_run();
-    let stands = [1, 21, 41].map(|page| {
-        run(&mut trial, &world, page, 20_000);
-        let pending = trial.state.member.enrolments[0].contact.pending();
-        let now = at(world.pages[page].saved_ms + 21_000);
-        (pending, trial.state.status(now).overflowed)
-    });
-    assert_eq!(stands, [(1, true), (0, false), (1, false)]);
 }

@@ -9,7 +9,6 @@ use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     self as notification, AlertId, Content, Era, Kind, Layout, MemberKey, Packer, Pair, Priority,
 };
-use lantern_protocol::light::Prepared;
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, ChannelKey, Directories, Directory, Hash, Header, Identity,
     OrganizerId, PaceFor, Page, PageNumber, Places, RecordFormat, Round, Settings, Shard,
@@ -47,7 +46,6 @@ pub struct World {
 pub struct Published {
     pub bytes: Bytes,
     pub head: Hash,
-    pub prepared: Arc<Prepared>,
     pub saved_ms: u64,
 }
 
@@ -120,7 +118,11 @@ impl World {
 
     /// A history with alerts of all lengths, lost rounds, and a new directory half way.
     pub fn busy(seed: u64, rounds: usize, alerts_per_round: f64) -> Self {
-        let mut world = Self::new(seed, |_| {});
+        Self::new(seed, |_| {}).made_busy(rounds, alerts_per_round)
+    }
+
+    pub fn made_busy(self, rounds: usize, alerts_per_round: f64) -> Self {
+        let mut world = self;
         for round in 0..rounds {
             if round == rounds / 2 {
                 world.amend(|directory| directory.name.push('!'));
@@ -173,19 +175,6 @@ impl World {
             text,
         };
         self.push(others, content)
-    }
-
-    /// It has the member's tag, and nothing that opens. Call it while no alert waits.
-    pub fn column_that_matches_by_chance(&mut self) -> Vec<u8> {
-        let (id, time_ms) = (self.send(1), self.now_ms());
-        self.sent.remove(&id);
-        let packed = self.packer.pack(time_ms, &mut self.rng).unwrap();
-        self.packer
-            .saved(packed.id, self.pages.len() as u64, time_ms);
-        let mut column = packed.column.to_vec();
-        let digest_bytes = usize::from(self.local.directory.settings.digest_bytes);
-        self.rng.fill_bytes(&mut column[digest_bytes..]);
-        column
     }
 
     /// Another person's enrolment on the same phone.
@@ -303,7 +292,6 @@ impl World {
         let page = CertifiedPage { page, certificate };
         Published {
             bytes: page.encode(),
-            prepared: Arc::new(Prepared::new(page, directory)),
             head,
             saved_ms,
         }

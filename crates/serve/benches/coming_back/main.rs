@@ -13,7 +13,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use history::History;
-use lantern_phone::{Control, Event, Light, Options, Phone, Reads};
+use lantern_phone::{Control, Event, Options, Phone, Reads};
 use lantern_protocol::PageNumber;
 use lantern_protocol::clock::now_ms;
 use lantern_serve::Limits;
@@ -22,8 +22,6 @@ use lantern_serve::Limits;
 struct Args {
     #[arg(long, default_value_t = 1.0)]
     hours: f64,
-    #[arg(long)]
-    light: bool,
     #[arg(long, default_value_t = 22)]
     pace: u16,
     /// Phones that come back at once. The first is stored on disk.
@@ -58,11 +56,7 @@ fn main() -> Result<()> {
         limits,
         args.link_mbit.map(link::Link::new),
     )?;
-    let reads = if args.light {
-        Reads::Light(Light::default())
-    } else {
-        Reads::Stream
-    };
+    let reads = Reads::Stream;
     let (options, folder) = (&Options { reads, cache: None }, tempfile::tempdir()?);
     let mut returning = vec![stored_at_the_first_page(&history, folder.path())?];
     let in_memory = |member: usize, first: usize| {

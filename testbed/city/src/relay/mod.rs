@@ -77,11 +77,6 @@ impl<'a> Relay<'a> {
             ToRelay::Get(connection, path) => {
                 self.serving.handle_get(connection, &path, now_ms, post)
             }
-            ToRelay::Light(connection, bucket, ask) => {
-                (self.serving).handle_light((connection, bucket), *ask, now_ms, post)
-            }
-            ToRelay::Pass(from, id, sums) => self.serving.handle_pass(from, id, sums, now_ms),
-            ToRelay::Passed(id) => self.serving.handle_passed(id, now_ms),
             ToRelay::HangUp(connection) => self.serving.handle_hang_up(connection),
             ToRelay::Follow(from, shard, message) => {
                 (self.follower).handle_message(from, shard, message, BEGINS_MS + now_ms)

@@ -7,7 +7,6 @@ mod mistakes;
 mod organizers;
 mod overfull;
 mod paces;
-mod prices;
 mod relays;
 mod repair;
 mod sizes;

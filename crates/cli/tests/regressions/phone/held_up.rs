@@ -7,28 +7,17 @@ use std::time::Duration;
 
 use lantern_cluster::Plan;
 use lantern_phone::{Control, Event, Light, Options, Phone, Reads};
-use lantern_protocol::Selection;
 
 use crate::org_world::{World, wait};
 use crate::support::kill;
 
-/// Only a committee's pages have them.
-fn with_digests() -> World {
-    let mut plan = Plan::small(1);
-    plan.settings.selection = Some(Selection::Committee);
-    World::of(plan)
-}
-
 #[test]
 fn a_light_reader_goes_on_fetching_and_storing_while_its_app_is_busy_with_an_alert() {
-    let world = with_digests();
+    let world = World::of(Plan::small(1).light());
     let (agent, _) = world.start("first", &[]);
     kill(world.enrol("first", "ada"));
     let tick = Duration::from_millis(200);
-    let reads = Reads::Light(Light {
-        tick,
-        ..Light::default()
-    });
+    let reads = Reads::Light(Light::default());
     let (control, folder) = (Control::default(), world.path("ada"));
     let ((shown, texts), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
     let app = move |event| {
@@ -57,10 +46,10 @@ fn a_light_reader_goes_on_fetching_and_storing_while_its_app_is_busy_with_an_ale
 
 #[test]
 fn a_light_reader_outlasts_its_output_and_the_next_run_announces_what_it_could_not() {
-    let world = with_digests();
+    let world = World::of(Plan::small(1).light());
     let (agent, _) = world.start("first", &[]);
     kill(world.enrol("first", "ada"));
-    let mut run = world.command("member run --dir ada --reads light --tick-ms 200", &[]);
+    let mut run = world.command("member run --dir ada --reads light", &[]);
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);
     let mut phone = (world

@@ -2,7 +2,7 @@
 //!
 //! A subscription needs the time before it has any page, to tell which keys are good. So the phone
 //! takes it from the dates of small answers, once more replicas agree than may be faulty. The keeper
-//! is told only when a verified page has come on time by that reckoning.
+//! is told at once if the clock is fast, and otherwise when a verified page has come on time by that reckoning.
 
 use std::task::Poll;
 
@@ -81,6 +81,10 @@ impl Time {
                     .set_error(error_ms.min(by_page_ms.unwrap_or(i64::MAX)));
                 (self.is_known, reading.trusts_clock) = (true, true);
                 self.tell(reading);
+                if reading.timetable.seems_fast() && !reading.timetable.has_told() {
+                    let federation_ms = reading.federation_ms();
+                    reading.report(Report::Time { federation_ms });
+                }
             }
         }
     }

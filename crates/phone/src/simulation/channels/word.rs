@@ -1,6 +1,6 @@
 //! When a member is asked about the pace, and what the phone says until she answers.
 
-use lantern_protocol::{Directory, OrganizerId, PaceFor, Round, Selection};
+use lantern_protocol::{Directory, OrganizerId, PaceFor, Round};
 
 use super::town::{Town, lay_out};
 use crate::Choice::{self, LightReads, WholePace, WholeReads};
@@ -95,7 +95,7 @@ fn a_short_run_that_begins_undecided_still_reads_up_to_the_change() {
 }
 
 #[test]
-fn a_reader_of_digests_reads_no_placed_page_without_her_word_and_loses_nothing() {
+fn a_light_reader_reads_no_whole_page_without_her_word_and_loses_nothing() {
     let mut town = Town::new(1, PaceFor::Whole, &[1]);
     town.send(OrganizerId(0), 0, 10);
     town.publish(100);
@@ -131,9 +131,10 @@ fn a_subscriber_is_asked_again_when_fewer_would_have_to_collude() {
 }
 
 #[test]
-fn a_new_reader_of_digests_is_not_asked_about_placed_pages_from_before_its_time() {
+fn a_new_light_reader_is_not_asked_about_whole_pages_from_before_its_time() {
     let mut it = Asked::new(PaceFor::Whole);
-    it.announce(0, |it| it.settings.selection = Some(Selection::Committee));
+    it.announce(0, lay_out(2));
+    it.state.agree(LightReads).unwrap();
     let now = at(it.town.world.now_ms());
     it.state.record.created = now;
     it.state.begin_run(Reads::Light(Light::default()), now);

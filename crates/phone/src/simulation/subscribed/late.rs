@@ -53,3 +53,16 @@ fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
         assert!(wait_ms <= PROMISED_MS, "{apart_ms} ms apart: {wait_ms} ms");
     }
 }
+
+#[test]
+fn the_longest_text_and_a_burst_are_shown_in_time() {
+    for texts in [&[4096][..], &[ORDINARY; 12]] {
+        let mut world = following(1);
+        world.publish(20);
+        texts.iter().for_each(|bytes| _ = world.send(*bytes));
+        world.publish(100);
+        let mut trial = Trial::new(&world, 0);
+        trial.run_to_the_last_page(&world);
+        assert!(trial.longest_alert_wait_ms(&world) <= PROMISED_MS);
+    }
+}

@@ -104,7 +104,6 @@ fn a_backlog_is_read_page_by_page_as_its_pace_is_meant_for_wherever_it_begins_an
 fn a_program_that_asks_for_light_reads_gets_a_subscription_once_the_pace_is_light() {
     let mut world = World::new(1, |settings| {
         settings.set_columns(RecordFormat::Revised, 204);
-        settings.selection = Some(lantern_protocol::Selection::Committee);
     });
     publish(&mut world, 20);
     world.amend(lay_out(5));

@@ -38,7 +38,7 @@ use written as way;
 
 const FILE: &str = "run.lock";
 
-type Numbers = [u64; 4];
+type Numbers = [u64; 3];
 
 /// Take it, and ask for its status, only under the folder's lock.
 pub(crate) struct RunLock(File);
@@ -59,23 +59,17 @@ impl RunLock {
 
     /// If that fails, other handles go by older numbers and call the phone cut off.
     pub fn publish(&self, status: RunStatus) {
-        let numbers = [
-            status.next_page,
-            status.as_of_ms,
-            status.reached_ms,
-            status.moved_uptime_ms,
-        ];
+        let numbers = [status.next_page, status.as_of_ms, status.moved_uptime_ms];
         _ = way::publish(&self.0, numbers);
     }
 
     /// `None` unless a run has published one.
     pub(super) fn run_status(folder: &Path) -> Option<RunStatus> {
         let file = File::open(folder.join(FILE)).ok()?;
-        let [next_page, as_of_ms, reached_ms, moved_uptime_ms] = way::read(&file)?;
+        let [next_page, as_of_ms, moved_uptime_ms] = way::read(&file)?;
         Some(RunStatus {
             next_page,
             as_of_ms,
-            reached_ms,
             moved_uptime_ms,
         })
     }

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::Numbers;
 
 /// Twice, so that a read in the middle of a write shows.
-type Twice = [[[u8; 8]; 4]; 2];
+type Twice = [[[u8; 8]; 3]; 2];
 const TRIES: usize = 3;
 
 pub(super) fn publish(file: &File, numbers: Numbers) -> io::Result<()> {
@@ -41,7 +41,7 @@ mod tests {
     fn written_numbers_count_only_during_the_run_that_wrote_them() {
         let folder = tempfile::tempdir().unwrap();
         let seen = || read(&File::open(folder.path().join(FILE)).unwrap());
-        let numbers = [0, 1 << 41, u64::MAX, 5];
+        let numbers = [0, 1 << 41, u64::MAX];
         for _ in 0..2 {
             let lock = RunLock::take(folder.path()).unwrap();
             assert_eq!(seen(), None);

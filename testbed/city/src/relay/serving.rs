@@ -1,7 +1,5 @@
 //! A relay's ends of its connections, its uplink and its processor.
 
-mod light;
-
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
@@ -13,7 +11,6 @@ use lantern_feed::{
     StreamId, Waiter,
 };
 use lantern_protocol::feed::{self, MAX_NEWEST, Signal};
-use lantern_protocol::light::Follow;
 use lantern_protocol::{Bucket, RelayId, egress};
 
 use super::link::Link;
@@ -39,10 +36,6 @@ pub struct Serving<'a> {
     poll_limits: Flights<(Bucket, u64, ConnectionId)>,
     /// Handshakes whose first flight is on its way.
     hellos: Flights<ConnectionId>,
-    /// Light readers' fetches that wait for a partner, and the digests that they are to be sent unasked.
-    partner_limits: Flights<ConnectionId>,
-    pushes: Flights<(ConnectionId, Bucket, Follow)>,
-    is_up: Rc<()>,
     processor: Processor,
     /// They have their turn on the uplink, and wait for a worker.
     granted: VecDeque<Waiting>,
@@ -52,7 +45,6 @@ pub struct Serving<'a> {
 struct End {
     allowance: Allowance,
     stream: Option<StreamId>,
-    light: light::Session,
     dialled_ms: u64,
     /// Until the end of its handshake, which comes with the first request.
     waited_ms: Option<u64>,
@@ -90,9 +82,6 @@ impl<'a> Serving<'a> {
             polls: BTreeMap::new(),
             poll_limits: Flights::default(),
             hellos: Flights::default(),
-            partner_limits: Flights::default(),
-            pushes: Flights::default(),
-            is_up: Rc::default(),
             processor: Processor::default(),
             granted: VecDeque::new(),
             sample: Sample::default(),
@@ -112,7 +101,6 @@ impl<'a> Serving<'a> {
         let end = End {
             allowance: Allowance::new(network),
             stream: None,
-            light: light::Session::default(),
             dialled_ms: now_ms,
             waited_ms: None,
             last_ms: 0,
@@ -194,7 +182,6 @@ impl<'a> Serving<'a> {
                 self.answer(connection, page, Class::Newest, now_ms);
             }
         }
-        self.step_light(now_ms, post);
         while self.processor.writer_us > 0.0
             && let Some(output) = self.dispatcher.poll(&self.memory, 1000 * now_ms)
         {
@@ -207,17 +194,6 @@ impl<'a> Serving<'a> {
                 }
                 Output::Grant(waiting) => self.granted.push_back(waiting),
             }
-        }
-        // Light readers have threads of their own, which no handshake holds up.
-        let is_light = |it: &Waiting| {
-            matches!(
-                it.packet,
-                Packet::Relay(..) | Packet::Client(_, ToClient::Light(..))
-            )
-        };
-        while let Some(index) = self.granted.iter().position(is_light) {
-            let waiting = self.granted.remove(index).expect("it was found");
-            self.grant(waiting, now_ms, post);
         }
         while self.processor.workers_us > 0.0
             && let Some(waiting) = self.granted.pop_front()
