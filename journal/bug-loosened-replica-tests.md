@@ -12,7 +12,7 @@
 | Four trips to a page | Passes with the rules on. Rounds go on for the first 3 s of its wait, since a leader that idles for 5 s is rightly replaced |
 | A leader that hears late of a directory | Passes with the rules on, since [a fix](bug-late-directory.md) |
 
-## Still open: `first-replica-waits`
+## `first-replica-waits`
 
 A first replica that was passed over waits ten minutes, while another leads. No promise depends on who leads. Nothing shows that it can publish but letting it lead, so to have it back within a minute
 it must be tried every minute. Two attempts did that, and both were undone:
@@ -26,4 +26,5 @@ it must be tried every minute. Two attempts did that, and both were undone:
 Both made `a_first_replica_that_was_passed_over_leads_within_a_minute_…` pass. The second could be taught to hand back, but it has two more faults. With syncs of 300 ms the first replica failed every trial.
 And the ten minutes are also what keeps a liar that was passed over from unseating leaders: beside one, 562 of 600 rounds made a page, and with the second attempt 93. That is worse than the bug.
 
-So the test is still expected to fail, and `settle` lets another lead if the first was passed over. Ten tests need that.
+**Fixed** by a third attempt. The first replica gets one trial in twenty minutes, after about 45 s of pages. It passes by proposing a round, so slow syncs do not fail it, and otherwise hands back to the leader before. While it stays unable that costs one page.
+Peers let it back only once it reports itself willing, and [terms have their own limits](pledges-and-terms.md) now. After a failed trial it waits ten minutes, so `settle` still lets another lead.

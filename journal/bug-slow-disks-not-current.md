@@ -1,4 +1,4 @@
-# With very slow disks, replicas that have every page are not current (open)
+# With very slow disks, replicas that have every page are not current
 
 **Found by** a model testing the fix for [a paused replica](bug-paused-says-current.md). Nothing is lost.
 
@@ -19,6 +19,8 @@ A second form also stretched the wait for an election to three syncs. These are 
 The false alarms remain, and a replica that lacks a saved page tells phones that there is none, for longer than promised. Undoing the fix for the paused replica would bring that wrong answer back too.
 
 **Why no longer wait can do it.** To a follower, a leader in a long flush looks just like a link that is cut. Any wait that outlasts the one is spent calling old pages current in the other.
-A fix must keep heartbeats going during a sync, which means moving the writes to a thread of their own. That changes the order of writing and speaking on which saved pages rest, and was not built.
+A fix must keep heartbeats going during a sync, which means moving the writes to a thread of their own. That changes the order of writing and speaking on which saved pages rest.
 
-**Test.** `a_replica_that_has_every_page_stays_current_when_all_syncs_are_slow` is expected to fail.
+**Fixed** later in [just that way](disk-threads.md).
+
+**Tests.** `a_replica_that_has_every_page_stays_current_when_all_syncs_are_slow`, and `simulation/slow_disks.rs`.

@@ -12,7 +12,7 @@ the other three cannot confirm a rival. The page of a majority of the honest fiv
 **Fix, for a liar that is replaced.** Any replica can stop its shard by answering or standing in later terms, or by saying that the others have restarted: 0 to 6 pages in 600 rounds, among six. Replacing it did not help,
 because a replica with no leader took a dropped relay back at once. The others now first get 30 s without it if they have a vote to spare, and 1.5 s if not. With three replicas, or with one down, a slow election can still let it back in.
 
-**Each trick against six.** Every scripted lie now runs against five and six, and so does the random liar. None forks six, and 700 seeds of the search for forks find none. These still stop six:
+**Each trick against six.** Every scripted lie now runs against five and six, and so does the random liar. None forks six, and 700 seeds of the search for forks find none. These still stopped six:
 
 | Trick | Until | What was tried, or what it would take |
 | --- | --- | --- |
@@ -22,4 +22,6 @@ because a replica with no leader took a dropped relay back at once. The others n
 
 **With five or fewer**, each of two rival pages may have been certified, so neither pair can give way without the administrator.
 
-**Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, `a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement`, and the searches for forks among six. The three rows, and the case of five, each have a test that is expected to fail.
+**Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, `a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement`, and the searches for forks among six.
+
+**Later,** [pledges and limits on terms](pledges-and-terms.md) ended all three rows. Two tests are still expected to fail: the case of five, and three followers of six that have each signed another page.

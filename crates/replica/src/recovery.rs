@@ -66,6 +66,8 @@ pub(crate) struct Report {
     pub reluctant: bool,
     /// The leaders under which it has lately seen no page for too long.
     pub passed_over: Vec<RelayId>,
+    /// How long its disk takes for a sync.
+    pub sync_ms: u64,
     pub leader: Option<RelayId>,
     /// To whom it is handing over.
     pub successor: Option<RelayId>,
@@ -223,6 +225,7 @@ mod tests {
             reluctant: false,
             passed_over: Vec::new(),
             leading: false,
+            sync_ms: 0,
             leader: None,
             successor: None,
             challenge: 0,

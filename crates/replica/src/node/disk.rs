@@ -30,7 +30,8 @@ pub(super) struct Disk<S> {
     running: BTreeMap<Lane, Running>,
     reads: VecDeque<Read>,
     trouble: Option<Refusal>,
-    sync_ms: u64,
+    /// Of the log's last two writes.
+    syncs_ms: [u64; 2],
 }
 
 impl<S: Store> Disk<S> {
@@ -40,7 +41,7 @@ impl<S: Store> Disk<S> {
             running: BTreeMap::new(),
             reads: VecDeque::new(),
             trouble: None,
-            sync_ms: 0,
+            syncs_ms: [0; 2],
         }
     }
 
@@ -54,9 +55,9 @@ impl<S: Store> Disk<S> {
         self.trouble
     }
 
-    /// How long the log's last sync took, if the disk did not hang.
+    /// How long a sync takes. One that was slow says nothing.
     pub fn sync_ms(&self) -> u64 {
-        self.sync_ms
+        self.syncs_ms[0].min(self.syncs_ms[1])
     }
 
     pub fn is_free(&self, lane: Lane) -> bool {
@@ -105,7 +106,7 @@ impl<S: Store> Disk<S> {
                 Some(Ok(done)) => {
                     if lane == Lane::Log {
                         let took_ms = (now_ms - it.since_ms) / it.job.syncs();
-                        self.sync_ms = if took_ms <= HUNG_MS { took_ms } else { 0 };
+                        self.syncs_ms = [self.syncs_ms[1], took_ms.min(HUNG_MS)];
                     }
                     finished.insert(lane, done);
                 }

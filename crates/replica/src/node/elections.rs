@@ -3,6 +3,7 @@
 use lantern_protocol::RelayId;
 use raft::StateRole;
 
+use super::disk::HUNG_MS;
 use super::group::Group;
 use super::held::has_held_round;
 use super::timing::{ELECTION_TICKS, MAX_ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS};
@@ -28,11 +29,13 @@ impl Elections {
         self.patience.note_heard(peer);
     }
 
-    /// A candidate syncs its term, and then its voters do. If their disks are like ours, standing
-    /// meanwhile would only split the vote.
-    pub fn note_campaign(&mut self, group: &Group, sync_ms: u64) {
+    /// A candidate syncs its term, and then its voters do. Standing meanwhile would only split the vote.
+    pub fn note_campaign(&mut self, group: &Group) {
         if self.respite.0 < group.term() {
-            self.respite = (group.term(), group.now.steady_ms + 2 * sync_ms);
+            self.respite = (
+                group.term(),
+                group.now.steady_ms + 2 * majority_sync_ms(group),
+            );
         }
     }
 
@@ -60,7 +63,7 @@ impl Elections {
         self.stood_aside_ticks < 2 * MAX_ELECTION_TICKS && has_held_round(group)
     }
 
-    pub fn tick(&mut self, group: &mut Group, is_reluctant: bool, writer: &Writer, sync_ms: u64) {
+    pub fn tick(&mut self, group: &mut Group, is_reluctant: bool, writer: &Writer) {
         let mut preferred = group.preferred_leaders().iter();
         let rank = (preferred.position(|&id| id == group.setup.me)).filter(|_| !is_reluctant);
         let rank = rank.unwrap_or_else(|| reluctant_rank(group));
@@ -90,7 +93,7 @@ impl Elections {
             return;
         }
         if group.raft.raft.state == StateRole::Candidate {
-            self.note_campaign(group, sync_ms);
+            self.note_campaign(group);
         }
         // A recovering replica ticks only until the lease runs out, so it votes and never stands.
         // Nor does one that would step down at once, and whose longer log would win every election.
@@ -112,4 +115,11 @@ fn reluctant_rank(group: &Group) -> usize {
     let mut everyone = group.chain.membership.everyone();
     let place = everyone.position(|id| id == group.setup.me).unwrap_or(0) as u64;
     RELUCTANT_RANKS.start + ((place + group.term()) % RELUCTANT_RANKS.len() as u64) as usize
+}
+
+/// How long a sync takes on our own disk, or on the slowest that a majority needs.
+fn majority_sync_ms(group: &Group) -> u64 {
+    let mut theirs = Vec::from_iter(group.gate.reports().map(|(_, it)| it.sync_ms.min(HUNG_MS)));
+    theirs.sort_unstable();
+    (theirs.into_iter().take(group.majority() - 1)).fold(group.sync_ms, u64::max)
 }

@@ -40,6 +40,7 @@ impl<S: Store> Node<S> {
     /// Returns whether there were any.
     fn finish_jobs(&mut self, emit: &mut impl FnMut(Event)) -> io::Result<bool> {
         let finished = self.disk.poll(self.group.now.steady_ms)?;
+        self.group.sync_ms = self.disk.sync_ms();
         let (has_any, group, signing) = (!finished.is_empty(), &mut self.group, &mut self.signing);
         for done in finished {
             match done {

@@ -38,6 +38,8 @@ pub(super) struct Group {
     pub clock: ShardClock,
     /// When `chain.last_round` became known here.
     pub last_commit_ms: u64,
+    /// How long our own disk takes for a sync.
+    pub sync_ms: u64,
     pub rng: ChaCha8Rng,
 }
 
@@ -77,6 +79,7 @@ impl Group {
             heard_ms: BTreeMap::new(),
             clock: ShardClock::default(),
             last_commit_ms: now.steady_ms,
+            sync_ms: 0,
             setup,
             now,
             rng,

@@ -74,7 +74,7 @@ impl<S: Store> Node<S> {
         leadership.tick_watch(group, &self.elections, (&self.signing, &self.shelf));
         self.terms.tick(group, self.shelf.end());
         let is_reluctant = leadership.is_reluctant(group);
-        (self.elections).tick(group, is_reluctant, &self.writer, self.disk.sync_ms());
+        (self.elections).tick(group, is_reluctant, &self.writer);
         leadership.tick(group, &self.elections, (&self.signing, &self.shelf));
         (self.signing).tick(group, &self.shelf.former(), &mut self.outbox);
         self.shelf.tick(group, &self.signing, &mut self.disk);
@@ -218,7 +218,7 @@ impl<S: Store> Node<S> {
         // Raft's only complaint is a reply from a relay that has left the group.
         _ = (group.raft).step(message.into_raft(term, from, group.setup.me));
         if is_candidacy && group.leader().is_none() {
-            self.elections.note_campaign(group, self.disk.sync_ms());
+            self.elections.note_campaign(group);
         } else if !is_candidacy && term == group.term() {
             self.elections.note_heard(from);
         }

@@ -22,6 +22,8 @@ const TENURE_MS: u64 = 10_000;
 const HANDOVER_RETRY_MS: u64 = 2_000;
 /// Longer than agents take to link to a relay that has just started, and peers to let it back.
 const LINKING_MS: u64 = 5_000;
+/// A leader whose syncs take this long gives way if most peers in touch have much faster disks.
+const SLOW_SYNC_MS: u64 = 300;
 const RESIGNATION_MS: u64 = 30_000;
 /// A replica that is passed over can unseat only a leader that has led for this long.
 const REJOIN_MS: u64 = 30_000;
@@ -68,6 +70,7 @@ impl Leadership {
         group.setup.directories.latest().version < group.chain.membership.version
             || group.clock.is_off(group.now)
             || self.watch.has_failed(group.setup.me)
+            || has_the_slow_disk(group)
             || group.now.steady_ms < self.resigned_until_ms
     }
 
@@ -244,4 +247,9 @@ fn only_awaits_signatures(group: &Group, signing: &Signing) -> bool {
         && signing.rounds().overdue(since_ms).next().is_none()
         && signing.rounds().newest_directory() >= Some(group.in_force().version)
         && others.count() + 1 == group.majority()
+}
+
+fn has_the_slow_disk(group: &Group) -> bool {
+    let faster = (group.gate.reports()).filter(|(_, it)| it.sync_ms < group.sync_ms / 4);
+    group.sync_ms >= SLOW_SYNC_MS && 2 * faster.count() > group.gate.reports().count()
 }

@@ -102,6 +102,7 @@ impl<S: Store> Node<S> {
             reluctant: self.leadership.is_reluctant(group) || !group.reaches_a_majority(),
             passed_over: self.leadership.watch().passed_over().collect(),
             leader: group.leader(),
+            sync_ms: group.sync_ms,
             successor: group.successor(),
             challenge: self.currency.challenge(),
             echo: None,

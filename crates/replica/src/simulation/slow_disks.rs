@@ -1,4 +1,4 @@
-//! A slow disk makes pages late. It moves neither the lead nor any phone.
+//! A slow disk makes pages late. It causes no lost election, and moves no phone.
 
 use std::ops::Range;
 
@@ -14,13 +14,18 @@ fn slow_down(world: &World, machines: Range<usize>, sync_ms: u64) {
     (world.machines[machines].iter()).for_each(|it| it.disk.0.borrow_mut().sync_ms = sync_ms);
 }
 
-/// Machine 0 leads and these are current for two minutes. It returns the pages of that time.
-fn stay_current(world: &mut World, machines: Range<usize>) -> Result<u64, Violation> {
-    let before = world.checker.pages();
+/// These are current for two minutes, with so many elections. It returns the pages of that time.
+fn stay_current(
+    world: &mut World,
+    machines: Range<usize>,
+    elections: u64,
+) -> Result<u64, Violation> {
+    let term = |it: &World| it.machines[0].node.as_ref().unwrap().report().term;
+    let (before, first_term) = (world.checker.pages(), term(world));
     for _ in 0..1_200 {
         world.run_for(100)?;
         let is_current = |index| world.status(index).unwrap().current;
-        if world.leader() != Some(0) || !machines.clone().all(is_current) {
+        if term(world) > first_term + elections || !machines.clone().all(is_current) {
             return Err(Violation::Stuck(world.describe()));
         }
     }
@@ -33,7 +38,7 @@ fn replicas_stay_current_when_all_syncs_are_slow() {
         let replicas = 2 + seed as usize % 5;
         let mut world = running_among(replicas as u8, seed);
         slow_down(&world, 0..replicas, 1_700);
-        let pages = stay_current(&mut world, 0..replicas)?;
+        let pages = stay_current(&mut world, 0..replicas, 0)?;
         println!("{replicas} replicas made {pages} pages in 240 rounds");
         assert!(pages >= 60);
         world.settle()
@@ -47,7 +52,8 @@ fn four_of_six_publish_and_stay_current_with_slow_disks_among_them() {
         let mut world = running_among(6, 1);
         (4..6).for_each(|index| world.kill(index));
         slow_down(&world, [1..2, 0..1, 0..4][case as usize].clone(), SYNC_MS);
-        assert!(stay_current(&mut world, 0..4)? >= 120_000 / SYNC_MS);
+        let handovers = u64::from(case == 1);
+        assert!(stay_current(&mut world, 0..4, handovers)? >= 120_000 / SYNC_MS);
         world.settle()
     });
 }
@@ -63,6 +69,17 @@ fn one_that_is_cut_off_says_so_as_soon_as_with_a_fast_disk() {
         let is_stale = |it: &World| !it.status(cut).unwrap().current;
         (world.run_until(LEADERLESS_MS + 800, "it to say so", is_stale)).map(drop)
     });
+}
+
+#[test]
+fn a_leader_that_alone_is_slow_gives_way() -> Outcome {
+    let mut world = running_among(4, 1);
+    slow_down(&world, 0..1, 1_000);
+    world.run_until(8_000, "another", |it| it.leader() == Some(1))?;
+    world.publish(200, 202 * ROUND_MS)?;
+    world.settle()?;
+    // Here its majority needs it, since it is cut from one follower.
+    super::liveness::outlast_a_minority_of(4, 60_119)
 }
 
 #[test]
