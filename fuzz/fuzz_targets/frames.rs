@@ -2,7 +2,7 @@
 #![no_main]
 
 use lantern_fuzz::FEDERATION;
-use lantern_protocol::{Directories, RelayId, Round};
+use lantern_protocol::{Directories, RelayId};
 use lantern_round::{ToAgent, ToRelay};
 use lantern_sending::Invites;
 
@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         Ok(ToAgent::Invite(invite)) => {
             let directories = Directories::new(directory.clone()).unwrap();
             let (key, from) = (FEDERATION.organizers[0].public_key(), RelayId(5));
-            let mut invites = Invites::new(key, directory.settings.shards, Round(0));
+            let mut invites = Invites::new(key, directory.settings.shards);
             let shard = invite.task.shard();
             let _ = invites.handle_invite((from, 0), invite, &directories, 5_000);
             // Only a replica's word counts.

@@ -4,26 +4,25 @@
 //! | --- | --- | --- |
 //! | ready | No relay can have seen it | Offered, or withdrawn |
 //! | withdrawn | It is stale, or is to be packed afresh | Out of the handoff, and only then back to the packer |
-//! | offered | Its round has no receipt yet | One of the three below |
+//! | offered | Its round has no receipt yet | One of the two below |
 //! | saved | A receipt has its hash | The column leaves the table |
-//! | passed over | The committee that got it chose a page without it | Ready |
 //! | unknown | A receipt has gone past its round in any other way | Back to the packer |
 //!
 //! **Bytes that a relay may have seen are never offered again.** Otherwise a leader could lose a page
 //! on purpose, and know the columns that come back for real ones.
 
 use bytes::Bytes;
-use lantern_notification::{AlertId, PackedColumn, PackedId, Packer};
+use lantern_notification::{AlertId, PackedColumn, PackedId, Packer, Role};
 use lantern_protocol::Round;
-use lantern_protocol::committee::Seats;
 
-use crate::class::Claim;
-use crate::timetable::Rank;
+use crate::rank::Rank;
 
 pub(crate) struct Column {
     pub alerts: Vec<AlertId>,
     pub rank: Rank,
-    pub claim: Claim,
+    pub role: Role,
+    /// The send time of its oldest alert.
+    since_ms: u64,
     /// It was packed from all that there was, so later work may fit in too.
     pub has_room: bool,
     /// Oldest first, and never none. Other columns refer only to the first.
@@ -50,8 +49,6 @@ pub(crate) enum State {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Offer {
     pub round: Round,
-    /// `None` on a rota.
-    pub seats: Option<Seats>,
     /// When its round is taken for lost, if there is still no receipt.
     pub overdue_ms: u64,
 }
@@ -82,7 +79,8 @@ impl Column {
         let rank = Rank::of(packed.role, packed.priority);
         Self {
             rank,
-            claim: Claim::of(&packed),
+            role: packed.role,
+            since_ms: packed.since_ms,
             has_room: has_room && rank != Rank::Key,
             alerts: packed.alerts,
             copies: vec![Salted::new((packed.id, packed.column))],
@@ -115,7 +113,7 @@ impl Column {
     /// Express columns go oldest first, so that none can tell by its wait of one that was sent later.
     pub fn order(&self) -> (Rank, Option<u64>) {
         let is_express = self.rank == Rank::Express;
-        (self.rank, is_express.then_some(self.claim.since_ms))
+        (self.rank, is_express.then_some(self.since_ms))
     }
 
     /// Puts every copy that is ready in this state. Returns whether there were any.

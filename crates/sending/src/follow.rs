@@ -25,8 +25,6 @@ const FOLLOWED: usize = 0;
 const SHARERS: usize = 2;
 /// A receipt may come this fraction of a round after its number: two trips, or one lost packet.
 const GRACE_DIVISOR: u32 = 10;
-/// Receipts whose rounds are remembered. A source that is further behind is left.
-const KEPT_RECEIPTS: usize = 8;
 /// An agent that is further behind starts again from the newest receipt. She has offered in few of
 /// the rounds that she skips, if any, and their columns are made again.
 const MOST_BACKLOG: u64 = 8;
@@ -50,8 +48,6 @@ pub struct Follower {
     heard_ms: u64,
     /// The newest receipt that each replica has sent or told of.
     reached: BTreeMap<RelayId, PageNumber>,
-    /// Of the last receipts that were taken.
-    rounds: BTreeMap<PageNumber, Round>,
     /// A replica that has taken over has until then to answer.
     taken_over_until_ms: u64,
 }
@@ -78,7 +74,6 @@ impl Follower {
             is_anchored: false,
             heard_ms: 0,
             reached: BTreeMap::new(),
-            rounds: BTreeMap::new(),
             taken_over_until_ms: 0,
         }
     }
@@ -119,10 +114,6 @@ impl Follower {
                 .offered
                 .is_some_and(|(first, _)| receipt.round >= first);
             self.tried.clear();
-            self.rounds.insert(receipt.number, receipt.round);
-            if self.rounds.len() > KEPT_RECEIPTS {
-                self.rounds.pop_first();
-            }
             for source in &mut self.sources {
                 source
                     .announced
@@ -154,13 +145,6 @@ impl Follower {
                 .announced
                 .get_or_insert((now_ms + grace_ms(settings), number));
         }
-    }
-
-    /// The newest round whose receipt two replicas have, so that an honest one has it for every agent.
-    /// A leader can be the only one to hold a certificate, and show it to whom it likes.
-    pub fn shared_round(&self, settings: &Settings) -> Option<Round> {
-        let shared = self.shared_number(settings)?;
-        Some(*self.rounds.range(..=shared).next_back()?.1)
     }
 
     fn shared_number(&self, settings: &Settings) -> Option<PageNumber> {
@@ -199,7 +183,6 @@ impl Follower {
     pub fn handle_repair(&mut self) {
         (self.next, self.offered, self.is_anchored) = (None, None, false);
         self.reached.clear();
-        self.rounds.clear();
         for source in &mut self.sources {
             (source.announced, source.expires_ms) = (None, 0);
         }

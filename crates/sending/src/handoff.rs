@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_committee::Class;
 use lantern_notification::PackedId;
-use lantern_protocol::committee::Seats;
 use lantern_protocol::{Round, Settings, Shard};
 use parking_lot::Mutex;
 
@@ -19,7 +17,6 @@ pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
 
 /// A real column.
 pub struct RealColumn {
-    pub class: Class,
     pub(crate) packed: PackedId,
     pub bytes: Bytes,
 }
@@ -28,15 +25,13 @@ pub struct RealColumn {
 #[derive(Clone, Default)]
 pub struct Lanes(pub(crate) Arc<[RealColumn]>);
 
-/// One shard's offer in one round.
+/// One shard's next offer, in whichever round that is.
 #[derive(Clone, Default)]
 pub struct Plan {
     /// Which [`Sender`](crate::Sender) made it. Its packed columns mean nothing to any other.
     pub(crate) generation: u64,
     pub(crate) column_bytes: u16,
     pub(crate) arrangement: Arrangement,
-    /// The only round that it may go in, since it holds that round's tries. `None` for any of a rota's.
-    pub(crate) round: Option<Round>,
     /// For each channel of each bucket.
     pub channels: Vec<Lanes>,
 }
@@ -45,16 +40,13 @@ pub struct Plan {
 pub(crate) struct Taken {
     pub plan: Arc<Plan>,
     pub round: Round,
-    pub seats: Option<Seats>,
     portion: Portion,
-    /// Freeing them is real work, so it is left to the sender.
-    _others: Vec<Arc<Plan>>,
 }
 
-/// At most one of the plans is taken, and no others are left until the sender knows that it was.
+/// Once a plan is taken, no other is left until the sender knows that.
 enum Place {
     Empty,
-    Ready(Vec<Arc<Plan>>),
+    Ready(Arc<Plan>),
     Taken(Taken),
 }
 
@@ -130,38 +122,29 @@ impl Handoff {
     /// the way.
     pub fn take(
         &self,
-        (shard, round, seats): (Shard, Round, Option<Seats>),
+        (shard, round): (Shard, Round),
         portion: Portion,
         column_bytes: u16,
     ) -> Option<Arc<Plan>> {
         let mut place = self.places[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
-        let fits = |it: &&Arc<Plan>| {
-            (it.column_bytes, it.arrangement) == (column_bytes, portion.arrangement)
-                && it.round.map_or(seats.is_none(), |it| it == round)
-        };
+        let fits =
+            |it: &Plan| (it.column_bytes, it.arrangement) == (column_bytes, portion.arrangement);
         let plan = match &*place {
-            Place::Ready(plans) => plans.iter().find(fits)?.clone(),
-            Place::Empty | Place::Taken(_) => return None,
+            Place::Ready(plan) if fits(plan) => plan.clone(),
+            _ => return None,
         };
-        let taken = Taken {
+        *place = Place::Taken(Taken {
             plan: plan.clone(),
             round,
-            seats,
             portion,
-            _others: match std::mem::replace(&mut *place, Place::Empty) {
-                Place::Ready(plans) => plans,
-                Place::Empty | Place::Taken(_) => Vec::new(),
-            },
-        };
-        *place = Place::Taken(taken);
+        });
         Some(plan)
     }
 
-    /// Leaves `plans`, unless one of the last has been taken: then they are out of date, and that is
-    /// returned.
-    pub(crate) fn leave(&self, shard: Shard, plans: Vec<Arc<Plan>>) -> Option<Taken> {
+    /// Leaves `plan`, unless the last has been taken: then it is out of date, and that is returned.
+    pub(crate) fn leave(&self, shard: Shard, plan: Option<Arc<Plan>>) -> Option<Taken> {
         let mut place = self.places[usize::from(shard.0)].lock();
-        let next = Some(plans).filter(|_| !matches!(*place, Place::Taken(_)));
+        let next = plan.filter(|_| !matches!(*place, Place::Taken(_)));
         let last = std::mem::replace(&mut *place, next.map_or(Place::Empty, Place::Ready));
         drop(place);
         match last {

@@ -2,42 +2,32 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_protocol::committee::DutyError;
-use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    CertifiedReceipt, Directories, Directory, PublicKey, RelayId, Round, Selection, Shard,
-    SignedDirectory,
+    CertifiedReceipt, Directories, Directory, PublicKey, RelayId, Round, Shard, SignedDirectory,
 };
 use lantern_round::{Invite, Schedule, Task};
 
-use crate::credit::Credit;
+use crate::time::CLOCK_TOLERANCE_MS;
 use crate::traffic::outage_ms;
 use crate::turns::{Fate, Turn, Turns};
 use crate::{Arrangement, Assignment};
 
-/// How far the agent's clock may be from the relays' before it stops offering.
-pub const CLOCK_TOLERANCE_MS: u64 = 10_000;
-/// One of two helpers is honest, and has invited every agent alike. On one relay's word, an agent
-/// could be drawn away from the committee that all the others offer to.
-const HELPERS_NEEDED: usize = 2;
-/// No lease reaches this far past a round that is running, whatever errors of the clock are tolerated.
+/// She answers no round this far past one that is running, whatever errors of the clock are tolerated.
 const FALSE_ROUND_MS: u64 = 60_000;
 /// A lost page is made up in a later round. Without a bound, a replica could have her upload in every one.
 const MOST_OFFERS_A_PAGE: u8 = 3;
-/// How often the invites that no second helper has confirmed are looked through.
-const SWEEP_MS: u64 = 250;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
-    #[error(transparent)]
-    Duty(#[from] DutyError),
-    #[error("the relay has no such role in the round")]
+    #[error("the invite is for no lanes, or names the wrong version of the directory")]
+    Malformed,
+    #[error("the relay is no replica of the shard")]
     WrongRole,
     #[error("the relay has already invited the agent to this round")]
     Repeated,
     #[error("the round is far from this machine's clock")]
     Untimely,
-    #[error("the round is far from this machine's clock, and no other relay's is")]
+    #[error("the round is far from this machine's clock, and no receipt bears it out")]
     Misdated,
     #[error("the directory does not list this device")]
     NotListed,
@@ -52,15 +42,10 @@ pub enum Rejection {
 pub struct Invites {
     key: PublicKey,
     shards: Vec<ShardState>,
-    /// She may have answered up to this round before she started.
-    lease: Round,
     pending: BTreeMap<(Shard, Round), Vec<Pending>>,
-    /// When each of those is due, if it has been confirmed.
+    /// When each of those is due.
     due: BTreeSet<(u64, Shard, Round)>,
-    swept_ms: u64,
     is_early: bool,
-    /// The relays that have named rounds far from her clock since she last answered one.
-    untimely: BTreeSet<RelayId>,
 }
 
 #[derive(Clone)]
@@ -69,12 +54,10 @@ struct ShardState {
     answered: Round,
     /// The round in which that one's page was due, and how many offers she has made for it.
     page: (Round, u8),
-    /// Those of the newest receipt.
-    leader: Option<RelayId>,
+    /// That of the newest receipt.
     newest: Option<Round>,
     /// The version under which a relay that it lists for the task last invited her.
     invited_under: u32,
-    credit: Credit,
     turns: Turns,
 }
 
@@ -87,52 +70,32 @@ struct Pending {
 
 impl Pending {
     /// The lower median, which neither one relay nor the agent's own clock can make late.
-    fn due_ms(&self) -> Option<u64> {
-        let is_confirmed = self.inviters.len() >= HELPERS_NEEDED
-            || self.leader().is_none()
-            || Flaw::TrustsOneHelper.is_planted();
-        is_confirmed.then(|| self.estimates_ms[(self.estimates_ms.len() - 1) / 2])
-    }
-
-    fn leader(&self) -> Option<RelayId> {
-        match self.task {
-            Task::Committee(duty) => Some(duty.seats.leader()),
-            Task::Rota { .. } => None,
-        }
+    fn due_ms(&self) -> u64 {
+        self.estimates_ms[(self.estimates_ms.len() - 1) / 2]
     }
 }
 
 impl Invites {
-    pub fn new(key: PublicKey, shards: u16, lease: Round) -> Self {
+    pub fn new(key: PublicKey, shards: u16) -> Self {
         let state = ShardState {
             answered: Round::default(),
             page: Default::default(),
-            leader: None,
             newest: None,
             invited_under: 0,
-            credit: Credit::default(),
             turns: Turns::default(),
         };
         Self {
             key,
             shards: vec![state; shards.into()],
-            lease,
             pending: BTreeMap::new(),
             due: BTreeSet::new(),
-            swept_ms: 0,
             is_early: false,
-            untimely: BTreeSet::new(),
         }
     }
 
     /// On a thin link an offer takes long to pass, so she starts it half a round early.
     pub(crate) fn set_early(&mut self, is_early: bool) {
         self.is_early = is_early;
-    }
-
-    pub fn last_answered(&self) -> Round {
-        let answered = self.shards.iter().map(|shard| shard.answered);
-        answered.fold(self.lease, Round::max)
     }
 
     /// `from` is who the link proved it to be, and `round_trip_ms` that link's.
@@ -153,24 +116,19 @@ impl Invites {
         let round_ms = u64::from(directory.settings.round_ms);
         if offer_ms.abs_diff(now_ms) > CLOCK_TOLERANCE_MS + round_ms {
             // Her clock would be blamed for all that is wrong, so one relay's word is not enough.
-            self.untimely.insert(from);
             let next_ms =
                 |it| directory.offer_time_ms(shard, it) + directory.settings.page_gap_ms();
             let is_borne_out = |it| offer_ms.abs_diff(next_ms(it)) <= CLOCK_TOLERANCE_MS;
-            // On a rota only the leader invites, so the second word is the shard's newest receipt.
-            let is_sure = match directory.selection() {
-                Selection::Committee => self.untimely.len() >= HELPERS_NEEDED,
-                Selection::Rota => state.newest.is_some_and(is_borne_out),
-            };
-            return Err(match is_sure {
+            // Only the leader invites, so the second word is the shard's newest receipt.
+            return Err(match state.newest.is_some_and(is_borne_out) {
                 true => Rejection::Untimely,
                 false => Rejection::Misdated,
             });
         }
         let state = &mut self.shards[usize::from(shard.0)];
-        if matches!(task, Task::Rota { .. })
-            && state.newest < Some(round)
-            && check_role(directory, &task, from).is_ok()
+        let is_replica = directory.replicas(shard).contains(&from);
+        if state.newest < Some(round)
+            && is_replica
             && check_task(directory, &task, &self.key).is_ok()
         {
             state.turns.handle_invite(from, round);
@@ -178,11 +136,8 @@ impl Invites {
                 return Err(Rejection::PassedOver);
             }
         }
-        // Two offers for one round would show a committee what is real. A rota's leader gets only more
-        // random bytes, so there a restart costs no turn.
-        let is_leased = matches!(task, Task::Committee(_)) && covers(self.lease, round, directory);
-        // The third helper's invite may well come after the offer.
-        if is_leased || covers(state.answered, round, directory) {
+        // Only since the start: a restart seals every column afresh, so a second offer is more random bytes.
+        if covers(state.answered, round, directory) {
             return Ok(());
         }
         if state.page == (directory.page_due(shard, round), MOST_OFFERS_A_PAGE) {
@@ -196,13 +151,10 @@ impl Invites {
             return Err(Rejection::Repeated);
         }
         let known = rivals.iter().position(|it| it.task == task);
-        let is_caretaker = matches!(task, Task::Rota { .. })
-            && state
-                .caretakers(directories, shard, directory)
-                .contains(&from);
-        if !is_caretaker {
-            check_role(directory, &task, from)?;
-            self.shards[usize::from(shard.0)].invited_under = directory.version;
+        if is_replica {
+            state.invited_under = directory.version;
+        } else if !(state.caretakers(directories, shard, directory)).contains(&from) {
+            return Err(Rejection::WrongRole);
         }
         if known.is_none() {
             check_task(directory, &task, &self.key)?;
@@ -238,13 +190,12 @@ impl Invites {
         Ok(())
     }
 
-    /// The link to `relay` has ended. If it led a rota, its successor may still ask for the round's offer.
+    /// The link to `relay` has ended. If it led, its successor may still ask for the round's offer.
     pub fn handle_loss(&mut self, relay: RelayId) {
         self.pending.retain(|&(shard, round), rivals| {
             due_ms(rivals).map(|it| self.due.remove(&(it, shard, round)));
             rivals.retain_mut(|it| {
-                let is_rota = it.leader().is_none();
-                it.inviters.retain(|inviter| !is_rota || *inviter != relay);
+                it.inviters.retain(|inviter| *inviter != relay);
                 !it.inviters.is_empty()
             });
             self.due.extend(due_ms(rivals).map(|it| (it, shard, round)));
@@ -252,24 +203,17 @@ impl Invites {
         });
     }
 
-    /// She has sent this offer on a rota.
+    /// She has sent this offer.
     pub(crate) fn handle_turn(&mut self, (shard, round): (Shard, Round), turn: Turn) {
         (self.shards[usize::from(shard.0)].turns).handle_offer(round, turn);
     }
 
-    /// For a receipt that has been verified. If it settles an offer on a rota, says how.
+    /// For a receipt that has been verified. If it settles an offer, says how.
     pub fn handle_receipt(&mut self, certified: &CertifiedReceipt) -> Option<Fate> {
         let receipt = &certified.receipt;
         let state = &mut self.shards[usize::from(receipt.shard.0)];
-        state.leader = receipt.seats.map(|seats| seats.leader());
         state.newest = Some(receipt.round);
-        state.credit.handle_receipt(receipt);
         state.turns.handle_receipt(certified)
-    }
-
-    /// For a [`Follower::shared_round`](crate::Follower::shared_round).
-    pub fn handle_shared(&mut self, shard: Shard, shared: Round) {
-        (self.shards[usize::from(shard.0)].credit).handle_shared(shared);
     }
 
     /// When [`Self::poll`] next has something.
@@ -280,9 +224,6 @@ impl Invites {
     /// The next round to offer in now. Those that have closed are skipped.
     pub fn poll(&mut self, directories: &Directories, now_ms: u64) -> Option<Assignment> {
         let directory = directories.latest();
-        if now_ms.abs_diff(self.swept_ms) >= SWEEP_MS {
-            self.sweep(directory, now_ms);
-        }
         loop {
             self.next_due_ms().filter(|due_ms| *due_ms <= now_ms)?;
             let (_, shard, round) = self.due.pop_first()?;
@@ -291,27 +232,17 @@ impl Invites {
                 continue;
             }
             let state = &mut self.shards[usize::from(shard.0)];
-            if let Some(chosen) = state.choose(round, rivals, directory) {
-                self.untimely.clear();
+            let chosen = rivals.into_iter().min_by_key(|it| it.task);
+            if let Some(chosen) = chosen.filter(|_| !covers(state.answered, round, directory)) {
+                state.answered = round;
                 let directory = directories.at(round);
                 let due = directory.page_due(shard, round);
                 state.page = (
                     due,
                     1 + state.page.1.min(MOST_OFFERS_A_PAGE - 1) * u8::from(state.page.0 == due),
                 );
-                let Some(entry) = directory.organizer_with_key(&self.key) else {
+                let Ok(lanes) = check_task(directory, &chosen.task, &self.key) else {
                     continue;
-                };
-                let lanes = match chosen.task {
-                    Task::Committee(duty) if duty.directory == directory.version => {
-                        duty.lanes(entry.lanes)
-                    }
-                    Task::Rota {
-                        lanes,
-                        directory: version,
-                        ..
-                    } if version == directory.version => lanes.min(entry.lanes),
-                    _ => continue,
                 };
                 return Some(Assignment {
                     task: chosen.task,
@@ -322,18 +253,10 @@ impl Invites {
             }
         }
     }
-
-    fn sweep(&mut self, directory: &Directory, now_ms: u64) {
-        self.swept_ms = now_ms;
-        let is_closed = |key: &_, rivals: &mut Vec<_>| !is_open(directory, *key, rivals, now_ms);
-        for ((shard, round), rivals) in self.pending.extract_if(.., is_closed) {
-            due_ms(&rivals).map(|it| self.due.remove(&(it, shard, round)));
-        }
-    }
 }
 
 impl ShardState {
-    /// When a rota's shard moves to replicas that are all new, the old ones lead until those have copied
+    /// When a shard moves to replicas that are all new, the old ones lead until those have copied
     /// the archive. Their invites count until one of the new has invited her.
     fn caretakers<'a>(
         &self,
@@ -353,27 +276,7 @@ impl ShardState {
         .map(|it| it.replicas(shard))
         .find(|before| *before != listed)
         .filter(|before| before.iter().all(|it| !listed.contains(it)))
-        .filter(|_| directory.selection() == Selection::Rota)
         .unwrap_or_default()
-    }
-
-    /// All agents that have heard the same choose the same.
-    fn choose(
-        &mut self,
-        round: Round,
-        rivals: Vec<Pending>,
-        directory: &Directory,
-    ) -> Option<Pending> {
-        (!covers(self.answered, round, directory)).then_some(())?;
-        let has_credit = |leader| self.credit.allows(leader, round);
-        let fit = |it: &Pending| it.due_ms().is_some() && it.leader().is_none_or(has_credit);
-        let preference = |it: &Pending| (it.leader() != self.leader, it.task);
-        let chosen = rivals.into_iter().filter(fit).min_by_key(preference)?;
-        self.answered = round;
-        if let Task::Committee(duty) = chosen.task {
-            self.credit.handle_offer(round, duty.seats);
-        }
-        Some(chosen)
     }
 }
 
@@ -385,7 +288,7 @@ fn covers(last: Round, round: Round, directory: &Directory) -> bool {
 }
 
 fn due_ms(rivals: &[Pending]) -> Option<u64> {
-    rivals.iter().filter_map(Pending::due_ms).min()
+    rivals.iter().map(Pending::due_ms).min()
 }
 
 fn is_open(
@@ -401,34 +304,19 @@ fn is_open(
     is_near && (rivals.iter()).any(|it| it.estimates_ms.last() > Some(&opened_ms))
 }
 
-fn check_role(directory: &SignedDirectory, task: &Task, from: RelayId) -> Result<(), Rejection> {
-    let inviters = match (task, directory.selection()) {
-        (Task::Committee(duty), Selection::Committee) => duty.seats.helpers(),
-        (Task::Rota { shard, .. }, Selection::Rota) => directory.replicas(*shard),
-        _ => &[],
-    };
-    inviters
-        .contains(&from)
-        .then_some(())
-        .ok_or(Rejection::WrongRole)
-}
-
-fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Result<(), Rejection> {
-    match task {
-        Task::Committee(duty) => {
-            duty.check_among(directory, &directory.candidates(duty.shard, duty.round))?
-        }
-        Task::Rota { lanes: 0, .. } => return Err(DutyError::WrongSize.into()),
+/// Returns how many of her lanes the task is for.
+fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Result<u16, Rejection> {
+    let lanes = match *task {
         Task::Rota {
-            directory: version, ..
-        } if *version == directory.version => {}
-        Task::Rota { .. } => return Err(DutyError::WrongDirectory.into()),
-    }
+            lanes: lanes @ 1..,
+            directory: version,
+            ..
+        } if version == directory.version => lanes,
+        _ => return Err(Rejection::Malformed),
+    };
     if Arrangement::of(directory, key).awaits_layout() {
         return Err(Rejection::NoChannel);
     }
-    directory
-        .organizer_with_key(key)
-        .map(drop)
-        .ok_or(Rejection::NotListed)
+    let entry = directory.organizer_with_key(key);
+    Ok(lanes.min(entry.ok_or(Rejection::NotListed)?.lanes))
 }

@@ -3,7 +3,7 @@
 //! The rule sees only which offers and receipts came late, and how much the links hold. Offers have one size, real or not, so it never follows
 //! the alerts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lantern_protocol::{RelayId, Round, Shard};
@@ -51,8 +51,8 @@ pub struct LaneLimit {
     newest: u64,
     between_turns: u64,
     window: u64,
-    /// For each recent offer, its window, how many more relays must call it late, and those that may.
-    offers: BTreeMap<(Shard, Round), (u64, usize, BTreeSet<RelayId>)>,
+    /// For each recent offer, its window, the relay that got it, and whether that has called it late.
+    offers: BTreeMap<(Shard, Round), (u64, RelayId, bool)>,
     /// The last window in which each relay called an offer late.
     complaints: BTreeMap<RelayId, u64>,
     /// Of this window's offers, how many there are and how many are late.
@@ -128,33 +128,23 @@ impl LaneLimit {
         self.limit
     }
 
-    /// A committee counts an offer that one seat lacks, and one relay's word should not cost lanes.
-    pub fn handle_offer(
-        &mut self,
-        shard: Shard,
-        round: Round,
-        relays: impl Iterator<Item = RelayId>,
-    ) {
-        let relays = BTreeSet::from_iter(relays);
-        let offer = (self.window, relays.len().clamp(1, 2), relays);
-        self.offers.insert((shard, round), offer);
+    pub fn handle_offer(&mut self, shard: Shard, round: Round, to: RelayId) {
+        self.offers.insert((shard, round), (self.window, to, false));
         self.made += 1;
     }
 
-    /// A relay has called the offer late, or its link would not take it. Only those that were to get
-    /// it count, once each. A rota's leader is the only one, so it takes a second relay's complaint of
-    /// another offer, unless she has offered to no other.
+    /// A relay has called the offer late, or its link would not take it. One relay's word should not cost
+    /// lanes, so it takes a second relay's complaint of another offer, unless she has offered to no other.
     pub fn handle_late(&mut self, relay: RelayId, shard: Shard, round: Round) {
         let is_other = |it: &RelayId| *it != relay;
         let is_alone = !self.complaints.keys().any(is_other)
-            && (self.offers.values()).any(|(.., relays)| relays.iter().any(is_other));
-        if let Some((window, needed, relays)) = self.offers.get_mut(&(shard, round))
-            && *needed > 0
-            && relays.remove(&relay)
+            && (self.offers.values()).any(|(_, to, _)| is_other(to));
+        if let Some((window, to, is_late)) = self.offers.get_mut(&(shard, round))
+            && *to == relay
+            && !std::mem::replace(is_late, true)
         {
-            *needed -= 1;
             self.complaints.insert(relay, self.window);
-            let counted = usize::from(*needed == 0 && !is_alone);
+            let counted = usize::from(!is_alone);
             match *window == self.window {
                 true => self.late += counted,
                 false => self.overdue += counted,
@@ -290,7 +280,7 @@ pub(crate) fn backlog(queues: impl Iterator<Item = usize>) -> usize {
 mod tests {
     use super::*;
 
-    /// The lanes used in each of `rounds`, on a link where an offer gets `complaints(lanes)`, two from each seat.
+    /// The lanes used in each of `rounds`, on a link where the leader calls an offer late `complaints(lanes)` times.
     fn run(
         limit: &mut LaneLimit,
         rounds: std::ops::Range<u64>,
@@ -298,9 +288,8 @@ mod tests {
     ) -> Vec<u16> {
         Vec::from_iter(rounds.map(Round).map(|round| {
             let lanes = limit.lanes(round, 8);
-            limit.handle_offer(Shard(0), round, (0..4).map(RelayId));
-            (0..complaints(lanes))
-                .for_each(|nth| limit.handle_late(RelayId(nth as u16 / 2), Shard(0), round));
+            limit.handle_offer(Shard(0), round, RelayId(0));
+            (0..complaints(lanes)).for_each(|_| limit.handle_late(RelayId(0), Shard(0), round));
             lanes
         }))
     }
@@ -344,7 +333,7 @@ mod tests {
             // The second and fourth offers are still those of the round before.
             let round = Round(round - u64::from([1, 3].contains(&shard)));
             assert_eq!(limit.lanes(round, 8), 8);
-            limit.handle_offer(Shard(shard), round, (0..4).map(RelayId));
+            limit.handle_offer(Shard(shard), round, RelayId(0));
             if shard == 0 {
                 (0..4).for_each(|it| limit.handle_late(RelayId(it), Shard(shard), round));
             }
@@ -444,7 +433,7 @@ mod tests {
         let mut limit = LaneLimit::default();
         for round in (0..20).map(Round) {
             assert_eq!(limit.lanes(round, 8), 8);
-            limit.handle_offer(Shard(0), round, (0..4).map(RelayId));
+            limit.handle_offer(Shard(0), round, RelayId(0));
             (3..9).for_each(|relay| limit.handle_late(RelayId(relay), Shard(0), round));
         }
     }
@@ -459,7 +448,12 @@ mod tests {
     }
 
     #[test]
-    fn one_seat_cannot_take_lanes_away() {
-        assert_eq!(run(&mut LaneLimit::default(), 0..100, |_| 2), [8; 100]);
+    fn one_leader_of_two_cannot_take_lanes_away() {
+        let mut limit = LaneLimit::default();
+        for round in (0..100).map(Round) {
+            assert_eq!(limit.lanes(round, 8), 8);
+            (0..2).for_each(|it| limit.handle_offer(Shard(it), round, RelayId(it)));
+            (0..2).for_each(|_| limit.handle_late(RelayId(0), Shard(0), round));
+        }
     }
 }

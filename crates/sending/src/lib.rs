@@ -1,32 +1,30 @@
 //! An agent's core. No I/O: time and randomness are arguments.
 //!
 //! It has two halves, for two threads. [`Sender`] knows what is real. It keeps a table of signed
-//! columns for each [`Channel`], and leaves in the [`Handoff`] those that have a try in the next offer, by the
-//! [`Timetables`] that [`Bookings`] gave their alerts. [`Links`] does all that a relay can see, and never
+//! columns for each [`Channel`], and leaves in the [`Handoff`] those that
+//! go in the next offer. [`Links`] does all that a relay can see, and never
 //! waits for the first: [`Invites`] says which rounds to answer and when, [`LaneLimit`] with how many
-//! lanes, and [`Assignment::offers`] takes whatever is in the handoff and makes up the rest with cover.
+//! lanes, and each offer takes whatever is in the handoff and makes up the rest with cover.
 //! [`Followers`] get each shard's receipts.
 
 mod channel;
-mod class;
 mod column;
-mod credit;
 mod downlink;
 mod follow;
 mod followers;
 mod handoff;
 mod invites;
 mod lane_limit;
-mod lease;
 mod links;
 mod offer;
 mod outcome;
 mod pace;
 mod portion;
 mod queue;
+mod rank;
 mod sender;
 mod table;
-mod timetable;
+mod time;
 mod traffic;
 mod turns;
 
@@ -35,14 +33,15 @@ pub use downlink::Downlink;
 pub use follow::Follower;
 pub use followers::Followers;
 pub use handoff::{Handoff, Lanes, Plan, RealColumn};
-pub use invites::{CLOCK_TOLERANCE_MS, Invites, Rejection};
+pub use invites::{Invites, Rejection};
 pub use lane_limit::LaneLimit;
-pub use links::{LinkState, Links, Notice, Now, Output, Shared, Transport};
+pub use links::{LinkState, Links, Notice, Output, Shared, Transport};
 pub use offer::Assignment;
 pub use outcome::{Outcome, Published};
-pub use pace::Pace;
+pub use pace::{Outdated, Pace};
 pub use portion::Portion;
 pub use queue::{Batch, KeyDelivery, Load, Notification, Recipients, Source};
+pub use rank::Rank;
 pub use sender::{Exposure, Forecast, Refill, Sender};
-pub use timetable::{Bookings, Need, Opening, Rank, TimetableKey, Timetables, Tries};
+pub use time::{CLOCK_TOLERANCE_MS, Now};
 pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

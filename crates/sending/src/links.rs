@@ -17,17 +17,16 @@ use lantern_protocol::{
     CertifiedReceipt, Directories, PublicKey, RelayId, Release, Round, Settings, Shard,
     SignedDirectory,
 };
-use lantern_round::{Invite, Refusal, Task, ToAgent, ToRelay};
+use lantern_round::{Invite, Offer, Refusal, Schedule, Task, ToAgent, ToRelay};
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
-use crate::lease::Lease;
 use crate::portion::Ration;
-use crate::traffic::{Outage, Traffic, count, leaves_out, outage_ms};
+use crate::traffic::{Outage, Traffic, count, outage_ms};
 use crate::turns::{Fate, Turn};
 use crate::{
-    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Outcome, Published,
+    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Now, Outcome, Published,
     Rejection,
 };
 
@@ -35,14 +34,6 @@ use crate::{
 const QUEUED_OFFERS: usize = 4;
 /// Receipts' sources and the budget's shares are looked at this many times in a round.
 const TICKS: u32 = 8;
-
-/// One reading of both clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    pub unix_ms: u64,
-    /// It never jumps.
-    pub steady_ms: u64,
-}
 
 /// What the transport knows of its links.
 pub trait Transport {
@@ -63,10 +54,6 @@ pub enum Output {
     Frame(RelayId, ToRelay),
     Offer(RelayId, ToRelay),
     Notice(Notice),
-    /// Write to the disk that she may have offered up to this round, and then call
-    /// [`Links::handle_lease`]. No offer waits for it. After a restart she offers to no committee within the
-    /// lease that she is given, which must cover any that the disk has missed.
-    Lease(Round),
     /// The time for whatever else goes by the clock, such as dialling.
     Tick,
 }
@@ -100,23 +87,19 @@ pub struct Links {
     ration: Ration,
     followers: Followers,
     claimant: Claimant,
-    /// The round that the lease ran through at the start.
-    first_lease: Round,
-    lease: Lease,
     /// Offers that wait for their time, oldest first.
     made: VecDeque<Made>,
     /// When the offers that fell due together began to be made.
     making_since_ms: Option<u64>,
     tick_due_ms: u64,
-    /// For [`Flaw::BelievesAborts`].
-    answered: Vec<Task>,
+    /// After a pause, the frames that she hears until then may have waited through it.
+    waking_until_ms: u64,
     outputs: VecDeque<Output>,
 }
 
 struct Made {
-    task: Task,
-    directory: SignedDirectory,
-    frames: Vec<(RelayId, ToRelay)>,
+    assignment: Assignment,
+    offer: Offer,
     due_ms: u64,
 }
 
@@ -125,7 +108,7 @@ impl Links {
     pub fn new(
         key: PublicKey,
         directories: Directories,
-        (lease, offered_ms): (Round, Option<u64>),
+        offered_ms: Option<u64>,
         now: Now,
     ) -> Self {
         let directory = directories.at_time(now.unix_ms);
@@ -141,16 +124,14 @@ impl Links {
                 traffic: traffic.into(),
                 may_dial: false.into(),
             }),
-            invites: Invites::new(key, settings.shards, lease),
+            invites: Invites::new(key, settings.shards),
             ration: Ration::new(settings),
             followers: Followers::new(settings, key),
             claimant: Claimant::new(key),
-            first_lease: lease,
-            lease: Lease::new(lease),
             made: VecDeque::new(),
             making_since_ms: None,
             tick_due_ms: now.steady_ms,
-            answered: Vec::new(),
+            waking_until_ms: 0,
             outputs: VecDeque::new(),
             directories,
         }
@@ -162,15 +143,6 @@ impl Links {
 
     pub fn directories(&self) -> &Directories {
         &self.directories
-    }
-
-    /// A lease through this round does for a clean stop, and lets the next start offer at once.
-    pub fn last_answered(&self) -> Round {
-        self.invites.last_answered()
-    }
-
-    pub fn handle_lease(&mut self, through: Round) {
-        self.lease.through = through;
     }
 
     pub fn handle_linked(&mut self, relay: RelayId) {
@@ -214,7 +186,6 @@ impl Links {
                     let settings = &self.directories.at_time(now.unix_ms).settings;
                     follower.handle_published(number, relay, settings, now.steady_ms);
                 }
-                self.restore_credit(shard);
             }
             ToAgent::Directory(passed) => self.handle_directory(passed),
             ToAgent::CannotFollow { shard, refusal } => {
@@ -254,6 +225,7 @@ impl Links {
         }
         self.making_since_ms = None;
         if now.steady_ms >= self.tick_due_ms {
+            self.note_pause(now);
             self.tick_due_ms = now.steady_ms + u64::from(self.settings().round_ms / TICKS);
             self.shared.handoff.handle_time(now.unix_ms);
             self.tick(transport, now, rng);
@@ -271,24 +243,33 @@ impl Links {
         self.outputs.pop_front()
     }
 
+    fn note_pause(&mut self, now: Now) {
+        let tick_ms = u64::from(self.settings().round_ms / TICKS);
+        if now.steady_ms > self.tick_due_ms + u64::from(TICKS) * tick_ms {
+            self.waking_until_ms = now.steady_ms + 2 * tick_ms;
+        }
+    }
+
     fn handle_invite(&mut self, from: (RelayId, u64), invite: Invite, now: Now) {
+        self.note_pause(now);
+        // The time that such an invite says is left means nothing, so her own clock decides.
+        let (shard, round) = (invite.task.shard(), invite.task.round());
+        if now.steady_ms < self.waking_until_ms
+            && Schedule::of(self.directories.at(round), shard, round).last_close_ms < now.unix_ms
+        {
+            return;
+        }
         let taken = (self.invites).handle_invite(from, invite, &self.directories, now.unix_ms);
         if let Err(rejection) = taken {
             let mut traffic = self.shared.traffic.lock();
             traffic.clock_is_off |= rejection == Rejection::Untimely;
-            return count(&mut traffic.invites_rejected, rejection.to_string());
+            count(&mut traffic.invites_rejected, rejection.to_string());
         }
-        // A shard's first round has had no receipt before it.
-        let renewal = self.lease.renewal_in(self.settings(), invite.task.round());
-        self.outputs.extend(renewal.map(Output::Lease));
     }
 
     fn handle_refusal(&mut self, from: RelayId, (shard, round): (Shard, Round), refusal: Refusal) {
         if refusal == Refusal::Late {
             self.ration.limit.handle_late(from, shard, round);
-        }
-        if Flaw::BelievesAborts.is_planted() && refusal.ends_round() {
-            self.believe_abort(shard, round);
         }
         let mut traffic = self.shared.traffic.lock();
         if let Some(shard) = traffic.shards.get_mut(usize::from(shard.0)) {
@@ -307,26 +288,10 @@ impl Links {
         if is_next {
             let receipt = &certified.receipt;
             let fate = self.invites.handle_receipt(&certified);
-            self.lease.handle_receipt(receipt.round, now);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
-            let (published, is_left_out) = match (receipt.seats, fate) {
-                (Some(seats), _) => {
-                    let has_left_her_out = leaves_out(receipt, &self.directories, &self.key);
-                    let chosen = Published::Chosen {
-                        seats,
-                        buckets: receipt.buckets.clone(),
-                        key: receipt.key,
-                        has_left_her_out,
-                    };
-                    (
-                        chosen,
-                        Some(receipt.round > self.first_lease && has_left_her_out),
-                    )
-                }
-                (None, Some(Fate::Published(columns))) => {
-                    (Published::Columns(columns), Some(false))
-                }
-                (None, fate) => (Published::NOTHING, fate.map(|_| true)),
+            let (published, is_left_out) = match fate {
+                Some(Fate::Published(columns)) => (Published(columns), Some(false)),
+                fate => (Published::NOTHING, fate.map(|_| true)),
             };
             let mut traffic = self.shared.traffic.lock();
             count(&mut traffic.receipt_sizes, bytes);
@@ -346,7 +311,6 @@ impl Links {
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
         }
-        self.restore_credit(shard);
     }
 
     fn handle_directory(&mut self, passed: Bytes) {
@@ -363,18 +327,19 @@ impl Links {
 
     /// An offer is made a little early, and released by the clock.
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
-        let (task, directory) = (assignment.task, assignment.directory.clone());
+        let task = assignment.task;
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        let portion = self.ration.portion(&assignment, &self.key);
+        let portion = self
+            .ration
+            .portion((&assignment.directory, task, assignment.lanes), &self.key);
         self.shared.handoff.set_ration(self.ration.parts());
         self.invites.set_early(self.ration.parts().is_some());
-        let frames = assignment.offers(portion, &self.shared.handoff, rng);
+        let offer = assignment.offer(portion, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
         self.made.push_back(Made {
-            task,
-            directory,
-            frames,
+            assignment,
+            offer,
             due_ms,
         });
     }
@@ -382,40 +347,33 @@ impl Links {
     fn release(
         &mut self,
         Made {
-            task,
-            directory,
-            frames,
-            ..
+            assignment, offer, ..
         }: Made,
         transport: &impl Transport,
         now: Now,
     ) {
-        let (shard, round, relays) = (task.shard(), task.round(), frames.len());
-        self.first_lease = self.first_lease.min(round);
-        (self.ration.limit).handle_offer(shard, round, frames.iter().map(|(relay, _)| *relay));
-        let size = |(_, it): &(RelayId, ToRelay)| serialized_size(it).expect("sized parts");
+        let (task, directory, relay) = (assignment.task, &assignment.directory, assignment.inviter);
+        let (shard, round) = (task.shard(), task.round());
+        self.ration.limit.handle_offer(shard, round, relay);
+        if let Some(turn) = Turn::of((relay, &offer), (directory, shard), &self.key) {
+            self.invites.handle_turn((shard, round), turn);
+        }
+        let frame = ToRelay::Offer {
+            shard,
+            round,
+            offer,
+        };
+        let bytes = serialized_size(&frame).expect("offers have sized parts");
         // Queues are measured in offers, and one for a very thin link may be empty.
         let settings = &directory.settings;
         let least = settings.buckets_of(shard).len() * usize::from(settings.column_bytes);
-        let (bytes, largest) = (frames.iter().map(size))
-            .fold((0, 0), |(sum, largest), it| (sum + it, it.max(largest)));
         let queues = (directory.relays.iter()).map(|it| transport.state(it.id).queued_bytes);
-        for (relay, frame) in frames {
-            if let ToRelay::Offer { offer, .. } = &frame
-                && let Some(turn) = Turn::of((relay, offer), (&directory, shard), &self.key)
-            {
-                self.invites.handle_turn((shard, round), turn);
-            }
-            match transport.state(relay).queued_bytes {
-                queued if queued > QUEUED_OFFERS * largest.max(least) => {
-                    self.ration.limit.handle_late(relay, shard, round);
-                }
-                _ => {
-                    let time = (settings.round_ms.into(), now.steady_ms);
-                    self.ration.handle_bytes(largest, queues.clone(), time);
-                    self.outputs.push_back(Output::Offer(relay, frame));
-                }
-            }
+        if transport.state(relay).queued_bytes > QUEUED_OFFERS * bytes.max(least) {
+            self.ration.limit.handle_late(relay, shard, round);
+        } else {
+            let time = (settings.round_ms.into(), now.steady_ms);
+            self.ration.handle_bytes(bytes, queues.clone(), time);
+            self.outputs.push_back(Output::Offer(relay, frame));
         }
         if self.ration.limit.wants_queues() {
             self.ration.limit.handle_queues(queues, bytes.max(least));
@@ -423,20 +381,17 @@ impl Links {
         if let Some(follower) = self.followers.of(shard) {
             follower.handle_offer(round);
         }
-        (self.answered).extend(Flaw::BelievesAborts.is_planted().then_some(task));
         (self.outputs).push_back(Output::Notice(Notice::Offered(task)));
         let mut traffic = self.shared.traffic.lock();
         traffic.lanes_in_use = self.ration.columns();
         count(&mut traffic.offer_sizes, bytes);
-        traffic.note_shard_offer((shard, round), relays, now.unix_ms);
+        traffic.note_shard_offer((shard, round), relay, now.unix_ms);
         let outage = traffic.note_offer(now.unix_ms);
         (self.outputs).extend(outage.map(|it| Output::Notice(Notice::Outage(it))));
     }
 
     fn tick(&mut self, transport: &impl Transport, now: Now, rng: &mut impl CryptoRng) {
         let directory = self.directories.at_time(now.unix_ms);
-        let renewal = self.lease.renewal(&directory.settings, now);
-        self.outputs.extend(renewal.map(Output::Lease));
         let is_linked = |relay| transport.is_linked(relay);
         let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
         if self.followers.is_crowded() {
@@ -454,36 +409,6 @@ impl Links {
         let mut traffic = self.shared.traffic.lock();
         traffic.note_links(transport.counts(), now.unix_ms);
         traffic.follow(directory);
-    }
-
-    fn restore_credit(&mut self, shard: Shard) {
-        let settings = &self.directories.latest().settings;
-        let follower = (self.followers.of(shard)).filter(|_| Flaw::Credit.is_planted());
-        if let Some(round) = follower.and_then(|it| it.shared_round(settings)) {
-            self.invites.handle_shared(shard, round);
-        }
-    }
-
-    /// The planted flaw: a relay's word is taken for a signed page without her columns.
-    fn believe_abort(&mut self, shard: Shard, round: Round) {
-        let mut answered = self.answered.iter();
-        if let Some(Task::Committee(duty)) =
-            answered.rfind(|it| (it.shard(), it.round()) == (shard, round))
-        {
-            let receipt = Outcome {
-                shard,
-                number: Default::default(),
-                round,
-                directory: duty.directory,
-                published: Published::Chosen {
-                    seats: duty.seats,
-                    buckets: Vec::new(),
-                    key: None,
-                    has_left_her_out: false,
-                },
-            };
-            (self.outputs).push_back(Output::Notice(Notice::Receipt(receipt)));
-        }
     }
 
     /// Only for what no version may change.

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use lantern_committee::split;
 use lantern_protocol::{Columns, RelayId, SignedDirectory};
-use lantern_round::{Offer, Task, ToRelay};
+use lantern_round::{Offer, Task};
 use rand::CryptoRng;
 
 use crate::handoff::{Handoff, LOCK_WAIT};
@@ -30,54 +29,34 @@ impl Assignment {
         &self.task
     }
 
-    /// The frame for each relay.
-    pub(crate) fn offers(
-        self,
+    pub(crate) fn offer(
+        &self,
         portion: Portion,
         handoff: &Handoff,
         rng: &mut impl CryptoRng,
-    ) -> Vec<(RelayId, ToRelay)> {
-        let (shard, round, settings) = (
-            self.task.shard(),
-            self.task.round(),
-            &self.directory.settings,
-        );
-        let seats = match self.task {
-            Task::Committee(duty) => Some(duty.seats),
-            Task::Rota { .. } => None,
-        };
-        let plan = handoff.take((shard, round, seats), portion, settings.column_bytes);
+    ) -> Offer {
+        let (shard, settings) = (self.task.shard(), &self.directory.settings);
+        let plan = handoff.take((shard, self.task.round()), portion, settings.column_bytes);
         let channels = usize::from(portion.arrangement.channels());
         let real = |bucket: usize, column: usize| {
             let (channel, lane) = portion.place(column);
             let lane = plan.as_ref()?.channels[bucket * channels + channel].get(lane)?;
-            Some((lane.class, &lane.bytes[..]))
+            Some(&lane.bytes[..])
         };
-        let frame = |offer| ToRelay::Offer {
-            shard,
-            round,
-            offer,
-        };
-        if let Task::Committee(duty) = self.task {
-            let shares = split(&self.directory, &duty, portion.lanes, real, rng);
-            let frames = shares.map(|share| frame(Offer::Shares(duty.seats, share)));
-            return duty.seats.0.into_iter().zip(frames).collect();
-        }
         let (each, column_bytes) = (portion.columns(), usize::from(settings.column_bytes));
         let mut columns = vec![0; settings.buckets_of(shard).len() * each * column_bytes];
         rng.fill_bytes(&mut columns);
         for (nth, column) in columns.chunks_mut(column_bytes).enumerate() {
-            if let Some((_, bytes)) = real(nth / each, nth % each) {
+            if let Some(bytes) = real(nth / each, nth % each) {
                 column.copy_from_slice(bytes);
             }
         }
-        let offer = match portion.arrangement {
+        match portion.arrangement {
             Arrangement::Whole => Offer::Columns(columns.into()),
             Arrangement::Light { .. } => Offer::Channels(Columns {
                 places: portion.places().collect(),
                 bytes: columns.into(),
             }),
-        };
-        vec![(self.inviter, frame(offer))]
+        }
     }
 }

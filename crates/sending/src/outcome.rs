@@ -1,8 +1,7 @@
 //! What the links make of a certified receipt, for the half that knows what is real.
 
 use bytes::Bytes;
-use lantern_protocol::committee::Seats;
-use lantern_protocol::{PageHashes, PageNumber, ReceiptKey, Round, Shard};
+use lantern_protocol::{PageNumber, Round, Shard};
 
 /// A shard has published a page in each of its buckets.
 #[derive(Clone, Debug)]
@@ -15,44 +14,15 @@ pub struct Outcome {
     pub published: Published,
 }
 
-/// Which of her columns those pages have.
+/// For each bucket, those of her columns that are in their channels' places, back to back.
 #[derive(Clone, Debug)]
-pub enum Published {
-    /// On a rota: for each bucket, those that are in their channels' places, back to back.
-    Columns(Vec<Bytes>),
-    /// A committee chose the columns with these hashes.
-    Chosen {
-        seats: Seats,
-        buckets: Vec<PageHashes>,
-        key: Option<ReceiptKey>,
-        /// Her offer did not count.
-        has_left_her_out: bool,
-    },
-}
+pub struct Published(pub Vec<Bytes>);
 
 impl Published {
-    pub const NOTHING: Self = Self::Columns(Vec::new());
+    pub const NOTHING: Self = Self(Vec::new());
 
     /// Whether the page of the shard's `nth` bucket has the column.
     pub(crate) fn includes(&self, nth: usize, column: &[u8]) -> bool {
-        match self {
-            Self::Columns(buckets) => (buckets.get(nth))
-                .is_some_and(|all| all.chunks(column.len()).any(|it| it == column)),
-            Self::Chosen { buckets, key, .. } => {
-                buckets.get(nth).is_some_and(|it| it.includes(*key, column))
-            }
-        }
-    }
-
-    /// If these seats chose the pages, whether her offer competed for them.
-    pub(crate) fn competed_before(&self, offered_to: Option<Seats>) -> Option<bool> {
-        match self {
-            Self::Chosen {
-                seats,
-                has_left_her_out,
-                ..
-            } if Some(*seats) == offered_to => Some(!has_left_her_out),
-            _ => None,
-        }
+        (self.0.get(nth)).is_some_and(|all| all.chunks(column.len()).any(|it| it == column))
     }
 }

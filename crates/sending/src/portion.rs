@@ -1,10 +1,11 @@
 //! Which of her columns an offer has. That follows from her link alone, and never from what is in them.
 
-use lantern_protocol::{PublicKey, Settings, Shard, Share};
+use lantern_protocol::{PublicKey, Settings, Shard, Share, SignedDirectory};
+use lantern_round::Task;
 
 use crate::lane_limit::backlog;
 use crate::traffic::outage_ms;
-use crate::{Arrangement, Assignment, LaneLimit};
+use crate::{Arrangement, LaneLimit};
 
 /// At the light pace a thin link is rationed in *parts*, of which a channel has this many. So an
 /// organizer with one channel can also do with less.
@@ -94,9 +95,12 @@ impl Ration {
         }
     }
 
-    /// What the device with this key is to offer.
-    pub fn portion(&mut self, assignment: &Assignment, key: &PublicKey) -> Portion {
-        let (directory, task) = (&assignment.directory, assignment.task);
+    /// What the device with this key is to offer, when so many of its lanes are `invited`.
+    pub fn portion(
+        &mut self,
+        (directory, task, invited): (&SignedDirectory, Task, u16),
+        key: &PublicKey,
+    ) -> Portion {
         let arrangement = Arrangement::of(directory, key);
         let before = std::mem::replace(&mut self.arrangement, arrangement);
         // What fitted at one pace is no guide to the other.
@@ -111,7 +115,7 @@ impl Ration {
         let listed = directory.organizer_with_key(key);
         let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
         let lanes = self.limit.lanes(task.round(), listed);
-        Portion::all(arrangement, lanes.min(assignment.lanes))
+        Portion::all(arrangement, lanes.min(invited))
     }
 
     /// An offer of so many bytes is about to go. `queues` has the bytes that each link has yet to deliver,

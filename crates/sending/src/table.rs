@@ -1,19 +1,18 @@
 //! One channel's signed columns: which to sign, and which to offer.
 //!
-//! A ready column goes only on a try of one of its alerts. While a receipt is missing, nobody knows
+//!  While a receipt is missing, nobody knows
 //! whether its round was lost. A column that is needless in one of the two cases is a *spare*, and
 //! takes only room that no other wants. journal/lost-rounds.md has the measurements.
 
 use lantern_notification::{AlertId, PackedId, Priority, Role};
-use lantern_protocol::committee::Seats;
 use lantern_protocol::{PageNumber, Round};
 use rand::CryptoRng;
 
 use crate::Published;
 use crate::column::{Column, Offer, Salted, State};
 use crate::handoff::{Lanes, RealColumn};
-use crate::queue::{Coming, Notification, Outlook, Place, Queue, Source, Spent};
-use crate::timetable::Rank;
+use crate::queue::{Coming, Notification, Outlook, Place, Queue, Source};
+use crate::rank::Rank;
 
 /// With this many offers for each lane unanswered, nothing more is signed.
 const MOST_UNANSWERED: usize = 8;
@@ -27,8 +26,6 @@ pub(crate) struct Table {
     pub queue: Queue,
     /// In the order in which they should go.
     columns: Vec<Column>,
-    /// The page of the last receipt.
-    newest: PageNumber,
 }
 
 /// What a receipt says of one bucket.
@@ -46,36 +43,19 @@ impl Table {
         Self {
             queue,
             columns: Vec::new(),
-            newest: PageNumber::default(),
         }
     }
 
-    /// What to offer in the coming round, or so many rounds after it, best first.
-    pub fn lanes(&self, coming: Coming, ahead: usize) -> Lanes {
+    /// What to offer next, best first.
+    pub fn lanes(&self, coming: Coming) -> Lanes {
         if self.columns.is_empty() {
             return Lanes::default();
         }
-        let waiting = self
-            .waiting(coming)
-            .map(|it| (it, self.is_spare(it, coming)));
-        let (mut waiting, spent) = (Vec::from_iter(waiting), &mut Spent::in_round(ahead));
-        waiting.sort_by_key(|(it, is_spare)| (it.rank, *is_spare));
-        waiting.retain(|it| spent.lanes() < coming.lanes && self.queue.spend(&it.0.alerts, spent));
-        // The lanes keep their classes, and an earlier column never loses to a later one.
-        let class = |it: &Column| {
-            let begun = self.queue.begun(&it.alerts);
-            let pages = begun.map_or(0, |page| self.newest.0.saturating_sub(page.0) + 1);
-            it.claim.class(coming.offer_ms, pages)
-        };
-        let mut classes = Vec::from_iter(waiting.iter().filter(|it| !it.1).map(|it| class(it.0)));
-        classes.sort_unstable_by(|a, b| b.cmp(a));
-        let lanes = waiting.into_iter().filter_map(|(it, is_spare)| {
+        let mut waiting = Vec::from_iter(self.waiting(coming));
+        waiting.sort_by_cached_key(|it| (it.rank, self.is_spare(it)));
+        let lanes = waiting.into_iter().take(coming.lanes).filter_map(|it| {
             let copy = it.ready()?;
             Some(RealColumn {
-                class: match is_spare {
-                    true => it.claim.spare_class(coming.offer_ms),
-                    false => classes.pop()?,
-                },
                 packed: copy.id,
                 bytes: copy.bytes.clone(),
             })
@@ -83,20 +63,11 @@ impl Table {
         Lanes(lanes.collect())
     }
 
-    pub fn handle_offer(
-        &mut self,
-        (round, seats): (Round, Option<Seats>),
-        lanes: &[RealColumn],
-        overdue_ms: u64,
-    ) {
+    pub fn handle_offer(&mut self, round: Round, lanes: &[RealColumn], overdue_ms: u64) {
         let is_taken = |it: &&mut Salted| lanes.iter().any(|lane| lane.packed == it.id);
         for column in &mut self.columns {
             if let Some(copy) = column.copies.iter_mut().find(is_taken) {
-                copy.state = State::Offered(Offer {
-                    round,
-                    seats,
-                    overdue_ms,
-                });
+                copy.state = State::Offered(Offer { round, overdue_ms });
                 self.queue.handle_offer(&column.alerts, round);
             }
         }
@@ -104,22 +75,17 @@ impl Table {
 
     /// Adds to `saved` the notifications that a phone can now show.
     pub fn handle_receipt(&mut self, page: &Page, saved: &mut Vec<Notification>) {
-        let (packer, mut published, mut passed) = (&mut self.queue.packer, Vec::new(), Vec::new());
+        let (packer, mut published) = (&mut self.queue.packer, Vec::new());
         packer.handle_page(page.number.0);
         // From the back, so that what returns to the packer keeps its order.
         for column in self.columns.iter_mut().rev() {
             let mut found = None;
             column.copies.retain_mut(|copy| {
-                let Some(offer) = copy.offer().filter(|it| it.round <= page.round) else {
+                if copy.offer().is_none_or(|it| it.round > page.round) {
                     return true;
-                };
+                }
                 if page.published.includes(page.bucket, &copy.bytes) {
                     found = Some(copy.id);
-                } else if offer.round == page.round
-                    && let Some(has_competed) = page.published.competed_before(offer.seats)
-                {
-                    copy.state = State::Ready;
-                    passed.extend(column.alerts.iter().filter(|_| has_competed));
                 } else {
                     packer.missed(copy.id);
                     column.losses = column.losses.saturating_add(1);
@@ -138,10 +104,8 @@ impl Table {
             saved.extend(tokens.into_iter().map(|(_, it)| Notification::from(it)));
         }
         let advanced = Vec::from_iter(published.into_iter().flat_map(|it| it.1));
-        self.queue.handle_answer(&passed);
         self.queue.handle_answer(&advanced);
-        (advanced.into_iter()).for_each(|it| self.queue.handle_saved(it, page.number));
-        self.newest = page.number;
+        (advanced.into_iter()).for_each(|it| self.queue.end_if_saved(it));
     }
 
     /// Those whom the columns could show an alert to: all columns, or only those that relays may have.
@@ -159,7 +123,7 @@ impl Table {
         let (last, own) = self.left(alert);
         let all = last.map_or(0.0, |last| self.up_to(last));
         let [own, all] = [own, all].map(|it| (it.ceil() as usize).max(1));
-        self.queue.outlook(alert, own, all, coming)
+        Some(Outlook::of(own, all, coming))
     }
 
     /// About how many columns would go before a new one of this rank, if one alert were `gone`.
@@ -254,7 +218,6 @@ impl Table {
         coming: Coming,
         rng: &mut impl CryptoRng,
     ) -> Result<(), S::Error> {
-        self.queue.handle_round(coming.round);
         (self.columns.iter_mut().rev()).for_each(|it| it.take_back(&mut self.queue.packer));
         self.columns.retain(|it| !it.copies.is_empty());
         // That can outdate others, which the links may be taking now. They go back in the next refill.
@@ -292,19 +255,21 @@ impl Table {
     }
 
     fn waiting(&self, coming: Coming) -> impl Iterator<Item = &Column> {
-        (self.columns.iter()).filter(move |it| it.ready().is_some() && self.is_current(it, coming))
+        (self.columns.iter()).filter(move |it| {
+            it.ready().is_some()
+                && self.is_current(it, coming)
+                && it.alerts.iter().any(|id| self.queue.holds(*id))
+        })
     }
 
-    /// Whether its first copy is unanswered, or a head or a bundle that it is no use without. Before a
-    /// committee that would put an express column behind other organizers', so there it is never one.
-    /// Nor is a mark, or those in other channels could see it give way to an alert.
-    fn is_spare(&self, column: &Column, coming: Coming) -> bool {
+    /// Whether its first copy is unanswered, or a head or a bundle that it is no use without. A mark
+    /// is never one, or those in other channels could see it give way to an alert.
+    fn is_spare(&self, column: &Column) -> bool {
         let is_unanswered = |id: PackedId| {
             (self.columns.iter()).any(|it| it.id() == id && it.copies[0].offer().is_some())
         };
         let is_copy = column.copies[0].offer().is_some() && column.losses < MOST_SPARED_LOSSES;
-        column.claim.role != Role::Mark
-            && (column.rank != Rank::Express || coming.round.is_none())
+        column.role != Role::Mark
             && (is_copy || self.queue.packer.awaited(column.id()).any(is_unanswered))
     }
 
@@ -326,8 +291,8 @@ impl Table {
         };
         let is_pressing = || {
             column.rank == Rank::Express
-                || self.queue.next(column.rank, &Spent::default()).is_none()
-                || (coming.round.is_none() && self.waiting(coming).any(awaits_it))
+                || self.queue.next(column.rank).is_none()
+                || self.waiting(coming).any(awaits_it)
         };
         let is_overdue = || {
             column.rank != Rank::Key && column.overdue_ms() <= Some(coming.now_ms) && is_pressing()
@@ -348,22 +313,22 @@ impl Table {
         as_good.map(|it| it.offers().count()).sum::<usize>() < most
     }
 
-    /// The best rank that has a lane, a try and something to carry, and the alerts to pack it from.
+    /// The best rank that has a lane and something to carry, and the alerts to pack it from.
     fn wanted(&self, coming: Coming) -> Option<(Rank, Vec<AlertId>)> {
         // It takes the lane of a column that is signed already.
         if let Some(mark) = self.queue.next_mark().filter(|_| coming.lanes > 0) {
             return Some((Rank::Express, vec![mark]));
         }
-        let mut spent = Spent::default();
+        let mut taken = 0;
         for rank in Rank::ALL.into_iter().filter(|_| !self.queue.is_empty()) {
             let waiting = self.waiting(coming).filter(|it| it.rank == rank);
-            let (spares, others) = waiting.partition::<Vec<_>, _>(|it| self.is_spare(it, coming));
-            (others.iter()).for_each(|it| _ = self.queue.spend(&it.alerts, &mut spent));
-            (spent.lanes() < coming.lanes).then_some(())?;
-            if let Some(ids) = self.queue.next(rank, &spent) {
+            let (spares, others) = waiting.partition::<Vec<_>, _>(|it| self.is_spare(it));
+            taken += others.len();
+            (taken < coming.lanes).then_some(())?;
+            if let Some(ids) = self.queue.next(rank) {
                 return self.may_sign(rank, coming).then_some((rank, ids));
             }
-            (spares.iter()).for_each(|it| _ = self.queue.spend(&it.alerts, &mut spent));
+            taken += spares.len();
         }
         None
     }

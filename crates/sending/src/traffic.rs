@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lantern_protocol::{
-    Directories, Directory, LayoutId, PublicKey, Receipt, RelayId, Round, Settings, Shard,
-};
+use lantern_protocol::{Directory, LayoutId, RelayId, Round, Settings, Shard};
 use serde::{Deserialize, Serialize};
 
 /// A gap in the offers that is longer than this, and than a few of the usual gaps, is an outage.
@@ -14,7 +12,7 @@ const SPARE_PAGES: u64 = 2;
 /// few were. One relay can bring about a single such page, and so can a lost packet.
 const RUN: usize = 3;
 const REMEMBERED: usize = 6;
-/// How long after a crash the agent may wait before it offers, with time to link.
+/// How long after a start the agent may take to link.
 const START_MS: u64 = 15_000;
 /// How long a relay's word that another copy linked is remembered.
 const DISPLACED_MS: u64 = 30_000;
@@ -107,35 +105,28 @@ pub struct ShardTraffic {
 #[derive(Clone, Debug)]
 struct Offer {
     round: Round,
-    /// How many relays got it.
-    relays: usize,
-    refusals: BTreeMap<RelayId, String>,
-}
-
-impl Offer {
-    /// One seat of a committee cannot leave an agent out.
-    fn refusal(&self) -> Option<&str> {
-        let is_refused = self.refusals.len() >= self.relays.min(2);
-        let reason = self.refusals.values().next().filter(|_| is_refused);
-        reason.map(String::as_str)
-    }
+    to: RelayId,
+    refusal: Option<String>,
 }
 
 impl ShardTraffic {
-    fn note_offer(&mut self, round: Round, relays: usize, now_ms: u64) {
+    fn note_offer(&mut self, round: Round, to: RelayId, now_ms: u64) {
         (self.offer_ms, self.pages_since_offer) = (Some(now_ms), 0);
         self.offers.truncate(REMEMBERED - 1);
-        let refusals = BTreeMap::new();
         self.offers.push_front(Offer {
             round,
-            relays,
-            refusals,
+            to,
+            refusal: None,
         });
     }
 
     pub(crate) fn note_refusal(&mut self, round: Round, from: RelayId, reason: String) {
-        if let Some(offer) = self.offers.iter_mut().find(|it| it.round == round) {
-            offer.refusals.insert(from, reason);
+        if let Some(offer) = self
+            .offers
+            .iter_mut()
+            .find(|it| (it.round, it.to) == (round, from))
+        {
+            offer.refusal = Some(reason);
         }
     }
 
@@ -145,7 +136,7 @@ impl ShardTraffic {
 
     /// The latest reason, if many recent offers were refused.
     fn refusal(&self) -> Option<&str> {
-        let reasons = || self.offers.iter().filter_map(Offer::refusal);
+        let reasons = || self.offers.iter().filter_map(|it| it.refusal.as_deref());
         reasons().next().filter(|_| reasons().count() >= RUN)
     }
 }
@@ -191,14 +182,14 @@ impl Traffic {
         self.looked_ms = now_ms;
     }
 
-    pub(crate) fn note_shard_offer(&mut self, task: (Shard, Round), relays: usize, now_ms: u64) {
+    pub(crate) fn note_shard_offer(&mut self, task: (Shard, Round), to: RelayId, now_ms: u64) {
         let (Shard(shard), round) = task;
         let shard = &mut self.shards[usize::from(shard)];
         // On waking she answers at once the invites that she slept through. That is one mishap.
         if (shard.offer_ms).is_some_and(|it| now_ms.abs_diff(it) < self.least_page_gap_ms) {
             shard.offers.pop_front();
         }
-        shard.note_offer(round, relays, now_ms);
+        shard.note_offer(round, to, now_ms);
     }
 
     /// Returns the gap before this offer, if it was long and the agent was away in it. Otherwise the
@@ -214,7 +205,7 @@ impl Traffic {
         })
     }
 
-    /// For each page that she had a claim to: all of a committee's, and on a rota her turns.
+    /// For each of her turns.
     /// `left_out_ms` is the start of its round, if it was made without her.
     pub(crate) fn note_turn(&mut self, shard: Shard, left_out_ms: Option<u64>) {
         // Invites go out before a round starts.
@@ -324,12 +315,6 @@ fn gap_ms(settings: &Settings, pages: u64) -> u64 {
     OUTAGE_MS.max((pages + SPARE_PAGES) * settings.page_gap_ms())
 }
 
-/// Whether the receipt says that the offer of the device with this key did not count.
-pub(crate) fn leaves_out(receipt: &Receipt, directories: &Directories, key: &PublicKey) -> bool {
-    let named = directories.named(receipt.directory, receipt.round).ok();
-    named.and_then(|it| receipt.counted(it, it.organizer_with_key(key)?.id)) == Some(false)
-}
-
 fn remember(last: &mut VecDeque<bool>, is_so: bool) {
     last.truncate(REMEMBERED - 1);
     last.push_front(is_so);
@@ -353,7 +338,9 @@ mod tests {
         let mut traffic = Traffic::new(4, 10_000, 0);
         (traffic.relays, traffic.relays_linked) = (6, 6);
         for shard in 0..4 {
-            (0..6).for_each(|round| traffic.shards[shard].note_offer(Round(round), 4, NOW_MS));
+            (0..6).for_each(|round| {
+                traffic.shards[shard].note_offer(Round(round), RelayId(0), NOW_MS)
+            });
             traffic.note_receipt(Shard(shard as u16), NOW_MS);
         }
         traffic
@@ -385,7 +372,7 @@ mod tests {
             traffic.note_receipt(Shard(0), NOW_MS + 10_001);
             let stalled = Trouble::Stalled(vec![Shard(1)]);
             assert_eq!(traffic.troubles(NOW_MS + 10_001), [stalled]);
-            (traffic.shards.iter_mut()).for_each(|it| it.note_offer(Round(1), 1, NOW_MS));
+            (traffic.shards.iter_mut()).for_each(|it| it.note_offer(Round(1), RelayId(0), NOW_MS));
         }
         assert_eq!(traffic.troubles(NOW_MS + 10_000), []);
     }
@@ -449,7 +436,8 @@ mod tests {
     #[test]
     fn refused_offers_are_a_problem_while_they_last() {
         let mut traffic = healthy();
-        for relay in [0, 1].map(RelayId) {
+        // The first got no offer, so its word counts for nothing.
+        for relay in [1, 0].map(RelayId) {
             assert_eq!(traffic.troubles(NOW_MS), []);
             for round in 3..6 {
                 traffic.shards[0].note_refusal(Round(round), relay, "late".into());
@@ -457,7 +445,7 @@ mod tests {
         }
         let refused = Trouble::Refused(vec![Shard(0)], vec!["late".into()]);
         assert_eq!(traffic.troubles(NOW_MS), [refused]);
-        (6..10).for_each(|round| traffic.shards[0].note_offer(Round(round), 4, NOW_MS));
+        (6..10).for_each(|round| traffic.shards[0].note_offer(Round(round), RelayId(0), NOW_MS));
         assert_eq!(traffic.troubles(NOW_MS), []);
     }
 
@@ -470,7 +458,7 @@ mod tests {
             };
             for nth in 0..5 {
                 let (round, now_ms) = (Round(6 + nth), NOW_MS + 5000 + nth * gap_ms);
-                traffic.note_shard_offer((Shard(0), round), 1, now_ms);
+                traffic.note_shard_offer((Shard(0), round), RelayId(0), now_ms);
                 traffic.shards[0].note_refusal(round, RelayId(0), "late".into());
             }
             matches!(traffic.troubles(NOW_MS + 9000)[..], [Trouble::Refused(..)])

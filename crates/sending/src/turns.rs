@@ -29,7 +29,6 @@ pub(crate) struct Turn {
     to: RelayId,
     /// Each bucket's columns.
     buckets: Vec<Bytes>,
-    column_bytes: usize,
     hash: Hash,
 }
 
@@ -93,7 +92,7 @@ impl Turns {
 }
 
 impl Turn {
-    /// For the device with this key. `None` for an offer to a committee.
+    /// For the device with this key. `None` if it is not listed.
     pub fn of(
         (to, offer): (RelayId, &Offer),
         (directory, shard): (&SignedDirectory, Shard),
@@ -110,22 +109,12 @@ impl Turn {
         Some(Self {
             to,
             buckets: (0..count).map(|_| rest.split_to(each)).collect(),
-            column_bytes: settings.column_bytes.into(),
             hash: columns.hash(directory, shard, directory.organizer_with_key(key)?.id),
         })
     }
 
     /// Whether the pages have all of it, with each column in its place.
     fn is_in(&self, certified: &CertifiedReceipt) -> bool {
-        if certified.offers.is_some() {
-            return certified.own_offer() == Some(self.hash);
-        }
-        // Until a federation is upgraded, its pages have no places.
-        let receipt = &certified.receipt;
-        self.buckets.iter().enumerate().all(|(nth, columns)| {
-            let has =
-                |it| (receipt.buckets.get(nth)).is_some_and(|all| all.includes(receipt.key, it));
-            columns.chunks(self.column_bytes).all(has)
-        })
+        certified.own_offer() == Some(self.hash)
     }
 }

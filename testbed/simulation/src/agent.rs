@@ -11,8 +11,8 @@ use lantern_notification::{Alert, AlertId, Content, Kind, Layout, Pair, Priority
 use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
-    Batch, Bookings, Channel, Handoff, LinkState, Links, Notice, Notification, Now, Opening,
-    Output, Recipients, Sender, Source, Timetables, Transport, Trouble,
+    Batch, Channel, Handoff, LinkState, Links, Notice, Notification, Now, Output, Recipients,
+    Sender, Source, Transport, Trouble,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -45,12 +45,10 @@ pub struct Agent {
 struct Disk {
     device: Arc<SigningKey>,
     directories: Directories,
-    alerts: Vec<(Alert, Priority, Timetables)>,
+    alerts: Vec<(Alert, Priority)>,
     cancelled: BTreeSet<u32>,
     /// All whom a column that was signed could show an alert to.
     written_ahead: BTreeSet<Notification>,
-    bookings: Bookings,
-    lease: Round,
 }
 
 #[derive(Default)]
@@ -98,7 +96,7 @@ impl Transport for Wires {
 impl Disk {
     fn start(&self, now: Now) -> (Links, Sender) {
         let key = PublicKey(self.device.verifying_key().to_bytes());
-        let links = Links::new(key, self.directories.clone(), (self.lease, None), now);
+        let links = Links::new(key, self.directories.clone(), None, now);
         let sender = self.sender(&links, now);
         (links, sender)
     }
@@ -134,8 +132,6 @@ impl Agent {
             alerts: Vec::new(),
             cancelled: BTreeSet::new(),
             written_ahead: BTreeSet::new(),
-            bookings: Bookings::default(),
-            lease: Round(0),
         };
         let enrol = |nth: usize| {
             let bucket = Bucket(nth as u16 % directory.settings.buckets);
@@ -173,7 +169,7 @@ impl Agent {
         people: impl IntoIterator<Item = u32>,
         now_ms: u64,
     ) {
-        let (number, send_ms) = (self.disk.alerts.len() as u32, self.now(now_ms).unix_ms);
+        let number = self.disk.alerts.len() as u32;
         let content = Content::new(self.id(text, now_ms), Kind::Safety, now_ms, text);
         let alert = Alert::new(content).expect("a short text");
         let to = |person| Notification {
@@ -181,17 +177,7 @@ impl Agent {
             person,
         };
         (self.fates).extend(people.into_iter().map(|it| (to(it), (now_ms, None))));
-        let (directory, lanes) = (self.sender.directory(), self.sender.lanes() as u16);
-        let (layout, spacing) = (Layout::of(&directory.settings), self.sender.spacing());
-        let columns = |shown, following| alert.spaced_columns((shown, following), layout, spacing);
-        let unsaved = self.unsaved(number);
-        let needs =
-            (unsaved.iter()).flat_map(|(channel, it)| it.needs(channel.bucket, priority, columns));
-        let timetables =
-            self.disk
-                .bookings
-                .book(directory, lanes, (send_ms, Opening::Prompt), needs);
-        self.disk.alerts.push((alert, priority, timetables));
+        self.disk.alerts.push((alert, priority));
         self.enqueue(number);
     }
 
@@ -327,10 +313,6 @@ impl Agent {
                 Output::Frame(relay, frame) | Output::Offer(relay, frame) => {
                     self.outgoing.push((relay, frame));
                 }
-                Output::Lease(through) => {
-                    self.disk.lease = through;
-                    self.links.handle_lease(through);
-                }
                 Output::Tick => {}
                 Output::Notice(notice) => self.hear(notice, true_ms),
             }
@@ -408,9 +390,15 @@ impl Agent {
         if self.disk.cancelled.contains(&number) {
             return;
         }
-        let (alert, priority, timetables) = &self.disk.alerts[number as usize];
-        for (channel, recipients) in self.unsaved(number) {
-            (self.sender).enqueue((alert.id(), *priority), channel, [recipients], timetables);
+        let (alert, priority) = &self.disk.alerts[number as usize];
+        let (layout, spacing) = (
+            Layout::of(&self.sender.directory().settings),
+            self.sender.spacing(),
+        );
+        for (channel, mut recipients) in self.unsaved(number) {
+            recipients.columns[0] =
+                alert.spaced_columns((recipients.others.len(), 0), layout, spacing) as u32;
+            (self.sender).enqueue((alert.id(), *priority), channel, [recipients]);
         }
     }
 

@@ -146,7 +146,7 @@ impl Contest {
             lanes: settings.pace,
         };
         let take = |handoff: &Handoff| {
-            let place = (Shard(0), round, None);
+            let place = (Shard(0), round);
             handoff.take(
                 place,
                 Portion::all(Arrangement::Whole, u16::MAX),
@@ -212,7 +212,7 @@ impl Contest {
             number: PageNumber(number),
             round,
             directory: self.directory.version,
-            published: Published::Columns(vec![columns.concat().into()]),
+            published: Published(vec![columns.concat().into()]),
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

@@ -124,7 +124,7 @@ impl Agent {
         let (proxy, stamps) = (profile.route.proxy()?, store.begin_stamps()?);
         let marks: Marks = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
         let (drops, fetched) = Drops::new(identity.public_key(), proxy.clone(), marks.clone());
-        let (mut links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps)?;
+        let (mut links, notices) = Links::new(dir, &identity, directories.clone(), proxy, stamps);
         links.drops = options.fetches_drops.then_some(drops);
         let may_dial = profile.knows_route(options.route.as_ref());
         links.shared().may_dial.store(may_dial, Ordering::Relaxed);

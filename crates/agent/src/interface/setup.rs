@@ -17,7 +17,7 @@ use crate::roster::Roster;
 use crate::roster::rows::Summary;
 use crate::sending::budget;
 use crate::store::Store;
-use crate::{Error, Lock, Options, links, now_ms};
+use crate::{Error, Lock, Options, now_ms};
 
 impl Agent {
     /// Makes an agent that can start at once.
@@ -37,8 +37,7 @@ impl Agent {
             store.put(0, &Summary::default())?;
             store.put(0, &Profile::default())?;
             save_identity(store, identity)
-        })?;
-        links::create(dir)
+        })
     }
 
     /// Adds versions of the directory. The first federation that an agent is given is the only one
@@ -95,7 +94,7 @@ impl Agent {
             })?;
             if let Some(identity) = new_device {
                 let mut inherited = Inherited::load(store)?;
-                inherited.share(&Outbox::load(store, now_ms())?.open.numbers);
+                inherited.share(&Outbox::load(store)?.open.numbers);
                 store.put(0, &inherited)?;
                 replace_identity(store, identity)?;
             }

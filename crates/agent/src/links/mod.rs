@@ -1,10 +1,10 @@
-//! The sockets, clocks and lease file around [`lantern_sending::Links`], which decides all that a relay
+//! The sockets and clocks around [`lantern_sending::Links`], which decides all that a relay
 //! can see of an agent.
 //!
 //! This half runs on its own threads and never waits for the worker.
 
 pub mod drops;
-mod lease;
+mod last_offer;
 mod link;
 mod peers;
 mod stamps;
@@ -23,11 +23,10 @@ use lantern_sending::{Now, Output};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Duration, Instant, sleep_until};
 
+use crate::now_ms;
 use crate::store::Stamps;
-use crate::{Error, now_ms};
 use drops::Drops;
-use lease::Leases;
-pub use lease::create;
+use last_offer::LastOffer;
 use link::LinkEvent;
 use peers::Peers;
 use stamps::Stamper;
@@ -42,7 +41,7 @@ pub struct Links {
     core: lantern_sending::Links,
     peers: Peers,
     pub drops: Option<Drops>,
-    leases: Leases,
+    last_offer: LastOffer,
     stamper: Stamper,
     worker: mpsc::Sender<Notice>,
     /// Directories that the worker has had no room for.
@@ -58,27 +57,26 @@ impl Links {
         directories: Directories,
         proxy: Option<Proxy>,
         stamps: Arc<Stamps>,
-    ) -> Result<(Self, mpsc::Receiver<Notice>), Error> {
+    ) -> (Self, mpsc::Receiver<Notice>) {
         let started = Instant::now();
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
-        let (leases, lease) = Leases::open(dir, &directories.latest().settings, now_ms())?;
-        let lease = (lease.through, Some(lease.offered_ms).filter(|ms| *ms > 0));
+        let last_offer = LastOffer::open(dir);
         let links = Self {
             core: lantern_sending::Links::new(
                 identity.public_key(),
                 directories,
-                lease,
+                last_offer.noted_ms(),
                 now(started),
             ),
             peers: Peers::new(identity, proxy),
             drops: None,
-            leases,
+            last_offer,
             stamper: Stamper::new(stamps),
             worker,
             untold: VecDeque::new(),
             started,
         };
-        Ok((links, notices))
+        (links, notices)
     }
 
     pub fn shared(&self) -> Arc<Shared> {
@@ -104,12 +102,12 @@ impl Links {
             }
         }
         self.stamper.stop(&self.peers).await;
-        let (through, offered_ms) = (self.core.last_answered(), self.offered_ms());
-        self.leases.hand_back(through, offered_ms).await;
+        if let Some(offered_ms) = self.offered_ms() {
+            self.last_offer.close(offered_ms).await;
+        }
     }
 
     fn poll(&mut self) {
-        self.core.handle_lease(self.leases.through());
         let began = Instant::now();
         while (self.core).poll(&self.peers, now(self.started), &mut fresh::rng()) {
             if self.core.is_making() {
@@ -127,6 +125,9 @@ impl Links {
             (self.drops.iter_mut()).for_each(|it| it.follow(directories.at_time(now_ms())));
         }
         self.stamper.tick(&self.peers);
+        if let Some(offered_ms) = self.offered_ms() {
+            self.last_offer.handle_tick(offered_ms);
+        }
     }
 
     fn handle(&mut self, relay: RelayId, event: LinkEvent) {
@@ -154,7 +155,6 @@ impl Links {
                 Output::Notice(next @ Notice::Directory(_)) => self.untold.push_back(next),
                 Output::Notice(notice) => _ = self.worker.try_send(notice),
                 Output::Tick => self.tick(),
-                Output::Lease(through) => self.leases.renew(through, self.offered_ms()),
             }
         }
         while !self.untold.is_empty()
@@ -169,9 +169,8 @@ impl Links {
         self.started + Duration::from_millis(now.steady_ms + self.core.wait_ms(now))
     }
 
-    fn offered_ms(&self) -> u64 {
-        let traffic = self.core.shared().traffic.lock();
-        traffic.last_offer_ms.unwrap_or(0)
+    fn offered_ms(&self) -> Option<u64> {
+        self.core.shared().traffic.lock().last_offer_ms
     }
 }
 

@@ -106,7 +106,7 @@ pub struct AlertStatus {
     pub started_ms: Option<u64>,
     /// While it is queued: about when the last of it will be offered, if rounds run and pages have room.
     pub expected_ms: Option<u64>,
-    /// Renewing it sends it sooner: its tries are far apart, or it is scheduled and waits after a handover.
+    /// It is scheduled, and after a handover waits to be renewed or cancelled.
     pub slowed: bool,
     /// When it really went.
     pub first_saved_ms: Option<u64>,
@@ -180,9 +180,11 @@ pub struct Preview {
     pub sample: String,
     /// Of the longest text, with its merge fields filled in.
     pub text_bytes: usize,
-    /// Until the last notification is saved, if nothing else is being sent. `None` while something
+    /// Until the last notification is saved, behind what she has queued. `None` while something
     /// holds it up.
     pub estimated_ms: Option<u64>,
+    /// Alerts that are not queued yet may go first, and it then takes longer than that.
+    pub yields: bool,
     /// The recipients to whom nothing is going just now.
     pub delayed: u64,
     pub send_ms: u64,
@@ -193,7 +195,7 @@ pub struct Preview {
     pub uncorrected: u64,
     /// The idempotency key has been used for this draft, so nothing new would be queued.
     pub repeat: bool,
-    /// Notifications already in this outbox, which the estimate leaves out.
+    /// Notifications already in this outbox.
     pub queued: u64,
 }
 

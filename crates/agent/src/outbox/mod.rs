@@ -6,9 +6,9 @@
 pub mod alert;
 pub mod audience;
 mod behind;
-pub mod booked;
 pub mod check;
 pub mod checker;
+pub mod clock_setting;
 mod correction;
 mod corrections;
 mod doubts;

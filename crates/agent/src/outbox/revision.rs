@@ -8,7 +8,7 @@ use lantern_notification::AlertId;
 use lantern_sending::CLOCK_TOLERANCE_MS;
 use serde::{Deserialize, Serialize};
 
-use super::booked::ClockSetting;
+use super::clock_setting::ClockSetting;
 use crate::store::Store;
 
 /// A revision has 48 bits. Bases keep this far from both ends: below are the times that earlier

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::State;
 use super::behind::Behind;
-use super::booked::{self, Booked, ClockSetting};
+use super::clock_setting::ClockSetting;
 use super::doubts::Doubts;
 use super::lately::Lately;
 use super::series::{self, Series, Version};
@@ -76,12 +76,11 @@ pub struct Outbox {
     pub too_soon: Option<crate::roster::TooSoon>,
     pub doubts: Doubts,
     pub behind: Behind,
-    pub booked: Booked,
     pub lately: Lately,
 }
 
 impl Outbox {
-    pub fn load(store: &Store, now_ms: u64) -> Result<Self, Error> {
+    pub fn load(store: &Store) -> Result<Self, Error> {
         let mut open: Open = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
         store.scan(open.next_number, |number, alert: Option<Stored>| {
             // The number of a row that does not open cannot be trusted.
@@ -95,7 +94,6 @@ impl Outbox {
             open,
             lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             behind: Behind::load(store),
-            booked: Booked::load(store, now_ms)?,
             ..Self::default()
         })
     }
@@ -269,7 +267,7 @@ impl Outbox {
     }
 
     pub fn holds_rows(&self) -> bool {
-        !self.cache.is_empty() || self.booked.is_unwritten()
+        !self.cache.is_empty()
     }
 
     /// Flushes, or else takes away the [sign](super::behind). No offer may follow if it fails.
@@ -281,9 +279,8 @@ impl Outbox {
     /// Writes what has changed. A notice that has ended is erased.
     pub fn flush(&mut self, store: &Store) -> Result<(), Error> {
         self.cache.retain(|number, _| self.changed.contains(number));
-        if !self.changed.is_empty() || self.booked.is_unwritten() {
+        if !self.changed.is_empty() {
             store.marked_transaction(|| {
-                self.booked.write(store)?;
                 for (&number, alert) in self.changed.iter().map(|it| (it, &self.cache[it])) {
                     match alert.is_notice && !alert.is_open() {
                         true => delete(store, number)?,
@@ -294,7 +291,6 @@ impl Outbox {
                 store.put(0, &self.open)
             })?;
         }
-        self.booked.handle_stored();
         self.behind.handle_flush(store);
         self.changed.clear();
         self.cache = HashMap::new();
@@ -327,7 +323,6 @@ impl Counts {
 }
 
 fn delete(store: &Store, number: u32) -> Result<(), Error> {
-    store.delete::<booked::Entry>(number..=number)?;
     store.delete::<Stored>(number..=number)
 }
 

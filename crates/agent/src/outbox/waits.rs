@@ -8,7 +8,7 @@ use std::ops::Range;
 use lantern_sending::CLOCK_TOLERANCE_MS;
 use serde::{Deserialize, Serialize};
 
-use super::booked::ClockSetting;
+use super::clock_setting::ClockSetting;
 
 /// The clock that a wait was counted from.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use lantern_notification::{Alert, Layout};
 use lantern_protocol::Settings;
 use lantern_sending::Recipients;
 
-use super::Columns;
+use super::columns::Columns;
 use crate::Error;
 use crate::outbox::merge::Template;
 use crate::outbox::source::LEAST_MERGED;

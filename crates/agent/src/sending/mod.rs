@@ -1,58 +1,30 @@
 //! Where the outbox meets the send path, which is the crate `lantern-sending`.
 
 pub mod budget;
+mod columns;
 mod filled;
 
 use std::collections::BTreeMap;
 
-use lantern_notification::{Alert, Layout, Priority, Spacing};
+use lantern_notification::Priority;
 use lantern_protocol::fresh;
-use lantern_sending::{Arrangement, Channel, Need, Notification, Recipients, Sender};
+use lantern_sending::{Arrangement, Channel, Notification, Recipients, Sender};
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
 use crate::cohorts::Cohorts;
+use crate::outbox::Stored;
 use crate::outbox::source::Source;
-use crate::outbox::{self, Stored};
 use crate::roster::Roster;
 use crate::store::Store;
 use crate::{Error, threads};
+use columns::Columns;
 use filled::Filled;
 
-/// About how many people's notices fit a column.
-const NOTICES_EACH_COLUMN: usize = 3;
 /// The fullest of some thousands of channels is this many standard deviations above the mean.
 const FULLEST_DEVIATIONS: f64 = 4.0;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
 const PIECE_COLUMNS: usize = 8;
-
-/// About how many columns an alert takes in a channel.
-struct Columns {
-    encoded: Alert,
-    is_notice: bool,
-    layout: Layout,
-    spacing: Spacing,
-}
-
-impl Columns {
-    /// `text` is the alert's, or for a merged one its template.
-    fn of(alert: &Stored, text: String, sender: &Sender) -> Result<Self, Error> {
-        Ok(Self {
-            encoded: outbox::encode(alert.content(text))?,
-            is_notice: alert.is_notice,
-            layout: Layout::of(&sender.directory().settings),
-            spacing: sender.spacing(),
-        })
-    }
-
-    fn of_records(&self, showing: usize, following: usize) -> usize {
-        let columns = |records| (self.encoded).spaced_columns(records, self.layout, self.spacing);
-        match self.is_notice {
-            true => columns((showing.min(1), 0)) + showing / NOTICES_EACH_COLUMN,
-            false => columns((showing, following)),
-        }
-    }
-}
 
 /// In each channel, by the number of their part, those whom an alert is unsaved for.
 pub type Channels = BTreeMap<Channel, BTreeMap<usize, Recipients>>;
@@ -109,47 +81,33 @@ pub fn fullest(alert: &Stored, roster: &Roster, arrangement: Arrangement) -> Cha
     channels
 }
 
-/// The columns that an alert's texts take together in each channel: to show it, and to follow that.
-pub fn needs(
+/// Notes the columns that each text takes in each channel: to show it, and to follow that.
+pub fn measure(
     alert: &Stored,
-    channels: &Channels,
+    channels: &mut Channels,
     roster: (&Roster, &Store),
     sender: &Sender,
-) -> Result<Vec<(Channel, [Need; 2])>, Error> {
+) -> Result<(), Error> {
     let settings = &sender.directory().settings;
     let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), sender));
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
     let filled = alert.merge.then(|| Filled::sample(alert, roster, settings));
     let filled = filled.transpose()?;
-    let in_channel = |(channel, texts): (&Channel, &BTreeMap<usize, Recipients>)| {
-        let each = texts.iter().map(|(text, it)| {
-            let text = text % columns.len();
-            let columns = &columns[text];
-            let filled = filled
-                .as_ref()
-                .map(|filled| filled.columns(it, text, columns));
-            let columns = |showing, following| {
-                filled.unwrap_or_else(|| columns.of_records(showing, following))
-            };
-            it.needs(channel.bucket, alert.priority(), columns)
-        });
-        let all = each.reduce(|mut all, more| {
-            (all.iter_mut().zip(more)).for_each(|(all, more)| all.columns += more.columns);
-            all
-        });
-        Some((*channel, all?))
-    };
-    Ok(channels.iter().filter_map(in_channel).collect())
+    for (text, it) in channels.values_mut().flatten() {
+        let text = text % columns.len();
+        let (columns, showing) = (&columns[text], it.cohorts.len() + it.others.len());
+        let [shown, all] = match &filled {
+            Some(filled) => [filled.columns(it, text, columns); 2],
+            None => [0, it.members.len()].map(|following| columns.of_records(showing, following)),
+        };
+        it.columns = [shown as u32, all.saturating_sub(shown) as u32];
+    }
+    Ok(())
 }
 
-/// A bucket's channels go side by side, so it is booked for the one that takes longest.
-pub fn needs_of_buckets(needs: &[(Channel, [Need; 2])]) -> Vec<Need> {
-    let longest = |channels: &[(Channel, [Need; 2])]| {
-        let each = channels.iter().map(|it| it.1);
-        each.max_by_key(|[showing, following]| showing.columns + following.columns)
-    };
-    let buckets = needs.chunk_by(|a, b| a.0.bucket == b.0.bucket);
-    buckets.filter_map(longest).flatten().collect()
+/// Those of all its texts in one channel.
+pub fn columns(texts: &BTreeMap<usize, Recipients>) -> [u64; 2] {
+    [0, 1].map(|nth| texts.values().map(|it| u64::from(it.columns[nth])).sum())
 }
 
 /// Signs for the few channels that can least wait, on up to `threads` threads.

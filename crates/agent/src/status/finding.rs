@@ -20,6 +20,7 @@ pub enum Concern {
     /// Programs know it by the name that it got for record format 1.
     #[serde(rename = "long_records")]
     OldFormat,
+    Committee,
     SecondCopy,
     Clock,
     NoRelays,

@@ -64,8 +64,6 @@ pub(crate) enum Table {
     Cohorts = 12,
     LostPhones = 13,
     Mark = 20,
-    Timetables = 30,
-    Bookings = 31,
     Series = 32,
     Inherited = 33,
     LedgerGap = 35,
@@ -110,7 +108,6 @@ impl Table {
             Self::Roles => "the roles of columns",
             Self::Renamings => "the earlier names of groups",
             Self::FormerIds => "a person's earlier ids",
-            Self::Timetables | Self::Bookings => "a timetable",
         })
     }
 

@@ -11,7 +11,7 @@ use lantern_sending::{CLOCK_TOLERANCE_MS, Now};
 use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::outbox::booked::ClockSetting;
+use crate::outbox::clock_setting::ClockSetting;
 use crate::outbox::revision::Present;
 use crate::outbox::waits::Basis;
 
@@ -212,15 +212,6 @@ impl Clock {
                 booted_ms: ms.wrapping_sub(self.now.steady_ms),
             },
             is_proved: certified.is_some(),
-        }
-    }
-
-    /// Receipts count only where they prove the clock too slow for the agent to offer at all.
-    pub fn setting(&self) -> ClockSetting {
-        let booted_ms = (self.wall_ms() + self.lag_ms()).wrapping_sub(self.now.steady_ms);
-        ClockSetting {
-            boot: *BOOT,
-            booted_ms,
         }
     }
 

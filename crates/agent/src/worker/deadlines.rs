@@ -4,7 +4,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use super::Worker;
 use super::clock::Certified;
-use crate::outbox::booked::ClockSetting;
+use crate::outbox::clock_setting::ClockSetting;
 use crate::{Error, State};
 
 /// Deadlines of each kind that one step deals with.

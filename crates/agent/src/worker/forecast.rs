@@ -1,7 +1,7 @@
 //! When an alert will have gone, by what is queued ahead of it and the paces that are announced.
 
-use lantern_notification::AlertId;
-use lantern_sending::{Arrangement, Channel, Load, Need, Pace};
+use lantern_notification::{AlertId, Role};
+use lantern_sending::{Arrangement, Load, Pace, Rank};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -38,7 +38,6 @@ impl Worker {
         if let Some(it) = forecast.filter(|_| status.state == State::Queued) {
             let alert = || Ok(self.outbox.find(&self.store, status.alert)?.1);
             status.expected_ms = self.across_paces(alert, it.load, (now_ms, it.offered_ms))?;
-            status.slowed = it.is_slowed;
         }
         Ok(())
     }
@@ -52,22 +51,24 @@ impl Worker {
         let (settings, sender) = (self.settings(), &self.dispatch.sender);
         let round_ms = u64::from(settings.round_ms);
         let until_sent_ms = alert.send_ms.saturating_sub(self.clock.now_ms());
-        let in_channel = |(channel, needs): (Channel, [Need; 2])| {
-            let own: u64 = needs.iter().map(|it| u64::from(it.columns)).sum();
-            let last = needs.iter().rfind(|it| it.columns > 0)?;
-            let ahead = sender.ahead(channel, last.rank, replaces) as u64;
+        let in_channel = |(channel, texts)| {
+            let [showing, following] = sending::columns(&texts);
+            let last = if following > 0 {
+                Role::Follow
+            } else {
+                Role::Show
+            };
+            let own = showing + following;
+            let ahead = sender.ahead(channel, Rank::of(last, alert.priority()), replaces) as u64;
             let [alone, behind] = [own, own + ahead].map(|it| sender.rounds_for(it));
             let rounds = alone.max(behind.saturating_sub(until_sent_ms / round_ms));
             let ahead = (ahead * (rounds - alone))
                 .checked_div(behind - alone)
                 .unwrap_or(ahead);
-            Some((rounds, Load { own, ahead }))
+            (rounds, Load { own, ahead })
         };
-        let needs = self.needs(alert, &self.recipients(0, alert))?;
-        let slowest = needs
-            .into_iter()
-            .filter_map(in_channel)
-            .max_by_key(|it| it.0);
+        let channels = self.measured(alert, self.recipients(0, alert))?;
+        let slowest = channels.into_iter().map(in_channel).max_by_key(|it| it.0);
         let (rounds, load) = slowest.unwrap_or_default();
         let from_ms = self.clock.wall_ms() + until_sent_ms;
         let times = (from_ms, from_ms + rounds * round_ms);
@@ -118,8 +119,10 @@ impl Worker {
 
     /// About the most that what is unsaved of the alert takes in one channel.
     fn columns_under(&self, alert: &Stored, arrangement: Arrangement) -> Result<u64, Error> {
-        let needs = self.needs(alert, &sending::fullest(alert, &self.roster, arrangement))?;
-        let columns = needs.iter().map(|(_, [a, b])| a.columns + b.columns);
-        Ok(columns.max().unwrap_or(0).into())
+        let channels = self.measured(alert, sending::fullest(alert, &self.roster, arrangement))?;
+        let columns = channels
+            .values()
+            .map(|it| sending::columns(it).iter().sum());
+        Ok(columns.max().unwrap_or(0))
     }
 }

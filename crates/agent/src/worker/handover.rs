@@ -10,7 +10,7 @@ use crate::outbox::Stored;
 use crate::outbox::series::Version;
 use crate::status::{Concern, Finding};
 use crate::store::unless_damaged;
-use crate::{Error, State};
+use crate::{AlertId, AlertStatus, Error, State};
 
 impl Worker {
     /// Whether the old device may yet send this alert.
@@ -121,8 +121,21 @@ impl Worker {
         is_held
     }
 
+    /// Lets an alert go that waits for her word. One that is queued goes as soon as it can anyway.
+    pub fn renew(&mut self, id: AlertId) -> Result<AlertStatus, Error> {
+        let (number, alert) = self.outbox.find(&self.store, id)?;
+        if alert.id == id && self.outbox.undecided.contains(&(alert.send_ms, number)) {
+            self.adopt(number)?;
+        } else if alert.state() != State::Queued {
+            let reason =
+                "only an alert that is being sent, or waits after a handover, can be renewed";
+            return Err(Error::Conflict(reason.into()));
+        }
+        self.alert(id)
+    }
+
     /// It keeps its id, so a phone that has it from the old device drops it.
-    pub(super) fn adopt(&mut self, number: u32) -> Result<(), Error> {
+    fn adopt(&mut self, number: u32) -> Result<(), Error> {
         let after_ms = self.inherited.takeover_ms.map_or(0, |it| it + 1);
         let send_ms = self.clock.now_ms().max(after_ms);
         self.outbox.change(&self.store, number, |alert| {

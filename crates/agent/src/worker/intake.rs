@@ -179,7 +179,6 @@ impl Worker {
             self.settle()?;
         }
         for &old in written.corrected.iter().rev() {
-            self.release(old)?;
             (self.outbox).change(&self.store, old, |it| it.link_to(&alert))?;
             self.end(old, State::Replaced)?;
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use lantern_notification::{Layout, Packer};
 use lantern_protocol::{Bucket, fresh};
-use lantern_sending::{Bookings, KeyDelivery, Need, Notification, Opening, Rank, Sender};
+use lantern_sending::{KeyDelivery, Notification, Sender};
 use roaring::RoaringBitmap;
 
 use super::clock::{Clock, Stopwatch};
@@ -165,13 +165,7 @@ impl Keys {
     }
 
     /// Gives the sender the columns whose secret time has come. `delay` is the mean of those times.
-    pub fn release(
-        &mut self,
-        sender: &mut Sender,
-        bookings: &mut Bookings,
-        delay: Duration,
-        now_ms: u64,
-    ) {
+    pub fn release(&mut self, sender: &mut Sender, delay: Duration, now_ms: u64) {
         let each = Packer::key_column_members(Layout::of(&sender.directory().settings));
         for column in (self.cohorts).poll_due(each, delay, now_ms, &mut fresh::rng()) {
             let cohort = (self.cohorts.get(column.cohort)).expect("only live cohorts are due");
@@ -185,18 +179,7 @@ impl Keys {
                 position: column.position.into(),
                 members: members.iter().map(member).collect(),
             };
-            let (directory, lanes, bucket) = (
-                sender.directory(),
-                sender.lanes() as u16,
-                column.channel.bucket,
-            );
-            let need = Need {
-                bucket,
-                rank: Rank::Key,
-                columns: 1,
-            };
-            let booked = bookings.book(directory, lanes, (now_ms, Opening::Key(delay)), [need]);
-            sender.enqueue_key(column.channel, delivery, booked.tries(directory, bucket));
+            sender.enqueue_key(column.channel, delivery);
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_protocol::{Directories, Identity, OrganizerEntry, PublicKey, SignedDirectory, sizing};
-use lantern_sending::Arrangement;
+use lantern_protocol::{Directories, Identity, OrganizerEntry, PublicKey, SignedDirectory};
+use lantern_sending::{Arrangement, Outdated};
 
 use crate::store::Store;
 use crate::{Error, device};
@@ -101,19 +101,6 @@ impl Listing {
         Arrangement::of(self.directories.at_time(now_ms), &self.key)
     }
 
-    /// When her present arrangement took another's place.
-    pub fn rearranged_ms(&self, now_ms: u64) -> Option<u64> {
-        let (mut first, present) = (self.directories.at_time(now_ms), self.arrangement(now_ms));
-        while first.version > 1 {
-            let since_ms = first.settings.round_start_ms(first.activation);
-            first = self.directories.at_time(since_ms - 1);
-            if Arrangement::of(first, &self.key) != present {
-                return Some(since_ms);
-            }
-        }
-        None
-    }
-
     /// For a receipt that names this version.
     pub fn handle_receipt(&mut self, version: u32) {
         if version < self.named {
@@ -142,14 +129,15 @@ impl Listing {
         Some(next.settings.round_start_ms(next.activation))
     }
 
-    /// Agents write only the current format, so alerts wait until the federation has changed to it.
-    pub fn has_old_format(&self, now_ms: u64) -> bool {
-        self.directories.at_time(now_ms).settings.record_format < sizing::FORMAT
+    /// Alerts wait while the federation has something that only earlier releases could write for.
+    pub fn outdated(&self, now_ms: u64) -> Option<Outdated> {
+        Outdated::of(self.directories.at_time(now_ms))
     }
 
-    /// When it did.
-    pub fn upgraded_ms(&self) -> Option<u64> {
-        let first = (self.not_void()).find(|it| it.settings.record_format == sizing::FORMAT)?;
+    /// When that ends, if it has been announced.
+    pub fn up_to_date_ms(&self, now_ms: u64) -> Option<u64> {
+        let first =
+            (self.directories.current_and_coming(now_ms)).find(|it| Outdated::of(it).is_none())?;
         Some(first.settings.round_start_ms(first.activation))
     }
 }

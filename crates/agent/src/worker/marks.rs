@@ -5,7 +5,7 @@
 
 use lantern_notification::Mark;
 use lantern_protocol::Bucket;
-use lantern_sending::{Need, Notification, Opening, Rank};
+use lantern_sending::Notification;
 
 use super::Worker;
 use crate::Error;
@@ -74,16 +74,8 @@ impl Worker {
     }
 
     fn release_marks(&mut self, restored_ms: u64) {
-        let (sender, now_ms) = (&mut self.dispatch.sender, self.clock.wall_ms());
-        let (directory, lanes) = (sender.directory().clone(), sender.lanes() as u16);
-        let buckets = (0..directory.settings.buckets).map(Bucket);
-        let needs = buckets.clone().map(|bucket| Need {
-            bucket,
-            rank: Rank::Express,
-            columns: 1,
-        });
-        let bookings = self.outbox.booked.bookings(now_ms);
-        let booked = bookings.book(&directory, lanes, (now_ms, Opening::Prompt), needs);
+        let sender = &mut self.dispatch.sender;
+        let buckets = (0..sender.directory().settings.buckets).map(Bucket);
         let notification = Notification {
             alert: MARK,
             person: self.marks.sender,
@@ -92,8 +84,7 @@ impl Worker {
         self.marks.unsaved = Some(channels.len());
         for channel in channels {
             let key = mark_key(&self.store, channel.bucket);
-            let tries = booked.tries(&directory, channel.bucket);
-            sender.enqueue_mark(channel, (Mark { key, restored_ms }, notification), tries);
+            sender.enqueue_mark(channel, (Mark { key, restored_ms }, notification));
         }
     }
 }

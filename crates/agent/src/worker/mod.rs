@@ -22,6 +22,7 @@ mod posted;
 mod preview;
 mod prints;
 mod progress;
+mod queueing;
 mod regroup;
 mod reload;
 mod repair;
@@ -32,7 +33,6 @@ mod standing;
 mod status;
 #[cfg(test)]
 mod tests;
-mod timetables;
 mod upkeep;
 mod whole;
 
@@ -142,7 +142,7 @@ impl Worker {
         self.store.check_structure()?;
         self.store.reconcile()?;
         self.inherited = Inherited::load(&self.store)?;
-        self.outbox = Outbox::load(&self.store, self.clock.wall_ms())?;
+        self.outbox = Outbox::load(&self.store)?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
         for number in &self.outbox.open.numbers {
@@ -211,8 +211,6 @@ impl Worker {
             || self.has_deadlines()
             || self.outbox.doubts.is_due(self.round(), now)
             || self.has_stale_texts()
-            || self.outbox.booked.must_close_up(now)
-            || self.outbox.booked.is_outdated(self.clock.setting())
             || self
                 .listing
                 .directories
@@ -264,9 +262,7 @@ impl Worker {
             self.options.key_delay.unwrap_or_default(),
             self.clock.wall_ms(),
         );
-        let bookings = self.outbox.booked.bookings(now_ms);
-        self.keys
-            .release(&mut self.dispatch.sender, bookings, delay, now_ms);
+        self.keys.release(&mut self.dispatch.sender, delay, now_ms);
         Ok(())
     }
 
@@ -290,7 +286,6 @@ impl Worker {
             return;
         }
         self.cancel_held_back();
-        (self.outbox.booked).forget_past(self.dispatch.sender.directory(), self.clock.wall_ms());
         let flushed = (self.outbox.flush(&self.store)).and_then(|()| self.keys.flush(&self.store));
         let _unwritten = self.store.write_mended();
         self.health.handle_flush(flushed, self.clock.instant());
@@ -351,8 +346,6 @@ impl Worker {
             self.requeue()?;
         }
         self.remake_stale_texts()?;
-        self.follow_clock()?;
-        self.close_up()?;
         self.meet_deadlines()?;
         self.sign(Priority::Express, 1)?;
         self.do_chore();

@@ -39,7 +39,7 @@ impl Worker {
     /// Whether only cover is to be offered. A device that is not listed offers nothing anyway.
     pub(super) fn must_pause(&self) -> bool {
         let refusal = self.check_may_send(self.clock.wall_ms()).err();
-        self.listing.has_old_format(self.clock.wall_ms())
+        self.listing.outdated(self.clock.wall_ms()).is_some()
             || self.store.is_in_doubt()
             || refusal.is_some_and(|it| !matches!(it, Error::Refused(Refusal::NotInDirectory)))
     }
@@ -165,7 +165,6 @@ impl Worker {
         self.requeue()?;
         self.note_review()?;
         (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
-        self.renew_all()?;
         self.outbox.flush(&self.store)?;
         self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
         self.store.write_off_losses()?;

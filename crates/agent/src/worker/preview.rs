@@ -1,10 +1,8 @@
 //! Saying what a draft would do.
 
-use lantern_protocol::Selection;
 use roaring::RoaringBitmap;
 
 use super::Worker;
-use super::timetables::opening;
 use crate::outbox::Stored;
 use crate::outbox::check::Checked;
 use crate::outbox::submission::{Example, Submission};
@@ -63,13 +61,6 @@ impl Worker {
         let taken_in = alert.to.mix().map(|it| self.checker().taken_in(it));
         let left_out = (taken_in.unwrap_or_default() & self.roster.enrolled()) - alert.recipients();
         let replaces = checked.original.as_ref().map_or(alert.id, |it| it.1.id);
-        let round_ms = u64::from(self.settings().round_ms);
-        let window = match self.dispatch.sender.directory().selection() {
-            Selection::Committee => {
-                opening(alert, alert.send_ms).least_window(alert.send_ms, round_ms)
-            }
-            Selection::Rota => 1,
-        };
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients().len(),
@@ -79,8 +70,8 @@ impl Worker {
             not_enrolled: checked.not_enrolled.len(),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
-            estimated_ms: (self.estimate_ms(alert, replaces)?.filter(|_| is_going))
-                .map(|it| it + (u64::from(window) - 1) * round_ms),
+            estimated_ms: self.estimate_ms(alert, replaces)?.filter(|_| is_going),
+            yields: !alert.is_express() || alert.send_ms > self.clock.now_ms(),
             sample: examples[alert.readers().text_of(first)].first.clone(),
             texts: self.texts(alert, &parts, examples, shown.values)?,
             unmatched: self.unmatched(alert, left_out, shown.values)?,

@@ -53,8 +53,6 @@ impl Worker {
         }
         self.dispatch.held_back.remove(&number);
         self.end(number, State::Cancelled)?;
-        self.release(number)?;
-        self.attempt(Self::close_up);
         self.attempt(Self::settle_doubts);
         // It would only narrow who may have it. The next flush reports a failure.
         let _unwritten = self.outbox.flush(&self.store);

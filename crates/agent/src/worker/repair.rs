@@ -36,7 +36,7 @@ impl Worker {
             self.clock.handle_repair();
             self.attempt(Self::requeue);
             reopened?;
-            self.rebook_future()?;
+            self.outbox.flush(&self.store)?;
         }
         let latest = self.listing.directories.latest().version;
         (self.profile).change(&self.store, |it| it.repaired_through = latest)

@@ -1,7 +1,7 @@
 //! Whether the pages have enough room for her, in words for the organizer.
 
 use lantern_protocol::CHANNEL_MEMBERS;
-use lantern_sending::Arrangement;
+use lantern_sending::{Arrangement, Outdated};
 
 use super::Worker;
 use crate::status::{Concern, Finding};
@@ -10,6 +10,31 @@ use crate::status::{Concern, Finding};
 const SLACK_DIVISOR: u64 = 4;
 
 impl Worker {
+    /// While the federation has yet to take a step of the upgrade.
+    pub(super) fn outdated(&self) -> Option<Finding> {
+        let (listing, now_ms) = (&self.listing, self.clock.wall_ms());
+        let kind = match listing.outdated(now_ms)? {
+            Outdated::Committee => Concern::Committee,
+            Outdated::RecordFormat | Outdated::Both => Concern::OldFormat,
+        };
+        let (what, commands) = match Outdated::of(listing.directories.latest()) {
+            None => {
+                let text = "Alerts wait here until the federation's upgrade takes effect, at";
+                return Some(Finding::new(kind, text).at(listing.up_to_date_ms(now_ms)));
+            }
+            Some(Outdated::RecordFormat) => ("format", "`lantern fed upgrade`"),
+            Some(Outdated::Committee) => ("committee", "`lantern fed set --selection rota`"),
+            Some(Outdated::Both) => (
+                "committee and the format",
+                "`lantern fed set --selection rota`, `lantern fed upgrade`",
+            ),
+        };
+        let text = format!(
+            "The federation still has the {what} of an earlier release, so alerts are accepted and wait here. Its administrator must run {commands} and `lantern fed publish`, once phones, relays and agents are upgraded."
+        );
+        Some(Finding::new(kind, text))
+    }
+
     /// While she is listed, and the layout lacks her.
     pub(super) fn no_channel(&self) -> Option<Finding> {
         (self.dispatch.sender.arrangement().awaits_layout()).then_some(())?;

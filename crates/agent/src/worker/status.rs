@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use lantern_protocol::Bucket;
 use lantern_protocol::egress::AgentTraffic;
-use lantern_protocol::{Bucket, Selection};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -18,19 +18,6 @@ const DESCRIBED: usize = 5;
 const UNSENT_MS: u64 = 24 * 3600 * 1000;
 
 impl Worker {
-    fn old_format(&self) -> Option<Finding> {
-        let (listing, now_ms) = (&self.listing, self.clock.wall_ms());
-        let planned_ms = listing.upgraded_ms().filter(|ms| *ms > now_ms);
-        let text = match planned_ms {
-            Some(_) => "Alerts wait here until the federation's upgrade takes effect, at",
-            None => {
-                "The federation still has the format of an earlier release, so alerts are accepted and wait here. Its administrator must run `lantern fed upgrade` and `lantern fed publish`, once phones, relays and agents are upgraded."
-            }
-        };
-        (listing.has_old_format(now_ms))
-            .then(|| Finding::new(Concern::OldFormat, text).at(planned_ms))
-    }
-
     pub fn status(&self, traffic: Traffic) -> Result<Status, Error> {
         let directory = self.dispatch.sender.directory();
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
@@ -99,7 +86,7 @@ impl Worker {
             }
             _ => {}
         }
-        problems.extend(self.old_format());
+        problems.extend(self.outdated());
         problems.extend(self.health.store_error.as_ref().map(|error| {
             let text = format!(
                 "The store is failing, so alerts may wait or go twice. {}",
@@ -135,10 +122,16 @@ impl Worker {
         if let Some(unused) = self.unused_device_key() {
             of_links = vec![unused];
         }
-        if let Some(finding) = self.no_channel().filter(|_| !traffic.clock_is_off) {
+        let no_channel = self.no_channel().filter(|_| !traffic.clock_is_off);
+        if no_channel.is_some() || (is_listed && self.outdated().is_some()) {
             // No relay invites her, and none is at fault for that.
-            of_links.retain(|it| matches!(it.kind, Concern::NoRelays | Concern::SecondCopy));
-            problems.push(finding);
+            of_links.retain(|it| {
+                matches!(
+                    it.kind,
+                    Concern::NoRelays | Concern::SecondCopy | Concern::Clock
+                )
+            });
+            problems.extend(no_channel);
         }
         if self.knows_route() || traffic.relays > 0 {
             problems.extend(of_links);
@@ -252,12 +245,8 @@ impl Worker {
         let thin = traffic.lanes_in_use.filter(|_| !relays_fail);
         let overdue = self.dispatch.sender.overdue(self.clock.wall_ms()).len();
         let overdue = (overdue > 0).then(|| {
-            let advice = match self.dispatch.sender.directory().selection() {
-                Selection::Committee => " They are tried less and less often. The list of sent alerts says when each alert will go, and can renew it.",
-                Selection::Rota => "",
-            };
             let text = format!(
-                "Alerts, and notices to phones, that the relays have not published in time: {overdue}.{advice} If there has been no outage, tell the administrator."
+                "Alerts, and notices to phones, that the relays have not published in time: {overdue}. If there has been no outage, tell the administrator."
             );
             Finding::new(Concern::Overdue, text)
         });

@@ -39,8 +39,7 @@ pub enum Command {
     Edit(Edit),
     /// Stop what is unsent of an alert, or fail if nothing is. What is saved cannot be taken back: correct it.
     Cancel { alert: AlertId },
-    /// Send now what an outage has left of an alert. With a committee, it is otherwise tried less and
-    /// less often.
+    /// Send a scheduled alert that fell due before this device took over, and waits for your word.
     Renew { alert: AlertId },
 }
 

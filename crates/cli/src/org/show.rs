@@ -33,7 +33,11 @@ pub fn times(send_ms: Option<u64>, expires_ms: Option<u64>) -> String {
 
 pub fn preview(preview: &Preview) -> String {
     let pace = match preview.estimated_ms {
-        Some(ms) => format!("About {} s if the relays are quiet", ms.div_ceil(1000)),
+        Some(ms) if preview.yields => format!(
+            "About {} s, unless other alerts of yours go first",
+            ms.div_ceil(1000)
+        ),
+        Some(ms) => format!("About {} s", ms.div_ceil(1000)),
         None if preview.delayed == 0 => "It may be held up (see `lantern org status`)".into(),
         None => format!(
             "Alerts are not all going out now, and {} must wait (see `lantern org status`)",
@@ -131,9 +135,8 @@ pub fn alert(status: &AlertStatus) -> String {
             State::Scheduled => "It is for nobody who is enrolled now.".into(),
             _ => "It was for nobody who is enrolled.".into(),
         }),
-        (status.expected_ms.filter(|_| status.slowed)).map(|it| {
-            let (time, alert) = (time(it), status.alert);
-            format!("It is now tried seldom, and goes by about {time}. To send it now: lantern org renew {alert}")
+        status.slowed.then(|| {
+            format!("It fell due before this device took over. Cancel it, or to send it: lantern org renew {}", status.alert)
         }),
         status.held.as_ref().map(|it| format!("Held for {it}.")),
         (status.dropped > 0)

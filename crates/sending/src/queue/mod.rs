@@ -1,7 +1,7 @@
 //! One channel's way from backlog to packer.
 //!
-//! A notification waits in the backlog as two numbers. Its text and pair are looked up only when its
-//! alert has a try and the packer runs low, so memory follows the lanes, and not the roster.
+//! A notification waits in the backlog as two numbers. Its text and pair are looked up only when the
+//! packer runs low, so memory follows the lanes, and not the roster.
 
 mod outlook;
 
@@ -9,9 +9,9 @@ use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{Alert, AlertId, CohortKey, Fields, Mark, Packer, Pair, Priority, Role};
-use lantern_protocol::{Bucket, PageNumber, Round, Share};
+use lantern_protocol::{Round, Share};
 
-use crate::timetable::{Need, Rank, TimetableKey, Tries};
+use crate::rank::Rank;
 pub use outlook::Load;
 pub(crate) use outlook::{Outlook, Place};
 
@@ -24,8 +24,6 @@ const FOLLOWING_RECORDS: usize = 32;
 const HELD_KEY_OFFERS: u16 = 4;
 /// Below that of any other job.
 const MARKS_SERIAL: u64 = 0;
-/// Tries are worked out for the coming round, and for the next in case no invite comes.
-pub(crate) const PLANNED_ROUNDS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Notification {
@@ -50,6 +48,8 @@ pub struct Recipients {
     /// Those cohorts' members.
     pub members: VecDeque<Notification>,
     pub others: VecDeque<Notification>,
+    /// About how many columns show them the alert, and how many more follow.
+    pub columns: [u32; 2],
 }
 
 /// One column that gives a cohort's key to its members from `position` on.
@@ -90,14 +90,11 @@ struct Job {
     backlog: Backlog,
     /// How many records it began with that show it, and how many that follow.
     size: [usize; 2],
-    tries: Tries,
-    /// In each of the planned rounds.
-    planned: [u16; PLANNED_ROUNDS],
+    /// The same in columns.
+    columns: [u32; 2],
     /// The first round that it was offered in since it last competed for a published page, and how
     /// many columns it has offered since.
     unanswered: Option<(Round, u16)>,
-    /// The first page that has a column of it.
-    begun: Option<PageNumber>,
 }
 
 /// The next offer.
@@ -105,8 +102,6 @@ struct Job {
 pub(crate) struct Coming {
     pub lanes: usize,
     pub share: Share,
-    /// Whose tries it has. `None` where every alert may always use all lanes.
-    pub round: Option<Round>,
     /// By this machine's clock alone.
     pub next: Round,
     pub page_rounds: u64,
@@ -118,26 +113,15 @@ pub(crate) struct Coming {
     pub receipts_lag: bool,
 }
 
-/// The tries of one round that columns have taken, by alert.
-#[derive(Default)]
-pub(crate) struct Spent {
-    /// Which of the planned rounds.
-    pub ahead: usize,
-    tries: Vec<AlertId>,
-}
-
 pub(crate) struct Queue {
     jobs: HashMap<AlertId, Job>,
-    /// The jobs that have a backlog and a try in the coming round, in the order in which they go.
+    /// The jobs that have a backlog, in the order in which they go.
     due: BTreeSet<(Rank, u64, AlertId)>,
     /// How many alerts have a backlog.
     backlogs: usize,
     /// The columns of the backlogs up to each place, until a job changes.
     totals: OnceCell<Vec<(Place, f32)>>,
     serial: u64,
-    timetable_key: TimetableKey,
-    /// The coming round. `None` if every job may always use all lanes.
-    round: Option<Round>,
     pub packer: Packer,
 }
 
@@ -153,24 +137,6 @@ impl Notification {
 }
 
 impl Recipients {
-    /// `columns` says how many columns the alert takes with so many records that show it, and so many
-    /// that follow.
-    pub fn needs(
-        &self,
-        bucket: Bucket,
-        priority: Priority,
-        columns: impl Fn(usize, usize) -> usize,
-    ) -> [Need; 2] {
-        let showing = self.cohorts.len() + self.others.len();
-        let (shown, all) = (columns(showing, 0), columns(showing, self.members.len()));
-        let ranks = [Rank::of(Role::Show, priority), Rank::Following];
-        [(ranks[0], shown), (ranks[1], all.saturating_sub(shown))].map(|(rank, columns)| Need {
-            bucket,
-            rank,
-            columns: columns as u32,
-        })
-    }
-
     fn feed<S: Source>(
         &mut self,
         (id, priority): (AlertId, Priority),
@@ -228,6 +194,13 @@ impl Backlog {
         [showing.sum(), following.sum()]
     }
 
+    fn columns(&self) -> [u32; 2] {
+        let Self::Alert { texts, .. } = self else {
+            return [0; 2];
+        };
+        [0, 1].map(|nth| texts.iter().map(|it| it.0.columns[nth]).sum())
+    }
+
     fn len(&self) -> usize {
         let len = |(it, _): &(Recipients, _)| it.members.len() + it.others.len();
         match self {
@@ -259,18 +232,8 @@ impl Backlog {
 }
 
 impl Job {
-    fn plan(&mut self, timetable_key: &TimetableKey, round: Option<Round>) {
-        self.planned = std::array::from_fn(|ahead| match round {
-            Some(round) => {
-                self.tries
-                    .in_round(timetable_key, Round(round.0 + ahead as u64)) as u16
-            }
-            None => u16::MAX,
-        });
-    }
-
     fn place(&self, id: AlertId) -> Option<(Rank, u64, AlertId)> {
-        let rank = self.backlog.rank().filter(|_| self.planned[0] > 0)?;
+        let rank = self.backlog.rank()?;
         Some((rank, self.serial, id))
     }
 
@@ -280,47 +243,33 @@ impl Job {
 }
 
 impl Queue {
-    pub fn new(packer: Packer, timetable_key: TimetableKey) -> Self {
+    pub fn new(packer: Packer) -> Self {
         Self {
             jobs: HashMap::new(),
             due: BTreeSet::new(),
             backlogs: 0,
             totals: OnceCell::new(),
             serial: 0,
-            timetable_key,
-            round: None,
             packer,
         }
     }
 
     /// A key or a mark needs no id, and a mark goes first. An alert must not be in the queue already.
-    pub fn push(&mut self, id: Option<AlertId>, backlog: Backlog, tries: Tries) {
+    pub fn push(&mut self, id: Option<AlertId>, backlog: Backlog) {
         self.serial += 1;
-        let mut job = Job {
+        let job = Job {
             serial: match backlog {
                 Backlog::Mark(_) => MARKS_SERIAL,
                 _ => self.serial,
             },
             size: backlog.records(),
+            columns: backlog.columns(),
             backlog,
-            tries,
-            planned: Default::default(),
             unanswered: None,
-            begun: None,
         };
-        job.plan(&self.timetable_key, self.round);
         let id = id.unwrap_or(AlertId(u64::MAX - self.serial));
         self.take(id);
         self.put(id, job);
-    }
-
-    /// Gives the alert other tries, if it is here.
-    pub fn renew(&mut self, id: AlertId, tries: impl FnOnce() -> Tries) {
-        if let Some(mut job) = self.take(id) {
-            (job.tries, job.unanswered) = (tries(), None);
-            job.plan(&self.timetable_key, self.round);
-            self.put(id, job);
-        }
     }
 
     pub fn cancel(&mut self, alert: AlertId) {
@@ -342,33 +291,10 @@ impl Queue {
         texts.iter().flat_map(|it| &it.0.others).copied()
     }
 
-    /// A page has a column of the alert.
-    pub fn handle_saved(&mut self, id: AlertId, page: PageNumber) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            job.begun.get_or_insert(page);
-        }
-        self.end_if_saved(id);
-    }
-
-    /// The first page that has a column of one of them.
-    pub fn begun(&self, alerts: &[AlertId]) -> Option<PageNumber> {
-        alerts
-            .iter()
-            .filter_map(|id| self.jobs.get(id)?.begun)
-            .min()
-    }
-
-    /// Ends the alert's tries, if nothing of it is left.
-    fn end_if_saved(&mut self, id: AlertId) {
+    /// Forgets the alert, if nothing of it is left.
+    pub fn end_if_saved(&mut self, id: AlertId) {
         if self.jobs.get(&id).is_some_and(|it| it.backlog.len() == 0) && !self.packer.holds(id) {
             self.take(id);
-        }
-    }
-
-    pub fn handle_round(&mut self, round: Option<Round>) {
-        if std::mem::replace(&mut self.round, round) != round {
-            (self.jobs.values_mut()).for_each(|it| it.plan(&self.timetable_key, round));
-            self.due = (self.jobs.iter().filter_map(|(id, it)| it.place(*id))).collect();
         }
     }
 
@@ -376,16 +302,9 @@ impl Queue {
         self.jobs.is_empty()
     }
 
-    /// Whether some alert has more to pack, with a try or without.
+    /// Whether some alert has more to pack.
     pub fn has_alerts(&self) -> bool {
         self.backlogs > 0 || (self.packer.next_role()).is_some_and(|it| it.0 != Role::Key)
-    }
-
-    /// Takes a try of one of the alerts in a column, if any has one left.
-    pub fn spend(&self, alerts: &[AlertId], spent: &mut Spent) -> bool {
-        let payer = alerts.iter().find(|it| self.has_try(**it, spent));
-        spent.tries.extend(payer);
-        payer.is_some()
     }
 
     /// A mark that has yet to be packed.
@@ -395,16 +314,13 @@ impl Queue {
         unfed.map(|it| it.2).or(fed.map(|it| it.0))
     }
 
-    /// The jobs to pack from next, if one that has a try left has work at `rank` or a better one.
-    pub fn next(&self, rank: Rank, spent: &Spent) -> Option<Vec<AlertId>> {
-        let has_try = |it: &(Rank, u64, AlertId)| self.has_try(it.2, spent);
+    /// The jobs to pack from next, if one has work at `rank` or a better one.
+    pub fn next(&self, rank: Rank) -> Option<Vec<AlertId>> {
         let fed = self.packer.queued().filter_map(|(id, role, priority)| {
             Some((Rank::of(role, priority), self.jobs.get(&id)?.serial, id))
         });
         let unfed = self.due.iter().copied();
-        let mut next = Vec::from_iter(
-            (fed.filter(has_try).take(CANDIDATES)).chain(unfed.filter(has_try).take(CANDIDATES)),
-        );
+        let mut next = Vec::from_iter((fed.take(CANDIDATES)).chain(unfed.take(CANDIDATES)));
         next.sort_unstable();
         next.truncate(CANDIDATES);
         let first = next.first().map(|it| it.0).filter(|it| *it <= rank)?;
@@ -447,12 +363,11 @@ impl Queue {
         }
     }
 
-    /// The alerts whose offers have all been lost since the round `lost`, or that were due before `due`.
-    pub fn overdue(&self, lost: Round, due: Round) -> impl Iterator<Item = AlertId> {
+    /// The alerts whose offers have all been lost since the round `lost`.
+    pub fn overdue(&self, lost: Round) -> impl Iterator<Item = AlertId> {
         let is_overdue = move |it: &Job| {
-            let is_idle = self.round.is_some() && it.tries.last_due() < due && it.planned[0] == 0;
             matches!(it.backlog, Backlog::Alert { .. })
-                && (is_idle || it.unanswered.is_some_and(|(round, _)| round <= lost))
+                && it.unanswered.is_some_and(|(round, _)| round <= lost)
         };
         (self.jobs.iter()).filter_map(move |(id, it)| is_overdue(it).then_some(*id))
     }
@@ -465,11 +380,6 @@ impl Queue {
             .filter(|it| matches!(it.backlog, Backlog::Key(_)));
         let offers = keys.filter_map(|it| Some(it.unanswered?.1));
         offers.filter(|it| *it >= HELD_KEY_OFFERS).count()
-    }
-
-    fn has_try(&self, id: AlertId, spent: &Spent) -> bool {
-        let taken = || spent.tries.iter().filter(|it| **it == id).count();
-        (self.jobs.get(&id)).is_some_and(|it| usize::from(it.planned[spent.ahead]) > taken())
     }
 
     fn take(&mut self, id: AlertId) -> Option<Job> {
@@ -485,17 +395,6 @@ impl Queue {
         self.due.extend(job.place(id));
         self.backlogs += usize::from(job.has_alert_backlog());
         self.jobs.insert(id, job);
-    }
-}
-
-impl Spent {
-    pub fn in_round(ahead: usize) -> Self {
-        let tries = Vec::new();
-        Self { ahead, tries }
-    }
-
-    pub fn lanes(&self) -> usize {
-        self.tries.len()
     }
 }
 

@@ -4,7 +4,7 @@ use lantern_notification::{AlertId, Role};
 use lantern_protocol::Round;
 
 use super::{Backlog, Coming, Job, Queue};
-use crate::timetable::Rank;
+use crate::rank::Rank;
 
 /// Columns go by their rank, and then by their job's serial number.
 pub(crate) type Place = (Rank, u64);
@@ -19,14 +19,25 @@ pub struct Load {
 
 /// When what is left of an alert in one channel can have been offered.
 pub(crate) struct Outlook {
-    pub by_tries: Round,
+    pub round: Round,
     pub load: Load,
-    /// If its timetables were new.
-    pub at_best: Round,
+}
+
+impl Outlook {
+    /// For an alert with `own` columns left, which go by the time that `all` have.
+    pub fn of(own: usize, all: usize, coming: Coming) -> Self {
+        let (own, ahead) = (own as u64, all.saturating_sub(own) as u64);
+        let round =
+            Round(coming.next.0 + (coming.share.rounds(all as u64) - 1) * coming.page_rounds);
+        Self {
+            round,
+            load: Load { own, ahead },
+        }
+    }
 }
 
 impl Job {
-    /// The part of what was booked that the packer has yet to be given.
+    /// The part of its columns that the packer has yet to be given.
     fn unfed(&self) -> impl Iterator<Item = (Place, f32)> {
         let ranks = match self.backlog {
             Backlog::Alert { priority, .. } => {
@@ -39,7 +50,7 @@ impl Job {
         parts
             .filter(|(_, it)| it.0 > 0)
             .map(|(rank, (left, size))| {
-                let booked = self.tries.columns(rank == Rank::Following).max(1);
+                let booked = self.columns[usize::from(rank == Rank::Following)].max(1);
                 (
                     (rank, self.serial),
                     booked as f32 * left as f32 / size as f32,
@@ -72,32 +83,6 @@ impl Queue {
         let unfed = totals[..totals.partition_point(|it| it.0 <= last)].last();
         let fed = self.fed().map(|it| it.1).filter(|it| it.0 <= last);
         unfed.copied().into_iter().chain(fed).map(|it| it.1).sum()
-    }
-
-    /// For an alert with `own` columns left, which go by the time that `all` have. `None` if it is not here.
-    pub fn outlook(&self, id: AlertId, own: usize, all: usize, coming: Coming) -> Option<Outlook> {
-        let (tries, next) = (&self.jobs.get(&id)?.tries, coming.next);
-        let by_lanes = |columns: usize| {
-            Round(next.0 + (coming.share.rounds(columns as u64) - 1) * coming.page_rounds)
-        };
-        // Timetables already put an alert behind her earlier ones.
-        let (at_best, reach) = match coming.round {
-            Some(_) => (
-                by_lanes(own).max(tries.last_due()),
-                tries.reach(&self.timetable_key, next, own),
-            ),
-            None => (by_lanes(all), next),
-        };
-        let by_tries = at_best.max(reach);
-        let load = Load {
-            own: own as u64,
-            ahead: all.saturating_sub(own) as u64,
-        };
-        Some(Outlook {
-            by_tries,
-            load,
-            at_best,
-        })
     }
 
     fn fed(&self) -> impl Iterator<Item = (AlertId, (Place, f32))> {

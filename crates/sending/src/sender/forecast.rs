@@ -5,12 +5,9 @@ use std::collections::BTreeSet;
 use lantern_notification::AlertId;
 
 use super::Sender;
-use crate::timetable::Rank;
+use crate::rank::Rank;
 use crate::traffic::outage_ms;
 use crate::{Channel, Load};
-
-/// An alert this long past its due time has its tries a quarter of a minute apart.
-const IDLE_MS: u64 = 120_000;
 
 /// When an alert will go, if rounds run and pages have room.
 #[derive(Clone, Copy, Debug)]
@@ -19,8 +16,6 @@ pub struct Forecast {
     pub offered_ms: u64,
     /// That of the channel which takes longest.
     pub load: Load,
-    /// Renewing it would make that much sooner.
-    pub is_slowed: bool,
 }
 
 impl Sender {
@@ -39,29 +34,24 @@ impl Sender {
         let times_ms = self.homes.of(alert).filter_map(|channel| {
             let shard = self.shard_of(channel);
             let outlook = (self.table(channel)).outlook(alert, self.coming(shard, now_ms))?;
-            let rounds = [outlook.by_tries, outlook.at_best];
             Some((
-                rounds.map(|it| self.directory.offer_time_ms(shard, it)),
+                self.directory.offer_time_ms(shard, outlook.round),
                 outlook.load,
             ))
         });
-        let ([offered_ms, best_ms], load) = times_ms.max_by_key(|it| it.0)?;
-        Some(Forecast {
-            offered_ms,
-            load,
-            is_slowed: offered_ms > best_ms + outage_ms(&self.directory),
-        })
+        let (offered_ms, load) = times_ms.max_by_key(|it| it.0)?;
+        Some(Forecast { offered_ms, load })
     }
 
-    /// The alerts that the relays are holding up, or that an outage has left with few tries.
+    /// The alerts that the relays are holding up.
     ///
     /// A leader can lose just the pages that hold its operator's alert, and so keep that as a probe of
-    /// the organizer's lanes. As its tries thin out, no stall would show.
+    /// the organizer's lanes. No stall would show.
     pub fn overdue(&self, now_ms: u64) -> BTreeSet<AlertId> {
         let before = |ms: u64| self.directory.settings.round_at(now_ms.saturating_sub(ms));
-        let (lost, due) = (before(outage_ms(&self.directory)), before(IDLE_MS));
+        let lost = before(outage_ms(&self.directory));
         let tables = self.tables.iter();
-        tables.flat_map(|it| it.queue.overdue(lost, due)).collect()
+        tables.flat_map(|it| it.queue.overdue(lost)).collect()
     }
 
     /// How many columns of keys the relays keep losing. One would do as a probe as well as an alert.

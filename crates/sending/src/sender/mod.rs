@@ -10,15 +10,14 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{AlertId, Era, Layout, Mark, Packer, Priority, Spacing};
-use lantern_protocol::{Directories, PublicKey, Round, Selection, Shard, Share, SignedDirectory};
+use lantern_protocol::{Directories, PublicKey, Round, Shard, Share, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
 use crate::handoff::{Handoff, Plan};
 use crate::portion::channel_share;
 use crate::queue::{Backlog, KeyDelivery, Notification, Queue, Recipients};
 use crate::table::{Page, Table};
-use crate::timetable::{TimetableKey, Timetables, Tries};
-use crate::{Arrangement, CLOCK_TOLERANCE_MS, Channel, Now, Outcome, Published};
+use crate::{Arrangement, CLOCK_TOLERANCE_MS, Channel, Now, Outcome, Pace, Published};
 pub use forecast::Forecast;
 use homes::Homes;
 pub use plans::Refill;
@@ -26,8 +25,7 @@ pub use plans::Refill;
 /// Receipts that trail offers by more pages than this were held up by a stall, which is no guide to the next.
 const MOST_LAG_PAGES: u64 = 2;
 
-/// Nothing here needs to survive a restart: make another, and enqueue what is unsaved with the
-/// timetables that it had.
+/// Nothing here needs to survive a restart: make another, and enqueue what is unsaved.
 pub struct Sender {
     directory: SignedDirectory,
     key: PublicKey,
@@ -44,9 +42,7 @@ pub struct Sender {
     shards: Vec<ShardState>,
     homes: Homes,
     unsure: Vec<Exposure>,
-    /// How far the wall clock was last ahead of the steady one.
-    wall_lead_ms: u64,
-    /// The wall clock at that reading.
+    /// The wall clock's last reading.
     read_ms: Option<u64>,
 }
 
@@ -56,13 +52,13 @@ struct ShardState {
     needs: BTreeSet<(Priority, Channel)>,
     /// When it next has a column whose receipt is overdue.
     overdue_ms: Option<u64>,
-    /// If it has unsaved work, the round that its plans begin with.
+    /// If it has unsaved work, the round that its plan was made for.
     planned: Option<Round>,
-    /// On a rota, the last plan that was made.
+    /// The last plan that was made.
     plan: Option<Arc<Plan>>,
-    /// The last offer, and when it was heard of by the steady clock.
-    offer: Option<(Round, u64)>,
-    /// On a rota, how far her offers had gone past the last receipt's round when that came.
+    /// The round of the last offer.
+    offer: Option<Round>,
+    /// How far her offers had gone past the last receipt's round when that came.
     lag_rounds: u64,
 }
 
@@ -83,14 +79,13 @@ impl Sender {
             PublicKey(device.verifying_key().to_bytes()),
         );
         let arrangement = Arrangement::of(directory, &key);
-        let timetable_key = TimetableKey::new(device, directory);
         let (mut shards, mut tables) = (Vec::new(), Vec::new());
         for shard in settings.all_shards() {
-            drop(handoff.leave(shard, Vec::new()));
+            drop(handoff.leave(shard, None));
             let era = Era::of(directories, directory.version, shard);
             tables.extend(arrangement.in_buckets(settings.buckets_of(shard)).map(|_| {
                 let packer = Packer::new(device.clone(), Layout::of(settings)).in_era(era);
-                Table::new(Queue::new(packer, timetable_key.clone()))
+                Table::new(Queue::new(packer))
             }));
             shards.push(ShardState {
                 era,
@@ -115,7 +110,6 @@ impl Sender {
             shards,
             homes: Homes::default(),
             unsure: Vec::new(),
-            wall_lead_ms: 0,
             read_ms: None,
         };
         sender.adopt((directory, directories));
@@ -130,11 +124,7 @@ impl Sender {
             return false;
         }
         self.directory = directory.clone();
-        self.lanes = match (directory.organizer_with_key(&self.key), self.arrangement) {
-            (None, _) => 0,
-            (Some(entry), Arrangement::Whole) => directory.counted_lanes(entry.lanes).into(),
-            (Some(_), light) => usize::from(!light.awaits_layout()),
-        };
+        self.lanes = Pace::of(directory, &self.key).lanes;
         self.follow_share();
         for shard in directory.settings.all_shards() {
             let channels = self
@@ -156,10 +146,9 @@ impl Sender {
 
     fn follow_share(&mut self) {
         self.share = self.present_share();
-        self.spacing = match (self.directory.selection(), self.arrangement) {
-            (Selection::Committee, _) => Spacing::NONE,
-            (Selection::Rota, Arrangement::Whole) => Spacing::of(self.share),
-            (Selection::Rota, Arrangement::Light { .. }) => Spacing::for_light_reads(self.share),
+        self.spacing = match self.arrangement {
+            Arrangement::Whole => Spacing::of(self.share),
+            Arrangement::Light { .. } => Spacing::for_light_reads(self.share),
         };
         (self.tables.iter_mut()).for_each(|it| it.queue.packer.set_spacing(self.spacing));
     }
@@ -206,50 +195,29 @@ impl Sender {
         (alert, priority): (AlertId, Priority),
         channel: Channel,
         texts: impl IntoIterator<Item = Recipients>,
-        timetables: &Timetables,
     ) {
-        let tries = timetables.tries(&self.directory, channel.bucket);
         let texts = texts.into_iter().map(|it| (it, None)).collect();
         let backlog = Backlog::Alert { priority, texts };
-        (self.queue_for(channel, priority)).push(Some(alert), backlog, tries);
+        (self.queue_for(channel, priority)).push(Some(alert), backlog);
         let holds = |&(id, at): &_| self.tables[self.arrangement.index(at)].queue.holds(id);
         self.homes.add((alert, channel), holds);
     }
 
     /// It goes only in room that no alert wants.
-    pub fn enqueue_key(&mut self, channel: Channel, delivery: KeyDelivery, tries: Tries) {
+    pub fn enqueue_key(&mut self, channel: Channel, delivery: KeyDelivery) {
         let backlog = Backlog::Key(Some(delivery.into()));
-        (self.queue_for(channel, Priority::Bulk)).push(None, backlog, tries);
+        (self.queue_for(channel, Priority::Bulk)).push(None, backlog);
     }
 
     /// It goes ahead of all else, so that its time shows nothing of what the channel holds.
-    pub fn enqueue_mark(&mut self, channel: Channel, mark: (Mark, Notification), tries: Tries) {
-        (self.queue_for(channel, Priority::Express)).push(None, Backlog::Mark(Some(mark)), tries);
+    pub fn enqueue_mark(&mut self, channel: Channel, mark: (Mark, Notification)) {
+        (self.queue_for(channel, Priority::Express)).push(None, Backlog::Mark(Some(mark)));
     }
 
     fn queue_for(&mut self, channel: Channel, priority: Priority) -> &mut Queue {
         let shard = usize::from(self.shard_of(channel).0);
         self.shards[shard].needs.insert((priority, channel));
         &mut self.table_mut(channel).queue
-    }
-
-    /// What is unsaved of the alert goes by new timetables. Only the organizer may ask for this.
-    pub fn renew(&mut self, alert: AlertId, timetables: &Timetables, now_ms: u64) {
-        self.renew_all([(alert, timetables)], now_ms);
-    }
-
-    pub fn renew_all<'a>(
-        &mut self,
-        alerts: impl IntoIterator<Item = (AlertId, &'a Timetables)>,
-        now_ms: u64,
-    ) {
-        for (alert, timetables) in alerts {
-            for channel in self.homes.of(alert) {
-                let queue = &mut self.tables[self.arrangement.index(channel)].queue;
-                queue.renew(alert, || timetables.tries(&self.directory, channel.bucket));
-            }
-        }
-        self.plan_all(now_ms);
     }
 
     /// No later offer has the alert.
@@ -284,7 +252,8 @@ impl Sender {
         for shard in self.directory.settings.all_shards() {
             let state = &self.shards[usize::from(shard.0)];
             if state.overdue_ms.is_some_and(|due_ms| due_ms <= now_ms)
-                || (state.planned).is_some_and(|it| it != self.coming_round(shard, now_ms))
+                || (state.planned)
+                    .is_some_and(|it| it != self.directory.next_page_round(shard, now_ms))
             {
                 self.plan(shard, now_ms);
             }
@@ -295,7 +264,7 @@ impl Sender {
     pub fn handle_offer(&mut self, shard: Shard, round: Round, now: Now) {
         let now_ms = self.read(now);
         let state = &mut self.shards[usize::from(shard.0)];
-        state.offer = Some((round, now.steady_ms));
+        state.offer = Some(round);
         if state.planned.is_some() || self.handoff.is_taken(shard) {
             self.plan(shard, now_ms);
         }
@@ -345,12 +314,9 @@ impl Sender {
 
     fn note_lag(&mut self, outcome: &Outcome) {
         let state = &mut self.shards[usize::from(outcome.shard.0)];
-        let lag = (state.offer).map_or(0, |(last, _)| last.0.saturating_sub(outcome.round.0));
+        let lag = (state.offer).map_or(0, |last| last.0.saturating_sub(outcome.round.0));
         let is_usual = lag <= MOST_LAG_PAGES * self.directory.settings.page_rounds();
-        state.lag_rounds = match self.directory.selection() {
-            Selection::Rota if is_usual => lag,
-            _ => 0,
-        };
+        state.lag_rounds = if is_usual { lag } else { 0 };
     }
 
     /// Those who, since the last call, may have been shown an alert that is not saved for them, or may
@@ -360,7 +326,6 @@ impl Sender {
     }
 
     fn read(&mut self, now: Now) -> u64 {
-        self.wall_lead_ms = now.unix_ms.wrapping_sub(now.steady_ms);
         let last_ms = self.read_ms.replace(now.unix_ms);
         // She may have been resumed from a snapshot, and then has offered these bytes in another life.
         let has_jumped = |last_ms: u64| {

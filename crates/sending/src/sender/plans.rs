@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use lantern_notification::Priority;
-use lantern_protocol::planted::Flaw;
-use lantern_protocol::{Round, Selection, Shard};
+use lantern_protocol::Shard;
 use rand::CryptoRng;
 
 use super::{Exposure, Sender};
 use crate::Channel;
 use crate::handoff::{Plan, Taken};
-use crate::queue::{Coming, PLANNED_ROUNDS, Source};
+use crate::queue::{Coming, Source};
 use crate::table::Table;
 
 /// How much of the time between pages a receipt may take. The rest is for making a copy before the next offer.
@@ -115,20 +114,15 @@ impl Sender {
     /// A shard may have thousands of her channels, of which a few are signed at a time.
     fn amend(&mut self, shard: Shard, channels: impl Iterator<Item = Channel>, now_ms: u64) {
         let (coming, first) = (self.coming(shard, now_ms), self.tables_of(shard).start);
-        let round = self.coming_round(shard, now_ms);
         let state = &mut self.shards[usize::from(shard.0)];
-        let Some(mut plan) = state
-            .plan
-            .take()
-            .filter(|_| self.directory.selection() == Selection::Rota)
-        else {
+        let Some(mut plan) = state.plan.take() else {
             return self.plan(shard, now_ms);
         };
         let planned = &mut Arc::make_mut(&mut plan).channels;
         for channel in channels {
             let index = self.arrangement.index(channel);
             let table = &mut self.tables[index];
-            planned[index - first] = table.lanes(coming, 0);
+            planned[index - first] = table.lanes(coming);
             state.overdue_ms = (state
                 .overdue_ms
                 .into_iter()
@@ -141,10 +135,10 @@ impl Sender {
                 .needs
                 .extend(need((channel, table), coming, &mut self.unsure));
         }
-        state.planned.get_or_insert(round);
+        state.planned.get_or_insert(coming.next);
         if let Some(taken) = self
             .handoff
-            .leave(shard, with_columns(vec![state.plan.insert(plan).clone()]))
+            .leave(shard, with_columns(state.plan.insert(plan)))
         {
             self.handle_taken(shard, &taken, now_ms);
             self.plan(shard, now_ms);
@@ -154,13 +148,19 @@ impl Sender {
     /// Leaves the shard's next offer in the handoff, and notes what its tables need.
     pub(super) fn plan(&mut self, shard: Shard, now_ms: u64) {
         let (coming, tables) = (self.coming(shard, now_ms), self.tables_of(shard));
-        (self.tables[tables.clone()].iter_mut()).for_each(|it| it.queue.handle_round(coming.round));
-        let round = self.coming_round(shard, now_ms);
         loop {
-            let plans = self.plans(shard, round, coming);
-            self.shards[usize::from(shard.0)].plan =
-                plans.iter().find(|it| it.round.is_none()).cloned();
-            let Some(taken) = self.handoff.leave(shard, with_columns(plans)) else {
+            let channels = self.tables[tables.clone()]
+                .iter()
+                .map(|it| it.lanes(coming));
+            let plan = self.shards[usize::from(shard.0)]
+                .plan
+                .insert(Arc::new(Plan {
+                    generation: self.generation,
+                    column_bytes: self.directory.settings.column_bytes,
+                    arrangement: self.arrangement,
+                    channels: channels.collect(),
+                }));
+            let Some(taken) = self.handoff.leave(shard, with_columns(plan)) else {
                 break;
             };
             self.handle_taken(shard, &taken, now_ms);
@@ -173,7 +173,7 @@ impl Sender {
         state.planned = tables
             .iter()
             .any(|it| !it.queue.is_empty())
-            .then_some(round);
+            .then_some(coming.next);
         state.overdue_ms = tables
             .iter()
             .filter_map(|it| it.next_overdue_ms(now_ms))
@@ -194,47 +194,17 @@ impl Sender {
         let overdue_ms = now_ms + u64::from(settings.round_ms) * tenths / 10;
         let planned = self.tables[tables].iter_mut().zip(taken.offered());
         for (table, offered) in planned {
-            table.handle_offer((taken.round, taken.seats), offered, overdue_ms);
+            table.handle_offer(taken.round, offered, overdue_ms);
         }
-    }
-
-    /// On a rota nothing competes, so one plan does for any round.
-    fn plans(&self, shard: Shard, round: Round, coming: Coming) -> Vec<Arc<Plan>> {
-        let is_rota = self.directory.selection() == Selection::Rota;
-        let tables = &self.tables[self.tables_of(shard)];
-        let plans = (0..if is_rota { 1 } else { PLANNED_ROUNDS }).map(|ahead| Plan {
-            generation: self.generation,
-            column_bytes: self.directory.settings.column_bytes,
-            arrangement: self.arrangement,
-            round: (!is_rota).then_some(Round(round.0 + ahead as u64)),
-            channels: Vec::from_iter(tables.iter().map(|it| it.lanes(coming, ahead))),
-        });
-        plans.map(Arc::new).collect()
-    }
-
-    /// The round to sign for. It counts from the last offer, since this machine's clock may be off by
-    /// several rounds. A wrong guess costs that round, and never moves a try.
-    pub(super) fn coming_round(&self, shard: Shard, now_ms: u64) -> Round {
-        let round_ms = u64::from(self.directory.settings.round_ms);
-        let by_clock = self.directory.next_round(shard, now_ms);
-        (self.shards[usize::from(shard.0)].offer).map_or(by_clock, |(last, heard_ms)| {
-            let steady_ms = now_ms.wrapping_sub(self.wall_lead_ms);
-            let since_ms = steady_ms.wrapping_sub(heard_ms).cast_signed().max(0) as u64;
-            let closed = (since_ms + round_ms / 4) / round_ms;
-            Round(last.0 + closed.max(1))
-        })
     }
 
     pub(super) fn coming(&self, shard: Shard, now_ms: u64) -> Coming {
         let round = self.directory.next_page_round(shard, now_ms);
-        let has_timetables = self.directory.selection() == Selection::Committee
-            && !Flaw::TriesEveryRound.is_planted();
         Coming {
             lanes: self.lanes,
             share: self.share,
             next: round,
             page_rounds: self.directory.settings.page_rounds(),
-            round: has_timetables.then(|| self.coming_round(shard, now_ms)),
             start_ms: self.directory.settings.round_start_ms(round),
             offer_ms: self.directory.offer_time_ms(shard, round),
             now_ms,
@@ -243,9 +213,8 @@ impl Sender {
     }
 }
 
-fn with_columns(mut plans: Vec<Arc<Plan>>) -> Vec<Arc<Plan>> {
-    plans.retain(|it| it.channels.iter().any(|lanes| !lanes.is_empty()));
-    plans
+fn with_columns(plan: &Arc<Plan>) -> Option<Arc<Plan>> {
+    (plan.channels.iter().any(|lanes| !lanes.is_empty())).then(|| plan.clone())
 }
 
 /// The table's most pressing need. Those whom it has become unsure of are added to `unsure`.

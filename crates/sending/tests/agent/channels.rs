@@ -8,7 +8,7 @@ use lantern_protocol::{
     Round, Settings, Shard,
 };
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
-use lantern_sending::{LinkState, Links, Notice, Now, Output, Published, Transport};
+use lantern_sending::{LinkState, Links, Notice, Now, Output, Transport};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -67,7 +67,7 @@ struct World {
 }
 
 impl World {
-    fn new(relays: u16, channels: u16, lease: Round) -> Self {
+    fn new(relays: u16, channels: u16) -> Self {
         let mut settings = Settings::sized_for(relays, 600_000);
         (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
         let mut rng = StdRng::seed_from_u64(1);
@@ -77,7 +77,7 @@ impl World {
         let directories = Directories::new(keys.directory.clone()).unwrap();
         let key = keys.organizers[0].public_key();
         Self {
-            links: Links::new(key, directories, (lease, None), now(START_MS)),
+            links: Links::new(key, directories, None, now(START_MS)),
             uplink: Uplink::default(),
             now_ms: START_MS,
             alter: |_| {},
@@ -171,10 +171,7 @@ impl World {
                         .push_back((relay, (shard, round), it, bytes));
                 }
                 Output::Notice(Notice::Receipt(outcome)) => {
-                    let Published::Columns(buckets) = outcome.published else {
-                        panic!("there is no committee");
-                    };
-                    self.reported += buckets.concat().len();
+                    self.reported += outcome.published.0.concat().len();
                 }
                 _ => {}
             }
@@ -248,7 +245,7 @@ fn columns_count_only_if_the_pages_have_each_in_its_own_channel_and_bucket() {
         |it| *it = Columns::default(),
     ];
     let reported = alterations.map(|alter| {
-        let mut world = World::new(6, 2, Round(0));
+        let mut world = World::new(6, 2);
         world.alter = alter;
         world.run(3 * PAGE_MS);
         world.reported > 0
@@ -257,8 +254,8 @@ fn columns_count_only_if_the_pages_have_each_in_its_own_channel_and_bucket() {
 }
 
 #[test]
-fn after_a_crash_she_answers_a_rotas_first_invite_whatever_her_lease_says() {
-    let mut world = World::new(6, 2, Round(START_MS / 2000 + 10));
+fn after_a_start_she_answers_the_first_invite() {
+    let mut world = World::new(6, 2);
     world.run(INVITE_MS + CLOSE_MS + STEP_MS);
     assert_eq!(world.columns_in(PAGE_MS), [1, 1]);
 }
@@ -266,7 +263,7 @@ fn after_a_crash_she_answers_a_rotas_first_invite_whatever_her_lease_says() {
 #[test]
 fn a_leader_that_takes_over_during_a_round_gets_its_offer() {
     for link_ends in [false, true] {
-        let mut world = World::new(6, 1, Round(0));
+        let mut world = World::new(6, 1);
         let replicas = world.keys.directory.replicas(Shard(0)).to_vec();
         world.uplink.kbit = Some(0);
         for replica in if link_ends { [1, 0] } else { [0, 1] } {
@@ -283,7 +280,7 @@ fn a_leader_that_takes_over_during_a_round_gets_its_offer() {
 #[test]
 fn a_thin_link_is_shared_evenly_among_all_her_channels_and_mostly_used() {
     for (channels, kbit) in [(74, 1000), (3, 200), (1, 64)] {
-        let mut world = World::new(48, channels, Round(0));
+        let mut world = World::new(48, channels);
         world.uplink.kbit = Some(kbit);
         world.run(60_000);
         let [fewest, most] = world.columns_in(120_000);
@@ -298,7 +295,7 @@ fn a_thin_link_is_shared_evenly_among_all_her_channels_and_mostly_used() {
 #[test]
 fn a_link_with_about_half_the_room_is_well_used_soon_after_her_start() {
     for (channels, kbit) in [(74, 3000), (74, 4000), (74, 5000), (3, 200)] {
-        let mut world = World::new(48, channels, Round(0));
+        let mut world = World::new(48, channels);
         world.uplink.kbit = Some(kbit);
         world.run(20_000);
         world.reported = 0;
@@ -311,7 +308,7 @@ fn a_link_with_about_half_the_room_is_well_used_soon_after_her_start() {
 #[test]
 fn a_short_outage_is_not_taken_for_a_thin_link() {
     for (channels, outage_ms) in [(74, 3000), (1, 3000), (1, 30_000)] {
-        let mut world = World::new(48, channels, Round(0));
+        let mut world = World::new(48, channels);
         world.run(9000);
         world.uplink.kbit = Some(0);
         world.run(outage_ms);

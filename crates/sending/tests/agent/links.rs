@@ -1,15 +1,11 @@
 //! The half that faces relays, against relays that lie.
 
 use lantern_local_federation::founding::{self, Local};
-use lantern_protocol::committee::{Duty, DutyError, Seats};
 use lantern_protocol::{
-    CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Selection, Settings,
-    Shard,
+    CertifiedReceipt, ColumnHash, Directories, PageNumber, RelayId, Round, Settings, Shard,
 };
-use lantern_round::{Invite, Task, ToAgent, ToRelay};
-use lantern_sending::{
-    Downlink, Follower, Invites, LinkState, Links, Now, Output, Rejection, Transport,
-};
+use lantern_round::{Invite, Task, ToRelay};
+use lantern_sending::{Downlink, Follower, Invites, Rejection};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -26,14 +22,7 @@ struct Relays {
 
 impl Relays {
     fn new() -> Self {
-        Self::with(Selection::Committee)
-    }
-
-    fn with(selection: Selection) -> Self {
-        let settings = Settings {
-            selection: Some(selection),
-            ..Settings::sized_for(12, 1000)
-        };
+        let settings = Settings::sized_for(12, 1000);
         let mut rng = StdRng::seed_from_u64(1);
         let addresses = Vec::from_iter((0..12).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
         let keys = founding::local(settings, &addresses, &[2], &mut rng).unwrap();
@@ -45,19 +34,8 @@ impl Relays {
         }
     }
 
-    fn duty(&self, round: Round, leader: usize) -> Duty {
-        let directory = &self.keys.directory;
-        let leader = directory.replicas(SHARD)[leader];
-        let mut helpers = directory.candidates(SHARD, round);
-        helpers.retain(|relay| *relay != leader);
-        let seats = Seats([leader, helpers[0], helpers[1], helpers[2]]);
-        Duty {
-            shard: SHARD,
-            round,
-            directory: 1,
-            seats,
-            columns: directory.settings.pace,
-        }
+    fn replica(&self, nth: usize) -> RelayId {
+        self.keys.directory.replicas(SHARD)[nth]
     }
 
     fn offer_ms(&self) -> u64 {
@@ -72,7 +50,6 @@ impl Relays {
         Invites::new(
             self.keys.organizers[0].public_key(),
             self.keys.directory.settings.shards,
-            Round(0),
         )
     }
 
@@ -115,73 +92,43 @@ impl Relays {
     }
 }
 
-#[test]
-fn only_a_helper_of_a_lawful_committee_can_invite() {
-    let relays = Relays::new();
-    let (duty, agent) = (relays.duty(ROUND, 0), &mut relays.agent());
-    let Seats([leader, a, b, _]) = duty.seats;
-    let rota = Task::Rota {
+fn task(round: Round, directory: u32, lanes: u16) -> Task {
+    Task::Rota {
         shard: SHARD,
-        round: ROUND,
-        directory: 1,
-        lanes: 2,
-    };
-    let far = relays.duty(Round(ROUND.0 + 9), 0);
-    for (from, task, rejection) in [
-        (leader, Task::Committee(duty), Rejection::WrongRole),
-        (leader, rota, Rejection::WrongRole),
-        (
-            a,
-            Task::Committee(Duty {
-                seats: Seats([leader, a, b, b]),
-                ..duty
-            }),
-            DutyError::WrongSeats.into(),
-        ),
-        (
-            a,
-            Task::Committee(Duty { columns: 3, ..duty }),
-            DutyError::WrongSize.into(),
-        ),
-        (
-            a,
-            Task::Committee(Duty {
-                directory: 2,
-                ..duty
-            }),
-            DutyError::WrongDirectory.into(),
-        ),
-        (far.seats.0[1], Task::Committee(far), Rejection::Misdated),
-        (far.seats.0[2], Task::Committee(far), Rejection::Untimely),
-    ] {
-        assert_eq!(relays.invite(agent, from, task, 0), Err(rejection));
+        round,
+        directory,
+        lanes,
     }
-    assert_eq!(relays.invite(agent, a, Task::Committee(duty), 0), Ok(()));
-    assert_eq!(
-        relays.invite(agent, a, Task::Committee(duty), 0),
-        Err(Rejection::Repeated)
-    );
-    assert!(agent.poll(&relays.directories, relays.offer_ms()).is_none());
 }
 
 #[test]
-fn a_round_is_answered_once_and_one_helper_cannot_move_the_time() {
+fn only_a_replica_can_invite_and_only_to_a_lawful_round() {
     let relays = Relays::new();
-    for lie_ms in [0, u16::MAX] {
-        let (duty, agent) = (relays.duty(ROUND, 0), &mut relays.agent());
-        for (seat, wait_ms) in [(1, lie_ms), (2, 1000)] {
-            relays
-                .invite(agent, duty.seats.0[seat], Task::Committee(duty), wait_ms)
-                .unwrap();
-        }
+    let (leader, agent) = (relays.replica(0), &mut relays.agent());
+    let replicas = relays.keys.directory.replicas(SHARD);
+    let stranger = (0..).map(RelayId).find(|it| !replicas.contains(it));
+    for (from, task, rejection) in [
+        (stranger.unwrap(), task(ROUND, 1, 2), Rejection::WrongRole),
+        (leader, task(ROUND, 1, 0), Rejection::Malformed),
+        (leader, task(ROUND, 2, 2), Rejection::Malformed),
+        (leader, task(Round(ROUND.0 + 9), 1, 2), Rejection::Misdated),
+    ] {
+        assert_eq!(relays.invite(agent, from, task, 0), Err(rejection));
+    }
+    assert!(agent.poll(&relays.directories, relays.offer_ms()).is_none());
+    let twice = [(); 2].map(|()| relays.invite(agent, leader, task(ROUND, 1, 2), 0));
+    assert_eq!(twice, [Ok(()), Err(Rejection::Repeated)]);
+}
+
+#[test]
+fn a_round_is_answered_once_and_its_leader_cannot_make_the_offer_late() {
+    let relays = Relays::new();
+    for wait_ms in [1000, u16::MAX] {
+        let agent = &mut relays.agent();
+        (relays.invite(agent, relays.replica(0), task(ROUND, 1, 2), wait_ms)).unwrap();
         assert_eq!(agent.next_due_ms(), Some(relays.offer_ms() - 10));
         assert!(agent.poll(&relays.directories, relays.offer_ms()).is_some());
-        let rival = relays.duty(ROUND, 1);
-        for helper in rival.seats.helpers() {
-            relays
-                .invite(agent, *helper, Task::Committee(rival), 0)
-                .unwrap();
-        }
+        (relays.invite(agent, relays.replica(1), task(ROUND, 1, 1), 0)).unwrap();
         assert!(agent.poll(&relays.directories, relays.offer_ms()).is_none());
     }
 }
@@ -279,86 +226,17 @@ fn a_replica_that_drips_out_old_receipts_is_left() {
 
 #[test]
 fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
-    let relays = Relays::with(Selection::Rota);
+    let relays = Relays::new();
     let (leader, agent) = (
         relays.keys.directory.replicas(SHARD)[0],
         &mut relays.agent(),
     );
-    let far = Task::Rota {
-        shard: SHARD,
-        round: Round(ROUND.0 + 30),
-        directory: 1,
-        lanes: 2,
-    };
+    let far = task(Round(ROUND.0 + 30), 1, 2);
     for (page, rejection) in [
         (ROUND.0 - 2, Rejection::Misdated),
         (ROUND.0 + 28, Rejection::Untimely),
     ] {
         agent.handle_receipt(&relays.receipt(page, 4));
         assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
-    }
-}
-
-struct Linked;
-
-impl Transport for Linked {
-    fn is_linked(&self, _: RelayId) -> bool {
-        true
-    }
-
-    fn state(&self, _: RelayId) -> LinkState {
-        LinkState::default()
-    }
-
-    fn counts(&self) -> (usize, usize) {
-        (12, 12)
-    }
-}
-
-/// The leader names rounds as far ahead as she allows, and asks for her offer after `wait_ms`. If that
-/// raced the lease's sync, it could measure her disk, which her alerts also use.
-#[test]
-fn a_rotas_leader_cannot_time_her_disk_by_its_invites() {
-    let mut relays = Relays::with(Selection::Rota);
-    let (directory, start_ms) = (relays.keys.directory.clone(), relays.offer_ms());
-    let mut offers_ms = |sync_ms: u64, wait_ms: u16| {
-        let now = |steady_ms| Now {
-            unix_ms: start_ms + steady_ms,
-            steady_ms,
-        };
-        let (key, all) = (relays.keys.organizers[0].public_key(), &relays.directories);
-        let mut links = Links::new(key, all.clone(), (Round(0), None), now(0));
-        let (mut sync, mut offers_ms) = (None, Vec::new());
-        for ms in 0..60_000 {
-            if ms % 12_000 == 0 {
-                let task = Task::Rota {
-                    shard: SHARD,
-                    round: directory.next_round(SHARD, start_ms + ms + 9_000),
-                    directory: 1,
-                    lanes: 2,
-                };
-                let invite = ToAgent::Invite(Invite { task, wait_ms });
-                links.handle_frame(directory.replicas(SHARD)[0], invite, &Linked, now(ms));
-            }
-            if let Some((through, _)) = sync.take_if(|(_, done_ms)| *done_ms <= ms) {
-                links.handle_lease(through);
-            }
-            while links.poll(&Linked, now(ms), &mut relays.rng) {}
-            while let Some(output) = links.next_output() {
-                match output {
-                    Output::Lease(through) => _ = sync.get_or_insert((through, ms + sync_ms)),
-                    Output::Offer(..) => offers_ms.push(ms),
-                    _ => {}
-                }
-            }
-        }
-        offers_ms
-    };
-    for wait_ms in [15, 100, 1500] {
-        let quick = offers_ms(1, wait_ms);
-        assert_eq!(quick.len(), 5);
-        for sync_ms in [10, 200, 30_000] {
-            assert_eq!(offers_ms(sync_ms, wait_ms), quick);
-        }
     }
 }

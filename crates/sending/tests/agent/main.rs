@@ -4,4 +4,3 @@ mod channels;
 mod downlink;
 mod links;
 mod receipts;
-mod timetables;

@@ -57,17 +57,13 @@ fn an_agent_whose_clock_is_seconds_off_still_makes_every_round() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: paused-agent-offers-late")]
 fn an_agent_that_was_paused_skips_the_rounds_that_have_closed() {
     let mut world = running(&every_round(), 4);
     let before = world.agents[0].offered.len();
     world.pause(Party::Agent(0), 4 * ROUND_MS);
     world.run(4 * ROUND_MS + 50);
     let offered = &world.agents[0].offered[before..];
-    assert!(
-        offered.len() <= 3,
-        "open bug: paused-agent-offers-late: {offered:?}"
-    );
+    assert!(offered.len() <= 3);
 }
 
 #[test]

@@ -164,7 +164,6 @@ fn the_stamps_of_notices_only_rise() {
 #[test]
 fn what_is_sent_before_the_first_receipt_counts_against_the_cap() {
     let mut bench = Bench::with_settings(1, |it| {
-        it.selection = Some(lantern_protocol::Selection::Rota);
         it.budget = Some(lantern_protocol::Budget::new(1000));
     });
     (0..40).for_each(|n| _ = bench.sent(to("0", &format!("Alert {n}"))));

@@ -19,7 +19,9 @@ fn express_and_then_urgent_alerts_pass_the_backlog() {
     bench.work();
     bench.send(to("7", "lone")).unwrap();
     let before = bench.worker().alert(bulk).unwrap().saved;
-    bench.round(|lane| lane.class.number() == 0);
+    let pages = bench.offer_in([1; 2], |_| true);
+    let receipts = bench.publish(pages);
+    bench.receive(receipts);
     assert!(bench.texts("7").contains(&"lone"));
     bench.round(|_| true);
     assert!(bench.phones_with("urgent") > 0);
@@ -102,11 +104,7 @@ fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
         now.unix_ms += paused_ms;
         worker.dispatch.sender.handle_time(now);
         let take = |shard| {
-            (worker.dispatch.handoff).take(
-                (shard, round, None),
-                whole_turn(),
-                settings.column_bytes,
-            )
+            (worker.dispatch.handoff).take((shard, round), whole_turn(), settings.column_bytes)
         };
         assert_eq!(settings.all_shards().find_map(take).is_some(), is_kept);
         bench.drain();

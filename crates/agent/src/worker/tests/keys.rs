@@ -1,6 +1,5 @@
 //! Audience keys show an alert sooner, to exactly its recipients, and merged texts share a template.
 
-use lantern_committee::Class;
 use lantern_protocol::{RecordFormat, sizing};
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -196,21 +195,21 @@ fn a_phone_that_was_taken_off_gets_nothing_by_its_cohort_even_after_a_crash() {
 }
 
 #[test]
-fn keys_take_the_last_class_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
+fn keys_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
     let mut bench = with_groups();
     bench.worker().plan_cohorts().unwrap();
-    let mut classes = Vec::new();
-    bench.round(|lane| {
-        classes.push(lane.class);
+    let mut columns = 0;
+    bench.round(|_| {
+        columns += 1;
         false
     });
-    assert_eq!(classes, [Class::LAST; 12]);
+    assert_eq!(columns, 12);
     bench.send(to_all("first")).unwrap();
-    bench.round(|lane| lane.class < Class::LAST);
+    bench.round(|_| true);
     assert!((4..=WITHOUT_KEYS).contains(&bench.phones_with("first")));
-    (0..3).for_each(|_| bench.round(|lane| lane.class < Class::LAST));
-    assert_eq!(bench.phones_with("first"), PEOPLE);
     assert_eq!(bench.status().audience_keys.cohorts, 0);
+    (0..3).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.phones_with("first"), PEOPLE);
     bench.drain();
     assert_eq!(bench.phones_with("first"), PEOPLE);
 }
@@ -307,7 +306,7 @@ fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format(
         bench.change_settings(1, old);
         bench.send(to_all("held")).unwrap();
         bench.work();
-        let (worker, turn) = (bench.worker(), (lantern_protocol::Shard(0), Round(1), None));
+        let (worker, turn) = (bench.worker(), (lantern_protocol::Shard(0), Round(1)));
         assert!(
             !worker.wants_signers()
                 && worker
@@ -323,6 +322,31 @@ fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format(
         bench.drain();
         assert_eq!(bench.phones_with("held"), 3);
     }
+}
+
+#[test]
+fn alerts_wait_while_the_federation_has_a_committee_and_the_status_says_for_what() {
+    let mut bench = Bench::new(3);
+    let rota = bench.local.directory.settings.clone();
+    let selection = Some(lantern_protocol::Selection::Committee);
+    bench.change_settings(
+        1,
+        Settings {
+            selection,
+            ..rota.clone()
+        },
+    );
+    assert_eq!(bench.preview(to_all("held")).unwrap().estimated_ms, None);
+    let id = bench.sent(to_all("held"));
+    bench.restart();
+    assert!(bench.offer(|_| true).concat().is_empty());
+    assert_eq!(bench.alert(id).state, State::Queued);
+    let problem = &bench.status().problems[0];
+    assert_eq!(problem.kind, Concern::Committee);
+    assert!(problem.text.contains("`lantern fed set --selection rota`"));
+    bench.change_settings(0, rota);
+    bench.drain();
+    assert_eq!(bench.phones_with("held"), 3);
 }
 
 #[test]

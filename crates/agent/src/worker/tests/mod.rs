@@ -25,10 +25,10 @@ mod roster;
 mod slices;
 mod standings;
 mod steps;
-mod timetables;
 mod turns;
 mod unseen;
 mod upkeep;
+mod waits;
 mod whole;
 
 use std::collections::{BTreeMap, HashSet};
@@ -120,12 +120,7 @@ impl Phone {
 impl Bench {
     /// People have the ids "0", "1" and so on.
     fn new(people: usize) -> Self {
-        // The tests play rounds faster than the clock, which only a rota allows.
-        Self::with_selection(people, lantern_protocol::Selection::Rota)
-    }
-
-    fn with_selection(people: usize, selection: lantern_protocol::Selection) -> Self {
-        Self::with_settings(people, |it| it.selection = Some(selection))
+        Self::with_settings(people, |_| {})
     }
 
     fn with_settings(people: usize, adjust: impl FnOnce(&mut Settings)) -> Self {
@@ -278,7 +273,7 @@ impl Bench {
         let (settings, round) = (self.local.directory.settings.clone(), self.round);
         let mut pages = vec![Vec::new(); BUCKETS];
         for (shard, turn) in settings.all_shards().zip(turns).filter(|it| it.1 > 0) {
-            let (offer, handoff) = ((shard, round, None), self.worker().dispatch.handoff.clone());
+            let (offer, handoff) = ((shard, round), self.worker().dispatch.handoff.clone());
             let (key, directory) = (self.worker().listing.key, self.version(shard).version);
             let portion = match Arrangement::of(self.version(shard), &key) {
                 Arrangement::Whole => Portion::all(Arrangement::Whole, turn),
@@ -367,7 +362,7 @@ impl Bench {
             number: PageNumber(self.pages as u64),
             round: self.round,
             directory: self.version(shard).version,
-            published: Published::Columns(settings.buckets_of(shard).map(columns).collect()),
+            published: Published(settings.buckets_of(shard).map(columns).collect()),
         };
         let receipts = settings.all_shards().map(receipt).collect();
         let channels = Vec::from_iter(self.phones.values().map(|it| self.channel_of(it)));

@@ -1,6 +1,5 @@
 //! An accepted alert goes when there is room, whatever else the agent has been asked to do.
 
-use lantern_protocol::Selection;
 use rand::RngExt;
 use rand::distr::Alphanumeric;
 
@@ -64,13 +63,6 @@ pub fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {
 
 pub fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
     bench.worker().alert(id).unwrap().state == State::Saved
-}
-
-fn timetables(bench: &mut Bench, id: AlertId) -> lantern_sending::Timetables {
-    let worker = bench.worker();
-    let number = worker.outbox.find(&worker.store, id).unwrap().0;
-    let found = worker.outbox.booked.find(&worker.store, (number, id));
-    found.unwrap().unwrap()
 }
 
 /// An outbox with a bound of 100, after twenty tries to schedule an alert for 50 people, each of which then starts.
@@ -183,7 +175,7 @@ fn a_status_reads_little_of_the_roster_and_the_next_reads_none() {
 
 #[test]
 fn cancelled_alerts_free_their_places_in_any_order_and_across_a_restart() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
     assert!(wait_ms(&mut bench, ids[0]) > 20_000);
     for id in [ids[1], ids[0], ids[2]] {
@@ -201,7 +193,7 @@ fn cancelled_alerts_free_their_places_in_any_order_and_across_a_restart() {
 
 #[test]
 fn what_stood_behind_a_cancelled_alert_moves_up_and_keeps_its_order() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
     let before = ids.map(|id| wait_ms(&mut bench, id));
     bench.worker().cancel(ids[0]).unwrap();
@@ -213,7 +205,7 @@ fn what_stood_behind_a_cancelled_alert_moves_up_and_keeps_its_order() {
 
 #[test]
 fn an_alert_holds_no_places_after_its_expiry() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let brief = Draft {
         expires_in_ms: Some(4000),
         ..to_all("Now or never")
@@ -223,24 +215,9 @@ fn an_alert_holds_no_places_after_its_expiry() {
     bench.worker().cancel(first).unwrap();
     (0..3).for_each(|_| _ = bench.sent(brief.clone()));
     let next = bench.sent(to_all("Meeting"));
+    clock::SKIPPED_MS.set(5000);
     let next_ms = wait_ms(&mut bench, next);
     assert!(next_ms < alone_ms * 3 / 2);
-}
-
-/// Whether an alert is saved is a relay's doing, so it must not show in another's tries.
-#[test]
-fn an_alert_that_was_saved_early_keeps_its_places_when_another_is_cancelled() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
-    let ids = [(); 3].map(|()| bench.sent(to_all("Meeting")));
-    let before = timetables(&mut bench, ids[1]);
-    let worker = bench.worker();
-    let number = worker.outbox.find(&worker.store, ids[0]).unwrap().0;
-    worker.end(number, State::Saved).unwrap();
-    worker.flush();
-    bench.restart();
-    bench.worker().cancel(ids[2]).unwrap();
-    bench.work();
-    assert_eq!(timetables(&mut bench, ids[1]), before);
 }
 
 /// Plays 40 rounds with a long merged letter to all and a long alert to "0", and an edit after each.
@@ -300,25 +277,8 @@ fn a_column_that_was_out_for_her_old_phone_does_not_save_the_alert() {
 }
 
 #[test]
-fn a_merged_alert_has_as_many_tries_as_its_filled_text() {
-    let mut bench = Bench::with_selection(1, Selection::Committee);
-    let ledger = noise(&mut bench, 3000);
-    set(&mut bench, 0, &[("Ledger", &ledger)]);
-    let directory = bench.local.directory.clone();
-    let worker = bench.worker();
-    let key = lantern_sending::TimetableKey::new(&worker.listing.device, &directory);
-    let bucket = worker.roster.bucket(0).unwrap();
-    let id = bench.sent(urgent(merged(to("0", "{{Ledger}}"))));
-    let tries = timetables(&mut bench, id).tries(&directory, bucket);
-    let lanes = usize::from(directory.counted_lanes(LANES));
-    assert!(lanes > 1);
-    let first = tries.in_round(&key, tries.start());
-    assert_eq!(first, lanes);
-}
-
-#[test]
 fn a_restore_that_is_reviewed_before_the_device_is_listed_goes_on_all_her_lanes() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let id = bench.sent(to_all("Meeting"));
     let before_ms = wait_ms(&mut bench, id);
     let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
@@ -377,7 +337,7 @@ fn offered_after_a_minute(links_ran: bool) -> usize {
         worker.clock.advance(1000);
     }
     worker.dispatch.sender.handle_time(worker.clock.now());
-    let take = |it| handoff.take((it, round, None), whole_turn(), settings.column_bytes);
+    let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
     let plans = settings.all_shards().filter_map(take);
     plans.map(|it| it.channels.iter().flatten().count()).sum()
 }
@@ -388,31 +348,24 @@ fn a_starved_worker_keeps_what_it_has_signed_and_a_resumed_machine_does_not() {
 }
 
 /// Whether an alert is in the first offer that is asked for, if the worker has not run for five rounds.
-fn is_offered_while_starved(selection: Selection) -> bool {
-    let mut bench = Bench::with_selection(1, selection);
+fn is_offered_while_starved() -> bool {
+    let mut bench = Bench::new(1);
     bench.sent(to("0", "Leave"));
     bench.work();
     let settings = bench.local.directory.settings.clone();
     let round = Round(settings.round_at(now_ms()).0 + 5);
     let handoff = bench.worker().dispatch.handoff.clone();
-    let take = |it| handoff.take((it, round, None), whole_turn(), settings.column_bytes);
+    let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
     settings.all_shards().filter_map(take).count() == 1
 }
 
 #[test]
 fn on_a_rota_a_starved_worker_misses_no_turn_for_what_it_has_signed() {
-    assert!(is_offered_while_starved(Selection::Rota));
+    assert!(is_offered_while_starved());
 }
 
-#[test]
-#[should_panic(expected = "open bug: starved-agent-misses-tries")]
-fn with_a_committee_a_starved_worker_misses_no_try() {
-    let is_offered = is_offered_while_starved(Selection::Committee);
-    assert!(is_offered, "open bug: starved-agent-misses-tries");
-}
-
-fn wait_after_an_outage(selection: Selection) -> u64 {
-    let mut bench = Bench::with_selection(400, selection);
+fn wait_after_an_outage() -> u64 {
+    let mut bench = Bench::new(400);
     let id = bench.sent(to_all("Meeting"));
     let worker = bench.worker();
     worker.clock.advance(8 * HOUR_MS);
@@ -424,21 +377,14 @@ fn wait_after_an_outage(selection: Selection) -> u64 {
 
 #[test]
 fn on_a_rota_what_waited_through_an_outage_goes_at_once() {
-    assert!(wait_after_an_outage(Selection::Rota) < 30_000);
-}
-
-#[test]
-#[should_panic(expected = "open bug: slow-after-outage")]
-fn with_a_committee_what_waited_through_an_outage_goes_at_once() {
-    let wait_ms = wait_after_an_outage(Selection::Committee);
-    assert!(wait_ms < 30_000, "open bug: slow-after-outage");
+    assert!(wait_after_an_outage() < 30_000);
 }
 
 /// It compares this thread's own processor time, which other programs do not add to.
 #[test]
 fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
     let mut bench = Bench::with_settings(2000, |it| {
-        (it.buckets, it.shards, it.selection) = (256, 64, Some(Selection::Rota));
+        (it.buckets, it.shards) = (256, 64);
     });
     let ids = Vec::from_iter(bench.phones.keys().cloned());
     let mailing = Vec::from_iter(ids.iter().map(|id| to(id, "Your arrears")));

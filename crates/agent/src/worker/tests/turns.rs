@@ -17,9 +17,7 @@ struct Rota {
 
 impl Rota {
     fn new(people: usize, lanes: &[u16]) -> Self {
-        let bench = Bench::among(people, lanes, |it| {
-            (it.selection, it.pace) = (Some(lantern_protocol::Selection::Rota), PACE);
-        });
+        let bench = Bench::among(people, lanes, |it| it.pace = PACE);
         let places = bench.local.directory.turns().repeat(PACE.into());
         let hers = |page: &[usize]| page.iter().filter(|it| **it == 0).count() as u16;
         let turns = places.chunks(PACE.into()).map(hers).collect();

@@ -83,12 +83,11 @@ impl Rota {
         rota
     }
 
-    /// Kills her agent, and starts it with no lease, which rules out the most rounds.
+    /// Kills her agent, and starts it again.
     pub fn crash_agent(&mut self) {
         self.agents[0].kill().unwrap();
         self.agents[0].wait().unwrap();
         let dir = self.root.path().join("o0");
-        std::fs::remove_file(dir.join("offers.lease")).unwrap();
         let mut run = command(&self.root, "org run --listen 127.0.0.1:0 --dir o0");
         self.agents[0] = self.cluster.spawn(run.stdout(Stdio::null())).unwrap();
         let answers = |it: &Client| it.get::<Status>("status", &()).is_ok();

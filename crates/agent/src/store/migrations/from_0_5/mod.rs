@@ -7,6 +7,7 @@ mod alerts;
 mod groups;
 mod keys;
 mod people;
+mod timetables;
 mod whole;
 
 use rusqlite::Transaction;
@@ -17,6 +18,7 @@ use crate::store::vault::Vault;
 /// A later subject reads what the earlier ones wrote.
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let is_lost = whole::mend(db, vault)?;
+    timetables::delete(db)?;
     keys::convert(db, vault)?;
     people::convert(db, vault)?;
     groups::convert(db, vault)?;

@@ -1,6 +1,4 @@
-//! What keeps an alert's timetables, and what starts them afresh.
-
-use lantern_protocol::Selection;
+//! What an alert waits for, and what the status says of that.
 
 use super::*;
 use crate::{AlertId, AlertStatus, Concern};
@@ -8,37 +6,15 @@ use crate::{AlertId, AlertStatus, Concern};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS as i64;
 
-fn timetables(bench: &mut Bench, id: AlertId) -> lantern_sending::Timetables {
-    let worker = bench.worker();
-    let number = worker.outbox.find(&worker.store, id).unwrap().0;
-    let found = worker.outbox.booked.find(&worker.store, (number, id));
-    found.unwrap().unwrap()
-}
-
 fn wait_ms(status: &AlertStatus, now_ms: u64) -> u64 {
     status.expected_ms.unwrap().saturating_sub(now_ms)
 }
 
 #[test]
-fn a_restart_keeps_the_timetables_whether_or_not_they_were_written() {
-    for is_flushed in [true, false] {
-        let mut bench = Bench::with_selection(400, Selection::Committee);
-        bench.worker().flush();
-        let ids = ["one", "two"].map(|text| bench.send(to_all(text)).unwrap().alert);
-        let before = ids.map(|id| timetables(&mut bench, id));
-        if is_flushed {
-            bench.worker().flush();
-        }
-        bench.restart();
-        assert_eq!(ids.map(|id| timetables(&mut bench, id)), before);
-    }
-}
-
-#[test]
-fn after_an_hour_the_status_says_when_an_alert_will_go_and_renewing_it_sends_it_now() {
-    let mut bench = Bench::with_selection(400, Selection::Committee);
+fn after_an_hour_of_lost_offers_an_alert_is_overdue_and_no_slower() {
+    let mut bench = Bench::new(400);
     let id = bench.send(to_all("Meeting")).unwrap().alert;
-    bench.work();
+    bench.offer(|_| false);
     let worker = bench.worker();
     let fresh = worker.alert(id).unwrap();
     assert!(!fresh.slowed && wait_ms(&fresh, worker.clock.wall_ms()) < 20_000);
@@ -46,7 +22,7 @@ fn after_an_hour_the_status_says_when_an_alert_will_go_and_renewing_it_sends_it_
     worker.clock.advance(HOUR_MS);
     worker.dispatch.sender.handle_time(worker.clock.now());
     let (stalled, now_ms) = (worker.alert(id).unwrap(), worker.clock.wall_ms());
-    assert!(stalled.slowed && (20_000..=480_000).contains(&wait_ms(&stalled, now_ms)));
+    assert!(!stalled.slowed && wait_ms(&stalled, now_ms) < 20_000);
     let is_overdue = |worker: &Worker| {
         let status = worker.status(Traffic::new(0, 10_000, now_ms)).unwrap();
         status.warnings.iter().any(|it| it.kind == Concern::Overdue)
@@ -54,14 +30,14 @@ fn after_an_hour_the_status_says_when_an_alert_will_go_and_renewing_it_sends_it_
     assert!(is_overdue(worker));
 
     let renewed = worker.renew(id).unwrap();
-    assert!(!renewed.slowed && wait_ms(&renewed, now_ms) < 20_000 && !is_overdue(worker));
+    assert!(!renewed.slowed && wait_ms(&renewed, now_ms) < 20_000);
     worker.cancel(id).unwrap();
     assert!(matches!(worker.renew(id), Err(Error::Conflict(_))));
 }
 
 #[test]
 fn an_alert_waits_for_her_earlier_ones_unless_they_are_cancelled_or_it_is_urgent() {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let send = |bench: &mut Bench, urgent| {
         let draft = Draft {
             urgent,
@@ -82,8 +58,8 @@ fn an_alert_waits_for_her_earlier_ones_unless_they_are_cancelled_or_it_is_urgent
 }
 
 #[test]
-fn only_an_ordinary_alert_for_a_round_time_is_spread_and_its_estimate_says_so() {
-    let mut bench = Bench::with_selection(1, Selection::Committee);
+fn an_alert_for_the_hour_takes_no_longer_than_any_other() {
+    let mut bench = Bench::new(1);
     let hour_ms = (now_ms() + HOUR_MS).next_multiple_of(HOUR_MS);
     let cases = [(hour_ms, false), (hour_ms, true), (hour_ms + 60_000, false)];
     let estimates = cases.map(|(send_ms, urgent)| {
@@ -94,12 +70,12 @@ fn only_an_ordinary_alert_for_a_round_time_is_spread_and_its_estimate_says_so() 
         };
         bench.preview(draft).unwrap().estimated_ms.unwrap()
     });
-    assert_eq!(estimates, [32_000, 4000, 4000]);
+    assert_eq!(estimates, [4000; 3]);
 }
 
 #[test]
 fn the_wait_for_a_new_device_to_be_listed_does_not_slow_its_alerts() {
-    let mut bench = Bench::with_selection(400, Selection::Committee);
+    let mut bench = Bench::new(400);
     let id = bench.send(to_all("Meeting")).unwrap().alert;
     let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
     (bench.worker, bench.dir) = (None, restore::restored(&backup, Some(&device)).unwrap());
@@ -121,17 +97,17 @@ fn the_wait_for_a_new_device_to_be_listed_does_not_slow_its_alerts() {
 }
 
 #[test]
-fn an_alert_that_is_sent_by_a_slow_clock_is_new_when_the_clock_is_set() {
-    let mut bench = Bench::with_selection(400, Selection::Committee);
+fn an_alert_that_is_sent_by_a_slow_clock_is_not_slowed() {
+    let mut bench = Bench::new(400);
     let true_ms = now_ms() + 24 * HOUR_MS;
     bench.worker().clock.handle_receipt(true_ms);
-    let id = bench.send(to_all("Meeting")).unwrap().alert;
-    assert!(timetables(&mut bench, id).send_ms.abs_diff(true_ms) < 60_000);
+    let id = bench.sent(to_all("Meeting"));
+    assert!(wait_ms(&bench.alert(id), now_ms()) < 20_000);
 }
 
 /// She sends by a clock that is wrong by so much, and has had no receipt. The next reading is right.
 fn sent_by_a_wrong_clock(ahead_ms: i64) -> (Bench, AlertId) {
-    let mut bench = Bench::with_selection(2000, Selection::Committee);
+    let mut bench = Bench::new(2000);
     let worker = bench.worker();
     worker.clock.misset(ahead_ms);
     let accepted = worker.accept(vec![to_all("Meeting")]).remove(0);
@@ -140,7 +116,7 @@ fn sent_by_a_wrong_clock(ahead_ms: i64) -> (Bench, AlertId) {
 }
 
 #[test]
-fn an_alert_that_is_sent_before_any_receipt_keeps_its_true_age_when_the_clock_is_set() {
+fn an_alert_that_is_sent_before_any_receipt_is_not_slowed_when_the_clock_is_set() {
     for (ahead_ms, restarts) in [(-DAY_MS, false), (-DAY_MS, true), (DAY_MS, false)] {
         let (mut bench, id) = sent_by_a_wrong_clock(ahead_ms);
         if restarts {
@@ -149,22 +125,7 @@ fn an_alert_that_is_sent_before_any_receipt_keeps_its_true_age_when_the_clock_is
         bench.work();
         let status = bench.worker().alert(id).unwrap();
         assert!(!status.slowed && wait_ms(&status, now_ms()) < 60_000);
-        assert!(timetables(&mut bench, id).send_ms.abs_diff(now_ms()) < 60_000);
     }
-}
-
-#[test]
-fn a_receipt_that_is_held_back_does_not_make_such_an_alert_younger() {
-    let send_ms = |held_ms: u64| {
-        let (mut bench, id) = sent_by_a_wrong_clock(-DAY_MS);
-        let (worker, sent_ms) = (bench.worker(), now_ms());
-        worker.clock.misset(-DAY_MS);
-        worker.clock.advance(held_ms);
-        worker.clock.handle_receipt(sent_ms + held_ms);
-        worker.work().unwrap();
-        timetables(&mut bench, id).send_ms.abs_diff(sent_ms)
-    };
-    assert!(send_ms(0) < 60_000 && send_ms(HOUR_MS) < 60_000);
 }
 
 /// A key to a relay's operator would otherwise be a probe of the organizer's lanes, for ever.
@@ -183,20 +144,16 @@ fn keys_that_the_relays_keep_losing_are_reported() {
 }
 
 #[test]
-fn a_repair_frees_what_was_booked_by_the_time_of_void_receipts() {
-    let mut bench = Bench::with_selection(400, Selection::Committee);
+fn after_a_repair_nothing_waits_for_the_time_of_void_receipts() {
+    let mut bench = Bench::new(400);
     bench.worker().clock.handle_receipt(now_ms());
-    let earlier = bench.sent(to_all("earlier"));
-    let kept = timetables(&mut bench, earlier);
+    bench.sent(to_all("earlier"));
     bench.worker().clock.handle_receipt(now_ms() + HOUR_MS);
     let during = bench.sent(to_all("during"));
-    assert!(timetables(&mut bench, during).send_ms > now_ms() + HOUR_MS / 2);
     bench.void_all_pages();
     let after = bench.sent(to_all("after"));
     bench.restart();
     for id in [during, after] {
-        assert!(timetables(&mut bench, id).send_ms < now_ms() + HOUR_MS / 2);
         assert!(wait_ms(&bench.alert(id), now_ms()) < HOUR_MS / 2);
     }
-    assert_eq!(timetables(&mut bench, earlier), kept);
 }
