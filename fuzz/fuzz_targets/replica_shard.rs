@@ -6,11 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_fuzz::{FEDERATION, Splice, WITH_COMMITTEE, splice};
-use lantern_protocol::committee::{self, Attestation, Duty, Seats};
-use lantern_protocol::{
-    Directories, Hash, PageNumber, Places, RelayId, Round, Selection, Shard, SignedDirectory,
-};
+use lantern_fuzz::{FEDERATION, Splice, splice};
+use lantern_protocol::{Directories, PageNumber, Places, Round, Shard, SignedDirectory};
 use lantern_replica::{Event, MemoryReplica, Placing, Proposal, Role};
 
 const SHARD: Shard = Shard(0);
@@ -18,77 +15,23 @@ const FIRST: Round = Round(1000);
 const STEP_MS: u64 = 50;
 const STEPS: u64 = 80;
 
-fn propose(
-    directory: &SignedDirectory,
-    replica: &mut MemoryReplica,
-    leader: RelayId,
-    round: Round,
-    now_ms: u64,
-) {
-    let columns = committee::MIN_COLUMNS.min(directory.settings.pace);
-    let bytes = usize::from(columns) * usize::from(directory.settings.column_bytes);
-    let pages = vec![Bytes::from(vec![7; bytes]); directory.settings.buckets_of(SHARD).count()];
-    let mut proposal = Proposal {
+fn propose(directory: &SignedDirectory, replica: &mut MemoryReplica, round: Round, now_ms: u64) {
+    let page = Bytes::from(vec![7; directory.settings.column_bytes.into()]);
+    let proposal = Proposal {
         round,
         directory: 1,
-        columns: pages.clone(),
+        columns: vec![page; directory.settings.buckets_of(SHARD).count()],
         attestation: None,
-        placing: None,
-    };
-    if directory.selection() == Selection::Rota {
-        let width = usize::from(directory.settings.column_bytes);
-        proposal
-            .columns
-            .iter_mut()
-            .for_each(|it| it.truncate(width));
-        proposal.placing = Some(Placing {
+        placing: Some(Placing {
             places: Places::new(0, [false]),
             is_repeated: false,
-        });
-        let _ = replica.propose(proposal, now_ms);
-        return;
-    }
-    let mut helpers = directory.candidates(SHARD, round);
-    helpers.retain(|id| *id != leader);
-    let seats = Seats([leader, helpers[0], helpers[1], helpers[2]]);
-    let duty = Duty {
-        shard: SHARD,
-        round,
-        directory: 1,
-        seats,
-        columns,
+        }),
     };
-    let (pads @ [a, b, c], offers) = ([[1; 16], [2; 16], [3; 16]], Hash::default());
-    let mut padded = pages.concat();
-    for pad in &pads {
-        committee::apply(pad, &mut padded);
-    }
-    let signatures = [(0, [b, c]), (1, [a, c]), (2, [a, b])].map(|(helper, known): (usize, _)| {
-        let identity = &FEDERATION.relays[usize::from(helpers[helper].0)];
-        duty.attest(
-            identity,
-            (&offers, &Default::default()),
-            &Hash::of(&[&padded]),
-            known,
-        )
-    });
-    let attestation = Attestation {
-        seats,
-        offers,
-        pads,
-        absent: Some(Default::default()),
-        signatures,
-    };
-    proposal.attestation = Some(attestation.into());
     let _ = replica.propose(proposal, now_ms);
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<(u8, Splice)>)| {
-    let (has_committee, liar, edits) = input;
-    let directory = match has_committee {
-        true => &WITH_COMMITTEE.directory,
-        false => &FEDERATION.directory,
-    };
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u8, Splice)>)| {
+    let ((liar, edits), directory) = (input, &FEDERATION.directory);
     let (ids, start_ms) = (
         directory.replicas(SHARD),
         directory.settings.round_start_ms(FIRST),
@@ -112,7 +55,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<(u8, Splice)>)| {
         let mut flying = Vec::new();
         for (&id, replica) in ids.iter().zip(&mut replicas) {
             if step % 30 == 10 && replica.status().role == Role::Leader {
-                propose(directory, replica, id, Round(FIRST.0 + step / 30), now_ms);
+                propose(directory, replica, Round(FIRST.0 + step / 30), now_ms);
             }
             for event in replica.poll(now_ms) {
                 if let Event::Send { to, message } = event {

@@ -6,7 +6,7 @@ pub mod folder;
 use std::sync::{Arc, LazyLock};
 
 use lantern_local_federation::founding::{self, Local};
-use lantern_protocol::{Budget, Directories, Selection, Settings, Shard};
+use lantern_protocol::{Budget, Directories, Settings, Shard};
 use lantern_replica::{Config, Error, Replica};
 use rand::SeedableRng;
 use tempfile::TempDir;
@@ -14,13 +14,6 @@ use tempfile::TempDir;
 /// Six relays, which never run, and two organizers.
 pub static FEDERATION: LazyLock<Local> =
     LazyLock::new(|| federation(&["relay.invalid:1"; 6], None));
-
-/// The same, where a committee and no rota fills the pages.
-pub static WITH_COMMITTEE: LazyLock<Local> = LazyLock::new(|| {
-    let mut settings = FEDERATION.directory.settings.clone();
-    settings.selection = Some(Selection::Committee);
-    with_settings(&["relay.invalid:1"; 6], settings)
-});
 
 /// A relay for each of these mesh addresses, and two organizers. The keys are always the same.
 pub fn federation(addresses: &[&str], budget: Option<Budget>) -> Local {

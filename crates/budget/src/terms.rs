@@ -2,7 +2,7 @@
 //!
 //! Claims and sums are in *units*. One notification claims at most one unit.
 
-use lantern_protocol::{Budget, Directories, Directory, RelayId, Round, committee, sizing};
+use lantern_protocol::{Budget, Directories, Directory, RelayId, Round, sizing};
 
 /// ε covers this many notifications.
 pub const COVERED_NOTIFICATIONS: u64 = 1000;
@@ -45,6 +45,11 @@ pub struct Attempt {
     pub end_ms: u64,
 }
 
+/// With so many lanes an organizer may buy the whole pace: three tenths of a page, and at least two.
+pub(crate) fn large_share(pace: u16) -> u16 {
+    (u32::from(pace) * 3 / 10).max(2) as u16
+}
+
 impl<'a> Terms<'a> {
     /// `None` at ε = 0.
     pub fn of(directory: &'a Directory) -> Option<Self> {
@@ -78,7 +83,7 @@ impl<'a> Terms<'a> {
     /// The most that an organizer may put into one sum: what buys her lanes for one period.
     pub(crate) fn share_limit(&self, lanes: u16) -> u64 {
         let settings = &self.directory.settings;
-        let worth = match lanes < committee::most_lanes(settings.pace) {
+        let worth = match lanes < large_share(settings.pace) {
             true => u64::from(lanes),
             false => u64::from(settings.pace) * WHOLE_PACE_SUMS,
         };

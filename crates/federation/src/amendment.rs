@@ -1,13 +1,13 @@
 //! The next versions of the directory, before they are signed.
 
-use lantern_protocol::{Directories, Directory, Identity, Keys, Selection};
+use lantern_protocol::{Directories, Directory, Identity, Keys};
 
 use crate::change::Change;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{harm, light_pace, notice, releases, request, uplinks};
+use crate::{harm, light_pace, notice, request, uplinks};
 
 pub struct Amendment {
     /// Signed ahead of the others, so that phones hear of those in time. They change nothing.
@@ -36,8 +36,9 @@ impl Amendment {
         if let Change::Set(tuning) = &change {
             tuning.check_retention(Some(survey.directories.at(outline.from)))?;
         }
-        let is_upgrade = matches!(change, Change::Upgrade(_));
-        (outline.doubts).extend(releases::check(survey, &versions, is_upgrade)?);
+        let old = survey.answers.keys().filter(|it| survey.is_outdated(**it));
+        let old = Vec::from_iter(old.copied());
+        (outline.doubts).extend((!old.is_empty()).then_some(Doubt::OldRelays(old)));
         let mut closed = survey.in_force().oldest_named;
         for next in &mut versions {
             closed = closed.max(next.oldest_named).max(survey.closable(next));
@@ -73,11 +74,6 @@ impl Amendment {
             uplinks::check(pairs.clone())?;
         }
         (outline.doubts).extend(uplinks::overfull(pairs));
-        let first = &versions[0];
-        let selections = [before.at(first.activation), first].map(|it| it.selection());
-        if selections == [Selection::Committee, Selection::Rota] && first.layout.is_none() {
-            outline.remarks.push(Remark::FewLanes);
-        }
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
         let heralds = match is_chosen {
             true => notice::heralds(survey, &versions),
@@ -156,10 +152,24 @@ fn check_stayers(directory: &Directory) -> Result<(), Error> {
 fn add(directories: &mut Directories, next: Directory, signer: &Identity) -> Result<(), Error> {
     let displaced = directories.at(next.activation);
     request::check_addresses(&next, &displaced.relays)?;
-    // A fault that is there already must not stop a revocation.
-    if displaced.check_lanes().is_ok() || next.total_lanes() > displaced.total_lanes() {
-        next.check_lanes()?;
-    }
     directories.add(next.sign(signer)?)?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_protocol::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn a_change_is_a_question_while_a_relay_runs_an_earlier_release() {
+        let mut survey = crate::health::tests::sound_with(6, 5);
+        let step = |survey: &Survey| Amendment::new(survey, Change::Step, Some(10)).unwrap();
+        assert_eq!(step(&survey).doubts, []);
+        for (nth, answer) in survey.answers.values_mut().flatten().enumerate() {
+            answer.report.release = ["0.5.0", "0.6.0"][nth.min(1)].into();
+        }
+        assert_eq!(step(&survey).doubts, [Doubt::OldRelays(vec![RelayId(0)])]);
+    }
 }

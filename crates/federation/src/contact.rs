@@ -8,8 +8,7 @@ use lantern_protocol::{
 use serde::Serialize;
 
 use crate::network::{self, Network};
-use crate::releases;
-use crate::survey::Survey;
+use crate::survey::{OLDEST_PEER, Survey};
 
 /// Relays ping each other every 2 s. An agent that runs speaks to some relay eight times a round,
 /// whether or not it is her turn.
@@ -83,9 +82,6 @@ pub fn is_cut_off(survey: &Survey, id: RelayId) -> bool {
         && !relay(survey, id).is_some_and(is_linked)
 }
 
-/// Earlier releases cannot link with this one.
-const OLDEST_LINK: Release = Release(0, 4, 0);
-
 fn problem(
     survey: &Survey,
     contact: Option<&LastContact>,
@@ -102,7 +98,7 @@ fn problem(
     let relays = survey
         .answered()
         .filter_map(|it| it.report.release.parse::<Release>().ok());
-    let needed = Some(OLDEST_LINK.max(releases::oldest_reader(directory)));
+    let needed = Some(OLDEST_PEER);
     if !is_recent(survey, contact) {
         Some("her agent is off, or cannot reach the relays")
     } else if contact.release < needed && relays.max() >= needed {

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use lantern_protocol::{OrganizerId, PageNumber, RelayId, Release, Shard};
+use lantern_protocol::{OrganizerId, PageNumber, RelayId, Shard};
 
 use crate::network::Network;
 
@@ -43,18 +43,8 @@ pub enum Doubt {
         shard: Shard,
         missing: Vec<RelayId>,
     },
-    #[error("relays {} run an earlier release, which cannot take this version", ids(.0))]
+    #[error("relays {} run an earlier release, which may refuse this version and all that follow it; upgrade them first", ids(.0))]
     OldRelays(Vec<RelayId>),
-    #[error(
-        "the last version was signed by a release before {0}. Its phones, relays and agents cannot \
-         read what this one signs, and its program could never use this folder again"
-    )]
-    LocksOut(Release),
-    #[error(
-        "shards would get {0} replicas, after which one lying relay cannot fork them. Phones, agents and \
-         relays of earlier releases may not read that version, so upgrade them all first"
-    )]
-    NewSize(u8),
     #[error(
         "shards would go from {} replicas to {}, and the relays that can fail without stopping one from {} to {}",
         .replicas[0], .replicas[1], .failures[0], .failures[1]
@@ -80,7 +70,7 @@ pub enum Doubt {
     )]
     SlowLeader(RelayId),
     #[error(
-        "shards {} would stop, for lack of a majority or of helpers{}", ids(.shards),
+        "shards {} would stop, for lack of a majority{}", ids(.shards),
         if .silent.is_empty() { String::new() } else { format!(", while relays {} are down", ids(.silent)) }
     )]
     StopsShards {
@@ -137,6 +127,8 @@ pub enum Remark {
     AssumedMembers(u32),
     /// A rota has lanes that do not follow rosters.
     FewLanes,
+    /// A committee has been left, and lanes were sized for rosters that had to be estimated.
+    EstimatedLanes,
     /// An earlier release listed them with no roster size, so their channels follow their lanes.
     EstimatedRosters(Vec<OrganizerId>),
     /// A recovery has left the pace or the layout as it is, though the version to go back to had another.

@@ -3,10 +3,10 @@
 use std::io;
 use std::path::PathBuf;
 
-use lantern_protocol::committee::{MIN_COLUMNS, TooManyLanes};
 use lantern_protocol::founding::RequestError;
 use lantern_protocol::founding::address::AddressError;
-use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Release, Shard};
+use lantern_protocol::sizing::MIN_COLUMNS;
+use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Shard, committee};
 
 use crate::doubt::{Doubt, ids};
 use crate::network::Unheard;
@@ -111,8 +111,8 @@ pub enum Error {
     UpgradeFirst,
     #[error("the light pace cannot have a budget above zero; it needs --epsilon 0")]
     BudgetAtLight,
-    #[error("the light pace cannot have a committee; it needs --selection rota")]
-    CommitteeAtLight,
+    #[error("{}", committee::RETIRED)]
+    OnACommittee,
     #[error(
         "the light pace needs two shares, and so two cooperatives that stay among each shard's replicas, \
          or one alone would learn which organizers each phone follows; add another's relay, and rebalance"
@@ -151,8 +151,6 @@ pub enum Error {
     InPlan(u32, Box<Self>),
     #[error(transparent)]
     Directory(#[from] DirectoryError),
-    #[error(transparent)]
-    Lanes(#[from] TooManyLanes),
 
     #[error(
         "the relays hold another version {0} than this folder, so what was signed here from that \
@@ -166,19 +164,9 @@ pub enum Error {
     #[error(transparent)]
     Unheard(#[from] Unheard),
 
-    #[error(
-        "the relays run a release before {0}, and could not read what this one signs; use their \
-         release's program until they are upgraded"
-    )]
-    OldRelays(Release),
     #[error("a budget needs two cooperatives that stay; first run `lantern fed set --epsilon 0`")]
     BudgetNeedsTwo,
 
-    #[error(
-        "shard {0} lacks a committee, which no repair can give it: start a relay, or retire those that \
-         are gone, or run `lantern fed set --selection rota`"
-    )]
-    NoCommittee(Shard),
     #[error(
         "shard {0}'s replicas wait for relays {relays}, and would after a repair too; start one, or put a \
          new relay in its place with `lantern fed replace-relay` and run this again", relays = ids(.1)

@@ -40,9 +40,6 @@ pub struct Founding {
     /// The length of a round. Permanent.
     #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
     pub round_ms: Option<u32>,
-    /// Release 0.5.0's default. Format 4, which every new federation has, has the same columns.
-    #[arg(long, hide = true, value_parser = clap::value_parser!(u8).range(3..=4))]
-    pub record_format: Option<u8>,
     /// Make a second key in this file, which can replace the first if that is lost or stolen. Keep
     /// it somewhere else.
     #[arg(long, value_name = "FILE")]
@@ -111,7 +108,6 @@ fn draw_up(folder: &Folder, key: &Identity, args: &Founding) -> Result<Directory
     light_pace::check(&first)?;
     first.sign(key)?;
     request::check_addresses(&first, &[])?;
-    first.check_lanes()?;
     Ok(first)
 }
 

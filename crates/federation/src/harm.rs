@@ -1,12 +1,11 @@
-//! What new versions would spoil: a shard that has a majority and helpers, or a key that is shut out.
+//! What new versions would spoil: a shard that has a majority, or a key that is shut out.
 //!
 //! It looks at the versions and not at the command, so it holds for every change, and for what was
 //! signed offline and is published days later.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
-use lantern_protocol::committee::SEATS;
-use lantern_protocol::{Directory, PublicKey, RelayId, Round, Selection, Shard};
+use lantern_protocol::{Directory, PublicKey, RelayId, Round, Shard};
 
 use crate::doubt::Doubt;
 use crate::survey::Survey;
@@ -133,9 +132,6 @@ impl<'a> Forecast<'a> {
             .filter(is_up)
             .filter(|it| self.sound.contains(it));
         let signing = directory.replicas(self.shard).iter().filter(is_up);
-        let helpers = directory.working_relays().filter(|it| is_up(&&it.id));
-        let cooperatives = HashSet::<&String>::from_iter(helpers.map(|it| &it.cooperative));
-        let is_seated = directory.selection() == Selection::Rota || cooperatives.len() >= SEATS;
         let listed = self
             .voters
             .iter()
@@ -144,7 +140,7 @@ impl<'a> Forecast<'a> {
             State::Lost
         } else if voting.count() <= self.voters.len() / 2 {
             State::NoMajority
-        } else if signing.count() < directory.settings.majority() || !is_seated {
+        } else if signing.count() < directory.settings.majority() {
             State::NoPages
         } else {
             State::Going

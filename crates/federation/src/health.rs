@@ -3,9 +3,8 @@
 use std::collections::HashSet;
 
 use lantern_feed::load;
-use lantern_protocol::committee::SEATS;
 use lantern_protocol::founding::placement;
-use lantern_protocol::{Directory, RelayId, Round, Selection, Settings, Shard};
+use lantern_protocol::{Directory, RelayId, Round, Settings, Shard, committee};
 use serde::Serialize;
 
 use crate::contact::{self, OrganizerHealth};
@@ -18,7 +17,6 @@ use crate::sync;
 /// 1 is for a mesh that needs attention, and 2 for a mistake in the arguments.
 const EXIT_STOPPED: u8 = 3;
 const EXIT_CANNOT_SEND: u8 = 4;
-pub(crate) const NO_COMMITTEE: &str = "a committee needs live relays of four cooperatives";
 const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successor that is down; start it, \
     or replace it with `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
     run `lantern fed retire-relay` and then `lantern fed rebalance`";
@@ -86,7 +84,12 @@ impl Health {
         let loads = Vec::from_iter(working.filter_map(|it| survey.answer(it.id)?.report.load));
         Self {
             spare_relays: (!loads.is_empty()).then(|| load::spare_relays(&loads)),
-            problems: Vec::new(),
+            problems: Vec::from_iter(
+                survey
+                    .in_force()
+                    .is_on_a_committee()
+                    .then(|| committee::RETIRED.into()),
+            ),
             organizers: None,
             cannot_send: 0,
             has_old_records: false,
@@ -214,11 +217,11 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
              replace its directories folder with theirs"
         ))
     } else if held < newest {
-        Some(match crate::releases::needed_by(survey, relay) {
-            Some(release) => format!(
-                "it cannot read directory version {newest}; its volunteer must upgrade it to {release} or later"
+        Some(match survey.is_outdated(relay) {
+            true => format!(
+                "it lacks directory version {newest}, and its release may be too old for that; its volunteer must upgrade it"
             ),
-            None => format!("it lacks directory version {newest}; run `lantern fed publish`"),
+            false => format!("it lacks directory version {newest}; run `lantern fed publish`"),
         })
     } else {
         let why =
@@ -240,15 +243,14 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let following: Vec<&ReplicaReport> = replicas.iter().filter_map(current).collect();
     let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
 
-    let spare_helpers = spare_helpers(survey);
     let stopped = if awaited_successor(survey, shard).is_some() {
         Some(NO_SUCCESSOR)
     } else if following.len() < majority && survey.is_stranded(shard) {
         Some(NO_VOTERS)
     } else if following.len() < majority {
         Some("no majority of its replicas is current")
-    } else if spare_helpers < 0 {
-        Some(NO_COMMITTEE)
+    } else if directory.is_on_a_committee() && !replicas.iter().all(|it| survey.is_outdated(*it)) {
+        Some("it waits for the change to a rota")
     } else if is_ahead(survey, shard, survey.round()) {
         Some(
             "its last pages are from the future; check the relays' clocks, and run `lantern fed repair`",
@@ -256,8 +258,7 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     } else {
         has_stalled(survey, &following).then_some("it makes no pages; see its leader's log")
     };
-    let spare_replicas = (replicas.len() - missing.len()) as i32 - majority as i32;
-    let margin = spare_replicas.min(spare_helpers);
+    let margin = (replicas.len() - missing.len()) as i32 - majority as i32;
     ShardHealth {
         shard,
         leader: following.iter().find_map(|replica| replica.leader),
@@ -287,19 +288,6 @@ pub(crate) fn awaited_successor(survey: &Survey, shard: Shard) -> Option<RelayId
         && !voters.iter().any(|it| survey.is_silent(*it));
     let mut listed = survey.in_force().replicas(shard).iter().copied();
     listed.find(|it| waits && survey.is_silent(*it) && !voters.contains(it))
-}
-
-/// Live cooperatives beyond those that a round needs. A rota needs only the leader.
-pub(crate) fn spare_helpers(survey: &Survey) -> i32 {
-    let directory = survey.in_force();
-    let live = directory
-        .working_relays()
-        .filter(|relay| survey.answer(relay.id).is_some());
-    let cooperatives: HashSet<&str> = live.map(|relay| relay.cooperative.as_str()).collect();
-    match directory.selection() {
-        Selection::Committee => cooperatives.len() as i32 - SEATS as i32,
-        Selection::Rota => i32::MAX,
-    }
 }
 
 /// Whether a majority of the replicas has a round from so long after `now` that it stops the shard.
@@ -351,8 +339,6 @@ pub(crate) mod tests {
         let settings = Settings {
             shards: 1,
             replicas,
-            // As earlier releases founded it: with a committee if one can sit.
-            selection: None,
             ..Settings::sized_for(relays, 1000)
         };
         let local = founding::local(settings, &addresses, &[2], &mut rand::rng()).unwrap();
@@ -398,19 +384,10 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn helpers_count_towards_the_margin_only_with_a_committee() {
-        let down = |relays: u16, down: &[u16]| {
-            let mut survey = sound(relays);
-            for relay in down {
-                survey
-                    .answers
-                    .insert(RelayId(*relay), Err(Unheard("down".into())));
-            }
-            verdict(&survey)
-        };
-        assert_eq!(down(5, &[4]), (1, 0));
-        assert_eq!(down(5, &[3, 4]), (3, -1));
-        assert_eq!(down(4, &[3]), (1, 1));
+    fn relays_that_hold_no_shard_do_not_count_towards_the_margin() {
+        let mut survey = sound(5);
+        (survey.answers).extend([3, 4].map(|it| (RelayId(it), Err(Unheard("down".into())))));
+        assert_eq!(verdict(&survey), (1, 1));
     }
 
     #[test]

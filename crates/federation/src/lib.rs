@@ -10,6 +10,7 @@
 
 mod amendment;
 pub mod change;
+mod committee;
 pub mod contact;
 mod doubt;
 mod error;
@@ -23,7 +24,6 @@ mod notice;
 mod outline;
 mod plan;
 pub mod rebalance;
-mod releases;
 pub mod repair;
 pub mod request;
 mod session;

@@ -1,7 +1,7 @@
 //! What a version at the light pace must keep to, whichever command made it.
 
 use lantern_protocol::founding::placement;
-use lantern_protocol::{CHANNEL_MEMBERS, Directory, Selection, sizing};
+use lantern_protocol::{CHANNEL_MEMBERS, Directory, sizing};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -21,8 +21,8 @@ pub fn check_settings(directory: &Directory) -> Result<(), Error> {
         Err(Error::UpgradeFirst)
     } else if directory.settings.budget.is_some() {
         Err(Error::BudgetAtLight)
-    } else if directory.selection() == Selection::Committee {
-        Err(Error::CommitteeAtLight)
+    } else if directory.is_on_a_committee() {
+        Err(Error::OnACommittee)
     } else {
         Ok(())
     }

@@ -9,6 +9,7 @@ use lantern_protocol::{
     Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings, sizing,
 };
 
+use crate::committee;
 use crate::error::Error;
 
 /// What the next versions are to say, in order: `changed`, and the plans that come after it.
@@ -57,9 +58,15 @@ fn carry_over<'a>(
     let mut versions = vec![first];
     for step in steps {
         let activation = step[1].activation;
-        let [before, after] = step.map(|it| it.taking_effect(activation));
+        let [mut before, mut after] = step.map(|it| it.taking_effect(activation));
         let now = versions[versions.len() - 1].taking_effect(activation);
         let mut next = now.clone();
+        // Nothing goes back to a committee, and its lanes cannot be compared with a rota's.
+        if !now.is_on_a_committee() || before.is_on_a_committee() && !after.is_on_a_committee() {
+            [&mut next, &mut before, &mut after]
+                .into_iter()
+                .for_each(committee::leave);
+        }
         next.redo(&before, &after);
         versions.extend((next != now).then_some(next));
     }
@@ -95,7 +102,6 @@ impl Redo for Directory {
         {
             now.redo(before, after);
         }
-        self.settle_selection();
         redo_pace(self, before, after);
         if self.layout.is_none() {
             let most = sizing::most_listed_lanes(&self.settings).max(self.settings.pace);
@@ -170,7 +176,7 @@ impl Redo for Settings {
             page_rounds: _,
         } = after;
         redo!(self, before, after: replicas, column_bytes, digest_bytes, peak, express_per_minute);
-        redo!(self, before, after: retention_rounds, budget, record_format, selection);
+        redo!(self, before, after: retention_rounds, budget, record_format);
         redo!(self, before, after: uplink_mbit, members, page_lag_ms);
     }
 }

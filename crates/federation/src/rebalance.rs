@@ -4,9 +4,9 @@
 //! when the one before is complete, so it can be stopped and run again at any point.
 
 use lantern_protocol::founding::placement;
-use lantern_protocol::{Directory, RelayId, Shard};
+use lantern_protocol::{Directory, RelayId, Shard, committee};
 
-use crate::health::{Health, NO_COMMITTEE, awaited_successor};
+use crate::health::{Health, awaited_successor};
 use crate::survey::Survey;
 
 /// Shards wait for a change of relays that is this near. One that is planned for later does not hold them up.
@@ -60,6 +60,9 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
     if let Some(planned) = coming.find(|it| placement(it) != placement(directory)) {
         return Some(format!("version {} is not yet in force", planned.version));
     }
+    if directory.is_on_a_committee() {
+        return Some(committee::RETIRED.into());
+    }
     let is_gone = |relay: RelayId| survey.is_gone(relay);
     // A handover to a relay that died before it could vote never ends. The next step takes another.
     let is_stuck = |shard: Shard| {
@@ -105,8 +108,7 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
         .filter(|it| !is_stuck(it.shard))
         .find_map(|shard| {
             let missing = shard.missing.iter().find(|relay| !is_gone(**relay));
-            // Only relays that are gone can be what a committee lacks, and the next step does without them.
-            match (missing, shard.stopped.filter(|why| *why != NO_COMMITTEE)) {
+            match (missing, shard.stopped) {
                 (_, Some(why)) => Some(format!(
                     "shard {0}: {why}; if that lasts, run `lantern fed repair {0}`",
                     shard.shard

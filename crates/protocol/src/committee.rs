@@ -11,17 +11,16 @@ use serde::{Deserialize, Serialize};
 pub use crate::lanes::{MIN_COLUMNS, most_lanes};
 use crate::{Directory, Hash, Identity, OrganizerId, RelayId, Round, Selection, Shard, Signature};
 
+/// What relays and `fed` say of a federation that [is on a committee](Directory::is_on_a_committee).
+pub const RETIRED: &str = "the federation is on a committee, under which this release makes no pages; \
+    its administrator must run `lantern fed set --selection rota`, and publish that";
+
 /// A leader and three helpers.
 pub const SEATS: usize = 4;
 pub const HELPERS: usize = SEATS - 1;
 /// An altered leader picks among these, so each extra one gives a colluding helper more rounds.
 /// When a tenth of the relays are down, fewer than three are up in one round of 5,000.
 const CANDIDATES: usize = 7;
-/// A shard's lanes and columns over all its buckets. At the limit a seat sends some 10 MB a round,
-/// and places still fit in 15 bits.
-const MAX_ENTRIES: usize = 32_550;
-/// The bytes that a seat goes through to fill a shard's pages, which at the limit take it 0.1 s.
-const MAX_WORK_BYTES: usize = 1 << 29;
 const PURPOSE: &str = "lantern chosen";
 const DUTY_PURPOSE: &str = "lantern seated";
 
@@ -85,15 +84,6 @@ pub enum DutyError {
     Unsigned(RelayId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "a committee can choose among {most} lanes at this pace and with these shards, and there are {lanes}; use more shards, fewer lanes or a rota"
-)]
-pub struct TooManyLanes {
-    lanes: usize,
-    most: usize,
-}
-
 impl Absent {
     pub fn of(directory: &Directory, counted: impl Fn(OrganizerId) -> bool) -> Self {
         let mut bits = Vec::new();
@@ -137,6 +127,11 @@ impl Seats {
 }
 
 impl Directory {
+    /// Whether an earlier release left the federation on a committee. Its pages are then only served.
+    pub fn is_on_a_committee(&self) -> bool {
+        self.selection() == Selection::Committee
+    }
+
     /// The relays that may help with this round, first choice first, each of another cooperative.
     ///
     /// Every round shuffles the relays afresh, so that no pair sits together more than others. Within
@@ -171,20 +166,6 @@ impl Directory {
             .map(|relay| relay.id)
             .take(CANDIDATES)
             .collect()
-    }
-
-    /// Whether relays could choose this version's pages in time.
-    pub fn check_lanes(&self) -> Result<(), TooManyLanes> {
-        // No shard has more buckets than the first.
-        let buckets = self.settings.buckets_of(Shard(0)).len().max(1);
-        let pace = usize::from(self.settings.pace);
-        let page_bytes = (pace * usize::from(self.settings.column_bytes)).max(1);
-        let entries = MAX_ENTRIES.min(MAX_WORK_BYTES / page_bytes) / buckets;
-        let (lanes, most) = (self.total_lanes(), entries.saturating_sub(pace));
-        match lanes <= most || self.selection() == Selection::Rota {
-            true => Ok(()),
-            false => Err(TooManyLanes { lanes, most }),
-        }
     }
 
     /// The fewest organizers who fill a page of this many columns by all sending to its bucket at once.

@@ -6,13 +6,10 @@ use std::collections::HashSet;
 
 use crate::answer::answer_bytes;
 use crate::page::CONTEXT_BYTES;
-use crate::{
-    CertifiedPage, Directory, PaceFor, PageHashes, RelayId, Selection, Settings, Signature, egress,
-    sizing,
-};
+use crate::{CertifiedPage, Directory, PaceFor, RelayId, Settings, Signature, egress, sizing};
 
 pub const DAY_S: f64 = 86_400.0;
-/// What an archive keeps for each round of a shard, beside pages, hashes and signatures.
+/// What an archive keeps for each round of a shard, beside pages and signatures.
 const ROUND_RECORD_BYTES: usize = 64;
 /// What a phone gets with each answer: the frame's header, and what gives her the page's head.
 const ANSWER_FRAME_BYTES: usize = 24;
@@ -99,11 +96,7 @@ pub fn holders(directory: &Directory) -> usize {
 /// What each of them stores, with pages of so many columns.
 pub fn disk_bytes_a_day(directory: &Directory, columns: u16) -> f64 {
     let settings = &directory.settings;
-    let hashes = match directory.selection() {
-        Selection::Committee => PageHashes::wire_bytes(settings, Selection::Committee, columns),
-        Selection::Rota => 0,
-    };
-    let page = CertifiedPage::wire_bytes(settings, columns) + hashes;
+    let page = CertifiedPage::wire_bytes(settings, columns);
     let receipt = ROUND_RECORD_BYTES + settings.majority() * size_of::<(RelayId, Signature)>();
     let one_copy = usize::from(settings.buckets) * page + usize::from(settings.shards) * receipt;
     let copies = f64::from(settings.replicas) / holders(directory) as f64;

@@ -9,7 +9,7 @@ use crate::{
     Selection, Settings, Shard, SignedDirectory,
 };
 
-/// A committee has four seats, and one more cooperative lets it carry on when one is down.
+/// Releases up to 0.4.0 named no selection, and had a committee with so many.
 const COMMITTEE_COOPERATIVES: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,10 +145,8 @@ impl Directory {
             ..self.clone()
         };
         copy.drop_unused();
-        // Left unnamed, a rota would give way to a committee as the federation grew.
-        if self.selection() == Selection::Rota {
-            copy.settings.selection = Some(Selection::Rota);
-        }
+        // Left unnamed, it would change with the number of relays.
+        copy.settings.selection = Some(self.selection());
         copy
     }
 
@@ -195,11 +193,15 @@ impl Directory {
         names.collect::<HashSet<_>>().len()
     }
 
-    /// The selection in force: the one that the settings name, or else a committee if one can sit.
+    /// The selection in force: the one that the settings name, or else the one that their release had.
     pub fn selection(&self) -> Selection {
         match self.settings.selection {
             Some(selection) => selection,
-            None if self.can_seat_a_committee() => Selection::Committee,
+            None if self.settings.replicas >= 3
+                && self.cooperatives() >= COMMITTEE_COOPERATIVES =>
+            {
+                Selection::Committee
+            }
             None => Selection::Rota,
         }
     }
@@ -210,10 +212,6 @@ impl Directory {
             Selection::Committee => listed.min(crate::committee::most_lanes(self.settings.pace)),
             Selection::Rota => listed.min(self.settings.pace),
         }
-    }
-
-    pub(crate) fn can_seat_a_committee(&self) -> bool {
-        self.settings.replicas >= 3 && self.cooperatives() >= COMMITTEE_COOPERATIVES
     }
 
     pub(crate) fn check(&self) -> Result<(), &'static str> {
@@ -247,9 +245,6 @@ impl Directory {
         }
         if self.settings.budget.is_some() && self.cooperatives() < 2 {
             return Err("a budget needs two cooperatives, to share its sums");
-        }
-        if self.selection() == Selection::Committee && !self.can_seat_a_committee() {
-            return Err("a committee needs five cooperatives and three replicas");
         }
         let fits = |repair: &Repair| {
             let buckets = self.settings.buckets_of(repair.shard).len();

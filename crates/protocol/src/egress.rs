@@ -1,10 +1,6 @@
 //! What the mesh costs on relays' uplinks, and on an organizer's link.
 
-use crate::lanes::most_lanes;
-use crate::{
-    CertifiedPage, Directory, Hash, OrganizerEntry, PageHashes, RelayEntry, Selection, Settings,
-    costs,
-};
+use crate::{CertifiedPage, Directory, Hash, OrganizerEntry, RelayEntry, Settings, costs};
 
 /// A TLS 1.3 record's header, type and tag, and the most that it carries.
 const RECORD_HEADER_BYTES: usize = 22;
@@ -34,14 +30,7 @@ pub fn stream_bytes_per_s(settings: &Settings) -> f64 {
 /// About what each relay sends to relays and agents: its part of seven copies of every offered column,
 /// and one copy of every page for the followers. At the light pace it is only the replicas' copies.
 pub fn mesh_kbit(directory: &Directory) -> u64 {
-    let (settings, lanes) = (
-        &directory.settings,
-        directory.organizers.iter().map(|it| it.lanes),
-    );
-    let offered = match directory.selection() {
-        Selection::Committee => lanes.map(u64::from).sum(),
-        Selection::Rota => u64::from(settings.pace),
-    };
+    let (settings, offered) = (&directory.settings, u64::from(directory.settings.pace));
     let relays = directory.relays.len().max(1) as u64;
     let columns = match directory.layout {
         Some(_) => (u64::from(settings.replicas - 1) * offered).div_ceil(relays),
@@ -58,13 +47,9 @@ pub struct AgentTraffic {
     pub down: f64,
 }
 
-/// What a shard's round costs an agent beside her columns and the receipt's hashes: seeds, invites,
-/// the certificate, acknowledgements and packets' headers. journal/traffic.md itemizes them.
-const COMMITTEE_ROUND: AgentTraffic = AgentTraffic {
-    up: 965.0,
-    down: 855.0,
-};
-const ROTA_ROUND: AgentTraffic = AgentTraffic {
+/// What a shard's round costs an agent beside her columns and the receipt's hashes: the invite, the
+/// certificate, acknowledgements and packets' headers. journal/traffic.md itemizes them.
+const ROUND: AgentTraffic = AgentTraffic {
     up: 340.0,
     down: 565.0,
 };
@@ -96,18 +81,12 @@ impl AgentTraffic {
                 count.into(),
                 directory.organizers.len(),
             ),
-            None => Self::of(directory, entry.lanes),
-        }
-    }
-
-    /// For one with these lanes, at the whole pace.
-    fn of(directory: &Directory, lanes: u16) -> Self {
-        let (settings, organizers) = (&directory.settings, directory.organizers.len());
-        match directory.selection() {
-            Selection::Committee => Self::with_committee(settings, lanes),
-            Selection::Rota => {
-                Self::on_a_rota(settings, lanes, directory.total_lanes(), organizers)
-            }
+            None => Self::on_a_rota(
+                &directory.settings,
+                entry.lanes,
+                directory.total_lanes(),
+                directory.organizers.len(),
+            ),
         }
     }
 
@@ -122,23 +101,6 @@ impl AgentTraffic {
         // Each shard's receipt has her offer's hash, its path and the root.
         let hashes = organizers.next_power_of_two().ilog2() as usize + 2;
         let hash_bytes = usize::from(settings.shards) * hashes * size_of::<Hash>();
-        Self::offering(settings, ROTA_ROUND, columns, hash_bytes)
-    }
-
-    fn with_committee(settings: &Settings, lanes: u16) -> Self {
-        let lanes = f64::from(lanes.min(most_lanes(settings.pace)));
-        let page = PageHashes::wire_bytes(settings, Selection::Committee, settings.pace);
-        // Each of three helpers gets a piece that is half as long as her columns.
-        Self::offering(
-            settings,
-            COMMITTEE_ROUND,
-            1.5 * lanes,
-            usize::from(settings.buckets) * page,
-        )
-    }
-
-    /// For each page she sends `columns` columns' bytes for each bucket, and gets `hash_bytes` in all.
-    fn offering(settings: &Settings, round: Self, columns: f64, hash_bytes: usize) -> Self {
         let (shards, hashes) = (f64::from(settings.shards), hash_bytes as f64);
         let offered = columns * f64::from(settings.buckets) * f64::from(settings.column_bytes);
         let (pages_per_s, rounds_per_s) = (
@@ -146,9 +108,9 @@ impl AgentTraffic {
             1000.0 / f64::from(settings.round_ms),
         );
         Self {
-            up: pages_per_s * (shards * round.up + offered * UP_PER_BYTE)
+            up: pages_per_s * (shards * ROUND.up + offered * UP_PER_BYTE)
                 + rounds_per_s * STAMPS.up,
-            down: pages_per_s * (shards * round.down + hashes) + rounds_per_s * STAMPS.down,
+            down: pages_per_s * (shards * ROUND.down + hashes) + rounds_per_s * STAMPS.down,
         }
     }
 }
@@ -166,29 +128,4 @@ impl std::fmt::Display for AgentTraffic {
 pub fn figure(value: f64) -> String {
     let decimals = (2.0 - value.log10().floor()).clamp(0.0, 4.0) as usize;
     format!("{value:.decimals$}")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The figures are those of `benches/agent-traffic.sh`, with five replicas and so with short hashes.
-    #[test]
-    fn an_agents_traffic_is_within_a_twentieth_of_what_was_measured() {
-        for (pace, column_bytes, lanes, up, down) in [
-            (22, 204, 2, 103_733.0, 40_499.0),
-            (22, 204, 6, 270_072.0, 40_576.0),
-        ] {
-            let settings = Settings {
-                pace,
-                column_bytes,
-                replicas: 5,
-                ..Settings::sized_for(48, 600_000)
-            };
-            let said = AgentTraffic::with_committee(&settings, lanes);
-            for ratio in [said.up / up, said.down / down] {
-                assert!((0.95..1.05).contains(&ratio), "{said:?}");
-            }
-        }
-    }
 }

@@ -49,7 +49,7 @@ pub struct ListedOrganizer {
     pub name: String,
     /// The keys of her current device.
     pub card: Card,
-    /// Her columns for each bucket: in every cycle of a rota, or in every round of a committee.
+    /// Her columns for each bucket, in every cycle of the rota.
     pub lanes: u16,
     /// The members that she is sized for. Releases up to 0.5.0 listed only her lanes.
     #[serde(skip_serializing_if = "Option::is_none")]

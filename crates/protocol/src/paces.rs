@@ -22,7 +22,7 @@ impl Settings {
 
 impl Directory {
     /// Each organizer's roster size, in the list's order. Where none is listed, it is the most that her
-    /// lanes would have been given for, or her lanes' part of all members if a committee capped them.
+    /// lanes would have been given for, or her lanes' part of all members if that is more.
     pub fn rosters(&self) -> impl Iterator<Item = u32> {
         let (settings, all_lanes) = (&self.settings, self.total_lanes().max(1) as u64);
         let members = settings.members.unwrap_or(settings.peak.into());

@@ -114,13 +114,13 @@ impl From<RecordFormat> for u8 {
     }
 }
 
-/// How a page's columns are chosen when there are more lanes than it has room for.
+/// How pages are filled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Selection {
-    /// Four relays of different cooperatives compute the best columns, and none sees the choice.
+    /// Releases up to 0.5.0 could have four relays choose the columns. This one then makes no page.
     Committee,
-    /// Lanes get the page in a fixed public order, which shows nothing of what is sent. The default.
+    /// Lanes get the page in a fixed public order, which shows nothing of what is sent.
     Rota,
 }
 

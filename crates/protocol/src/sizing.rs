@@ -3,7 +3,7 @@
 //! Neither ever depends on what is sent.
 
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
-use crate::lanes::{MIN_COLUMNS, most_lanes};
+pub use crate::lanes::MIN_COLUMNS;
 pub use crate::settings::{digest_bytes, digest_bytes_of};
 use crate::{CertifiedPage, Directory, RecordFormat, RelayEntry, Selection, Settings, egress};
 
@@ -14,7 +14,7 @@ const PEAK_SENDERS: f64 = 300.0;
 /// What pages may take of an uplink. The rest carries rounds, phones that catch up, and those of a
 /// dead neighbour.
 pub const UPLINK_FRACTION: f64 = 0.83;
-/// On a rota, no organizer lengthens the others' cycle by more pages than this, whatever roster she states.
+/// No organizer lengthens the others' cycle by more pages than this, whatever roster she states.
 const MOST_PAGES: u16 = 16;
 
 /// What sizing knows of a record format. A text is taken to be 280 bytes that do not compress.
@@ -135,17 +135,9 @@ pub fn lone_alert_columns(settings: &Settings) -> u16 {
     (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes)
 }
 
-/// Five replicas take five cooperatives, who had a committee unless they named a selection.
-fn has_committee(settings: &Settings) -> bool {
-    (settings.selection).map_or(settings.replicas >= 4, |it| it == Selection::Committee)
-}
-
 /// The most lanes that an organizer is listed with.
 pub fn most_listed_lanes(settings: &Settings) -> u16 {
-    match has_committee(settings) {
-        true => most_lanes(settings.pace).min(settings.pace.max(1)),
-        false => settings.pace.max(1).saturating_mul(MOST_PAGES),
-    }
+    settings.pace.max(1).saturating_mul(MOST_PAGES)
 }
 
 /// The nearest count of lanes that holds a lone alert, and that she may be listed with.
@@ -222,25 +214,21 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
 /// that a round would count. With fewer, a long roster would still be sending when the others have
 /// finished, into pages that it cannot fill. More than she has members in a bucket buy nothing.
 ///
-/// On a rota her lanes are also her part of every page. So she has at least one for each column that a
+/// Her lanes are also her part of every page. So she has at least one for each column that a
 /// list of her whole roster takes in a bucket. journal/rota-by-default.md compares other rules.
 pub fn lanes_among(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
-    let list = match has_committee(settings) {
-        true => 0,
-        false => list_columns(settings, roster.into()).ceil() as u16,
-    };
+    let list = list_columns(settings, roster.into()).ceil() as u16;
     usable_lanes(
         settings,
         lanes_in_a_round(settings, roster, all_rosters).max(list),
     )
 }
 
-/// Whether a rota's lanes were sized without regard to lists: for a committee, or before release 0.5.0.
+/// Whether the lanes were sized without regard to lists, as before release 0.5.0.
 pub fn has_few_lanes(directory: &Directory) -> bool {
     let (settings, organizers) = (&directory.settings, &directory.organizers);
     let members = settings.members.unwrap_or(settings.peak.into());
-    directory.selection() == Selection::Rota
-        && !organizers.is_empty()
+    !organizers.is_empty()
         && organizers.iter().all(|it| it.lanes <= settings.pace)
         && (directory.total_lanes() as f64) < list_columns(settings, members).floor()
 }
@@ -339,23 +327,20 @@ mod tests {
         old.set_columns(RecordFormat::Short, 224);
         old.shorten_records();
         assert_eq!(old, new);
-        assert_eq!((old.pace, most_lanes(old.pace)), (22, 6));
+        assert_eq!(old.pace, 22);
     }
 
     #[test]
     fn every_peak_and_roster_gets_usable_settings() {
         let mut last_pace = MIN_COLUMNS;
         for peak in [0, 1, 6_000, 60_000, 600_000, 6_000_000] {
-            let mut settings = Settings::sized_for(48, peak);
+            let settings = Settings::sized_for(48, peak);
             assert_eq!(lanes(&settings, 0), 2);
             assert_eq!(lanes(&settings, u32::MAX), MOST_PAGES * settings.pace);
-            settings.selection = Some(Selection::Committee);
             assert_eq!(settings.check(), Ok(()));
             assert!(settings.pace >= last_pace);
             last_pace = settings.pace;
             assert_eq!(lanes(&settings, 0), usable_lanes(&settings, 0));
-            assert_eq!(lanes(&settings, peak.max(1000)), most_lanes(settings.pace));
-            assert_eq!(lanes(&settings, u32::MAX), most_lanes(settings.pace));
         }
     }
 

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Selection, SignedDirectory};
+use crate::{Directory, SignedDirectory};
 
 /// 2³² divided by the golden ratio. Any run of its multiples is spread evenly over 32 bits.
 const GOLDEN: u32 = 0x9e37_79b9;
@@ -86,12 +86,8 @@ impl Directory {
         lanes
     }
 
-    /// Each organizer's, in the list's order. With a committee, it is what she gets while pages have room.
+    /// Each organizer's, in the list's order.
     pub fn shares(&self) -> Vec<Share> {
-        let lanes = self.organizers.iter().map(|it| it.lanes);
-        if self.selection() == Selection::Committee {
-            return Vec::from_iter(lanes.map(|it| Share::whole(self.counted_lanes(it))));
-        }
         let (settings, cycle) = (&self.settings, self.total_lanes() as u64);
         let mut places = vec![Vec::new(); self.organizers.len()];
         (self.turns().into_iter().zip(0..)).for_each(|(whose, place)| places[whose].push(place));
@@ -116,10 +112,7 @@ impl Directory {
     pub fn cycle_pages(&self) -> u64 {
         let settings = &self.settings;
         let columns = (settings.budget).map_or(settings.pace, |it| it.floor_columns(settings));
-        match self.selection() {
-            Selection::Committee => 1,
-            Selection::Rota => self.total_lanes().div_ceil(columns.into()).max(1) as u64,
-        }
+        self.total_lanes().div_ceil(columns.into()).max(1) as u64
     }
 }
 

@@ -51,16 +51,6 @@ fn each_of_48_relays_holds_six_shards() {
 }
 
 #[test]
-fn more_lanes_than_a_committee_can_choose_among_are_refused() {
-    let mut directory = (*found(48, 1).directory).clone();
-    directory.settings.selection = Some(Selection::Committee);
-    directory.organizers[0].lanes = 5_300;
-    assert_eq!(directory.check_lanes(), Ok(()));
-    directory.organizers[0].lanes = 5_500;
-    assert!(directory.check_lanes().is_err());
-}
-
-#[test]
 fn a_pace_that_no_replica_would_take_is_refused() {
     let local = found(6, 1);
     let mut directory = (*local.directory).clone();
@@ -227,7 +217,6 @@ fn a_committee_is_had_by_name_or_from_an_earlier_releases_directory() {
         named(5, committee).unwrap().selection(),
         Selection::Committee
     );
-    assert!(named(4, committee).is_err());
     assert_eq!(named(4, None).unwrap().selection(), Selection::Rota);
     let unnamed = named(5, None).unwrap();
     assert_eq!(unnamed.selection(), Selection::Committee);

@@ -2,17 +2,13 @@
 
 use bytes::Bytes;
 use lantern_budget::{NoiseScale, Sums};
-use lantern_protocol::committee::Attestation;
 use lantern_protocol::{PublicKey, RelayId, Round, Shard};
 use lantern_replica::Placing;
 use lantern_round::{Refusal, ToAgent};
 
-use crate::message::{Body, ToPeer};
-
 pub enum Output {
     Agent(PublicKey, ToAgent),
     Agents(ToAgent),
-    Peer(RelayId, ToPeer),
     /// A message of the privacy budget. These keep their order.
     Budget(RelayId, Bytes),
     /// For this relay's replica. Answer a refusal with [`Input::Refused`](crate::Input::Refused).
@@ -22,28 +18,23 @@ pub enum Output {
         /// The version under which the round ran.
         directory: u32,
         pages: Vec<Bytes>,
-        attestation: Option<Box<Attestation>>,
-        placing: Option<Placing>,
+        placing: Placing,
     },
     /// Answer with [`Input::Noise`](crate::Input::Noise). Draw it on another thread, since the time
     /// that it takes tells its size.
     Draw(NoiseScale),
     /// The budget's sums have changed. They are public, and should outlast a restart.
     Sums(Sums),
-    /// For the operator: a round that this relay sat on has ended so long after its offer time.
+    /// For the operator: a round that this relay led has ended so long after its offer time.
     Ended {
         shard: Shard,
         round: Round,
         took_ms: u64,
-        failure: Option<String>,
+        failure: Option<&'static str>,
     },
 }
 
 impl Output {
-    pub(crate) fn tell(relay: RelayId, (shard, round): (Shard, Round), body: Body) -> Self {
-        Self::Peer(relay, ToPeer { shard, round, body })
-    }
-
     /// Tells every agent that the round leaves no page.
     pub(crate) fn lost((shard, round): (Shard, Round), refusal: Refusal) -> Self {
         Self::Agents(ToAgent::Refused {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lantern_budget::Sums;
-use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::sizing::MIN_COLUMNS;
 use lantern_protocol::{Directory, Round, Shard};
 use lantern_replica::Status;
 
@@ -16,17 +16,15 @@ pub(crate) struct Surroundings<'a> {
     pub sums: &'a Sums,
     /// How much of the full pace the federation's uplinks carry.
     pub carried_percent: u8,
-    /// How many of the rounds this relay keeps up with.
-    pub kept_up_percent: u64,
 }
 
-/// What one relay makes of a round's pace.
+/// What a leader makes of a round's pace.
 #[derive(Clone, Copy)]
 pub(crate) struct Pace {
     pub columns: u16,
     /// The budget gives the round no page.
     pub rests: bool,
-    /// The uplinks or the processors need the round left out.
+    /// The uplinks need the round left out.
     pub skips: bool,
 }
 
@@ -41,16 +39,15 @@ impl Surroundings<'_> {
             // Only whole readers could fill the uplinks at the light pace, and they must delay nobody.
             skips: directory.settings.pace_for.is_whole()
                 && skips(
-                    carried.max(LEAST_CARRIED_PERCENT).min(self.kept_up_percent),
+                    carried.max(LEAST_CARRIED_PERCENT),
                     round.0 + u64::from(shard.0),
                 ),
         }
     }
 }
 
-/// Whole rounds are left out, because a smaller page is easier to fill. Odd indices go first, evenly, so
-/// neighbouring shards take turns. A lower percentage leaves out all that a higher one does, so a
-/// vote among relays follows their median.
+/// Whole rounds are left out, so that every page has one size. Odd indices go first, evenly, so
+/// neighbouring shards take turns. A lower percentage leaves out all that a higher one does.
 pub fn skips(percent: u64, index: u64) -> bool {
     u64::from((index as u8).reverse_bits()) * 100 >= percent * 256
 }

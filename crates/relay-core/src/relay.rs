@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_budget::{Counter, Noise, Outgoing, Recipient, Sums};
-use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{Directories, PublicKey, RelayId, Round, Shard};
 use lantern_replica::Status;
 use lantern_round::{Offer, Refusal, ToAgent};
 use rand::CryptoRng;
 
-use crate::clock::Correction;
-use crate::message::ToPeer;
 use crate::output::Output;
 use crate::pace::Surroundings;
 use crate::rounds::Rounds;
@@ -22,18 +20,13 @@ pub enum Input {
     /// Of every replica that this relay runs.
     Replicas(BTreeMap<Shard, Status>),
     /// The percentage of the full pace that the federation's uplinks carry. Under 100, rounds are
-    /// skipped when most of their candidates say so, and at most every second one.
+    /// skipped, and at most every second one.
     Carried(u8),
-    /// How far ahead of this relay's clock each linked relay's is.
-    Clocks(Vec<i64>),
     AgentLinked(PublicKey),
     AgentUnlinked(PublicKey),
     Offer(PublicKey, Shard, Round, Offer),
     AgentBudget(PublicKey, Bytes),
-    Peer(RelayId, ToPeer),
     PeerBudget(RelayId, Bytes),
-    /// The link has ended, and messages may have been lost with it.
-    PeerDown(RelayId),
     /// The replica would not take the round's pages.
     Refused(Shard, Round, lantern_replica::Refusal),
     Noise(Noise),
@@ -47,7 +40,6 @@ pub struct Core {
     directories: Arc<Directories>,
     replicas: BTreeMap<Shard, Status>,
     carried_percent: u8,
-    correction: Correction,
     rounds: Rounds,
     counter: Counter,
     /// The round whose start the counter was last told of.
@@ -59,7 +51,7 @@ pub struct Core {
 impl Core {
     /// Saved `sums` let a surge go on after every relay has been down.
     pub fn new(
-        (me, identity): (RelayId, Arc<Identity>),
+        me: RelayId,
         directories: Arc<Directories>,
         sums: Sums,
         now_ms: u64,
@@ -67,11 +59,10 @@ impl Core {
     ) -> Self {
         Self {
             me,
-            rounds: Rounds::new(me, identity, directories.clone(), now_ms),
+            rounds: Rounds::new(me, directories.clone(), now_ms),
             directories,
             replicas: BTreeMap::new(),
             carried_percent: 100,
-            correction: Correction::default(),
             counter: Counter::new(me, sums.clone(), rng),
             counted: None,
             announced: sums,
@@ -79,12 +70,8 @@ impl Core {
         }
     }
 
-    pub fn handle(&mut self, input: Input, own_ms: u64, rng: &mut impl CryptoRng) {
-        let now_ms = self.correction.of(own_ms);
+    pub fn handle(&mut self, input: Input, now_ms: u64) {
         match input {
-            Input::Clocks(offsets_ms) => {
-                (self.correction).note(offsets_ms, self.directories.at_time(now_ms), own_ms);
-            }
             Input::Directories(directories) => {
                 self.rounds.handle_directories(directories.clone());
                 self.directories = directories;
@@ -101,16 +88,11 @@ impl Core {
                     (self.counter).handle_agent(&self.directories, entry.id, &message);
                 }
             }
-            Input::Peer(from, message) => {
-                let (rounds, surroundings) = self.split(now_ms);
-                rounds.handle_peer(from, message, &surroundings, rng);
-            }
             Input::PeerBudget(from, message) => {
                 let outgoing =
                     (self.counter).handle_relay(&self.directories, from, &message, now_ms);
                 self.send_budget(outgoing, now_ms);
             }
-            Input::PeerDown(relay) => self.rounds.handle_peer_down(relay),
             Input::Refused(shard, round, cause) => {
                 self.rounds.handle_refusal(shard, round);
                 (self.outputs).push_back(Output::lost((shard, round), explain(cause)));
@@ -120,8 +102,7 @@ impl Core {
     }
 
     /// Returns when to call it again at the latest.
-    pub fn handle_time(&mut self, own_ms: u64, rng: &mut impl CryptoRng) -> u64 {
-        let now_ms = self.correction.of(own_ms);
+    pub fn handle_time(&mut self, now_ms: u64) -> u64 {
         let settings = &self.directories.latest().settings;
         let round = settings.round_at(now_ms);
         let next_round_ms = settings.round_start_ms(round.next());
@@ -135,25 +116,17 @@ impl Core {
             let wanted = self.counter.wanted_noise(&self.directories, now_ms);
             self.outputs.extend(wanted.map(Output::Draw));
         }
-        let (rounds, surroundings) = self.split(now_ms);
-        let wake_ms = rounds.handle_time(&surroundings, rng);
-        let wake_ms = wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms));
-        self.correction.undo(wake_ms)
-    }
-
-    pub fn poll_output(&mut self) -> Option<Output> {
-        (self.rounds.poll_output()).or_else(|| self.outputs.pop_front())
-    }
-
-    fn split(&mut self, now_ms: u64) -> (&mut Rounds, Surroundings<'_>) {
-        let surroundings = Surroundings {
+        let wake_ms = self.rounds.handle_time(&Surroundings {
             now_ms,
             replicas: &self.replicas,
             sums: self.counter.sums(),
             carried_percent: self.carried_percent,
-            kept_up_percent: self.rounds.kept_up_percent(),
-        };
-        (&mut self.rounds, surroundings)
+        });
+        wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms))
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        (self.rounds.poll_output()).or_else(|| self.outputs.pop_front())
     }
 
     fn send_budget(&mut self, outgoing: Vec<Outgoing>, now_ms: u64) {

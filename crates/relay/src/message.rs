@@ -6,12 +6,10 @@ use bytes::Bytes;
 use lantern_feed::{Load, follower};
 use lantern_link::Order;
 use lantern_protocol::{Release, Shard};
-use lantern_relay_core::ToPeer;
 use serde::{Deserialize, Serialize};
 
 pub const PING_PERIOD: Duration = Duration::from_secs(2);
-/// Either end drops a link that has been silent for this long. Rounds do not wait for that: a leader
-/// probes its helpers, and Raft has its own timers.
+/// Either end drops a link that has been silent for this long. Raft has shorter timers of its own.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 
 /// For directories and the budget's messages.
@@ -37,7 +35,6 @@ pub enum Call {
         shard: Shard,
         message: Bytes,
     },
-    Round(ToPeer),
     Budget(Bytes),
     Follow(Shard, follower::Message),
 }
@@ -48,7 +45,7 @@ impl Call {
             Self::Raft { message, .. } if lantern_replica::is_catching_up(message) => Order::Any,
             Self::Raft { shard, .. } => in_shard_order(*shard),
             Self::Budget(_) => IN_ORDER,
-            Self::Ping { .. } | Self::Round(_) => Order::Any,
+            Self::Ping { .. } => Order::Any,
             Self::Follow(_, follower::Message::Has { .. } | follower::Message::Word(_)) => {
                 Order::Any
             }

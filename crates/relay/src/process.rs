@@ -240,7 +240,6 @@ impl Relay {
     fn rounds(&self, server: &Arc<Server>) -> rounds::Handles {
         rounds::Handles {
             me: self.entry.id,
-            identity: self.identity.clone(),
             versions: self.versions.clone(),
             peers: self.peers.clone(),
             shards: self.shards.clone(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lantern_budget::Noise;
 use lantern_link::{Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Identity, PublicKey, RelayId, fresh};
+use lantern_protocol::{PublicKey, RelayId, fresh};
 use lantern_relay_core::{Core, Input, Output};
 use lantern_replica::{Proposal, Refusal};
 use lantern_round::ToAgent;
@@ -36,7 +36,6 @@ pub enum Arrival {
 /// What the core is told of, and sends through.
 pub struct Handles {
     pub me: RelayId,
-    pub identity: Arc<Identity>,
     pub versions: Versions,
     pub peers: Peers,
     pub shards: Shards,
@@ -53,7 +52,7 @@ struct Driver {
 }
 
 pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
-    let (me, sums) = ((handles.me, handles.identity.clone()), handles.sums.get());
+    let (me, sums) = (handles.me, handles.sums.get());
     let core = Core::new(
         me,
         handles.versions.get(),
@@ -71,7 +70,7 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
     loop {
         driver.look_around();
         batch.drain(..).for_each(|arrival| driver.take(arrival));
-        let wake_ms = driver.core.handle_time(now_ms(), &mut fresh::rng());
+        let wake_ms = driver.core.handle_time(now_ms());
         while let Some(output) = driver.core.poll_output() {
             driver.carry_out(output);
         }
@@ -92,7 +91,6 @@ impl Driver {
         self.handle(Input::Replicas(statuses.collect()));
         self.handle(Input::Directories(self.handles.versions.get()));
         self.handle(Input::Carried(self.handles.server.carried_percent()));
-        self.handle(Input::Clocks(self.handles.peers.clock_offsets_ms()));
         // A finished draw wakes nothing, so that no frame's time shows how long it took.
         while let Some(Ok(noise)) = self.draws.try_join_next() {
             self.handle(Input::Noise(noise));
@@ -115,7 +113,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) {
-        self.core.handle(input, now_ms(), &mut fresh::rng());
+        self.core.handle(input, now_ms());
     }
 
     fn carry_out(&mut self, output: Output) {
@@ -133,14 +131,12 @@ impl Driver {
                 let frame = encode(&message);
                 (self.agents.values()).for_each(|link| _ = link.push(order, frame.clone()));
             }
-            Output::Peer(relay, message) => handles.peers.send(relay, &Call::Round(message)),
             Output::Budget(relay, message) => handles.peers.send(relay, &Call::Budget(message)),
             Output::Propose {
                 shard,
                 round,
                 directory,
                 pages: columns,
-                attestation,
                 placing,
             } => {
                 let held = handles.shards.get(shard).ok_or(Refusal::NotLeader);
@@ -148,8 +144,8 @@ impl Driver {
                     round,
                     directory,
                     columns,
-                    attestation,
-                    placing,
+                    attestation: None,
+                    placing: Some(placing),
                 };
                 if let Err(refusal) = held.and_then(|it| it.replica.propose(proposal)) {
                     tracing::info!(%shard, %round, %refusal, "could not propose a round");

@@ -1,20 +1,15 @@
 //! The deadlines of one round of one shard, as eighths of a round before and after its offer time.
 
-use lantern_protocol::planted::Flaw;
 use lantern_protocol::{Directory, Round, Shard};
 
 /// In Unix milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// The leader asks the candidates whether they can help, or invites the lanes of a rota.
+    /// The leader invites the agents whose turn it is.
     pub start_ms: u64,
-    /// It starts here instead if the last round left it little time.
-    pub early_start_ms: u64,
-    /// After this no helper sits, which leaves time to hear of a rival committee before offers are made.
-    pub last_seat_ms: u64,
     /// After this, an agent on a slow link may have sent her offer already.
     pub late_start_ms: u64,
-    /// After this, a rota's agents would not be invited in time.
+    /// After this, agents would not be invited in time.
     pub last_start_ms: u64,
     /// Offers are due to arrive.
     pub offer_ms: u64,
@@ -22,12 +17,8 @@ pub struct Schedule {
     pub close_ms: u64,
     /// It stops waiting even if many offers are missing.
     pub last_close_ms: u64,
-    /// A committee that is still at work is short of processor time or of bandwidth.
-    pub crawl_ms: u64,
-    /// It gives up a round that stands still.
+    /// A leader that has stood still gives the round up.
     pub expiry_ms: u64,
-    /// It gives up one that crawls. A leader's replica takes no round after this.
-    pub last_expiry_ms: u64,
     pub eighth_ms: u64,
 }
 
@@ -43,26 +34,18 @@ impl Schedule {
         let at = |eighths: i64| offer_ms.saturating_add_signed(eighths * i64::from(eighth_ms));
         Self {
             start_ms: at(-6),
-            early_start_ms: at(-8),
-            last_seat_ms: at(-3),
             late_start_ms: at(-4),
             last_start_ms: at(-1),
             offer_ms,
             close_ms: at(1),
             last_close_ms: at(6),
-            crawl_ms: at(10),
             expiry_ms: at(16),
-            last_expiry_ms: at(if Flaw::Unthrottled.is_planted() {
-                16
-            } else {
-                20
-            }),
             eighth_ms: eighth_ms.into(),
         }
     }
 
-    /// The earliest that a helper joins, allowing for a leader whose clock is ahead.
+    /// Nothing of the round happens before this, even by a clock that is a little ahead.
     pub fn earliest_ms(&self) -> u64 {
-        self.early_start_ms.saturating_sub(2 * self.eighth_ms)
+        self.start_ms.saturating_sub(4 * self.eighth_ms)
     }
 }

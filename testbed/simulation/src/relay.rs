@@ -94,13 +94,7 @@ impl Relay {
             certified: Vec::new(),
             chosen: Vec::new(),
             replicas,
-            core: Core::new(
-                me.clone(),
-                directories.clone(),
-                Sums::default(),
-                now_ms,
-                &mut rng,
-            ),
+            core: Core::new(id, directories.clone(), Sums::default(), now_ms, &mut rng),
             me,
             directories,
             sums: Sums::default(),
@@ -115,11 +109,7 @@ impl Relay {
 
     /// After a loss of power.
     pub fn restart(&mut self, true_ms: u64) {
-        let (me, directories, now_ms) = (
-            self.me.clone(),
-            self.directories.clone(),
-            self.now_ms(true_ms),
-        );
+        let (me, directories, now_ms) = (self.me.0, self.directories.clone(), self.now_ms(true_ms));
         self.core = Core::new(me, directories, self.sums.clone(), now_ms, &mut self.rng);
         self.feeds.clear();
         self.waiting.clear();
@@ -150,7 +140,7 @@ impl Relay {
     }
 
     pub fn tell(&mut self, input: Input, true_ms: u64) {
-        (self.core).handle(input, self.now_ms(true_ms), &mut self.rng);
+        (self.core).handle(input, self.now_ms(true_ms));
     }
 
     pub fn handle(&mut self, from: Party, frame: Frame) {
@@ -175,7 +165,7 @@ impl Relay {
                 self.take(from, frame, true_ms);
             }
         }
-        self.core.handle_time(self.now_ms(true_ms), &mut self.rng);
+        self.core.handle_time(self.now_ms(true_ms));
         while let Some(output) = self.core.poll_output() {
             if let Output::Propose { pages, .. } = &output {
                 self.chosen.extend(pages.iter().cloned());
@@ -288,7 +278,6 @@ impl Relay {
                 round,
                 directory,
                 pages: columns,
-                attestation,
                 placing,
             } => {
                 let replica = self.replicas.get_mut(&shard).expect("it led the shard");
@@ -296,8 +285,8 @@ impl Relay {
                     round,
                     directory,
                     columns,
-                    attestation,
-                    placing,
+                    attestation: None,
+                    placing: Some(placing),
                 };
                 if let Err(cause) = replica.propose(proposal, true_ms) {
                     self.tell(Input::Refused(shard, round, cause), true_ms);
@@ -308,7 +297,7 @@ impl Relay {
                 self.tell(Input::Noise(noise), true_ms);
             }
             Output::Sums(sums) => self.sums = sums,
-            Output::Ended { .. } | Output::Peer(..) => {}
+            Output::Ended { .. } => {}
         }
     }
 

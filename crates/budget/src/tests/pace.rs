@@ -76,7 +76,7 @@ fn an_organizer_at_her_limit_holds_the_pace_at_no_more_than_her_lanes() {
     }
     // The most lanes count only at the full pace.
     let full = directory.settings.pace;
-    let most = lantern_protocol::committee::most_lanes(full);
+    let most = crate::terms::large_share(full);
     let limit = Terms::of(directory).unwrap().share_limit(most) as i64;
     let paces = paces(directory, [Some(limit); 100]);
     assert_eq!(paces.iter().max(), Some(&full));

@@ -2,16 +2,12 @@
 
 use lantern_budget::Terms;
 use lantern_federation::TOO_FULL;
-use lantern_protocol::committee::MIN_COLUMNS;
 use lantern_protocol::costs::{self, DAY_S, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
-use lantern_protocol::{Directory, OrganizerEntry, Selection, egress, sizing};
+use lantern_protocol::sizing::MIN_COLUMNS;
+use lantern_protocol::{Directory, OrganizerEntry, egress, sizing};
 
 use super::{describe, paces};
-
-const COMMITTEE_NOTICE: &str = "With this committee alerts need not wait for a turn, but any organizer \
-    can tell a citywide alert, and two relays together can name a round's senders. A rota shows \
-    neither: `lantern fed set --selection rota` changes to one.";
 
 /// An old directory does not say how many members there are, so what depends on that may be left out.
 pub fn print(directory: &Directory, members: Option<u64>) {
@@ -196,7 +192,7 @@ fn print_agents(directory: &Directory) {
         println!(
             "An alert may wait {long_s} s for its pages, a short one {short_s} s, and a list of a whole roster {roster_s} s."
         );
-    } else if directory.selection() == Selection::Rota && directory.cycle_pages() > 1 {
+    } else if directory.cycle_pages() > 1 {
         println!(
             "On this rota, an alert may wait {long_s} s for its organizer's lanes, and a short one {short_s} s."
         );
@@ -214,23 +210,6 @@ fn print_hidden(directory: &Directory, members: Option<u64>) {
         None => format!("each phone's bucket, out of {buckets}"),
     };
     println!("\nA relay learns who takes part, and {place}.");
-    if directory.selection() == Selection::Committee {
-        let resting = settings.budget.map(|it| it.floor_columns(settings));
-        for columns in [settings.pace]
-            .into_iter()
-            .chain(resting.filter(|it| *it < settings.pace))
-        {
-            match directory.organizers_to_fill(columns) {
-                Some(count) => println!(
-                    "A page of {columns} columns fills, which organizers can tell, only if {count} or more send to one bucket at once."
-                ),
-                None => {
-                    println!("All organizers together cannot fill a page of {columns} columns.")
-                }
-            }
-        }
-        println!("{COMMITTEE_NOTICE}");
-    }
     match settings.budget {
         None => println!("At ε = 0, silence and a citywide alert look the same to it."),
         Some(budget) => println!(

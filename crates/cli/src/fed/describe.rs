@@ -1,7 +1,7 @@
 //! What a version of the directory changes, in words.
 
 use lantern_federation::Survey;
-use lantern_protocol::{Directories, Directory, OrganizerEntry, PaceFor, RelayEntry, Selection};
+use lantern_protocol::{Directories, Directory, PaceFor, RelayEntry};
 use serde_json::Value;
 
 use crate::terminal::{plain, time};
@@ -97,7 +97,7 @@ fn organizers(before: &Directory, after: &Directory) -> Vec<String> {
         if let Some(roster) = is.roster.filter(|_| was.roster != is.roster) {
             lines.push(format!("organizer {id} has a roster of up to {roster}"));
         }
-        let lanes = [lanes(before, was), lanes(after, is)];
+        let lanes = [was.lanes, is.lanes];
         resized.extend((lanes[0] != lanes[1] && after.layout.is_none()).then_some((id, lanes)));
     }
     match resized[..] {
@@ -237,14 +237,6 @@ pub fn unserved(directory: &Directory) -> Option<String> {
             directory.shards.len()
         )
     })
-}
-
-/// Those that count. A version from before a committee may list more than it takes.
-pub fn lanes(directory: &Directory, entry: &OrganizerEntry) -> u16 {
-    match directory.selection() {
-        Selection::Committee => directory.counted_lanes(entry.lanes),
-        Selection::Rota => entry.lanes,
-    }
 }
 
 pub fn uplink(relay: &RelayEntry) -> String {

@@ -4,9 +4,9 @@ use std::io::IsTerminal;
 
 use anyhow::{Context, Result};
 use lantern_federation::change::both_paces;
+use lantern_protocol::Directory;
 use lantern_protocol::costs::{self, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
-use lantern_protocol::{Directory, Selection};
 
 use super::describe;
 
@@ -83,8 +83,8 @@ pub fn compare(chosen: &Directory) {
             [&whole, &light].map(|it| cell(it).unwrap_or("unknown".into())),
         );
     }
-    let sent = match (whole.selection(), whole.settings.budget) {
-        (Selection::Rota, None) => ", or of who notified whom or when",
+    let sent = match whole.settings.budget {
+        None => ", or of who notified whom or when",
         _ => "",
     };
     println!(

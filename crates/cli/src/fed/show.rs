@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use lantern_federation::{Folder, Network, Survey, ids, sync};
-use lantern_protocol::{Directory, RelayId, sizing};
+use lantern_protocol::{Directory, RelayId, committee, sizing};
 
 use super::http::Http;
 use super::{cost, describe};
@@ -26,7 +26,9 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
 
     let timeline = Vec::from_iter(public.current_and_coming(survey.now_ms()));
     list(timeline[0]);
-    cost::print(timeline[0], members);
+    if !timeline[0].is_on_a_committee() {
+        cost::print(timeline[0], members);
+    }
     for [before, planned] in timeline.array_windows() {
         let start = time(planned.settings.round_start_ms(planned.activation));
         println!("\nPlanned for {start}, as version {}:", planned.version);
@@ -41,6 +43,9 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     }
     if timeline[timeline.len() - 1].settings.record_format < sizing::FORMAT {
         println!("\n{UPGRADE_NOTICE}");
+    }
+    if timeline[timeline.len() - 1].is_on_a_committee() {
+        println!("\nCareful: {}.", committee::RETIRED);
     }
     if let Some(stale) = sync::staleness(&held, directories) {
         println!("\nThis is what the relays hold. Careful: {stale}.");
@@ -86,7 +91,7 @@ fn organizer(directory: &Directory, entry: &lantern_protocol::OrganizerEntry) ->
     let (id, key, name) = (entry.id, entry.card.signing, plain(&entry.name));
     let share = match directory.channels(id) {
         Some(channels) => format!("channels {channels:<3}"),
-        None => format!("lanes {:<3}", describe::lanes(directory, entry)),
+        None => format!("lanes {:<3}", entry.lanes),
     };
     let roster = (entry.roster).map_or(String::new(), |it| format!(", with up to {it} members"));
     format!("organizer {id:<4} {key}  {share} {name}{roster}")
@@ -111,32 +116,4 @@ pub fn print_waves(directory: &Directory) {
         println!("wave {number}: {}", ids(wave));
     }
     println!("Start each wave once `lantern fed status --relays` exits 0.");
-}
-
-#[cfg(test)]
-mod tests {
-    use lantern_local_federation::founding;
-    use lantern_protocol::{Selection, fresh};
-
-    use lantern_protocol::Settings;
-
-    use super::*;
-
-    #[test]
-    fn an_organizer_is_shown_with_the_lanes_that_count() {
-        for (selection, shown) in [
-            (Selection::Committee, "lanes 6 "),
-            (Selection::Rota, "lanes 20 "),
-        ] {
-            let settings = Settings {
-                pace: 20,
-                selection: Some(selection),
-                ..Settings::sized_for(6, 1000)
-            };
-            let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); 6];
-            let local = founding::local(settings, &addresses, &[20], &mut fresh::rng());
-            let directory = local.unwrap().directory;
-            assert!(organizer(&directory, &directory.organizers[0]).contains(shown));
-        }
-    }
 }

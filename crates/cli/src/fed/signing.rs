@@ -102,6 +102,11 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              each one's organizer stops her agent, runs `lantern org request --name NAME --roster N` and starts it again, \
              and you pass that file to `lantern fed resize-organizer ID`."
         ),
+        Remark::EstimatedLanes => println!(
+            "The directory lists no roster sizes, so these lanes are estimates. To make an organizer's exact, she stops her \
+             agent, runs `lantern org request --name NAME --roster N` and starts it again, and you pass that file to \
+             `lantern fed resize-organizer ID`."
+        ),
         Remark::EstimatedRosters(organizers) => println!(
             "Organizers {} were listed with no roster size, so their channels were estimated from their lanes. \
              To give one hers exactly, pass a new request of hers to `lantern fed resize-organizer ID`.",

@@ -71,7 +71,7 @@ fn print(health: &Health) {
     }
     if health.organizers.is_none() {
         println!(
-            "\nNo relay told of each organizer. That takes release 0.4.0 or later, and the signing key \
+            "\nNo relay told of each organizer. That takes the signing key \
              or its status.pass in this folder."
         );
     }

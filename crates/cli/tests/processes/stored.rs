@@ -252,6 +252,24 @@ fn a_correction_marks_the_old_series(stores: &Stores, agent: &str) {
     assert_eq!(marks, [right[0]["alert"].as_str().unwrap().parse().ok(); 2]);
 }
 
+/// Returns once every replica is whole and current.
+fn all_say_that_the_committee_must_go(stores: &Stores) {
+    let status = || command(&stores.root, "fed status --json").output().unwrap();
+    let is_whole = |it: &Value| it["shards"][0]["missing"] == json!([]);
+    let whole = || {
+        serde_json::from_slice(&status().stdout)
+            .ok()
+            .filter(is_whole)
+    };
+    let health = within(TIMEOUT, whole).expect("whole replicas");
+    assert_eq!(status().status.code(), Some(3));
+    let relays = health["relays"].as_array().unwrap().iter();
+    let words = relays.map(|it| it["warnings"].to_string());
+    for said in words.chain([health["problems"].to_string(), stores.run("fed show")]) {
+        assert!(said.contains("lantern fed set --selection rota"), "{said}");
+    }
+}
+
 fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     stores.still_prints("directory", "fed show --json");
     for phone in ["current", "light"] {
@@ -268,7 +286,11 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let relays = &directories.latest().relays;
     let start = |id| stores.start(&format!("relay --dir r{id} run"));
     let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
-    stores.wait_for("fed status --relays");
+    let is_on_a_committee = directories.latest().is_on_a_committee();
+    match is_on_a_committee {
+        true => all_say_that_the_committee_must_go(&stores),
+        false => stores.wait_for("fed status --relays"),
+    }
     let replicas = &directories.latest().shards[0];
     for relay in relays.iter().filter(|it| replicas.contains(&it.id)) {
         let mut client = Client::new(relay, TIMEOUT);
@@ -307,11 +329,21 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         stores.run("fed recover recovery.key --in 2");
     }
     assert!(!org("--json sent").lines().any(is_saved));
+    // The two steps go in either order, and pages need only this one.
+    let leave_committee = || stores.run("fed set --selection rota --in 2");
+    if is_on_a_committee && agent == "ana" {
+        leave_committee();
+        stores.run("fed publish");
+        stores.wait_for("fed status --relays");
+    }
     let changes = stores.run("fed upgrade --in 2");
     assert!(
         changes.contains("record_format") && !changes.contains("is now"),
         "{changes}"
     );
+    if is_on_a_committee && agent != "ana" {
+        leave_committee();
+    }
     stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
     within(TIMEOUT, saved).expect(SCHEDULED);

@@ -11,9 +11,9 @@ use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RelayEntry, Round
 use super::Fit;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
-use crate::notice;
 use crate::outline::Outline;
 use crate::timeline::Timeline;
+use crate::{committee, notice};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Recovery {
@@ -75,7 +75,7 @@ impl Recovery {
         Ok(rounds.into_iter().map(version).collect())
     }
 
-    /// Pages have moved on, whoever signed for it: to other replicas, and to new records.
+    /// Pages have moved on, whoever signed for it: to other replicas, to the rota, and to new records.
     fn keep_what_cannot_go_back(
         &self,
         next: &mut Directory,
@@ -113,9 +113,11 @@ impl Recovery {
                 let now = current.relay(relay.id).expect("none differs");
                 relay.joining = now.joining && (relay.retiring || !now.retiring);
             }
-            next.settle_selection();
         } else {
             (outline.doubts).push(Doubt::RelaysGoBack(differing.into_iter().collect()));
+        }
+        if !current.is_on_a_committee() {
+            committee::leave(next);
         }
         match next.settings.record_format < current.settings.record_format {
             true => Fit::default().move_to_current_format(next),

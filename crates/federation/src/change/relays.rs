@@ -10,7 +10,7 @@ use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::outline::Outline;
 use crate::survey::Survey;
-use crate::{health, releases, request};
+use crate::{health, request};
 
 pub fn add(
     next: &mut Directory,
@@ -47,15 +47,12 @@ pub fn step(next: &mut Directory, outline: &mut Outline) -> Result<(), Error> {
     if replicas[0] == replicas[1] {
         return Ok(());
     }
-    // Left unnamed, it would be guessed from the number of replicas when lanes are sized.
-    next.settings.selection = Some(next.selection());
     let failures = [&was, next].map(failures_survived);
     if failures[1] < failures[0] {
         (outline.doubts).push(Doubt::FewerFailures { replicas, failures });
     } else if replicas == [1, 2] && placement::wanted_replicas(next) == 2 {
         outline.doubts.push(Doubt::NeedsBoth);
     }
-    (outline.doubts).extend(releases::new_size(outline.survey, next));
     // Pages may now have another signature, or come from fewer relays.
     tuning::refit(next)
 }
@@ -68,16 +65,14 @@ fn failures_survived(directory: &Directory) -> usize {
     (alive.min().unwrap_or(0)).saturating_sub(directory.settings.majority())
 }
 
-/// Takes all duties from the relays that are retiring and silent. Rounds then stop waiting for a
-/// committee that needs them, and their shards move first. One that is back must not lose its shards
-/// ahead of the dead.
+/// Takes all duties from the relays that are retiring and silent. Their shards then move first.
+/// One that is back must not lose its shards ahead of the dead.
 fn relieve(next: &mut Directory, survey: &Survey) {
     let holders = BTreeSet::from_iter(next.shards.iter().flatten());
     for relay in next.relays.iter_mut().filter(|it| it.retiring) {
         let is_back = holders.contains(&relay.id) && survey.answer(relay.id).is_some();
         relay.joining = !is_back && (relay.joining || survey.is_silent(relay.id));
     }
-    next.settle_selection();
 }
 
 pub fn replace(

@@ -2,14 +2,15 @@
 
 use std::str::FromStr;
 
-use lantern_protocol::committee::MIN_COLUMNS;
+use lantern_protocol::sizing::MIN_COLUMNS;
 use lantern_protocol::{
-    Budget, Directory, PaceFor, RecordFormat, RelayEntry, RelayId, Selection, Settings, sizing,
+    Budget, Directory, PaceFor, RecordFormat, RelayEntry, RelayId, Settings, sizing,
 };
 
 use super::organizers::replaced_in;
 use super::pacing::{Pacing, Reads};
 use super::web::Web;
+use crate::committee;
 use crate::doubt::Remark;
 use crate::error::Error;
 use crate::outline::Outline;
@@ -32,7 +33,7 @@ pub struct Tuning {
     /// At the whole pace, the columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
     pub pace: Option<u16>,
-    /// How a page's columns are chosen [at founding: rota].
+    /// Takes a federation that an earlier release left on a committee to the rota.
     #[arg(long)]
     pub selection: Option<Chosen>,
     /// The privacy budget. Above 0, quiet days are cheaper and surges show [at founding: 0].
@@ -58,11 +59,7 @@ pub struct Fit {
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Chosen {
     /// Organizers take turns, so nothing shows who sends, even to all relays and an organizer together.
-    #[value(alias = "auto")]
     Rota,
-    /// Alerts need not wait for a turn, but any organizer can tell a citywide alert, and two relays
-    /// together can name a round's senders.
-    Committee,
 }
 
 /// An uplink, which is typed in Mbit/s.
@@ -121,8 +118,17 @@ impl Fit {
         outline: &mut Outline,
     ) -> Result<(), Error> {
         // An earlier release could plan a change of device. That cannot be withdrawn, and so follows.
-        let is_sized =
-            |it: &&Directory| replaced_in(outline.directories(), it.activation).is_none();
+        // So does a plan that only leaves a committee, whose lanes are then sized again.
+        let only_leaves = |plan: &Directory| {
+            let mut rota = directory.taking_effect(plan.activation);
+            committee::leave(&mut rota);
+            directory.is_on_a_committee()
+                && rota.settings == plan.settings
+                && rota.organizers == plan.organizers
+        };
+        let is_sized = |it: &&Directory| {
+            replaced_in(outline.directories(), it.activation).is_none() && !only_leaves(it)
+        };
         let mut plans = outline
             .effective()
             .filter(|it| it.activation > outline.from);
@@ -179,8 +185,7 @@ fn keeping_proportions(
     }
     let pace = directory.settings.pace;
     // Lanes that take turns are parts of the pace already, and must match those of later organizers.
-    let take_turns =
-        directory.selection() == Selection::Rota && directory.total_lanes() > pace.into();
+    let take_turns = !directory.is_on_a_committee() && directory.total_lanes() > pace.into();
     for entry in &mut directory.organizers {
         let lanes = match take_turns {
             true => u32::from(entry.lanes),
@@ -208,6 +213,10 @@ impl Tuning {
             && let Some(plan) = plans.find(|it| it.settings.pace_for != directory.settings.pace_for)
         {
             return Err(Error::PacePlanned(plan.version));
+        }
+        if self.selection.is_some() && directory.is_on_a_committee() {
+            committee::leave(directory);
+            outline.remarks.push(Remark::EstimatedLanes);
         }
         if self.pacing.pace_for == Some(Reads::Whole) {
             directory.pace_for_whole();
@@ -265,11 +274,6 @@ impl Tuning {
             }
             settings.pace = pace;
         }
-        settings.selection = match self.selection {
-            None => settings.selection,
-            Some(Chosen::Committee) => Some(Selection::Committee),
-            Some(Chosen::Rota) => Some(Selection::Rota),
-        };
         if let Some(epsilon) = self.epsilon {
             if epsilon != 0.0 && !(0.001..=100.0).contains(&epsilon) {
                 return Err(Error::Epsilon);

@@ -153,8 +153,8 @@ fn examine_shard(
             Some(successor) => Error::AwaitsSuccessor(shard, successor),
             None => Error::AwaitsRelays(shard, silent),
         });
-    } else if !differ && health::spare_helpers(survey) < 0 {
-        return Err(Error::NoCommittee(shard));
+    } else if !differ && directory.is_on_a_committee() {
+        return Err(Error::OnACommittee);
     }
 
     // A lone replica that has restarted must hear from another relay, with a repair or without.

@@ -53,10 +53,9 @@ impl Administrator {
         let mut settings = Settings {
             buckets: 16,
             shards: rng.random_range(1..4),
-            // As earlier releases founded it: with a committee if one can sit, and for half with their sizes.
-            selection: None,
             ..Settings::sized_for(relays, 40_000)
         };
+        // The sizes of earlier releases.
         if seed.is_multiple_of(2) {
             settings.replicas = [1, 3, 3, 5, 6][usize::from(relays.min(6)) - 2];
         }
@@ -122,15 +121,14 @@ impl Administrator {
     }
 
     fn answer(&mut self, doubts: &[Doubt]) -> Result<(), Stop> {
-        let (is_upgraded, is_hasty) = (!self.cluster().is_old, self.is_hasty);
+        let is_hasty = self.is_hasty;
         let is_harmless = |doubt: &Doubt| match doubt {
             Doubt::Namesake { .. } | Doubt::OtherName { .. } => true,
-            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) | Doubt::NewSize(_) => true,
+            Doubt::RepairIsFinal | Doubt::SilentReplicas(_) => true,
             Doubt::FewerFailures { .. } | Doubt::NeedsBoth => true,
             // The rules check that she was asked.
             Doubt::FewerColluders { .. } => true,
             Doubt::SuddenPace | Doubt::SuddenLayout => is_hasty,
-            Doubt::LocksOut(_) => is_upgraded,
             _ => false,
         };
         if self.thinks_s > 0 {
@@ -183,8 +181,8 @@ impl Administrator {
         self.diary
             .push(format!("  signed up to {}", after.latest().version));
         require(
-            !self.cluster().is_old,
-            "it signs what the relays cannot read",
+            !(self.cluster().is_old && session.survey.has_relays_time()),
+            "it signs what the relays that it hears cannot read",
         )?;
         let first = paces::heralded(&amendment, now, &before, &after)?;
         if session.survey.has_relays_time() || offline {

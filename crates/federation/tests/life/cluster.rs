@@ -7,11 +7,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use lantern_federation::network::{Connection, Network, Report, Unheard};
-use lantern_protocol::committee::SEATS;
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Identity,
     LastContact, Page, PageNumber, Pass, PublicKey, RecordFormat, RelayEntry, RelayId, Release,
-    Round, Selection, Shard, SignedDirectory,
+    Round, Shard, SignedDirectory,
 };
 use serde_json::json;
 
@@ -111,14 +110,11 @@ impl Cluster {
     }
 
     pub fn makes_pages(&self, shard: Shard) -> bool {
-        let (directory, group) = (self.in_force(), &self.shards[usize::from(shard.0)]);
-        let helpers = directory.working_relays().filter(|it| self.is_up(it.id));
-        let cooperatives = BTreeSet::from_iter(helpers.map(|it| &it.cooperative));
+        let group = &self.shards[usize::from(shard.0)];
         self.has_majority(shard)
             && self.has_most_replicas(shard)
             && group.liar.is_none()
             && !self.is_split
-            && (directory.selection() == Selection::Rota || cooperatives.len() >= SEATS)
     }
 
     pub fn wait(&mut self, seconds: u64) {

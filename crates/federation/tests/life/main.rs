@@ -60,7 +60,7 @@ fn live_many(has_paces: bool) {
     assert!(broken.is_empty(), "{:?}", broken.keys());
 }
 
-/// In one a retired relay comes back while another is dead. In the other a committee keeps three replicas.
+/// In one a retired relay comes back while another is dead. In the other five cooperatives keep three replicas.
 #[test]
 fn shards_shrink_to_the_living_and_keep_lanes_within_a_page() {
     for seed in [594, 1143] {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_federation::Change;
-use lantern_protocol::{Directories, Directory, PublicKey, Round, Selection};
+use lantern_protocol::{Directories, Directory, PublicKey, Round};
 
 use crate::cluster::Cluster;
 
@@ -63,10 +63,7 @@ pub fn signed(
         let back = &shut_out(before, round) & &keys(after.at(round));
         require(back.is_subset(&may_return), rule)?;
         let directory = after.at(round);
-        let most = match directory.selection() {
-            Selection::Committee => directory.settings.pace,
-            Selection::Rota => 16 * directory.settings.pace,
-        };
+        let most = 16 * directory.settings.pace;
         let mut lanes = directory.organizers.iter().map(|it| it.lanes);
         // At the light pace lanes only wait for a return to the whole one.
         let fit = directory.layout.is_some() || lanes.all(|lanes| lanes <= most);

@@ -1,7 +1,7 @@
 //! What happens next, drawn at random: a command, a fault, or time.
 
 use lantern_federation::Change;
-use lantern_federation::change::{Chosen, Recovery, Tuning};
+use lantern_federation::change::{Recovery, Tuning};
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{Card, Directories, Identity, OrganizerId, RelayId, Shard};
 use rand::RngExt;
@@ -159,7 +159,7 @@ fn tuning(rng: &mut StdRng) -> Tuning {
     let mut tuning = Tuning::default();
     match rng.random_range(0..4) {
         0 => tuning.pace = Some(rng.random_range(4..40)),
-        1 => tuning.selection = [Chosen::Committee, Chosen::Rota].choose(rng).copied(),
+        1 => tuning.peak = [20_000, 40_000].choose(rng).copied(),
         2 => tuning.epsilon = [0.0, 1.0].choose(rng).copied(),
         _ => tuning.retention_days = Some(rng.random_range(0..30)),
     }

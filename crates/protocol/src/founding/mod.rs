@@ -8,8 +8,7 @@ pub use request::{Request, RequestError, Role};
 
 use crate::entries::{ListedOrganizer, ListedRelay};
 use crate::{
-    Card, Directory, Identity, OrganizerEntry, OrganizerId, RelayEntry, RelayId, Round, Selection,
-    Settings,
+    Card, Directory, Identity, OrganizerEntry, OrganizerId, RelayEntry, RelayId, Round, Settings,
 };
 
 impl RelayEntry {
@@ -43,13 +42,6 @@ impl OrganizerEntry {
 }
 
 impl Directory {
-    /// Turns to a rota if the relays can no longer seat a committee.
-    pub fn settle_selection(&mut self) {
-        if self.settings.selection == Some(Selection::Committee) && !self.can_seat_a_committee() {
-            self.settings.selection = Some(Selection::Rota);
-        }
-    }
-
     /// Version 1, ready to be signed.
     pub fn first(
         name: String,

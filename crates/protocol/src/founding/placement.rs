@@ -82,7 +82,6 @@ fn step_towards(directory: &Directory, wanted: u8) -> Option<Directory> {
     if next == *directory {
         next.relays.retain(|relay| !relay.retiring);
     }
-    next.settle_selection();
     (next != *directory).then_some(next)
 }
 

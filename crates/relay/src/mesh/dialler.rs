@@ -9,7 +9,6 @@ use std::time::Duration;
 use lantern_link::{Dialler, Link, Order, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{PublicKey, RelayId, Release};
-use lantern_relay_core::Input;
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 use tokio::time::{interval, sleep, timeout};
 
@@ -90,7 +89,6 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
     if mesh.peers.remove(relay) {
         tracing::info!(%relay, %cause, "lost a relay");
         mesh.shards.peer_down(relay);
-        mesh.pass_on(Input::PeerDown(relay)).await;
     }
     cause
 }

@@ -37,9 +37,6 @@ pub async fn read_calls(
             Call::Raft { shard, message } => mesh.shards.deliver(relay, shard, message),
             Call::Budget(message) => mesh.pass_on(Input::PeerBudget(relay, message)).await,
             Call::Follow(shard, message) => mesh.following.handle_peer(relay, shard, message),
-            Call::Round(message) => {
-                mesh.pass_on(Input::Peer(relay, message)).await;
-            }
         }
     }
 }

@@ -54,7 +54,7 @@ impl Counters {
     fn register(&self, registry: &mut Registry) {
         let counters = [
             ("invites", "Invites sent", &self.invites),
-            ("rounds_sat", "Rounds as a leader or a helper", &self.sat),
+            ("rounds_sat", "Rounds begun as a leader", &self.sat),
             ("rounds_lost", "Those that did not finish", &self.lost),
             (
                 "rounds_proposed",

@@ -107,6 +107,9 @@ impl Status {
         if coming.all(|directory| directory.relay(monitor.me).is_none()) {
             problems.push("the directory no longer lists this relay".into());
         }
+        if in_force.is_on_a_committee() {
+            problems.push(lantern_protocol::committee::RETIRED.into());
+        }
         let unstarted = in_force
             .shards_held_by(monitor.me)
             .filter(|shard| !held.contains_key(shard));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 
-use lantern_protocol::{Certificate, CertifiedPage, Directory, PageHashes, RelayId};
+use lantern_protocol::{Certificate, CertifiedPage, Directory, RelayId};
 use lantern_round::Schedule;
 use rustix::fs::statvfs;
 use rustix::process::{Resource, getrlimit};
@@ -141,10 +141,7 @@ fn disks(home: &Home, directory: &Directory, me: RelayId) -> BTreeMap<Option<u64
 
 fn disk_days(directory: &Directory, disk: &Disk, pages_held: u64) -> Option<u64> {
     let settings = &directory.settings;
-    let receipt_bytes = match directory.places_pages() {
-        true => Certificate::wire_bytes(settings),
-        false => PageHashes::wire_bytes(settings, directory.selection(), settings.pace),
-    };
+    let receipt_bytes = Certificate::wire_bytes(settings);
     let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace) + receipt_bytes;
     let pages = (disk.free_bytes.unwrap_or(0)).checked_div((disk.buckets * page_bytes) as u64)?;
     let fits = |kept: u64| {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{Directory, Identity, Selection, sizing};
+use lantern_protocol::{Identity, Selection, sizing};
 use serde_json::Value;
 
 use super::world::World;
@@ -25,9 +25,7 @@ fn mistakes_are_refused_with_their_cause() {
     world.refused(&format!("{found} r0/identity.key"), "not a request");
     world.refused(&format!("{found} --epsilon=-1"), "--epsilon");
     world.refused(&format!("{found} --pace 0"), "pace");
-    world.refused(&format!("{found} --record-format 2"), "--record-format");
-    let as_in_release_0_5 = format!("{found} --epsilon 1 --record-format 3");
-    assert!(world.ok(&as_in_release_0_5).contains("shows"));
+    assert!(world.ok(&format!("{found} --epsilon 1")).contains("shows"));
     let signed = fs::metadata(world.path("federation/directories/1.directory")).unwrap();
     assert_eq!(signed.mode() & 0o777, 0o644);
     world.refused(&found, "already signed");
@@ -128,26 +126,6 @@ fn a_slip_in_an_id_or_a_command_replaces_nobody_unasked() {
     world.init_relay_of(2, "C1");
     world.refused("fed replace-relay 0 r2/request.json", "which runs relay 1");
     world.refused("fed retire-relay 0", "at least two");
-}
-
-#[test]
-fn a_folder_of_an_old_release_is_left_readable_by_it_unless_she_says_otherwise() {
-    let world = signed();
-    let mut old = Directory::clone(&world.newest());
-    old.settings.parcel_buckets = Some(1);
-    let key = Identity::load(&world.path("federation/federation.key")).unwrap();
-    world.store().save(&old.sign(&key).unwrap()).unwrap();
-    for line in [
-        "revoke 1",
-        "--offline revoke 1",
-        "rotate-key",
-        "set --pace 9",
-    ] {
-        world.refused(&format!("fed {line}"), "never use this folder again");
-    }
-    assert_eq!(world.newest().version, 1);
-    world.ok("fed revoke 1 --yes");
-    world.ok("fed set --pace 9");
 }
 
 #[test]
