@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::visit::Reading;
+use super::reading::Reading;
 
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {

@@ -1,10 +1,8 @@
-//! All that a suspended reader waits on: the time of its present step, and the app's signals.
+//! The time of the present step, and when the reader wants the next.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::task::Poll;
-
-use lantern_protocol::Directories;
 
 #[derive(Default)]
 pub(super) struct Clock {
@@ -13,12 +11,6 @@ pub(super) struct Clock {
     /// When the reader wants its next step, unless there is news before.
     pub wake_ms: Cell<u64>,
     pub steps: Cell<u64>,
-    pub is_pushed: Cell<bool>,
-    pub has_new_network: Cell<bool>,
-    /// The newest version of the directory that the reader has.
-    pub version: Cell<u32>,
-    /// Newer ones, which came by hand.
-    pub offered: Cell<Option<Directories>>,
 }
 
 impl Clock {
@@ -44,12 +36,5 @@ impl Clock {
             false => Poll::Pending,
         })
         .await;
-    }
-
-    /// Sleeps until `at_ms` or a push.
-    pub async fn doze_until(&self, at_ms: u64) {
-        while !self.is_pushed.take() && !self.has_come(at_ms) {
-            self.next_step().await;
-        }
     }
 }

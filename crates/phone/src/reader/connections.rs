@@ -1,5 +1,4 @@
-//! The reader's connections: making and keeping them, and dialogues in which it asks one thing and
-//! waits for the answer.
+//! The reader's connections: making and keeping them, and waiting for one answer.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -167,9 +166,9 @@ impl Connections {
         }
     }
 
-    /// Closes every dialogue's connection but any to `kept`, and the spare ones.
-    pub fn hang_up(&mut self, kept: Option<Source>) {
-        self.open.retain(|(to, _)| Some(*to) == kept);
+    /// Closes all that no part is using.
+    pub fn hang_up(&mut self) {
+        self.open.clear();
         self.spares.clear();
     }
 }

@@ -3,23 +3,32 @@
 //! The reader is free of I/O. It is written as `async` functions, so that a dialogue reads from top
 //! to bottom, but there is no runtime: [`Reader::step`] polls it once, and it reads its clock and
 //! its connections without waiting. journal/stepped-reader.md says why.
+//!
+//! | Part | Owns |
+//! | --- | --- |
+//! | [`scheduler`] | The loop, and which source is asked for which pages |
+//! | [`progress`] | The cursor, and the pages that came ahead of it |
+//! | [`whole`], [`subscribed`], [`pull`] | The sources: feeds, subscriptions, and runs of pages from one relay |
+//! | [`time`] | What time it is in the federation |
+//! | [`reading`] | What all of them are given: the directory, the relays and the coins |
 
-mod backlog;
 mod backoff;
+mod batch;
+mod birth;
 mod clock;
 mod connections;
-mod follow;
-mod held;
-mod opinions;
+mod edge;
 mod order;
 mod paces;
-mod pages;
+mod progress;
 mod pull;
+mod reading;
+mod repairs;
+mod scheduler;
 mod search;
-mod start;
+mod signals;
 mod subscribed;
-mod timetable;
-mod visit;
+mod time;
 mod vouched;
 mod watch;
 mod whole;
@@ -30,17 +39,22 @@ use std::task::{Context, Waker};
 
 use lantern_protocol::Directories;
 
-use crate::consent::Way;
 use crate::report::{Report, Start};
-use backlog::Mixed;
 use clock::Clock;
-pub(crate) use visit::Resources;
-use visit::{Reading, Reports};
+use progress::Progress;
+pub(crate) use reading::Resources;
+use reading::{Reading, Reports};
+use scheduler::Scheduler;
+use search::Search;
+use signals::Signals;
 
 /// One run of a reader. Dropping it ends the run and hangs up.
 pub(crate) struct Reader {
     clock: Rc<Clock>,
     reports: Reports,
+    signals: Rc<Signals>,
+    /// The newest version of the directory that it has.
+    version: u32,
     task: Pin<Box<dyn Future<Output = ()>>>,
 }
 
@@ -48,17 +62,20 @@ impl Reader {
     pub fn new(start: Start, resources: Resources, now_ms: u64) -> Self {
         let (clock, reports) = (Rc::<Clock>::default(), Reports::default());
         clock.now_ms.set(now_ms);
-        clock.version.set(start.directories.latest().version);
-        let reading = Box::new(Reading::new(
-            start,
-            resources,
-            clock.clone(),
-            reports.clone(),
-        ));
+        let (signals, version) = (Rc::<Signals>::default(), start.directories.latest().version);
+        let (progress, search) = (
+            Progress::new(&start),
+            start.unsearched.clone().map(Search::new),
+        );
+        let past_ms = progress.past_ms(&start.directories);
+        let reading = Reading::new(start, resources, past_ms, clock.clone(), reports.clone());
+        let scheduler = Box::new(Scheduler::new(reading, progress, search, signals.clone()));
         Self {
             clock,
             reports,
-            task: Box::pin(run(reading)),
+            signals,
+            version,
+            task: Box::pin(scheduler.run()),
         }
     }
 
@@ -68,46 +85,30 @@ impl Reader {
         self.clock.begin_step(now_ms);
         let polled = (self.task.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
         assert!(polled.is_pending(), "a reader never ends by itself");
-        (self.reports.take(), self.clock.wake_ms.get())
+        let reports = self.reports.take();
+        for report in &reports {
+            if let Report::Directory(directory) = report {
+                self.version = directory.version;
+            }
+        }
+        (reports, self.clock.wake_ms.get())
     }
 
     /// Wakes a dozing reader at its next step.
     pub fn push(&mut self) {
-        self.clock.is_pushed.set(true);
+        self.signals.is_pushed.set(true);
     }
 
     /// If they are newer than its own, the reader starts afresh with the relays that they list.
     pub fn offer(&mut self, directories: Directories) {
-        if directories.latest().version > self.clock.version.get() {
-            self.clock.offered.set(Some(directories));
+        if directories.latest().version > self.version {
+            self.signals.offered.set(Some(directories));
             self.change_network();
         }
     }
 
     /// The reader hangs up and draws a new order of relays.
     pub fn change_network(&mut self) {
-        self.clock.has_new_network.set(true);
-    }
-}
-
-async fn run(mut reading: Box<Reading>) {
-    let mut held = Default::default();
-    let mut mixed = Box::new(Mixed::new(&reading));
-    loop {
-        reading.take_offered_directories();
-        let is_repaired = reading.follow_repair();
-        if is_repaired {
-            held = Default::default();
-        }
-        if is_repaired || reading.clock.has_new_network.get() {
-            // No sharing, key or doubt outlasts either, or it would link the phone's addresses.
-            *mixed = Mixed::new(&reading);
-        }
-        reading.follow_network();
-        reading.order.forgive(reading.now_ms());
-        match reading.way(mixed.paces.of_newest(&reading)) {
-            Some(Way::Whole) => Box::pin(whole::read(&mut reading, &mut held, &mut mixed)).await,
-            _ => Box::pin(follow::read(&mut reading, &mut held, &mut mixed)).await,
-        }
+        self.signals.has_new_network.set(true);
     }
 }

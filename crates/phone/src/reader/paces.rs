@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use lantern_protocol::feed::RECENT_PAGES;
-use lantern_protocol::{Header, LayoutId, Round};
+use lantern_protocol::{Header, LayoutId};
 
-use super::held::Held;
-use super::visit::Reading;
+use super::progress::Progress;
+use super::reading::Reading;
 use crate::consent::Way;
 use crate::transport::Source;
 
@@ -35,8 +35,10 @@ pub(super) struct Paces {
 }
 
 impl Paces {
-    pub fn new(reading: &Reading) -> Self {
-        let since_ms = began_ms(reading).saturating_sub(LOOKBACK_MS);
+    pub fn new(reading: &Reading, progress: &Progress) -> Self {
+        let since_ms = progress
+            .began_ms(&reading.directories)
+            .saturating_sub(LOOKBACK_MS);
         Self {
             oldest: reading.directories.at_time(since_ms).version,
             newest: None,
@@ -47,7 +49,7 @@ impl Paces {
     /// That of the next new page.
     pub fn of_newest(&self, reading: &Reading) -> u32 {
         let hint = (self.newest).filter(|(it, _)| may_be_newest(reading, it.version));
-        let named = (hint.map(|(it, _)| it.version)).or(reading.newest.map(|it| it.directory));
+        let named = (hint.map(|(it, _)| it.version)).or(reading.newest().map(|it| it.directory));
         let by_clock = reading.directories.at_time(reading.federation_ms()).version;
         match named {
             Some(version) if reading.way(version).is_some() => version,
@@ -59,37 +61,45 @@ impl Paces {
     /// Returns false for a hint that cannot be true, and for a source's second with no page between.
     pub fn hint_newest(&mut self, reading: &Reading, hint: Hint) -> bool {
         let is_second = (self.newest).is_some_and(|(it, then)| {
-            it.source == hint.source && then == reading.newest && it.version != hint.version
+            it.source == hint.source && then == reading.newest() && it.version != hint.version
         });
         let is_taken = !is_second && may_be_newest(reading, hint.version);
-        self.newest = is_taken.then_some((hint, reading.newest));
+        self.newest = is_taken.then_some((hint, reading.newest()));
         is_taken && self.of_newest(reading) == hint.version
     }
 
     /// That of a page which the phone lacks.
-    pub fn of_page(&self, reading: &Reading, held: &Held, page: u64) -> u32 {
+    pub fn of_page(&self, reading: &Reading, progress: &Progress, page: u64) -> u32 {
         let hint = self
             .hints
-            .range(reading.next().min(page)..=page)
+            .range(progress.next().min(page)..=page)
             .next_back();
         let hint = hint.map(|(page, it)| (*page, it.version));
-        let before = held.before(page).map(|it| (it.number.0, it.directory));
-        match (hint.max(before), held.from(page)) {
+        let before = progress.before(page).map(|it| (it.number.0, it.directory));
+        match (hint.max(before), progress.from(page)) {
             (Some((number, version)), _) if number == page => version,
-            (_, Some(after))
-                if page + RECENT_PAGES >= held.top(reading) && page > reading.next() =>
-            {
+            (_, Some(after)) if page + RECENT_PAGES >= progress.top() && page > progress.next() => {
                 after.directory
             }
             (Some((_, version)), _) => version,
-            (None, _) => (held.passed)
-                .unwrap_or_else(|| reading.directories.at_time(began_ms(reading)).version),
+            (None, _) => (progress.passed()).unwrap_or_else(|| {
+                reading
+                    .directories
+                    .at_time(progress.began_ms(&reading.directories))
+                    .version
+            }),
         }
     }
 
     /// An earlier hint about that page led here. Returns its source if they disagree, since one has lied.
-    pub fn hint_page(&mut self, reading: &Reading, page: u64, hint: Hint) -> Option<Source> {
-        self.hints.retain(|page, _| *page >= reading.next());
+    pub fn hint_page(
+        &mut self,
+        reading: &Reading,
+        progress: &Progress,
+        page: u64,
+        hint: Hint,
+    ) -> Option<Source> {
+        self.hints.retain(|page, _| *page >= progress.next());
         self.oldest = self.oldest.min(hint.version);
         let earlier = self.hints.insert(page, hint)?;
         (layout(reading, earlier.version) != layout(reading, hint.version))
@@ -97,8 +107,8 @@ impl Paces {
     }
 
     /// Whether some page from the cursor up to the newest may be one that is not read whole.
-    pub fn is_mixed(&self, reading: &Reading, held: &Held) -> bool {
-        (held.passed.unwrap_or(self.oldest)..=self.of_newest(reading))
+    pub fn is_mixed(&self, reading: &Reading, progress: &Progress) -> bool {
+        (progress.passed().unwrap_or(self.oldest)..=self.of_newest(reading))
             .any(|version| reading.way(version) != Some(Way::Whole))
     }
 }
@@ -108,14 +118,17 @@ pub(super) fn layout(reading: &Reading, version: u32) -> Option<LayoutId> {
 }
 
 /// A hint that a page waits for the member's word is never put to the test, so it must fit the pages around it.
-pub(super) fn may_name(reading: &Reading, held: &Held, page: u64, version: u32) -> bool {
+pub(super) fn may_name(reading: &Reading, progress: &Progress, page: u64, version: u32) -> bool {
     let directories = &reading.directories;
-    let before = held.before(page).map(|it| it.directory).or(held.passed);
+    let before = progress
+        .before(page)
+        .map(|it| it.directory)
+        .or(progress.passed());
     reading.way(version).is_some()
         || ((directories.version(version))
             .is_some_and(|it| directories.at(it.activation).version == version)
             && before <= Some(version)
-            && held
+            && progress
                 .from(page)
                 .is_none_or(|after| version <= after.directory))
 }
@@ -123,15 +136,7 @@ pub(super) fn may_name(reading: &Reading, held: &Held, page: u64, version: u32) 
 fn may_be_newest(reading: &Reading, version: u32) -> bool {
     let has_begun =
         |round| reading.settings().round_start_ms(round) <= reading.federation_ms() + EARLY_MS;
-    reading.newest.is_none_or(|it| it.directory <= version)
+    reading.newest().is_none_or(|it| it.directory <= version)
         && (reading.directories.version(version))
-            .is_some_and(|it| !reading.trusts_clock || has_begun(it.activation))
-}
-
-/// About when the page at the run's first cursor was published.
-fn began_ms(reading: &Reading) -> u64 {
-    match reading.anchor.filter(|it| it.round > Round(0)) {
-        Some(cursor) => reading.settings().round_start_ms(cursor.round),
-        None => reading.created_ms,
-    }
+            .is_some_and(|it| !reading.timetable.trusts_clock() || has_begun(it.activation))
 }

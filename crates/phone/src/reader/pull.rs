@@ -9,9 +9,9 @@ use std::task::Poll;
 use lantern_protocol::Header;
 use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 
+use super::batch::{BATCH_PAGES, Batch};
 use super::connections::timed_out;
-use super::held::{BATCH_PAGES, Batch};
-use super::visit::Reading;
+use super::reading::Reading;
 use crate::buffered::BufferedConnection;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
@@ -29,10 +29,10 @@ const SLOWER: u64 = 4;
 const FIRST_RUN_PAGES: u64 = SPAN_PAGES;
 
 /// What the pages are pulled for.
-pub(super) trait Backlog {
+pub(super) trait Sink {
     fn batch(&mut self) -> &mut Batch;
     /// What it lacks from `first` on, if a source that holds nothing earlier was right to refuse it.
-    fn edge(&self, reading: &Reading, first: u64) -> Option<Range<u64>>;
+    fn edge(&self, first: u64) -> Option<Range<u64>>;
     /// Gives up the pages before `oldest`, if they may have been pruned.
     fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble>;
     fn add(
@@ -122,7 +122,7 @@ impl Pull {
     pub async fn read(
         &mut self,
         reading: &mut Reading,
-        backlog: &mut impl Backlog,
+        backlog: &mut impl Sink,
     ) -> Result<(), (Source, Trouble)> {
         let Some(mut open) = self.open.take() else {
             return Ok(());
@@ -142,7 +142,7 @@ impl Pull {
         };
         if let (Err(Trouble::Status(410)), Asked::Pages { is_edge, .. }) = (&outcome, &open.asked) {
             if *is_edge {
-                reading.widen_the_edge();
+                reading.edge.widen();
             } else {
                 let connection = reading.get_on(Some(open.connection), open.source, "head");
                 self.open = Some(Open {
@@ -171,7 +171,7 @@ impl Pull {
         let recent = top.saturating_sub(RECENT_PAGES);
         let run_pages = self.run_pages.unwrap_or(FIRST_RUN_PAGES).min(BATCH_PAGES);
         let all = match newest.end > recent {
-            true if reading.cached => newest.end - 1..newest.end,
+            true if reading.setup.cached => newest.end - 1..newest.end,
             true => {
                 newest
                     .start
@@ -186,7 +186,11 @@ impl Pull {
     /// The link is known to be full, so it asks for few pages and gives each as long as a full one needs.
     pub fn ask_for_oldest(&mut self, reading: &mut Reading, gap: &Range<u64>, top: u64) {
         self.timeouts = self.timeouts.max(FULL_TIMEOUTS);
-        let pages = if reading.cached { 1 } else { FIRST_RUN_PAGES };
+        let pages = if reading.setup.cached {
+            1
+        } else {
+            FIRST_RUN_PAGES
+        };
         self.ask_for(reading, gap.start..gap.end.min(gap.start + pages), top);
     }
 
@@ -250,7 +254,7 @@ impl Pull {
         &mut self,
         open: &mut Open,
         reading: &mut Reading,
-        backlog: &mut impl Backlog,
+        backlog: &mut impl Sink,
     ) -> Result<(), Trouble> {
         loop {
             let now_ms = reading.now_ms();
@@ -278,8 +282,7 @@ impl Pull {
                     return Ok(());
                 }
             };
-            reading.source = open.source;
-            let page = reading.verify(page).await?;
+            let page = reading.verify(open.source, page).await?;
             if *is_edge && *next == all.start {
                 backlog.skip_to(reading, page.header())?;
             }
@@ -308,14 +311,14 @@ impl Pull {
 }
 
 /// The pages to ask of a source that has answered 410 and then sent this head.
-fn edge(reading: &Reading, backlog: &impl Backlog, head: &[u8]) -> Result<Range<u64>, Trouble> {
-    let first = reading.past_the_edge(Head::parse(head)?);
-    let pages = backlog.edge(reading, first).ok_or(Trouble::Withheld)?;
+fn edge(reading: &Reading, backlog: &impl Sink, head: &[u8]) -> Result<Range<u64>, Trouble> {
+    let first = reading.edge.first_to_ask(Head::parse(head)?);
+    let pages = backlog.edge(first).ok_or(Trouble::Withheld)?;
     Ok(run_from(reading, pages))
 }
 
 /// The first of `pages`, as many as one request takes.
 fn run_from(reading: &Reading, pages: Range<u64>) -> Range<u64> {
-    let count = if reading.cached { 1 } else { BATCH_PAGES };
+    let count = if reading.setup.cached { 1 } else { BATCH_PAGES };
     pages.start..pages.end.min(pages.start.saturating_add(count))
 }

@@ -8,9 +8,10 @@ use std::ops::Range;
 use lantern_protocol::Header;
 
 use super::backoff::Backoff;
-use super::held::Batch;
-use super::pull::{Backlog, Pull};
-use super::visit::Reading;
+use super::batch::Batch;
+use super::progress::Progress;
+use super::pull::{Pull, Sink};
+use super::reading::Reading;
 use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
@@ -32,40 +33,65 @@ pub(super) struct Search {
     began_ms: Option<u64>,
 }
 
-/// They go straight to the keeper, and [`Reading::unsearched`] says which are left.
-#[derive(Default)]
-struct Pages(Batch);
+/// They go straight to the keeper.
+struct Pages {
+    unsearched: Range<u64>,
+    cursor: u64,
+    batch: Batch,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Outcome {
+    /// The run should wait for it.
+    Busy,
+    Paused,
+    Ended,
+}
 
 impl Search {
-    pub fn new() -> Self {
+    pub fn new(unsearched: Range<u64>) -> Self {
         Self {
             pull: Pull::default(),
-            pages: Pages::default(),
+            pages: Pages {
+                unsearched,
+                cursor: 0,
+                batch: Batch::default(),
+            },
             failures: 0,
             retries: RETRIES,
             began_ms: None,
         }
     }
 
-    /// Takes what has come, and asks for more. Returns whether the run should wait for it.
-    pub async fn go_on(&mut self, reading: &mut Reading, is_level: bool, has_gaps: bool) -> bool {
+    /// Hangs up, and gives it a new share of time.
+    pub fn restart(&mut self) {
+        *self = Self::new(self.pages.unsearched.clone());
+    }
+
+    /// Takes what has come, and asks for more.
+    pub async fn go_on(
+        &mut self,
+        reading: &mut Reading,
+        progress: &Progress,
+        is_level: bool,
+    ) -> Outcome {
+        self.pages.cursor = progress.next();
         let is_late = !reading.timetable.has_told() || reading.is_overdue();
-        if has_gaps || is_late || !(is_level || self.began_ms.is_some()) {
+        if progress.is_ahead() || is_late || !(is_level || self.began_ms.is_some()) {
             self.pull.hang_up();
-            return false;
+            return Outcome::Paused;
         }
         let began_ms = *self.began_ms.get_or_insert(reading.now_ms());
-        let before = left(reading).start;
+        let before = self.pages.left().start;
         let outcome = self.pull.read(reading, &mut self.pages).await;
-        let left = left(reading);
+        let left = self.pages.left();
         // No record from before the upgrade has its text at the light pace.
         let is_light = |version| reading.way(version) == Some(Way::Subscription);
         if left.is_empty()
             || matches!(outcome, Err((_, Trouble::NeedsDirectory(it))) if is_light(it))
         {
-            reading.unsearched = None;
             reading.report(Report::SearchEnded);
-            return false;
+            return Outcome::Ended;
         } else if left.start > before {
             self.retries.reset();
         }
@@ -74,36 +100,40 @@ impl Search {
             self.retries.note_try(reading);
         }
         if !reading.clock.has_come(self.retries.at_ms) {
-            return false;
+            return Outcome::Paused;
         }
-        if self.pull.is_idle() && self.pages.0.has_room(reading) {
+        if self.pull.is_idle() && self.pages.batch.has_room(reading) {
             let replicas = reading.replicas();
             let source = replicas[self.failures % replicas.len()];
             self.pull.ask_of(reading, source, left);
         }
-        !reading.clock.has_come(began_ms + SHARE_MS)
+        match reading.clock.has_come(began_ms + SHARE_MS) {
+            true => Outcome::Paused,
+            false => Outcome::Busy,
+        }
     }
 }
 
-/// The pass in order deals with those from the cursor on.
-fn left(reading: &Reading) -> Range<u64> {
-    let pages = reading.unsearched.clone().unwrap_or_default();
-    pages.start..pages.end.min(reading.next())
+impl Pages {
+    /// The pass in order deals with those from the cursor on.
+    fn left(&self) -> Range<u64> {
+        self.unsearched.start..self.unsearched.end.min(self.cursor)
+    }
 }
 
-impl Backlog for Pages {
+impl Sink for Pages {
     fn batch(&mut self) -> &mut Batch {
-        &mut self.0
+        &mut self.batch
     }
 
-    fn edge(&self, reading: &Reading, first: u64) -> Option<Range<u64>> {
-        let left = left(reading);
+    fn edge(&self, first: u64) -> Option<Range<u64>> {
+        let left = self.left();
         (first > left.start).then(|| first..left.end.max(first.saturating_add(1)))
     }
 
     fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
         reading.check_pruned_before(oldest)?;
-        let left = left(reading);
+        let left = self.left();
         let pruned = left.start..left.end.min(oldest.number.0);
         if !pruned.is_empty() {
             reading.report(Report::SearchSkipped(pruned));
@@ -112,9 +142,7 @@ impl Backlog for Pages {
     }
 
     fn add(&mut self, reading: &mut Reading, _: Source, page: VerifiedPage) -> Result<(), Trouble> {
-        if let Some(pages) = &mut reading.unsearched {
-            pages.start = page.header().number.next().0;
-        }
+        self.unsearched.start = page.header().number.next().0;
         reading.report(Report::Searched(page));
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use lantern_protocol::Word;
 
-use super::visit::Reading;
+use super::reading::Reading;
 
 /// Two ticks' worth from the largest shard.
 const MAX_WORDS: usize = 14;
@@ -34,8 +34,13 @@ impl Vouched {
             let mut words = std::mem::take(&mut self.words);
             words.sort_by_key(|word| Reverse(word.clock_ms));
             let (directories, settings) = (&reading.directories, reading.settings());
-            let holds =
-                |it: &Word| it.next <= top && reading.pool.word(directories, reading.shard, it);
+            let holds = |it: &Word| {
+                it.next <= top
+                    && reading
+                        .setup
+                        .pool
+                        .word(directories, reading.setup.shard, it)
+            };
             if let Some(oldest) = words.into_iter().filter(holds).nth(settings.majority() - 1) {
                 let federation_ms = reading.timetable.federation_ms(now_ms);
                 let age_ms = federation_ms.saturating_sub(oldest.clock_ms);

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::backoff::Backoff;
 use super::connections::{says_full, timed_out};
-use super::visit::Reading;
+use super::reading::Reading;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::transport::{Head, Source};

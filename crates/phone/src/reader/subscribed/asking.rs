@@ -11,7 +11,7 @@ use super::leg::{Leg, Sum};
 use super::line::{Line, LineId};
 use super::parts::Part;
 use super::relays::Relays;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 
 /// A key that expires sooner is of no use, or a front could make the phone share again and again.
 const LEAST_LIFE_MS: u64 = 1_800_000;
@@ -51,7 +51,7 @@ impl Asking {
         let channels = channels(reading, index, layout, rng);
         let sharing = Sharing::new(
             layout,
-            (reading.bucket, plan.front),
+            (reading.setup.bucket, plan.front),
             channels,
             plan.team.len(),
             rng,
@@ -165,7 +165,7 @@ impl Asking {
     pub fn has_lapsed(&self, reading: &Reading, in_force: &SignedDirectory) -> bool {
         let replicas = |directory: &SignedDirectory| {
             let entries = directory
-                .replicas(reading.shard)
+                .replicas(reading.setup.shard)
                 .iter()
                 .filter_map(|id| directory.relay(*id));
             std::collections::BTreeSet::from_iter(
@@ -187,7 +187,7 @@ fn channels(
 ) -> [u16; SLOTS] {
     std::array::from_fn(|slot| {
         let any = rng.random_range(0..directory.settings.pace);
-        let followed = reading.choices.followed.get(SLOTS * index + slot);
+        let followed = reading.setup.choices.followed.get(SLOTS * index + slot);
         let hers = followed.zip(directory.layout.as_ref());
         hers.and_then(|((organizer, key), layout)| layout.channel(*organizer, *key))
             .unwrap_or(any)

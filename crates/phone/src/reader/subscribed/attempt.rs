@@ -14,7 +14,7 @@ use super::sums::Sums;
 use crate::error::Trouble;
 use crate::reader::connections::timed_out;
 use crate::reader::paces::Hint;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::report::Report;
 
 /// An honest front may say nothing for this long after a page, while it waits for a partner.

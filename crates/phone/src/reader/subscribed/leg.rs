@@ -8,7 +8,7 @@ use lantern_subscription::frames::{Answer, MAX_FETCHES, MAX_NEWEST, Request, Run
 
 use super::line::{Line, LineId};
 use crate::error::Trouble;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 
 /// Before the phone asks again for what stopped short.
 pub(super) const AGAIN_MS: u64 = 400;

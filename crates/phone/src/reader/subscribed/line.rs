@@ -12,9 +12,9 @@ use lantern_subscription::wire::Frame;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
+use crate::reader::batch::Batch;
 use crate::reader::connections::timed_out;
-use crate::reader::held::Batch;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::transport::{self, Source};
 
 /// What a dial has to itself before another replica is tried too.
@@ -172,7 +172,7 @@ impl Lines {
         self.dials += 1;
         let (id, request) = (
             LineId(relay, self.dials),
-            transport::Request::Subscription(reading.bucket),
+            transport::Request::Subscription(reading.setup.bucket),
         );
         let line = Line {
             connection: (reading.connections).send_on(

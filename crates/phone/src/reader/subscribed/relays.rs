@@ -7,7 +7,7 @@ use super::doubts::{Candidate, Doubts};
 use super::line::Lines;
 use super::parts::Part;
 use crate::reader::paces::Hint;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::transport::Source;
 
 pub(super) struct Relays {
@@ -78,7 +78,7 @@ impl Relays {
         let directory = self.directory(reading);
         let candidate = |source| {
             let ids = directory
-                .replicas(reading.shard)
+                .replicas(reading.setup.shard)
                 .iter()
                 .zip(draw.0.iter().cycle());
             let (&id, &draw) = ids

@@ -15,7 +15,7 @@ use super::line::LineId;
 use super::relays::{Draw, Relays};
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::transport::Source;
 
 /// Once one front has too few partners, the next gets this long before all the others are tried
@@ -156,7 +156,7 @@ impl Subscription {
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        let shares = shares(relays.directory(reading), reading.shard)?;
+        let shares = shares(relays.directory(reading), reading.setup.shard)?;
         relays
             .doubts
             .plan(&replicas, shares, trying, reading.now_ms())
@@ -296,7 +296,7 @@ impl Subscription {
 
     fn has_stranded_front(&self, reading: &Reading, relays: &Relays) -> bool {
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        shares(relays.directory(reading), reading.shard)
+        shares(relays.directory(reading), reading.setup.shard)
             .is_some_and(|shares| relays.doubts.stranded(&replicas, shares, reading.now_ms()) > 0)
     }
 }

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::connections::timed_out;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::transport::{Request, Source};
 
 /// Every phone asks at once, so an answer may have to queue.
@@ -42,7 +42,7 @@ impl Versions {
     pub fn ask_any(&mut self, reading: &mut Reading) {
         let relay = reading.directories.latest().relays.choose(&mut reading.rng);
         let source = relay
-            .filter(|_| !reading.cached)
+            .filter(|_| !reading.setup.cached)
             .map_or(Source::Cache, |it| Source::Relay(it.id));
         self.ask(reading, source);
     }

@@ -9,7 +9,7 @@ use lantern_protocol::{CertifiedPage, Header, Settings, page};
 use crate::buffered::BufferedConnection;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::transport::{Fed, Head, Source};
 
 /// With the 300 ms that a relay waits before it ticks, 1 s after a page was due.
@@ -220,7 +220,7 @@ impl Feed {
                 let context = || {
                     let (after, column_bytes) = highest?;
                     Some(page::context(
-                        reading.bucket,
+                        reading.setup.bucket,
                         after.next,
                         column_bytes,
                         &after.previous?,

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use lantern_protocol::Round;
 use lantern_protocol::feed::{self, MAX_NEWEST};
 use rand::RngExt;
 
@@ -16,9 +15,9 @@ use crate::error::Trouble;
 use crate::options::Reads;
 use crate::reader::backoff::Backoff;
 use crate::reader::connections::{says_full, timed_out};
-use crate::reader::held::Held;
 use crate::reader::order::Listed;
-use crate::reader::visit::Reading;
+use crate::reader::progress::Progress;
+use crate::reader::reading::Reading;
 use crate::transport::Source;
 
 /// What a dial has to itself before the next is made too. It doubles from the third.
@@ -43,6 +42,17 @@ const DRIFT_MS: Range<u64> = 20_000..80_000;
 /// A relay that fails this soon after it answered is not drifted back to for a while.
 const FLAPS_WITHIN_MS: u64 = 20_000;
 
+/// What a new feed is for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Aim {
+    /// Every second dial is to a replica, since only they may be left.
+    pub seeks_replica: bool,
+    /// It is asked for so many pages, and for no backlog.
+    pub only_newest: Option<u64>,
+    /// It must bring a page at once, to show the time.
+    pub checks_clock: bool,
+}
+
 pub(super) struct Feeds {
     /// Oldest first.
     pub open: Vec<Feed>,
@@ -58,11 +68,7 @@ pub(super) struct Feeds {
     woke_ms: u64,
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
-    pub must_move: bool,
-    /// Every second dial is to a replica, since only they may be left.
-    pub seeks_replica: bool,
-    /// Earlier pages may not be read whole, so a feed is asked for none.
-    pub wants_only_new: bool,
+    must_move: bool,
     was_last_a_replica: bool,
     has_had_answer: bool,
     /// Whether a new page has come since the phone woke.
@@ -81,8 +87,6 @@ impl Feeds {
             woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
-            seeks_replica: false,
-            wants_only_new: false,
             was_last_a_replica: false,
             has_had_answer: false,
             has_read: false,
@@ -91,6 +95,11 @@ impl Feeds {
 
     pub fn answered(&self) -> impl Iterator<Item = &Feed> {
         self.open.iter().filter(|feed| feed.next.is_some())
+    }
+
+    /// Has the feed replaced once another has answered. Returns false if that was so already.
+    pub fn replace(&mut self) -> bool {
+        !std::mem::replace(&mut self.must_move, true)
     }
 
     pub fn is_first_answer(&mut self) -> bool {
@@ -214,7 +223,13 @@ impl Feeds {
     }
 
     /// `must_tour` is whether pages are long overdue, and no majority of the replicas explains it.
-    pub fn dial_if_due(&mut self, reading: &mut Reading, held: &Held, must_tour: bool) {
+    pub fn dial_if_due(
+        &mut self,
+        reading: &mut Reading,
+        progress: &Progress,
+        aim: Aim,
+        must_tour: bool,
+    ) {
         let has_hung = |feed: &Feed| {
             let (connection, is_dial) = (
                 feed.connection(),
@@ -229,8 +244,8 @@ impl Feeds {
             let feed = self.open.remove(index);
             self.fail(reading, feed, timed_out());
         }
-        self.retry_if_due(reading, held);
-        self.rush_if_due(reading, held);
+        self.retry_if_due(reading, progress, aim);
+        self.rush_if_due(reading, progress, aim);
         let is_hope = |feed: &&Feed| !must_tour || feed.next.is_none() || feed.is_new(reading);
         let hopes = (self.open.iter().filter(is_hope)).filter(|feed| !self.is_retry(feed));
         let silent_ms = hopes
@@ -242,17 +257,17 @@ impl Feeds {
             .clock
             .has_come(silent_ms.max(tour_ms).max(self.failures.at_ms))
         {
-            self.dial_next(reading, held, false);
+            self.dial_next(reading, progress, aim, false);
         } else if self.open.iter().all(|feed| feed.next.is_some()) {
-            self.replace_if_due(reading, held);
+            self.replace_if_due(reading, progress, aim);
         } else if self.must_move && self.has_stuck_successor(reading) {
-            self.dial_next(reading, held, true);
+            self.dial_next(reading, progress, aim, true);
         }
     }
 
     /// A relay that has just started refuses until it has caught up. When all have, handshakes are
     /// scarce, so a phone without a feed goes back to the one that it has already made.
-    fn retry_if_due(&mut self, reading: &mut Reading, held: &Held) {
+    fn retry_if_due(&mut self, reading: &mut Reading, progress: &Progress, aim: Aim) {
         let is_open = |source| self.open.iter().any(|feed| feed.source == source);
         self.retried.retain(|source| is_open(*source));
         let is_kept = |it: Listed| reading.connections.has_spare(it.source) && !is_open(it.source);
@@ -261,15 +276,15 @@ impl Feeds {
             && reading.clock.has_come(at_ms)
         {
             self.retried.push(source);
-            self.dial(reading, held, (source, None));
+            self.dial(reading, progress, aim, (source, None));
         }
     }
 
     /// While other relays refuse, their waits would keep the phone from the replicas for too long. If a
     /// replica has failed too, all relays may be restarting, and every handshake that the phone spares then counts.
-    fn rush_if_due(&mut self, reading: &mut Reading, held: &Held) {
+    fn rush_if_due(&mut self, reading: &mut Reading, progress: &Progress, aim: Aim) {
         let ((count, at_ms), now_ms) = (self.rushed, reading.now_ms());
-        let is_refused = self.seeks_replica && self.has_read && self.failures.at_ms > 0;
+        let is_refused = aim.seeks_replica && self.has_read && self.failures.at_ms > 0;
         if !is_refused || count >= RUSHED_DIALS || !reading.clock.has_come(at_ms) {
             return;
         }
@@ -288,7 +303,7 @@ impl Feeds {
             .best(now_ms, is_free)
             .filter(|it| it.1 <= now_ms)
         {
-            self.dial(reading, held, (source, None));
+            self.dial(reading, progress, aim, (source, None));
         }
     }
 
@@ -304,9 +319,9 @@ impl Feeds {
             .has_come(silent_ms.unwrap_or(0).max(self.failures.at_ms))
     }
 
-    fn replace_if_due(&mut self, reading: &mut Reading, held: &Held) {
+    fn replace_if_due(&mut self, reading: &mut Reading, progress: &Progress, aim: Aim) {
         if self.must_move && reading.clock.has_come(self.failures.at_ms) {
-            self.dial_next(reading, held, true);
+            self.dial_next(reading, progress, aim, true);
         } else if reading.clock.has_come(self.drift_ms) {
             self.drift_ms = reading.now_ms() + reading.rng.random_range(DRIFT_MS);
             reading.list_sources();
@@ -315,12 +330,19 @@ impl Feeds {
                 && !self.timeouts.is_congested()
                 && let Some(better) = reading.order.better(feed.source, reading.now_ms())
             {
-                self.dial(reading, held, (better, None)).is_successor = true;
+                self.dial(reading, progress, aim, (better, None))
+                    .is_successor = true;
             }
         }
     }
 
-    fn dial_next(&mut self, reading: &mut Reading, held: &Held, is_successor: bool) {
+    fn dial_next(
+        &mut self,
+        reading: &mut Reading,
+        progress: &Progress,
+        aim: Aim,
+        is_successor: bool,
+    ) {
         reading.list_sources();
         let is_free = |source| self.open.iter().all(|feed| feed.source != source);
         let (order, now_ms) = (&reading.order, reading.now_ms());
@@ -331,14 +353,15 @@ impl Feeds {
             queued.len() > 1 && order.replicas(now_ms).iter().any(|it| queued.contains(it));
         let replica =
             (order.best(now_ms, |it| it.is_replica && is_free(it.source))).filter(|(_, at_ms)| {
-                self.seeks_replica && !self.was_last_a_replica && !has_replica && *at_ms <= now_ms
+                aim.seeks_replica && !self.was_last_a_replica && !has_replica && *at_ms <= now_ms
             });
         let best = replica.or_else(|| order.best(now_ms, |it| is_free(it.source)));
         let dials = self.open.iter().filter(|feed| feed.next.is_none()).count();
         match best.filter(|_| dials < MAX_DIALS) {
             Some((source, at_ms)) if reading.clock.has_come(at_ms) => {
                 self.was_last_a_replica = replica.is_some();
-                self.dial(reading, held, (source, None)).is_successor = is_successor;
+                self.dial(reading, progress, aim, (source, None))
+                    .is_successor = is_successor;
             }
             Some(_) => {}
             None if is_successor => self.must_move = dials > 0,
@@ -349,7 +372,7 @@ impl Feeds {
                 if self.open[index].next.is_some() || dials > 1 {
                     let feed = self.open.remove(index);
                     self.fail(reading, feed, timed_out());
-                    self.dial_next(reading, held, false);
+                    self.dial_next(reading, progress, aim, false);
                 }
             }
         }
@@ -358,35 +381,34 @@ impl Feeds {
     pub fn dial(
         &mut self,
         reading: &mut Reading,
-        held: &Held,
+        progress: &Progress,
+        aim: Aim,
         to: (Source, Option<BufferedConnection>),
     ) -> &mut Feed {
-        let dozes_on_cache = reading.cached && reading.reads != Reads::Stream;
-        let polls = reading.reads == Reads::Poll || dozes_on_cache || held.is_contradicted;
-        let request = self.request(reading, held);
+        let dozes_on_cache = reading.setup.cached && reading.setup.reads.dozes_for().is_some();
+        let polls =
+            reading.setup.reads == Reads::Poll || dozes_on_cache || progress.is_contradicted();
+        let request = self.request(reading, progress, aim);
         self.open.push_mut(Feed::open(reading, to, request, polls))
     }
 
-    fn request(&self, reading: &Reading, held: &Held) -> feed::Request {
-        if self.wants_only_new {
+    fn request(&self, reading: &Reading, progress: &Progress, aim: Aim) -> feed::Request {
+        if let Some(newest) = aim.only_newest {
             return feed::Request {
                 from: None,
-                newest: 1,
+                newest,
                 back: 0..0,
             };
         }
-        let (settings, top) = (reading.settings(), held.top(reading));
-        let round = (reading.newest.map(|page| page.round.next())).or(reading
-            .anchor
-            .map(|cursor| cursor.round)
-            .filter(|round| *round > Round(0)));
+        let (settings, top) = (reading.settings(), progress.top());
+        let round = (reading.newest().map(|page| page.round.next())).or(progress.first_round());
         let now = settings.round_at(reading.timetable.federation_ms(reading.now_ms()));
         let lacking = round.map_or(u64::MAX, |round| now.0.saturating_sub(round.0));
-        let has_start = reading.cursor.is_some() || !held.is_empty();
+        let has_start = progress.is_placed() || progress.is_ahead();
         // Only a page can show the time, and the next may be a whole interval away.
         let gap_rounds = settings.page_gap_ms() / u64::from(settings.round_ms);
         let again =
-            u64::from(reading.must_check_clock() && lacking <= gap_rounds && !held.is_contradicted);
+            u64::from(aim.checks_clock && lacking <= gap_rounds && !progress.is_contradicted());
         let awake_ms = reading.now_ms() - self.woke_ms;
         feed::Request {
             from: has_start.then_some(top.saturating_sub(again)),
@@ -396,7 +418,7 @@ impl Feeds {
                 true => MAX_NEWEST,
                 false => MAX_NEWEST.min(1 + awake_ms.div_ceil(settings.page_gap_ms())),
             },
-            back: held.gaps(reading).pop().unwrap_or_default(),
+            back: progress.gaps().pop().unwrap_or_default(),
         }
     }
 

@@ -8,14 +8,15 @@ use std::task::Poll;
 use lantern_protocol::SignedDirectory;
 use rand::seq::IteratorRandom;
 
-use super::LOOKS;
 use super::feeds::Feeds;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
-use crate::reader::visit::{LATER_FORMAT, Reading};
+use crate::reader::reading::{LATER_FORMAT, Reading};
 use crate::transport::{Request, Source};
 
+/// For a directory that no page names.
+pub(super) const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
 const GIVE_UP_MS: u64 = 30_000;
 
 pub(super) struct Lookout {

@@ -10,7 +10,7 @@ use lantern_protocol::Header;
 
 use crate::buffered::{BufferedConnection, Lead};
 use crate::reader::backoff::Backoff;
-use crate::reader::visit::Reading;
+use crate::reader::reading::Reading;
 use crate::report::Report;
 use crate::transport::{Head, Source};
 
@@ -24,7 +24,7 @@ const RETRIES: Backoff = Backoff::new(0, 2000, 5000);
 /// Once it is, late pages and old keys are more likely the relays' fault.
 const RECHECKS: Backoff = Backoff::new(0, 60_000, 3_600_000);
 
-pub(in crate::reader) struct Time {
+pub(in crate::reader) struct ByDates {
     question: Option<Question>,
     is_known: bool,
     retries: Backoff,
@@ -40,11 +40,12 @@ struct Question {
     needed: usize,
 }
 
-impl Time {
+impl ByDates {
     pub fn new(reading: &Reading) -> Self {
         Self {
             question: None,
-            is_known: reading.cached || (reading.trusts_clock && !reading.timetable.is_in_doubt()),
+            is_known: reading.setup.cached
+                || (reading.timetable.trusts_clock() && !reading.timetable.is_in_doubt()),
             retries: RETRIES,
             rechecks: RECHECKS,
         }
@@ -60,7 +61,7 @@ impl Time {
 
     /// For when something does not fit the clock.
     pub fn doubt(&mut self, reading: &mut Reading) {
-        if self.is_known() && !reading.cached && reading.now_ms() >= self.rechecks.at_ms {
+        if self.is_known() && !reading.setup.cached && reading.now_ms() >= self.rechecks.at_ms {
             self.rechecks.note_try(reading);
             self.question = Some(Question::new(reading));
         }
@@ -75,11 +76,12 @@ impl Time {
             self.retries.note_try(reading);
             if let Some(error_ms) = error_ms {
                 let by_page_ms =
-                    (reading.newest).map(|it| reading.schedule(&it).age_ms(reading.now_ms()));
+                    (reading.newest()).map(|it| reading.schedule(&it).age_ms(reading.now_ms()));
                 reading
                     .timetable
                     .set_error(error_ms.min(by_page_ms.unwrap_or(i64::MAX)));
-                (self.is_known, reading.trusts_clock) = (true, true);
+                self.is_known = true;
+                reading.timetable.trust_clock();
                 self.tell(reading);
                 if reading.timetable.seems_fast() && !reading.timetable.has_told() {
                     let federation_ms = reading.federation_ms();
@@ -90,10 +92,8 @@ impl Time {
     }
 
     /// Notes a verified page that is newer than any before. Returns whether it came on time.
-    pub fn saw(&mut self, reading: &mut Reading, header: &Header) -> bool {
-        (reading.newest, reading.connections.reached) = (Some(*header), header.round);
-        let (schedule, now_ms) = (reading.schedule(header), reading.now_ms());
-        let is_on_time = reading.timetable.saw_page(schedule, now_ms);
+    pub fn saw(&self, reading: &mut Reading, header: &Header) -> bool {
+        let is_on_time = reading.saw_page(header);
         self.tell(reading);
         is_on_time
     }

@@ -17,11 +17,11 @@ use crate::buffered::Lead;
 /// How late a page may be. One lost round of 2 s must not send a whole shard's phones elsewhere.
 const GRACE_MS: i64 = 2500;
 /// The keeper is told the time again when the clock's error has changed by this much, and no more often.
-pub(super) const RETELL_MS: u64 = 2000;
+pub(in crate::reader) const RETELL_MS: u64 = 2000;
 
 /// A page's place on the federation's clock.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Schedule {
+pub(in crate::reader) struct Schedule {
     offers_ms: i64,
     /// From its round's offers until it usually has come.
     lag_ms: i64,
@@ -30,7 +30,9 @@ pub(super) struct Schedule {
 }
 
 #[derive(Default)]
-pub(super) struct Timetable {
+pub(in crate::reader) struct Timetable {
+    /// The newest page seen since the run began or the shard was repaired.
+    header: Option<Header>,
     newest: Option<Schedule>,
     /// When it came.
     seen_ms: u64,
@@ -44,6 +46,13 @@ pub(super) struct Timetable {
     by_majority: Option<RangeInclusive<i64>>,
     /// The most that the clocks of that majority allow.
     most_ahead_ms: Option<i64>,
+    /// If not, a relay that lags by as much as the clock is slow would seem to be on time.
+    trusts_clock: bool,
+    /// The federation's time when the run began, as earlier runs since the last restart knew it, or 0.
+    known_ms: u64,
+    /// A time that has come, whatever the phone's clock says.
+    past_ms: Option<u64>,
+    has_date: bool,
 }
 
 impl Schedule {
@@ -66,6 +75,50 @@ impl Schedule {
 }
 
 impl Timetable {
+    pub fn new(trusts_clock: bool, known_ms: u64, past_ms: Option<u64>) -> Self {
+        Self {
+            trusts_clock,
+            known_ms,
+            past_ms,
+            ..Self::default()
+        }
+    }
+
+    /// Void pages may have been from the future, so the time is learnt again.
+    pub fn forget_pages(&mut self, began_ms: u64, past_ms: Option<u64>) {
+        *self = Self {
+            has_date: self.has_date,
+            ..Self::new(self.trusts_clock, self.known_ms.min(began_ms), past_ms)
+        };
+    }
+
+    pub fn newest(&self) -> Option<Header> {
+        self.header
+    }
+
+    pub fn trusts_clock(&self) -> bool {
+        self.trusts_clock
+    }
+
+    pub fn trust_clock(&mut self) {
+        self.trusts_clock = true;
+    }
+
+    pub fn known_ms(&self) -> u64 {
+        self.known_ms
+    }
+
+    /// The earliest that the time can be. Until a page has shown it, the phone's clock could be anything.
+    pub fn earliest_ms(&self, now_ms: u64) -> u64 {
+        (self.past_ms.filter(|_| !self.has_told())).unwrap_or(self.federation_ms(now_ms))
+    }
+
+    /// The time by a source's clock, if it is the first to have dated an answer.
+    pub fn first_date_ms(&mut self, lead: Lead, now_ms: u64) -> Option<u64> {
+        (!std::mem::replace(&mut self.has_date, true))
+            .then(|| now_ms.saturating_add_signed(-lead.most_ms))
+    }
+
     pub fn set_error(&mut self, ahead_ms: i64) {
         self.ahead_ms = ahead_ms;
     }
@@ -80,8 +133,8 @@ impl Timetable {
     }
 
     /// Notes a page newer than any before. Returns whether it came on time.
-    pub fn saw_page(&mut self, page: Schedule, now_ms: u64) -> bool {
-        (self.newest, self.seen_ms) = (Some(page), now_ms);
+    pub fn saw_page(&mut self, header: Header, page: Schedule, now_ms: u64) -> bool {
+        (self.header, self.newest, self.seen_ms) = (Some(header), Some(page), now_ms);
         self.ahead_ms = self.ahead_ms.min(page.age_ms(now_ms));
         now_ms < self.overdue_ms()
     }

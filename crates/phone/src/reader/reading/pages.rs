@@ -1,30 +1,32 @@
-//! Asking the source for whole pages, and verifying them.
+//! Which pages may be read whole, and verifying those.
 
 use lantern_protocol::{CertifiedPage, page};
 
-use super::visit::Reading;
+use super::Reading;
 use crate::buffered::BufferedConnection;
 use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
+use crate::transport::Source;
 
 impl Reading {
     /// A cache keeps single pages only.
-    pub(super) fn pages_path(&self, from: u64, count: u64) -> String {
-        match self.cached {
+    pub fn pages_path(&self, from: u64, count: u64) -> String {
+        match self.setup.cached {
             true => format!("pages/{from}"),
             false => format!("pages?from={from}&count={count}"),
         }
     }
 
     /// How the pages that name this version are read. `None` if they wait for the member's word.
-    pub(super) fn way(&self, version: u32) -> Option<Way> {
+    pub fn way(&self, version: u32) -> Option<Way> {
         let way = self
+            .setup
             .choices
             .consent
             .way(&self.directories, self.directories.version(version)?);
         // A cache answers no subscription, and she has chosen to read from nothing else.
-        way.filter(|way| *way == Way::Whole || !self.cached)
+        way.filter(|way| *way == Way::Whole || !self.setup.cached)
     }
 
     fn admit(&self, version: u32) -> Result<(), Trouble> {
@@ -35,7 +37,7 @@ impl Reading {
     }
 
     /// Breaks off a page that is not to be read whole, or is so large that it may not be.
-    pub(super) fn admit_begun(&self, connection: &BufferedConnection) -> Result<(), Trouble> {
+    pub fn admit_begun(&self, connection: &BufferedConnection) -> Result<(), Trouble> {
         let usual_bytes = CertifiedPage::wire_bytes(self.settings(), self.settings().pace);
         match page::named_version(connection.begun()) {
             Some(version)
@@ -50,10 +52,17 @@ impl Reading {
 
     /// Fetches any directories that the page needs. The page is kept meanwhile,
     /// because all phones get here together and the uplinks have no room to repeat it.
-    pub(super) async fn verify(&mut self, page: CertifiedPage) -> Result<VerifiedPage, Trouble> {
-        self.fetch_directories(page.page.header.directory).await?;
+    pub async fn verify(
+        &mut self,
+        source: Source,
+        page: CertifiedPage,
+    ) -> Result<VerifiedPage, Trouble> {
+        self.fetch_directories(source, page.page.header.directory)
+            .await?;
         self.heed_repair()?;
         self.admit(page.page.header.directory)?;
-        self.pool.page(&self.directories, self.bucket, page)
+        self.setup
+            .pool
+            .page(&self.directories, self.setup.bucket, page)
     }
 }

@@ -8,14 +8,15 @@ use std::ops::Range;
 use lantern_protocol::feed::RECENT_PAGES;
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 
-use super::backoff::Backoff;
-use super::held::Held;
-use super::paces::{Hint, Paces, may_name};
-use super::pull::Pull;
-use super::subscribed::{Claim, Claimant, Subscriber, URGENT_PAGES};
-use super::visit::Reading;
 use crate::consent::Way;
 use crate::error::Trouble;
+use crate::reader::backoff::Backoff;
+use crate::reader::paces::{Hint, Paces, may_name};
+use crate::reader::progress::Progress;
+use crate::reader::pull::{Pull, Sink};
+use crate::reader::reading::Reading;
+use crate::reader::subscribed::{Claim, Claimant, Subscriber, URGENT_PAGES};
+use crate::reader::time::by_dates::ByDates;
 use crate::transport::{Head, Source};
 
 /// How far past the cursor pages are asked for: 340 kB, which fills 10 Mbit/s over 270 ms.
@@ -26,6 +27,9 @@ const RETRIES: Backoff = Backoff::new(6, 2000, 120_000);
 pub(super) struct Mixed {
     pub paces: Paces,
     pub subscriber: Subscriber,
+    pub time: ByDates,
+    /// Those that came while all pages were read whole wait here.
+    claims: Vec<Claim>,
     pull: Pull,
     /// The first page that is said to be kept, until that page has shown whether it can be true.
     edge: Option<(u64, Claimant)>,
@@ -35,10 +39,12 @@ pub(super) struct Mixed {
 }
 
 impl Mixed {
-    pub fn new(reading: &Reading) -> Self {
+    pub fn new(reading: &Reading, progress: &Progress) -> Self {
         Self {
-            paces: Paces::new(reading),
-            subscriber: Subscriber::new(reading),
+            paces: Paces::new(reading, progress),
+            subscriber: Subscriber::new(),
+            time: ByDates::new(reading),
+            claims: Vec::new(),
             pull: Pull::default(),
             edge: None,
             retries: RETRIES,
@@ -47,46 +53,51 @@ impl Mixed {
     }
 
     /// Takes what has come, by subscription or whole.
-    pub async fn listen(&mut self, reading: &mut Reading, held: &mut Held) {
-        self.subscriber.listen(reading, held);
+    pub async fn listen(&mut self, reading: &mut Reading, progress: &mut Progress) {
+        self.claims
+            .extend(self.subscriber.listen(reading, progress, &self.time));
         let pulled = self.pull.next_page();
-        match self.pull.read(reading, held).await {
+        match self.pull.read(reading, progress).await {
             Ok(()) => {}
             Err((source, Trouble::NeedsDirectory(version)))
                 if reading.directories.version(version).is_some() =>
             {
-                let gaps = held.gaps(reading);
+                let gaps = progress.gaps();
                 let lacking = gaps
                     .iter()
                     .find(|gap| Some(gap.end) > pulled)
                     .map(|gap| gap.start);
-                let page = lacking.unwrap_or(reading.next()).max(pulled.unwrap_or(0));
-                self.heed(reading, held, Claim::Page(page, Hint { version, source }));
+                let page = lacking.unwrap_or(progress.next()).max(pulled.unwrap_or(0));
+                self.heed(
+                    reading,
+                    progress,
+                    Claim::Page(page, Hint { version, source }),
+                );
             }
             Err((source, trouble)) => {
-                self.note_failure(reading);
+                self.note_failure(reading, progress);
                 reading.blame(source, trouble);
             }
         }
-        for claim in self.subscriber.take_claims() {
-            self.heed(reading, held, claim);
+        for claim in std::mem::take(&mut self.claims) {
+            self.heed(reading, progress, claim);
         }
-        self.edge.take_if(|(first, _)| *first <= reading.next());
+        self.edge.take_if(|(first, _)| *first <= progress.next());
         if let Some((first, claimant)) = self.edge
-            && let Some(oldest) = held.from(first).filter(|it| it.number.0 == first)
+            && let Some(oldest) = progress.from(first).filter(|it| it.number.0 == first)
         {
             self.edge = None;
-            if let Err(trouble) = reading.skip_to(&oldest) {
+            if let Err(trouble) = progress.skip_to(reading, &oldest) {
                 self.subscriber.distrust(reading, claimant, trouble);
-                self.note_failure(reading);
+                self.note_failure(reading, progress);
             }
         }
-        if let Err((source, trouble)) = held.release(reading) {
+        if let Err((source, trouble)) = progress.release(reading) {
             self.subscriber.leave(reading, source, trouble);
         }
     }
 
-    fn heed(&mut self, reading: &mut Reading, held: &Held, claim: Claim) {
+    fn heed(&mut self, reading: &mut Reading, progress: &Progress, claim: Claim) {
         let mut leave = |reading: &mut Reading, liars: &[Source]| {
             (liars.iter()).for_each(|it| self.subscriber.leave(reading, *it, Trouble::WrongPage));
         };
@@ -94,39 +105,40 @@ impl Mixed {
             Claim::Newest(hint) if !self.paces.hint_newest(reading, hint) => {
                 leave(reading, &[hint.source])
             }
-            Claim::Page(page, hint) if !may_name(reading, held, page, hint.version) => {
+            Claim::Page(page, hint) if !may_name(reading, progress, page, hint.version) => {
                 leave(reading, &[hint.source])
             }
             Claim::Page(page, hint) => {
-                if let Some(other) = self.paces.hint_page(reading, page, hint) {
+                if let Some(other) = self.paces.hint_page(reading, progress, page, hint) {
                     leave(reading, &[other, hint.source]);
                 }
             }
-            Claim::Pruned(first, claimant) if first >= held.top(reading) => {
+            Claim::Pruned(first, claimant) if first >= progress.top() => {
                 self.subscriber
                     .distrust(reading, claimant, Trouble::Withheld);
-                self.note_failure(reading);
+                self.note_failure(reading, progress);
             }
             Claim::Pruned(first, claimant) if self.edge.is_none_or(|(edge, _)| edge < first) => {
                 if self.edge.is_some() {
-                    reading.widen_the_edge();
+                    reading.edge.widen();
                 }
-                let next = held.top(reading);
-                self.edge = Some((reading.past_the_edge(Head { first, next }), claimant));
+                let next = progress.top();
+                self.edge = Some((reading.edge.first_to_ask(Head { first, next }), claimant));
             }
             _ => {}
         }
     }
 
     /// While new pages are read whole: asks for a mixed backlog, and shares for a layout that is coming.
-    pub fn stand_by(&mut self, reading: &mut Reading, held: &mut Held, is_mixed: bool) {
-        (self.subscriber).follow(reading, self.paces.of_newest(reading), held.top(reading));
+    pub fn stand_by(&mut self, reading: &mut Reading, progress: &mut Progress, is_mixed: bool) {
+        (self.subscriber).follow(reading, self.paces.of_newest(reading), progress.top());
         if is_mixed {
-            return self.ask(reading, held);
+            return self.ask(reading, progress);
         }
         self.pull.hang_up();
-        self.subscriber.listen(reading, held);
-        self.subscriber.ask(reading);
+        self.claims
+            .extend(self.subscriber.listen(reading, progress, &self.time));
+        self.subscriber.ask(reading, &mut self.time);
     }
 
     pub fn hang_up(&mut self) {
@@ -134,43 +146,47 @@ impl Mixed {
         self.pull.hang_up();
     }
 
-    fn note_failure(&mut self, reading: &mut Reading) {
-        self.stuck_at = reading.next();
+    fn note_failure(&mut self, reading: &mut Reading, progress: &Progress) {
+        self.stuck_at = progress.next();
         self.retries.note_try(reading);
     }
 
     /// Asks for the next parts of the backlog, and for whatever else the subscriptions want.
-    pub fn ask(&mut self, reading: &mut Reading, held: &mut Held) {
-        if reading.next() > self.stuck_at {
+    pub fn ask(&mut self, reading: &mut Reading, progress: &mut Progress) {
+        if progress.next() > self.stuck_at {
             self.retries.reset();
         }
-        let (recent, oldest) = self.lacking(reading, held);
+        let (recent, oldest) = self.lacking(reading, progress);
         if oldest.is_empty() {
             self.pull = Pull::default();
         } else if reading.clock.has_come(self.retries.at_ms) {
             for pages in recent {
-                self.ask_for(reading, held, pages);
+                self.ask_for(reading, progress, pages);
             }
             _ = oldest
                 .into_iter()
-                .all(|pages| self.ask_for(reading, held, pages));
+                .all(|pages| self.ask_for(reading, progress, pages));
         }
-        self.subscriber.ask(reading);
+        self.subscriber.ask(reading, &mut self.time);
     }
 
     /// The missing parts of the recent pages, newest first, and of those from the cursor on.
-    fn lacking(&self, reading: &Reading, held: &Held) -> (Vec<Range<u64>>, Vec<Range<u64>>) {
-        let (mut gaps, top) = (held.gaps(reading), held.top(reading));
-        if held.is_contradicted {
+    fn lacking(
+        &self,
+        reading: &Reading,
+        progress: &Progress,
+    ) -> (Vec<Range<u64>>, Vec<Range<u64>>) {
+        let (mut gaps, top) = (progress.gaps(), progress.top());
+        if progress.is_contradicted() {
             gaps.push(top..top + 1);
-        } else if reading.cursor.is_some() && reading.way(self.paces.of_newest(reading)).is_none() {
+        } else if progress.is_placed() && reading.way(self.paces.of_newest(reading)).is_none() {
             // No new page shows where the backlog ends.
             gaps.push(top..(top + 1).next_multiple_of(MAX_FETCH_PAGES));
-        } else if let Some(newest) = reading.cursor.and(reading.newest) {
+        } else if let Some(newest) = reading.newest().filter(|_| progress.is_placed()) {
             // Pages that came during a contradiction were not held, and no later one may come to show that.
             gaps.push(top..newest.number.next().0);
         }
-        let first = self.edge.map_or(reading.next(), |(first, _)| first);
+        let first = self.edge.map_or(progress.next(), |(first, _)| first);
         let [recent, urgent] =
             [RECENT_PAGES, URGENT_PAGES].map(|pages| top.saturating_sub(pages).max(first));
         let recent = [cut(&gaps, recent..urgent), cut(&gaps, urgent..top)].concat();
@@ -179,21 +195,26 @@ impl Mixed {
     }
 
     /// Returns whether later pages can be asked for beside these.
-    fn ask_for(&mut self, reading: &mut Reading, held: &mut Held, pages: Range<u64>) -> bool {
+    fn ask_for(
+        &mut self,
+        reading: &mut Reading,
+        progress: &mut Progress,
+        pages: Range<u64>,
+    ) -> bool {
         if (self.subscriber.fetches()).any(|it| it.start < pages.end && pages.start < it.end) {
             return true;
         }
-        let version = self.paces.of_page(reading, held, pages.start);
+        let version = self.paces.of_page(reading, progress, pages.start);
         let way = reading.way(version);
         match way {
             Some(Way::Subscription) => self.subscriber.fetch(reading, version, pages),
-            Some(Way::Whole) if self.pull.is_idle() && held.batch.has_room(reading) => {
+            Some(Way::Whole) if self.pull.is_idle() && progress.batch.has_room(reading) => {
                 self.pull.ask_replica(reading, pages)
             }
             _ => return false,
         }
-        if held.is_contradicted {
-            self.note_failure(reading);
+        if progress.is_contradicted() {
+            self.note_failure(reading, progress);
         }
         way == Some(Way::Subscription)
     }

@@ -1,0 +1,282 @@
+//! Which pages the phone has: all up to its cursor, and those that came out of order.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use lantern_notification::LOOKBACK_PAGES;
+use lantern_protocol::{Directories, Header, PageNumber, Round};
+
+use super::batch::Batch;
+use super::birth::Birth;
+use super::pull::Sink;
+use super::reading::Reading;
+use super::repairs::Setback;
+use crate::chain::{Cursor, VerifiedPage};
+use crate::error::Trouble;
+use crate::report::{Report, Start};
+use crate::transport::Source;
+
+/// 19 MB by default, and over two hours. If a backlog takes longer, the oldest are read again.
+const MAX_HELD_PAGES: usize = 4096;
+
+pub(super) struct Progress {
+    /// `None` until a new phone has been placed.
+    cursor: Option<Cursor>,
+    /// The keeper's cursor at the start, which any pages before it must lead up to.
+    anchor: Option<Cursor>,
+    /// Earlier pages are read only to hide where the keeper stood.
+    needed_from: u64,
+    birth: Birth,
+    /// Of the last page that came.
+    source: Option<Source>,
+    /// Past the cursor. The keeper has previewed them, and gets them again in order.
+    pages: BTreeMap<u64, (Source, VerifiedPage)>,
+    pub batch: Batch,
+    /// A certified page did not extend the cursor. Until one does, pages are read only in order.
+    is_contradicted: bool,
+    /// The version that the page before the cursor names.
+    passed: Option<u32>,
+}
+
+impl Progress {
+    pub fn new(start: &Start) -> Self {
+        let cursor = start.cursor.map(|cursor| match cursor.previous {
+            Some(_) if !start.has_lookback => with_lookback(cursor),
+            _ => cursor,
+        });
+        Self {
+            cursor: cursor.map(|it| match start.goes_back {
+                true => Cursor::well_before(it.next),
+                false => it,
+            }),
+            anchor: start.cursor,
+            needed_from: cursor.map_or(0, |it| it.next.0),
+            birth: Birth {
+                age_ms: start.age_ms.clone(),
+                created_ms: start.created_ms,
+                first_day_ms: start.first_day_ms,
+            },
+            source: None,
+            pages: BTreeMap::new(),
+            batch: Batch::default(),
+            is_contradicted: false,
+            passed: None,
+        }
+    }
+
+    pub fn is_placed(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    /// Gives a new phone its cursor, if it has seen a page. Call it once the time is known. Returns whether it did.
+    pub fn place(&mut self, reading: &Reading) -> bool {
+        let Some(newest) = reading.newest().filter(|_| !self.is_placed()) else {
+            return false;
+        };
+        let first = self.birth.first_page(reading, &newest);
+        self.cursor = Some(Cursor::starting_at(first));
+        reading.report(Report::Placed(first));
+        true
+    }
+
+    /// Goes back as the keeper does.
+    pub fn go_back(&mut self, setback: Setback) {
+        let read = self
+            .cursor
+            .into_iter()
+            .chain(self.anchor)
+            .max_by_key(|it| it.next);
+        self.anchor = match setback {
+            Setback::To(repaired) => read.map(|it| {
+                if it.next < repaired.next {
+                    it
+                } else {
+                    repaired
+                }
+            }),
+            // Nothing says where the branches parted, so it starts on the first day of its keys.
+            Setback::Stranded => {
+                (self.birth.age_ms, self.birth.created_ms) = (0..=u64::MAX, 0);
+                None
+            }
+        };
+        (self.cursor, self.needed_from) = (self.anchor.map(with_lookback), 0);
+        (self.pages, self.batch, self.is_contradicted, self.passed) = Default::default();
+    }
+
+    /// The page at the cursor.
+    pub fn next(&self) -> u64 {
+        self.cursor.map_or(0, |cursor| cursor.next.0)
+    }
+
+    /// The round at which the keeper's cursor stood, if it had read a page.
+    pub fn first_round(&self) -> Option<Round> {
+        self.anchor.map(|it| it.round).filter(|it| *it > Round(0))
+    }
+
+    fn first_round_ms(&self, directories: &Directories) -> Option<u64> {
+        Some(
+            directories
+                .latest()
+                .settings
+                .round_start_ms(self.first_round()?),
+        )
+    }
+
+    /// A time that has come, by that round or by the phone's keys.
+    pub fn past_ms(&self, directories: &Directories) -> Option<u64> {
+        self.first_round_ms(directories).or(self.birth.first_day_ms)
+    }
+
+    /// About when the page at the run's first cursor was published.
+    pub fn began_ms(&self, directories: &Directories) -> u64 {
+        self.first_round_ms(directories)
+            .unwrap_or(self.birth.created_ms)
+    }
+
+    pub fn source(&self) -> Option<Source> {
+        self.source
+    }
+
+    pub fn is_contradicted(&self) -> bool {
+        self.is_contradicted
+    }
+
+    pub fn passed(&self) -> Option<u32> {
+        self.passed
+    }
+
+    /// The page after the newest that the phone has.
+    pub fn top(&self) -> u64 {
+        (self.pages.last_key_value()).map_or(self.next(), |(number, _)| number + 1)
+    }
+
+    /// The runs of pages that are missing below the top, oldest first.
+    pub fn gaps(&self) -> Vec<Range<u64>> {
+        let mut next = self.cursor.map_or(u64::MAX, |cursor| cursor.next.0);
+        let gap = |number: &u64| std::mem::replace(&mut next, number + 1)..*number;
+        let gaps = self.pages.keys().filter(|_| self.cursor.is_some()).map(gap);
+        gaps.filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// The nearest that it has before `page`.
+    pub fn before(&self, page: u64) -> Option<Header> {
+        Some(*self.pages.range(..page).next_back()?.1.1.header())
+    }
+
+    /// The nearest that it has from `page` on.
+    pub fn from(&self, page: u64) -> Option<Header> {
+        Some(*self.pages.range(page..).next()?.1.1.header())
+    }
+
+    /// Whether it has pages past the cursor.
+    pub fn is_ahead(&self) -> bool {
+        !self.pages.is_empty()
+    }
+
+    /// Moves the cursor across the pages that now follow it. A failure names the source to blame.
+    pub fn release(&mut self, reading: &mut Reading) -> Result<(), (Source, Trouble)> {
+        while let Some(cursor) = self.cursor
+            && (self.pages.first_key_value()).is_some_and(|(number, _)| *number <= cursor.next.0)
+            && self.batch.has_room(reading)
+            && let Some((_, (source, page))) = self.pages.pop_first()
+        {
+            self.batch.count(&page);
+            (self.add(reading, source, page)).map_err(|trouble| (source, trouble))?;
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, reading: &mut Reading, page: VerifiedPage) -> Result<(), Trouble> {
+        let Some(mut cursor) = self.cursor else {
+            return Ok(());
+        };
+        // It must also agree with where the keeper's cursor stood.
+        let link = page.link();
+        let anchor = self.anchor.filter(|it| it.next == link.header.number);
+        let agrees = anchor.map_or(Ok(()), |mut anchor| anchor.advance(link));
+        let extended = agrees.and_then(|()| cursor.advance(link));
+        let is_forked = matches!(extended, Err(Trouble::Forked));
+        reading
+            .repairs
+            .note_fork(is_forked.then_some(link.header.number));
+        self.is_contradicted = extended.is_err();
+        match extended {
+            Ok(()) => {
+                (self.cursor, self.passed) = (Some(cursor), Some(page.header().directory));
+                if page.header().number.0 >= self.needed_from {
+                    reading.report(Report::Pages(vec![page]));
+                }
+                return Ok(());
+            }
+            Err(Trouble::Forked) => {
+                reading.report(Report::Contradiction(page));
+                // Pages that were read again may be of the other branch.
+                self.cursor = self
+                    .anchor
+                    .filter(|it| it.next == cursor.next)
+                    .or(self.cursor);
+            }
+            Err(_) => {}
+        }
+        self.pages.clear();
+        extended
+    }
+}
+
+impl Sink for Progress {
+    fn batch(&mut self) -> &mut Batch {
+        &mut self.batch
+    }
+
+    fn edge(&self, first: u64) -> Option<Range<u64>> {
+        let gap = self.gaps().into_iter().find(|it| it.contains(&first));
+        (first > self.next() && first < self.top())
+            .then(|| first..gap.map_or(first + 1, |gap| gap.end))
+    }
+
+    fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
+        reading.check_pruned_before(oldest)?;
+        let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;
+        if self.next() < missed.end {
+            self.cursor = Some(Cursor::starting_at(oldest.number));
+        }
+        if !missed.is_empty() {
+            reading.report(Report::Pruned(
+                missed,
+                reading.settings().round_start_ms(oldest.round),
+            ));
+        }
+        Ok(())
+    }
+
+    fn add(
+        &mut self,
+        reading: &mut Reading,
+        source: Source,
+        page: VerifiedPage,
+    ) -> Result<(), Trouble> {
+        let number = page.header().number.0;
+        self.source = Some(source);
+        if self.cursor.is_some() && number == self.next() {
+            self.pages.remove(&number);
+            return self.pass(reading, page);
+        } else if number < self.next() || self.is_contradicted {
+            return Ok(());
+        }
+        let is_new = self.pages.insert(number, (source, page.clone())).is_none();
+        // Pages before the keeper's cursor only fill its look-back. Their alerts may have been deleted.
+        if is_new && self.anchor.is_none_or(|it| it.next.0 <= number) {
+            reading.report(Report::Preview(vec![page]));
+        }
+        if self.pages.len() > MAX_HELD_PAGES {
+            self.pages.pop_first();
+        }
+        Ok(())
+    }
+}
+
+/// A record's text may lie before it.
+fn with_lookback(cursor: Cursor) -> Cursor {
+    Cursor::starting_at(PageNumber(cursor.next.0.saturating_sub(LOOKBACK_PAGES)))
+}

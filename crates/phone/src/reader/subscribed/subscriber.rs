@@ -1,0 +1,394 @@
+//! All of a phone's subscriptions, as one source of pages.
+
+use std::ops::Range;
+use std::task::Poll;
+
+use lantern_protocol::SignedDirectory;
+use lantern_subscription::frames::{self, Reply};
+use rand::RngExt;
+
+use super::line::{Line, LineId};
+use super::parts::Parts;
+use super::relays::{Claim, Claimant, Relays};
+use super::subscription::Subscription;
+use super::versions::Versions;
+use crate::chain::VerifiedPage;
+use crate::consent::Way;
+use crate::error::Trouble;
+use crate::reader::paces::Hint;
+use crate::reader::progress::Progress;
+use crate::reader::pull::Sink;
+use crate::reader::reading::Reading;
+use crate::reader::time::by_dates::ByDates;
+use crate::reader::vouched::Vouched;
+use crate::transport::Source;
+
+/// How long a subscription is kept that nothing needs. A backlog may come back to its layout.
+const IDLE_MS: u64 = 10_000;
+/// Phones share for a new layout at random within this time before it begins.
+const AHEAD_MS: u64 = 1_200_000;
+/// How long sharing waits for the time, or for a directory that a front has named.
+const HOLD_MS: u64 = 1000;
+
+pub(in crate::reader) struct Subscriber {
+    relays: Relays,
+    subscriptions: Vec<Subscription>,
+    parts: Parts,
+    pub(super) versions: Versions,
+
+    pub(super) vouched: Vouched,
+    /// The version that new pages are taken to name, and the latest known then.
+    followed: Option<(u32, u32)>,
+    /// Since when the time or a directory has been awaited.
+    holding_ms: Option<u64>,
+}
+
+impl Subscriber {
+    pub fn new() -> Self {
+        Self {
+            relays: Relays::new(),
+            subscriptions: Vec::new(),
+            parts: Parts::default(),
+            versions: Versions::default(),
+
+            vouched: Vouched::default(),
+            followed: None,
+            holding_ms: None,
+        }
+    }
+
+    /// Ends every sharing.
+    pub fn hang_up(&mut self) {
+        self.subscriptions.clear();
+        self.relays.lines.open.clear();
+        self.followed = None;
+    }
+
+    /// Those under a version's layout, which are made if need be. Their number depends on nothing but
+    /// how many organizers the member follows.
+    fn under(
+        &mut self,
+        reading: &mut Reading,
+        directory: &SignedDirectory,
+    ) -> impl Iterator<Item = &mut Subscription> + use<'_> {
+        let layout = directory.layout_id();
+        if self.subscriptions.iter().all(|it| it.layout != layout) {
+            let new = (0..count(reading))
+                .map(|index| Subscription::new(reading, index, directory.clone()));
+            self.subscriptions.extend(new);
+        }
+        self.subscriptions
+            .iter_mut()
+            .filter(move |it| it.layout == layout)
+    }
+
+    /// Follows new pages under this version's layout, from page `from` on, and gets ready for the next layout.
+    pub fn follow(&mut self, reading: &mut Reading, version: u32, from: u64) {
+        let followed = Some((version, reading.directories.latest().version));
+        if std::mem::replace(&mut self.followed, followed) == followed {
+            return;
+        }
+        self.relays.in_force = version;
+        let subscribed = |it: &&SignedDirectory| reading.way(it.version) == Some(Way::Subscription);
+        let directory = reading
+            .directories
+            .version(version)
+            .filter(subscribed)
+            .cloned();
+        let layout = directory.as_ref().and_then(|it| it.layout_id());
+        let mut later = reading
+            .directories
+            .current_and_coming(reading.federation_ms());
+        let coming = later.find(|it| it.version > version && it.layout_id() != layout);
+        let coming = coming.filter(subscribed).cloned();
+        drop(later);
+        for subscription in &mut self.subscriptions {
+            subscription.purpose.wants.follows = false;
+            (subscription.ahead_ms).take_if(|_| {
+                coming
+                    .as_ref()
+                    .is_none_or(|it| it.layout_id() != subscription.layout)
+            });
+        }
+        if let Some(directory) = directory {
+            for Subscription { purpose, .. } in self.under(reading, &directory) {
+                purpose.layout = directory.clone();
+                (purpose.wants.follows, purpose.wants.next) = (true, purpose.wants.next.max(from));
+            }
+        }
+        if let Some(coming) = coming {
+            let left_ms = (coming.settings.round_start_ms(coming.activation))
+                .saturating_sub(reading.federation_ms());
+            for subscription in self.under(reading, &coming) {
+                let within_ms = left_ms.min(AHEAD_MS);
+                let early_ms = reading.rng.random_range(within_ms / 16..=within_ms);
+                subscription
+                    .ahead_ms
+                    .get_or_insert(reading.now_ms().saturating_add(left_ms - early_ms));
+            }
+        }
+    }
+
+    /// Stops following, and keeps the sharings.
+    pub fn pause(&mut self, reading: &mut Reading, time: &mut ByDates, for_ms: u64) {
+        self.followed = None;
+        for subscription in self
+            .subscriptions
+            .iter_mut()
+            .filter(|it| it.purpose.wants.follows)
+        {
+            subscription.purpose.wants.follows = false;
+            subscription.used_ms = reading.now_ms().saturating_add(for_ms);
+        }
+        self.ask(reading, time);
+    }
+
+    /// Asks every subscription for these pages, which are thought to name this version.
+    pub fn fetch(&mut self, reading: &mut Reading, version: u32, pages: Range<u64>) {
+        if let Some(directory) = reading.directories.version(version).cloned() {
+            (self.under(reading, &directory))
+                .for_each(|it| it.purpose.wants.fetches.push(pages.clone()));
+        }
+    }
+
+    /// What some subscription has yet to bring of the backlog.
+    pub fn fetches(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.subscriptions
+            .iter()
+            .flat_map(|it| &it.purpose.wants.fetches)
+    }
+
+    pub fn is_level(&self) -> bool {
+        let mut following = self
+            .subscriptions
+            .iter()
+            .filter(|it| it.purpose.wants.follows)
+            .peekable();
+        following.peek().is_some() && following.all(|it| it.is_level(&self.relays))
+    }
+
+    pub fn awaits_directory(&self) -> bool {
+        !self.versions.is_idle()
+    }
+
+    pub fn has_line(&self) -> bool {
+        self.relays
+            .lines
+            .open
+            .values()
+            .any(|it| !it.keys.is_empty())
+    }
+
+    /// `page` is one that is overdue, if some replica says that it has it.
+    pub fn note_witness(&mut self, page: Option<u64>) {
+        for subscription in &mut self.subscriptions {
+            let wants = &subscription.purpose.wants;
+            subscription.is_behind = wants.follows && page.is_some_and(|page| wants.next <= page);
+        }
+    }
+
+    /// Hangs up on a source, which ends the sharings there.
+    pub fn leave(&mut self, reading: &mut Reading, source: Source, trouble: Trouble) {
+        self.relays.lines.open.retain(|id, _| id.source() != source);
+        reading.blame(source, trouble);
+    }
+
+    /// For a claim that has proved false.
+    pub fn distrust(
+        &mut self,
+        reading: &mut Reading,
+        Claimant { front, relay }: Claimant,
+        trouble: Trouble,
+    ) {
+        if relay != front {
+            self.relays.doubts.not_heard(front, relay, reading.now_ms());
+        }
+        self.leave(reading, Source::Relay(front), trouble);
+    }
+
+    /// Takes what has come, and gives `progress` each page that is complete. Returns what relays claim of the others.
+    pub fn listen(
+        &mut self,
+        reading: &mut Reading,
+        progress: &mut Progress,
+        time: &ByDates,
+    ) -> Vec<Claim> {
+        for (source, trouble) in self.versions.listen(reading) {
+            let is_held_up = |(id, line): (&LineId, &Line)| {
+                id.source() == source
+                    && line.held_back.as_ref().map(|it| needed_version(*id, it))
+                        > Some(reading.directories.latest().version)
+            };
+            if self.relays.lines.open.iter().any(is_held_up) {
+                self.leave(reading, source, trouble);
+            }
+        }
+        for id in Vec::from_iter(self.relays.lines.open.keys().copied()) {
+            if let Err(trouble) = self.read_line(reading, progress, time, id) {
+                self.relays.lines.fail(reading, id, trouble);
+            }
+        }
+        self.parts.forget_before(progress.next().saturating_sub(1));
+        std::mem::take(&mut self.relays.claims)
+    }
+
+    fn read_line(
+        &mut self,
+        reading: &mut Reading,
+        progress: &mut Progress,
+        time: &ByDates,
+        id: LineId,
+    ) -> Result<(), Trouble> {
+        while let Some(line) = self.relays.lines.open.get_mut(&id)
+            && reading.heed_repair().is_ok()
+            && line.batch.has_room(reading)
+            && progress.batch.has_room(reading)
+            && let Poll::Ready(reply) = line.read(reading)?
+        {
+            reading.tell_the_date(line.connection.lead);
+            if needed_version(id, &reply) > reading.directories.latest().version {
+                self.versions.ask(reading, id.source());
+                line.held_back = Some(reply);
+                break;
+            }
+            line.batch.count_frame();
+            if let Reply::Keys { held, .. } | Reply::Following { held, .. } = &reply {
+                line.next = held.pages.end;
+                if held.directory > reading.directories.latest().version {
+                    self.versions.ask(reading, id.source());
+                }
+            }
+            match reply {
+                Reply::Keys { keys, .. } => self.relays.lines.take_keys(reading, id, keys),
+                Reply::Tick { next, words } => {
+                    line.next = next;
+                    words.into_iter().for_each(|word| self.vouched.add(word));
+                }
+                Reply::Following { sharing, .. }
+                | Reply::Run(frames::Run { sharing, .. })
+                | Reply::Next { sharing, .. }
+                | Reply::Fetched { sharing, .. }
+                | Reply::Trouble { sharing, .. } => {
+                    line.fetches = (line.fetches)
+                        .saturating_sub(matches!(reply, Reply::Fetched { .. }).into());
+                    let mut all = self.subscriptions.iter_mut();
+                    if let Some((place, subscription)) =
+                        all.find_map(|it| Some((it.find(id, sharing)?, it)))
+                    {
+                        subscription.hear(reading, &mut self.relays, place, reply)?;
+                        self.assemble(reading, progress, time)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn assemble(
+        &mut self,
+        reading: &mut Reading,
+        progress: &mut Progress,
+        time: &ByDates,
+    ) -> Result<(), Trouble> {
+        let mut is_late = false;
+        for (index, source, part) in std::mem::take(&mut self.relays.parts) {
+            let (header, head) = (part.header, part.head);
+            // A later version may keep the layout, and change the pace by more than she has agreed to.
+            if reading.way(header.directory) != Some(Way::Subscription) {
+                let hint = Hint {
+                    version: header.directory,
+                    source,
+                };
+                let is_new = header.number.0 >= progress.top()
+                    && self.subscriptions.iter().any(|it| it.purpose.wants.follows);
+                self.relays.claims.push(Claim::Page(header.number.0, hint));
+                self.relays
+                    .claims
+                    .extend(is_new.then_some(Claim::Newest(hint)));
+                for subscription in &mut self.subscriptions {
+                    let fetches = &mut subscription.purpose.wants.fetches;
+                    fetches.retain(|it| {
+                        !(it.start.saturating_sub(frames::MAX_RUN_PAGES as u64)..it.end)
+                            .contains(&header.number.0)
+                    });
+                }
+                continue;
+            }
+            let Some(parts) =
+                (self.parts.add(index, count(reading), part)).or(Err(Trouble::Forked))?
+            else {
+                continue;
+            };
+            let slots = parts.into_iter().flat_map(|it| it.slots);
+            let page = VerifiedPage::of_channels(
+                &reading.directories,
+                reading.setup.bucket,
+                header,
+                head,
+                slots,
+            )?;
+            if reading.newest().is_none_or(|it| it.number < header.number) {
+                is_late = !time.saw(reading, &header);
+                (self.subscriptions.iter_mut().filter(|_| !is_late))
+                    .for_each(Subscription::saw_timely_page);
+            }
+            progress.batch.count(&page);
+            progress.add(reading, source, page)?;
+        }
+        self.relays.doubts_clock |= is_late && self.is_level();
+        Ok(())
+    }
+
+    /// Sends what is wanted and has not been asked for.
+    pub fn ask(&mut self, reading: &mut Reading, time: &mut ByDates) {
+        let is_holding = time.is_asking() || !self.versions.is_idle();
+        self.holding_ms = is_holding.then(|| self.holding_ms.unwrap_or(reading.now_ms()));
+        let may_share =
+            (self.holding_ms).is_none_or(|since_ms| reading.clock.has_come(since_ms + HOLD_MS));
+        let fronts = self.subscriptions.iter().flat_map(|subscription| {
+            let hopes = subscription.attempts.iter().filter(|it| !it.is_spent);
+            hopes.filter_map(|it| Some((subscription.purpose.index, it.plan.front?)))
+        });
+        self.relays.fronts = fronts.collect();
+        self.subscriptions.retain_mut(|it| {
+            it.go_on(reading, &mut self.relays, may_share);
+            if it.is_wanted() || it.ahead_ms.is_some() {
+                it.used_ms = reading.now_ms();
+            } else if reading.clock.has_come(it.used_ms.saturating_add(IDLE_MS)) {
+                it.attempts
+                    .drain(..)
+                    .for_each(|it| it.end(&mut self.relays));
+                return false;
+            }
+            true
+        });
+        if std::mem::take(&mut self.relays.doubts_clock) && self.followed.is_some() {
+            time.doubt(reading);
+        }
+        self.relays.lines.flush(reading);
+    }
+}
+
+fn count(reading: &Reading) -> usize {
+    reading
+        .setup
+        .choices
+        .followed
+        .len()
+        .div_ceil(lantern_subscription::SLOTS)
+        .max(1)
+}
+
+/// The version of the directory without which a reply cannot be understood.
+fn needed_version(line: LineId, reply: &Reply) -> u32 {
+    use frames::Trouble::{Changed, OtherLayout};
+    match reply {
+        Reply::Run(run) => run.header.directory,
+        Reply::Trouble {
+            trouble: OtherLayout { directory, .. } | Changed { directory },
+            relay,
+            ..
+        } if *relay == line.0 => *directory,
+        _ => 0,
+    }
+}

@@ -1,0 +1,107 @@
+//! What a phone does while a subscription's page is late, or new pages wait for the member's word.
+//!
+//! Masks prove that a page is the bucket's, and not that it is the newest. So a page that is overdue
+//! makes the phone [watch](crate::reader::watch) a majority, as with whole reads, unless their words explain it.
+
+use lantern_protocol::SignedDirectory;
+
+use super::subscriber::Subscriber;
+use crate::reader::backoff::Backoff;
+use crate::reader::progress::Progress;
+use crate::reader::reading::Reading;
+use crate::reader::time::by_dates::ByDates;
+use crate::reader::watch::Watch;
+
+/// What a phone that has just woken gives its first answer.
+const WAKING_MS: u64 = 4500;
+/// For a directory that no page names. All the replicas that the phone knows may have been replaced.
+const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
+/// The same while the phone reads no new pages, and so has no other way to hear of one.
+const IDLE_LOOKS: Backoff = Backoff::new(0, 8000, 600_000);
+
+pub(in crate::reader) struct Vigil {
+    watch: Watch,
+
+    /// No page counts as late before this.
+    grace_ms: u64,
+    looks: Backoff,
+    idle_looks: Backoff,
+}
+
+impl Vigil {
+    pub fn new(reading: &Reading) -> Self {
+        Self {
+            watch: Watch::new(),
+
+            grace_ms: reading.now_ms() + WAKING_MS,
+            looks: LOOKS,
+            idle_looks: IDLE_LOOKS,
+        }
+    }
+
+    pub fn watch(
+        &mut self,
+        reading: &mut Reading,
+        progress: &Progress,
+        subscriber: &mut Subscriber,
+    ) {
+        let top = (reading.newest()).map_or(progress.top(), |it| it.number.next().0);
+        let late_ms = reading.timetable.overdue_ms().max(self.grace_ms);
+        let is_late = reading
+            .clock
+            .has_come(subscriber.vouched.put_off(reading, top, late_ms));
+        // A phone with no line is dialling the replicas anyway.
+        match is_late && (subscriber.has_line() || self.watch.is_on()) {
+            true => self.watch.run(reading, subscriber.has_line()),
+            false => self.watch.end(reading),
+        }
+        subscriber.note_witness(self.watch.is_ahead(reading, top).then_some(top));
+        if !is_late && !progress.is_contradicted() {
+            self.looks.reset();
+        } else if reading.clock.has_come(self.looks.at_ms) {
+            let is_long =
+                progress.is_contradicted() || reading.clock.has_come(late_ms + 2 * WAKING_MS);
+            match self.watch.behind(top) {
+                // After a repair the shard goes on from an earlier page.
+                Some(source) => subscriber.versions.ask(reading, source),
+                None if is_long => subscriber.versions.ask_any(reading),
+                None => return,
+            }
+            // A shard that is too small for a sharing grows only by a version that no page will show her.
+            let in_force = reading.directories.at_time(reading.federation_ms());
+            if lantern_subscription::shares(in_force, reading.setup.shard).is_none() {
+                self.looks.reset();
+            }
+            self.looks.note_try(reading);
+        }
+    }
+
+    /// A later version may go back to a pace that the member has agreed to.
+    pub fn wait(&mut self, reading: &mut Reading, time: &mut ByDates, subscriber: &mut Subscriber) {
+        self.watch.end(reading);
+        // To a fast clock a change has begun that is only announced.
+        if !reading.timetable.has_told() && self.idle_looks.at_ms == 0 {
+            time.doubt(reading);
+        }
+        if reading.clock.has_come(self.idle_looks.at_ms) {
+            self.idle_looks.note_try(reading);
+            subscriber.versions.ask_any(reading);
+        }
+        let now_ms = reading.federation_ms();
+        let left_ms = |it: &SignedDirectory| {
+            it.settings
+                .round_start_ms(it.activation)
+                .saturating_sub(now_ms)
+        };
+        if let Some(left_ms) = reading
+            .directories
+            .current_and_coming(now_ms)
+            .nth(1)
+            .map(left_ms)
+        {
+            reading
+                .clock
+                .has_come(reading.now_ms().saturating_add(left_ms));
+        }
+    }
+}
