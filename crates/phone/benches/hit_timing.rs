@@ -8,6 +8,9 @@ mod cache;
 #[path = "../src/simulation/world.rs"]
 mod world;
 
+#[path = "../src/simulation/recorded.rs"]
+mod recorded;
+
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;

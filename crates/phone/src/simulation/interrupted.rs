@@ -1,13 +1,11 @@
 //! What a run that was cut short, or held up, leaves to the next.
 
-use ed25519_dalek::SigningKey;
-use lantern_notification::{LOOKBACK_PAGES, RATCHET_MS};
-use lantern_protocol::PageNumber;
+use lantern_notification::{LOOKBACK_PAGES, RATCHET_MS, Spacing};
+use lantern_protocol::{PageNumber, Share};
 
-use super::pieces::History;
 use super::scenarios::verified;
 use super::storage::{read, restart, stored_phone};
-use super::world::{BEGINS_MS, ORGANIZER, World};
+use super::world::{BEGINS_MS, World};
 use super::{Trial, at};
 use crate::chain::Cursor;
 use crate::keeper::{Announcement, State};
@@ -86,13 +84,12 @@ fn a_torn_note_of_what_the_app_has_heard_repeats_one_alert_at_most() {
 fn replays_after_a_restart_do_not_push_out_a_record_that_waits_for_its_text() {
     let mut world = World::new(1, |settings| settings.pace = 40);
     world.round.0 += 200;
+    world.writer.set_spacing(Spacing::of(Share::part(1, 200)));
     let width = usize::from(world.local.directory.settings.column_bytes);
     let next_two = |world: &mut World| {
         let id = world.send(300);
-        let time_ms = world.now_ms();
-        let [tail, head] = [(); 2].map(|()| world.packer.pack(time_ms, &mut world.rng).unwrap());
-        assert!(world.packer.pack(time_ms, &mut world.rng).is_none());
-        (id, tail.column, head.column)
+        let [start, rest] = world.take_columns().try_into().unwrap();
+        (id, start, rest)
     };
     let publish = |world: &mut World, columns: Vec<u8>| {
         for columns in columns.chunks(40 * width) {
@@ -102,15 +99,15 @@ fn replays_after_a_restart_do_not_push_out_a_record_that_waits_for_its_text() {
     let earlier = Vec::from_iter((0..260).map(|_| next_two(&mut world)));
     let whole = earlier
         .iter()
-        .flat_map(|(_, tail, head)| [&tail[..], head].concat());
+        .flat_map(|(_, start, rest)| [&start[..], rest].concat());
     publish(&mut world, whole.collect());
     world.publish(512);
     let (folder, restarted) = (stored_phone(&world), world.pages.len());
     read(folder.path(), &world, 0..restarted, |_| {});
 
-    let (id, tail, head) = next_two(&mut world);
-    let replays = earlier.into_iter().flat_map(|(.., head)| head).collect();
-    for columns in [head, replays, tail] {
+    let (id, start, rest) = next_two(&mut world);
+    let replays = earlier.into_iter().flat_map(|it| it.1).collect();
+    for columns in [start, replays, rest] {
         publish(&mut world, columns);
     }
     let mut state = Store::open(folder.path()).unwrap().1;
@@ -123,12 +120,43 @@ fn replays_after_a_restart_do_not_push_out_a_record_that_waits_for_its_text() {
 }
 
 #[test]
+fn in_an_old_format_a_replay_after_a_restart_does_not_wait_either() {
+    let mut world = World::old(|_| {});
+    world.round.0 += 200;
+    let [earlier, later] = [(); 2].map(|()| {
+        world.send(300);
+        world.take_columns()
+    });
+    for columns in [earlier.concat(), [&later[1][..], &earlier[1]].concat()] {
+        world.publish_altered(|body| body[..columns.len()].copy_from_slice(&columns));
+        world.publish(512);
+    }
+    let folder = stored_phone(&world);
+    read(folder.path(), &world, 0..513, |_| {});
+    let (mut state, rest) = (
+        Store::open(folder.path()).unwrap().1,
+        pages(&world, 512..520),
+    );
+    state
+        .apply(rest, at(world.now_ms()), &mut Vec::new())
+        .unwrap();
+    assert_eq!(
+        (
+            state.inbox.iter().len(),
+            state.member.enrolments[0].contact.pending()
+        ),
+        (1, 1)
+    );
+}
+
+#[test]
 fn the_upgrade_finds_a_text_that_was_passed_and_shows_no_relay_whether_there_was_one() {
     let [waiting, idle] = [true, false].map(|passes_tails| {
-        let mut history = History::new(1);
-        history.send_to_list(0, 1000);
-        (0..3 * LOOKBACK_PAGES).for_each(|_| history.publish(1.0));
-        let (world, folder) = (&history.world, stored_phone(&history.world));
+        let mut world = World::old(|_| {});
+        world.publish(1);
+        let sent = world.send(1000);
+        world.publish(3 * LOOKBACK_PAGES as usize);
+        let (world, folder) = (&world, stored_phone(&world));
         let (mut store, mut state) = Store::open(folder.path()).unwrap();
         let first = if passes_tails { 2 } else { 0 };
         let all = pages(world, first..world.pages.len());
@@ -148,7 +176,7 @@ fn the_upgrade_finds_a_text_that_was_passed_and_shows_no_relay_whether_there_was
             .status(at(world.now_ms()));
         assert_eq!((status.overflowed, status.repairs), (passes_tails, 0));
         let trial = restart(folder.path(), world);
-        assert!(trial.shown_ids().iter().eq(&history.saved));
+        assert_eq!(trial.shown_ids(), [sent]);
         assert!(!(trial.events.iter()).any(|(_, it)| matches!(it, Event::Page(_))));
         assert!(trial.state.has_caught_up() && trial.state.record.unsearched.is_none());
         trial.requests
@@ -274,46 +302,58 @@ fn a_run_that_is_stopped_just_after_a_revoking_directory_leaves_the_warning_to_t
     assert_eq!(events.iter().filter(is_revoked).count(), 1);
 }
 
+/// The alerts that two pages show, with a new version between them. With `ahead`, the newest is read first.
+fn shown_across_a_version(
+    mut world: World,
+    [first, last]: [Vec<u8>; 2],
+    revokes: bool,
+    ahead: bool,
+) -> usize {
+    world.publish_altered(|body| body[..first.len()].copy_from_slice(&first));
+    let card = lantern_protocol::Identity::generate(&mut world.rng).card();
+    world.amend(|directory| match revokes {
+        true => directory.organizers[0].card = card,
+        false => directory.name.push('!'),
+    });
+    world.publish_altered(|body| body[..last.len()].copy_from_slice(&last));
+    let (mut state, now) = (Trial::new(&world, 0).state, at(world.now_ms()));
+    let backwards = world
+        .pages
+        .iter()
+        .rev()
+        .map(|it| verified(&world, &it.bytes));
+    let previews = ahead.then(|| Report::Preview(backwards.collect()));
+    for report in previews.into_iter().chain([pages(&world, 0..2)]) {
+        state.apply(report, now, &mut Vec::new()).unwrap();
+    }
+    state.inbox.iter().len()
+}
+
+#[test]
+fn a_proof_that_ends_after_its_devices_revocation_counts_in_no_order_of_reading() {
+    for (revokes, ahead) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::new(1, |settings| settings.pace = 22);
+        world.round.0 += 200;
+        world.send_after(20, 300);
+        let mut columns = world.take_columns();
+        let last = columns.pop().unwrap();
+        assert_eq!(
+            shown_across_a_version(world, [columns.concat(), last], revokes, ahead),
+            usize::from(!revokes)
+        );
+    }
+}
+
 #[test]
 fn a_voucher_from_after_its_devices_revocation_counts_in_no_order_of_reading() {
     let shown = |revokes: bool, split: usize, ahead: bool| {
-        let mut world = World::new(1, |settings| {
-            let format = lantern_protocol::RecordFormat::Bundled;
-            settings.set_columns(format, lantern_protocol::sizing::column_bytes(format));
-            settings.pace = 22;
-        });
+        let mut world = World::old(|settings| settings.pace = 22);
         world.round.0 += 200;
-        // A simulator's pair cannot go back to its device, as one that was agreed on can.
-        for seed in [&[1; 32], world.local.organizers[0].seed()] {
-            (world.pair.bind_as_organizer(&SigningKey::from_bytes(seed))).unwrap();
-        }
-        world.member.leave(ORGANIZER, None).unwrap();
-        world.member.add_contact(ORGANIZER, world.pair.clone());
         world.send_in_bundle();
-        let time_ms = world.now_ms();
-        let pack = || world.packer.pack(time_ms, &mut world.rng);
-        let mut columns = Vec::from_iter(std::iter::from_fn(pack).map(|it| it.column));
+        let mut columns = world.take_columns();
         // One column comes a page after the others.
         let last = columns.remove(split % columns.len());
-        let first = columns.concat();
-        world.publish_altered(|body| body[..first.len()].copy_from_slice(&first));
-        let card = lantern_protocol::Identity::generate(&mut world.rng).card();
-        world.amend(|directory| match revokes {
-            true => directory.organizers[0].card = card,
-            false => directory.name.push('!'),
-        });
-        world.publish_altered(|body| body[..last.len()].copy_from_slice(&last));
-        let (mut state, now) = (Trial::new(&world, 0).state, at(world.now_ms()));
-        let backwards = world
-            .pages
-            .iter()
-            .rev()
-            .map(|it| verified(&world, &it.bytes));
-        let previews = ahead.then(|| Report::Preview(backwards.collect()));
-        for report in previews.into_iter().chain([pages(&world, 0..2)]) {
-            state.apply(report, now, &mut Vec::new()).unwrap();
-        }
-        state.inbox.iter().len()
+        shown_across_a_version(world, [columns.concat(), last], revokes, ahead)
     };
     assert!((0..12).all(|split| shown(false, split, true) == 1));
     assert!((0..12).any(|split| shown(true, split, false) == 0));

@@ -20,6 +20,7 @@ mod pieces;
 mod pool;
 mod proxies;
 mod pruning;
+mod recorded;
 mod relays;
 mod repaired_clocks;
 mod repeated_warnings;

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{
-    Alert, CohortKey, Content, Layout, MemberKey, PackedColumn, Packer, Pair, Priority,
+    Alert, CohortKey, Content, Layout, MemberKey, Pair, Priority, Spacing, Turn, Writer,
 };
-use lantern_protocol::RecordFormat;
+use lantern_protocol::{RecordFormat, Share};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -29,20 +29,19 @@ const HER: u64 = 0;
 const OTHERS: u64 = 1;
 const COHORT_MEMBERS: usize = 8;
 
-/// An organizer whose columns land late and out of order, as when rounds are lost or pages are full.
+/// An organizer whose columns and receipts are often lost, so that pages have gaps and repeats.
 pub(super) struct History {
     pub world: World,
-    packer: Packer,
+    writer: Writer,
     others: Vec<Pair>,
     cohort: CohortKey,
-    offered: Vec<PackedColumn>,
     /// Those that the organizer counts as saved for the member.
     pub saved: BTreeSet<AlertId>,
 }
 
 impl History {
     pub fn new(seed: u64) -> Self {
-        let mut world = World::new(seed, |it| it.set_columns(RecordFormat::Bundled, 204));
+        let mut world = World::new(seed, |it| it.set_columns(RecordFormat::Revised, 204));
         let device = SigningKey::from_bytes(world.local.organizers[0].seed());
         let rng = &mut world.rng;
         let other = |_| {
@@ -51,15 +50,14 @@ impl History {
         };
         let others = Vec::from_iter((0..120).map(other));
         let layout = Layout::of(&world.local.directory.settings);
-        let mut packer = Packer::new(Arc::new(device), layout);
+        let mut writer = Writer::new(Arc::new(device), layout);
         let cohort = CohortKey::generate(1, BEGINS_MS, &mut world.rng);
-        packer.push_key(AlertId(0), &cohort, 0, [(OTHERS, &world.pair)]);
+        writer.push_key(AlertId(0), &cohort, 0, [(OTHERS, &world.pair)]);
         let mut history = Self {
             world,
-            packer,
+            writer,
             others,
             cohort,
-            offered: Vec::new(),
             saved: BTreeSet::new(),
         };
         history.publish(1.0);
@@ -78,41 +76,39 @@ impl History {
         let mut list = Vec::from_iter(self.others[..others].iter().map(|it| (OTHERS, it)));
         let place = self.world.rng.random_range(0..=others);
         list.insert(place, (HER, &self.world.pair));
-        self.packer.push(&alert, Priority::Bulk, list);
+        self.writer.push(&alert, Priority::Bulk, list);
     }
 
     fn send_to_group(&mut self, text_bytes: usize) {
         let alert = self.alert(text_bytes);
-        (self.packer).push_cohort(&alert, Priority::Bulk, OTHERS, &self.cohort, COHORT_MEMBERS);
+        (self.writer).push_cohort(&alert, Priority::Bulk, OTHERS, &self.cohort, COHORT_MEMBERS);
         let others = self.others[1..COHORT_MEMBERS].iter().map(|it| (OTHERS, it));
         let all = others.chain([(HER, &self.world.pair)]);
-        self.packer.push_following(&alert, Priority::Bulk, all);
+        self.writer.push_following(&alert, Priority::Bulk, all);
     }
 
-    /// One page, in which each column that is offered lands with this chance.
+    /// One page, in which each column that is offered lands with this chance. Its receipt is likelier to come.
     pub fn publish(&mut self, chance: f64) {
-        let (world, packer) = (&mut self.world, &mut self.packer);
+        let (world, writer) = (&mut self.world, &mut self.writer);
         let (page, time_ms) = (world.pages.len() as u64, world.now_ms());
         let pace = usize::from(world.local.directory.settings.pace);
-        while self.offered.len() < pace
-            && let Some(packed) = packer.pack(time_ms, &mut world.rng)
-        {
-            self.offered.push(packed);
+        let turn = Turn {
+            lanes: pace,
+            start_ms: time_ms,
+            now_ms: time_ms,
+        };
+        writer.fill(turn, &mut world.rng);
+        let (ids, mut offered): (Vec<_>, Vec<_>) =
+            writer.ready(turn).map(|(id, it)| (id, it.clone())).unzip();
+        writer.offered(ids, page, time_ms + 1);
+        offered.retain(|_| world.rng.random_bool(chance));
+        if world.rng.random_bool(chance.sqrt()) {
+            let saved = writer.settle(page, page, time_ms, |column| {
+                offered.iter().any(|it| it == column)
+            });
+            (self.saved).extend(saved.iter().filter(|it| it.1 == HER).map(|it| it.0));
         }
-        self.offered.shuffle(&mut world.rng);
-        let mut columns = Vec::new();
-        for packed in std::mem::take(&mut self.offered) {
-            if !packer.is_current(packed.id, time_ms) {
-                packer.withdraw(packed.id);
-            } else if world.rng.random_bool(chance) {
-                let saved = packer.saved(packed.id, page, time_ms).into_iter();
-                (self.saved).extend(saved.filter(|it| it.1 == HER).map(|it| it.0));
-                columns.extend(packed.column);
-            } else {
-                self.offered.push(packed);
-            }
-        }
-        packer.handle_page(page);
+        let columns = offered.concat();
         world.publish_altered(|body| body[..columns.len()].copy_from_slice(&columns));
     }
 
@@ -126,6 +122,9 @@ impl History {
                 0 | 1 => it.send_to_list(others, text_bytes / 2),
                 2 => it.send_to_list(0, text_bytes),
                 3 => it.send_to_group(text_bytes / 2),
+                // From now on long texts have rests, or have none.
+                4 => it.writer.set_spacing(Spacing::of(Share::part(1, 20))),
+                5 => it.writer.set_spacing(Spacing::NONE),
                 _ => {}
             }
             it.publish(0.6);
@@ -146,6 +145,26 @@ impl History {
         (0..after).for_each(|_| it.send_to_list(0, 4000));
         (161..PAGES).for_each(|_| it.publish(0.8));
         it
+    }
+
+    /// Lists and long texts in record format 3, whose columns land late and out of order.
+    fn old(seed: u64) -> Self {
+        let (mut it, mut world) = (Self::new(seed), World::old(|_| {}));
+        world.publish(150);
+        for bytes in [300, 600, 1000, 1400] {
+            it.saved.extend([
+                world.send(bytes),
+                world.send_after(60, bytes / 2),
+                world.send_in_bundle(),
+            ]);
+            let mut columns = world.take_columns();
+            columns.resize(120, Vec::new());
+            columns.shuffle(&mut it.world.rng);
+            for column in columns {
+                world.publish_altered(|body| body[..column.len()].copy_from_slice(&column));
+            }
+        }
+        Self { world, ..it }
     }
 
     /// What one reading in order shows.
@@ -218,6 +237,13 @@ fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
             &[Reads::Stream, Reads::Poll],
             20,
         );
+    }
+}
+
+#[test]
+fn so_do_they_in_an_old_format() {
+    for seed in seeds(6) {
+        live(&History::old(seed), seed, &[Reads::Stream, Reads::Poll], 20);
     }
 }
 

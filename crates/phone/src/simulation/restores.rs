@@ -96,7 +96,7 @@ fn the_end_of_her_second_entry_is_no_warning_while_her_first_gets_alerts() {
 /// Reads the mark of a restore. Returns what she is told.
 pub(super) fn mark(phone: &mut Household, restored_ms: u64) -> Vec<(u32, Is)> {
     let key = MARK_KEY;
-    (phone.world.packer).push_mark(AlertId(0), 1, Mark { key, restored_ms });
+    (phone.world.writer).push_mark(AlertId(0), 1, Mark { key, restored_ms });
     news(phone.read_page())
 }
 

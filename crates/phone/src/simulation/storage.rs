@@ -308,7 +308,7 @@ fn a_deleted_alert_and_yesterdays_key_are_in_no_file_and_the_alert_does_not_come
     let ratchet = |state: &mut State| {
         state
             .member
-            .forget_before(lantern_notification::Era::EARLY, BEGINS_MS + RATCHET_MS);
+            .forget_before(lantern_notification::Era::FIRST, BEGINS_MS + RATCHET_MS);
         state.unsaved = true;
         Ok(())
     };

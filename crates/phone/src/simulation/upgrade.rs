@@ -18,10 +18,10 @@ const UPGRADED: usize = 2800;
 
 /// An alert whose record and first piece lie just before the upgrade, and the rest after it.
 fn world_with_split_alert() -> (World, AlertId) {
-    let mut world = World::new(1, |settings| settings.round_ms = ROUND_MS);
+    let mut world = World::old(|settings| settings.round_ms = ROUND_MS);
     world.publish(UPGRADED - 3);
     let id = world.send(600);
-    let mut rest = columns(&mut world);
+    let mut rest = world.take_columns();
     let [record, piece] = [(); 2].map(|()| rest.pop().unwrap());
     assert!(!rest.is_empty());
     publish(&mut world, &piece);
@@ -30,13 +30,6 @@ fn world_with_split_alert() -> (World, AlertId) {
     world.publish(200);
     publish(&mut world, &rest.concat());
     (world, id)
-}
-
-/// The record's is last.
-fn columns(world: &mut World) -> Vec<Vec<u8>> {
-    let time_ms = world.now_ms();
-    let pack = || world.packer.pack(time_ms, &mut world.rng);
-    Vec::from_iter(std::iter::from_fn(pack).map(|it| it.column))
 }
 
 fn publish(world: &mut World, columns: &[u8]) {
@@ -125,12 +118,12 @@ fn runs_that_each_read_less_than_a_look_back_end_the_search_and_look_alike_whate
 
 #[test]
 fn half_an_alert_whose_pages_are_pruned_is_reported_as_missed_and_no_relay_can_tell() {
-    let mut world = World::new(1, |settings| {
+    let mut world = World::old(|settings| {
         (settings.round_ms, settings.retention_rounds) = (ROUND_MS, Some(1000));
     });
     world.publish(UPGRADED - 3);
     world.send(300);
-    let [piece, record] = columns(&mut world).try_into().unwrap();
+    let [piece, record] = world.take_columns().try_into().unwrap();
     publish(&mut world, &piece);
     world.publish(1);
     publish(&mut world, &record);
@@ -217,7 +210,7 @@ fn a_source_that_lacks_the_old_pages_holds_nothing_up_and_does_not_end_the_searc
 #[test]
 fn a_repair_to_before_the_upgrade_lets_the_search_end_at_the_cursor() {
     let (void, _) = world_with_split_alert();
-    let mut repaired = World::new(1, |settings| settings.round_ms = ROUND_MS);
+    let mut repaired = World::old(|settings| settings.round_ms = ROUND_MS);
     repaired.publish(UPGRADED - 500);
     let repair = Repair {
         shard: SHARD,

@@ -1,13 +1,13 @@
 //! One bucket's true history: certified pages that hold real alerts for one member.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
-    self as notification, AlertId, Content, Era, Kind, Layout, MemberKey, Packer, Pair, Priority,
+    self as notification, AlertId, Content, Era, Kind, Layout, MemberKey, Pair, Priority, Writer,
 };
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, ChannelKey, Directories, Directory, Hash, Header, Identity,
@@ -16,6 +16,7 @@ use lantern_protocol::{
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
+use super::recorded::{self, SEED};
 use crate::Member;
 
 pub const ORGANIZER: OrganizerId = OrganizerId(0);
@@ -36,7 +37,9 @@ pub struct World {
     pub directories: Directories,
     pub member: Member,
     pub pair: Pair,
-    pub packer: Packer,
+    pub writer: Writer,
+    /// In an older format: the columns that wait, each with the alert that it completes.
+    recorded: VecDeque<(Vec<u8>, Option<AlertId>)>,
     pub round: Round,
     pub pages: Vec<Published>,
     pub sent: HashMap<AlertId, Sent>,
@@ -65,6 +68,14 @@ impl World {
         Self::with_relays(6, seed, adjust)
     }
 
+    /// In record format 3, where only [recorded] alerts can be sent.
+    pub fn old(adjust: impl FnOnce(&mut Settings)) -> Self {
+        Self::new(1, |settings| {
+            settings.set_columns(RecordFormat::Bundled, 204);
+            adjust(settings);
+        })
+    }
+
     pub fn with_relays(relays: u16, seed: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
         Self::with_organizers(relays, &[1], seed, adjust)
     }
@@ -87,23 +98,30 @@ impl World {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut settings = Settings::sized_for(relays, 1);
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 4);
-        settings.set_columns(RecordFormat::Short, 224);
+        settings.set_columns(RecordFormat::Revised, 224);
         adjust(&mut settings);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); relays.into()];
-        let local = founding::local(settings.clone(), &addresses, lanes, &mut rng).unwrap();
-        let key = MemberKey::generate(&mut rng);
+        let mut local = founding::local(settings.clone(), &addresses, lanes, &mut rng).unwrap();
+        let (mut key, mut secret) = (MemberKey::generate(&mut rng), rng.random());
+        if settings.record_format < RecordFormat::Revised {
+            (key, secret, local.organizers[0]) =
+                (MemberKey::from_seed(SEED), SEED, Identity::from_seed(&SEED));
+            let mut directory = Directory::clone(&local.directory);
+            directory.organizers[0].card = local.organizers[0].card();
+            local.directory = directory.sign(&local.federation).unwrap();
+        }
         let device = SigningKey::from_bytes(local.organizers[0].seed());
-        let pair = Pair::from_shared_secret(
-            &rng.random(),
-            key.public(),
-            &device.verifying_key(),
-            BEGINS_MS,
-        );
+        let mut pair =
+            Pair::from_shared_secret(&secret, key.public(), &device.verifying_key(), BEGINS_MS);
+        // A simulator's pair cannot go back to its device, as one that was agreed on can.
+        for device in [&SigningKey::from_bytes(&[1; 32]), &device] {
+            pair.bind_as_organizer(device).unwrap();
+        }
         let mut member = Member::new(key);
         member.add_contact(ORGANIZER, pair.clone());
         let directories = Directories::new(local.directory.clone()).unwrap();
         Self {
-            packer: Packer::new(Arc::new(device), Layout::of(&settings)),
+            writer: Writer::new(Arc::new(device), Layout::of(&settings)),
             round: settings.round_at(BEGINS_MS),
             first_directory: directories.clone(),
             directories,
@@ -112,6 +130,7 @@ impl World {
             member,
             pair,
             pages: Vec::new(),
+            recorded: VecDeque::new(),
             sent: HashMap::new(),
         }
     }
@@ -153,12 +172,25 @@ impl World {
         self.send_between([others, 0], text_bytes)
     }
 
-    /// One that takes her three columns: her bundle, its voucher and the head.
+    /// In record format 3 it takes her three columns: her bundle, its voucher and the head.
     pub fn send_in_bundle(&mut self) -> AlertId {
         self.send_between([40, 40], 100)
     }
 
     fn send_between(&mut self, others: [usize; 2], text_bytes: usize) -> AlertId {
+        if self.directories.latest().settings.record_format < RecordFormat::Revised {
+            let mut alike = recorded::alerts(self.now_ms(), others, text_bytes);
+            let alert = alike
+                .find(|it| !self.sent.contains_key(&it.id))
+                .expect("it was recorded");
+            let completed = (1..alert.columns().len())
+                .map(|_| None)
+                .chain([Some(alert.id)]);
+            self.recorded.extend(alert.columns().zip(completed));
+            let (text, page) = (alert.text, None);
+            self.sent.insert(alert.id, Sent { text, page });
+            return alert.id;
+        }
         let letters = (0..text_bytes).map(|_| self.rng.random_range('!'..='~'));
         let text = letters.collect();
         let content = Content {
@@ -175,6 +207,23 @@ impl World {
             text,
         };
         self.push(others, content)
+    }
+
+    /// Takes all the columns that wait, for the caller to publish.
+    pub fn take_columns(&mut self) -> Vec<Vec<u8>> {
+        self.next_columns(usize::MAX).0
+    }
+
+    /// And the alerts that they complete for the member.
+    fn next_columns(&mut self, most: usize) -> (Vec<Vec<u8>>, Vec<AlertId>) {
+        let (page, time_ms) = (self.pages.len() as u64, self.now_ms());
+        let (mut columns, saved) = self.writer.write_page(most, page, time_ms, &mut self.rng);
+        let mut saved = Vec::from_iter(saved.iter().filter(|it| it.1 == 0).map(|it| it.0));
+        for (column, completed) in self.recorded.drain(..most.min(self.recorded.len())) {
+            columns.push(column);
+            saved.extend(completed);
+        }
+        (columns, saved)
     }
 
     /// Another person's enrolment on the same phone.
@@ -213,12 +262,12 @@ impl World {
         let device = SigningKey::from_bytes(self.local.organizers[0].seed()).verifying_key();
         for place in 0..=before + after {
             if place == before {
-                self.packer.push(&alert, Priority::Bulk, [(0, &self.pair)]);
+                self.writer.push(&alert, Priority::Bulk, [(0, &self.pair)]);
                 continue;
             }
             let key = MemberKey::generate(&mut self.rng).public();
             let pair = Pair::from_shared_secret(&self.rng.random(), key, &device, BEGINS_MS);
-            self.packer.push(&alert, Priority::Bulk, [(1, &pair)]);
+            self.writer.push(&alert, Priority::Bulk, [(1, &pair)]);
         }
         self.sent.insert(id, Sent { text, page: None });
         id
@@ -243,8 +292,8 @@ impl World {
 
     pub fn use_device(&mut self, device: &Identity) {
         let layout = Layout::of(&self.directories.latest().settings);
-        self.packer =
-            Packer::new(Arc::new(SigningKey::from_bytes(device.seed())), layout).in_era(self.era());
+        self.writer =
+            Writer::new(Arc::new(SigningKey::from_bytes(device.seed())), layout).in_era(self.era());
     }
 
     pub fn publish(&mut self, pages: usize) {
@@ -303,25 +352,19 @@ impl World {
 
     fn columns(&mut self, directory: &Directory) -> Bytes {
         let (settings, channel) = (&directory.settings, self.channel(directory, ORGANIZER));
-        let (number, time_ms) = (self.pages.len(), self.now_ms());
         let column_bytes = usize::from(settings.column_bytes);
         let mut body = vec![0; usize::from(settings.pace) * column_bytes];
         self.rng.fill_bytes(&mut body);
         let is_hers = |place| directory.layout.is_none() || Some(place) == channel.map(usize::from);
-        for (_, column) in body
-            .chunks_mut(column_bytes)
-            .enumerate()
-            .rev()
-            .filter(|it| is_hers(it.0))
-        {
-            let Some(packed) = self.packer.pack(time_ms, &mut self.rng) else {
-                break;
-            };
-            column.copy_from_slice(&packed.column);
-            let saved = self.packer.saved(packed.id, number as u64, time_ms);
-            for (id, _) in saved.into_iter().filter(|(_, token)| *token == 0) {
-                self.sent.get_mut(&id).unwrap().page = Some(number);
-            }
+        let places = Vec::from_iter(
+            body.chunks_mut(column_bytes)
+                .enumerate()
+                .filter(|it| is_hers(it.0)),
+        );
+        let (columns, saved) = self.next_columns(places.len());
+        (places.into_iter().zip(columns)).for_each(|((_, place), it)| place.copy_from_slice(&it));
+        for id in saved {
+            self.sent.get_mut(&id).unwrap().page = Some(self.pages.len());
         }
         body.into()
     }

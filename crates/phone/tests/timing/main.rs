@@ -5,6 +5,9 @@ mod cache;
 #[path = "../../src/simulation/world.rs"]
 mod world;
 
+#[path = "../../src/simulation/recorded.rs"]
+mod recorded;
+
 use std::io::Read;
 use std::net::TcpListener;
 use std::sync::mpsc;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{Alert, Content, Layout, MemberKey, Packer, Pair, Priority};
+use lantern_notification::{Alert, Content, Layout, MemberKey, Pair, Priority, Writer};
 use lantern_protocol::{
     CHANNEL_MEMBERS, Directory, Header, OrganizerId, PaceFor, Page, PageNumber, Places, Selection,
 };
@@ -22,7 +22,7 @@ pub struct Town {
     pub world: World,
     /// The phone's enrolments, from 1 on.
     pub pairs: Vec<(OrganizerId, Pair)>,
-    packers: Vec<Packer>,
+    writers: Vec<Writer>,
     turn: usize,
     /// By alert and enrolment.
     pub saved: BTreeSet<(AlertId, u32)>,
@@ -40,14 +40,14 @@ impl Town {
             (settings.pace_for, settings.selection) = (pace_for, Some(Selection::Rota));
             settings.page_rounds.take_if(|_| pace_for == PaceFor::Whole);
         });
-        let packers = world.local.organizers.iter().map(|it| {
+        let writers = world.local.organizers.iter().map(|it| {
             let device = Arc::new(SigningKey::from_bytes(it.seed()));
             let layout = Layout::of(&world.local.directory.settings);
-            Packer::new(device, layout).in_era(world.era())
+            Writer::new(device, layout).in_era(world.era())
         });
         Self {
             pairs: vec![(OrganizerId(0), world.pair.clone())],
-            packers: packers.collect(),
+            writers: writers.collect(),
             world,
             turn: 0,
             saved: BTreeSet::new(),
@@ -95,8 +95,8 @@ impl Town {
         let hers = (1..).zip(&self.pairs).filter(|it| it.1.0 == organizer);
         let list =
             (others.iter().map(|it| (0, it))).chain(hers.map(|(number, it)| (number, &it.1)));
-        let packer = &mut self.packers[organizer.0 as usize];
-        packer.push(&Alert::new(content).unwrap(), Priority::Bulk, list);
+        let writer = &mut self.writers[organizer.0 as usize];
+        writer.push(&Alert::new(content).unwrap(), Priority::Bulk, list);
     }
 
     pub fn publish(&mut self, pages: usize) {
@@ -123,16 +123,18 @@ impl Town {
             marks.push(owner.is_none());
             let Some(owner) = owner else { continue };
             world.rng.fill_bytes(column);
-            let packer = &mut self.packers[owner.0 as usize];
-            if (world.channel(&directory, owner)).is_none_or(|it| usize::from(it) == place)
-                && let Some(packed) = packer.pack(time_ms, &mut world.rng)
-            {
-                column.copy_from_slice(&packed.column);
-                let saved = packer.saved(packed.id, number, time_ms).into_iter();
-                (self.saved).extend(saved.filter(|it| it.1 > 0).map(|it| (it.0, it.1 as u32)));
+            if (world.channel(&directory, owner)).is_none_or(|it| usize::from(it) == place) {
+                let writer = &mut self.writers[owner.0 as usize];
+                let (real, saved) = writer.write_page(1, number, time_ms, &mut world.rng);
+                real.iter().for_each(|it| column.copy_from_slice(it));
+                (self.saved).extend(
+                    saved
+                        .iter()
+                        .filter(|it| it.1 > 0)
+                        .map(|it| (it.0, it.1 as u32)),
+                );
             }
         }
-        (self.packers.iter_mut()).for_each(|it| it.handle_page(number));
         let page = Page {
             header: Header {
                 bucket: BUCKET,
