@@ -19,7 +19,6 @@ AFTER_S, SAMPLED_S = 10, 20
 LIBRARIES = {
     "quinn": "quinn",
     "link": "lantern_link",
-    "committee": "lantern_committee|aes::|ctr::",
     "signatures": "25519|sha512",
     "tls": "aws_lc|rustls",
     "tokio": "tokio|mio::",

@@ -1,28 +1,26 @@
-//! Who may choose a round's pages, and the evidence that they did.
+//! Checking the rounds that a committee chose, in the logs of releases 0.3.0 to 0.5.0.
 //!
-//! All of it is a function of the directory, so that agents and replicas can check what a leader
-//! tells them. docs/round.md has the protocol.
+//! No committee sits any more. But such a log may end in rounds that some replicas have yet to copy and
+//! certify. experiments/committee has the design.
 
 use aes::Aes128;
 use bytes::Bytes;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use serde::{Deserialize, Serialize};
 
-pub use crate::lanes::{MIN_COLUMNS, most_lanes};
-use crate::{Directory, Hash, Identity, OrganizerId, RelayId, Round, Selection, Shard, Signature};
+use crate::lanes::MIN_COLUMNS;
+use crate::{Directory, Hash, Identity, RelayId, Round, Selection, Shard, Signature};
 
 /// What relays and `fed` say of a federation that [is on a committee](Directory::is_on_a_committee).
 pub const RETIRED: &str = "the federation is on a committee, under which this release makes no pages; \
     its administrator must run `lantern fed set --selection rota`, and publish that";
 
 /// A leader and three helpers.
-pub const SEATS: usize = 4;
+const SEATS: usize = 4;
 pub const HELPERS: usize = SEATS - 1;
-/// An altered leader picks among these, so each extra one gives a colluding helper more rounds.
-/// When a tenth of the relays are down, fewer than three are up in one round of 5,000.
+/// The leader picked its helpers among so many.
 const CANDIDATES: usize = 7;
 const PURPOSE: &str = "lantern chosen";
-const DUTY_PURPOSE: &str = "lantern seated";
 
 /// The leader, and then the helpers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -38,12 +36,6 @@ pub struct Duty {
     pub seats: Seats,
     /// In each bucket's page.
     pub columns: u16,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedDuty {
-    pub duty: Duty,
-    pub signature: Signature,
 }
 
 /// The key of a stream that hides the pages from one helper until they are published.
@@ -85,27 +77,6 @@ pub enum DutyError {
 }
 
 impl Absent {
-    pub fn of(directory: &Directory, counted: impl Fn(OrganizerId) -> bool) -> Self {
-        let mut bits = Vec::new();
-        for (place, entry) in directory.organizers.iter().enumerate() {
-            if !counted(entry.id) {
-                bits.resize(place / 8 + 1, 0);
-                bits[place / 8] |= 1 << (place % 8);
-            }
-        }
-        Self(bits.into())
-    }
-
-    /// `None` if the directory does not list her.
-    pub fn includes(&self, directory: &Directory, organizer: OrganizerId) -> Option<bool> {
-        let place = directory
-            .organizers
-            .binary_search_by_key(&organizer, |it| it.id)
-            .ok()?;
-        let byte = self.0.get(place / 8).unwrap_or(&0);
-        Some(byte >> (place % 8) & 1 == 1)
-    }
-
     /// What a signature covers. `None` adds nothing, so that earlier signatures hold.
     pub(crate) fn signed(absent: Option<&Self>) -> Vec<u8> {
         absent.map_or(Vec::new(), |it| [&b"absent"[..], &it.0].concat())
@@ -113,16 +84,8 @@ impl Absent {
 }
 
 impl Seats {
-    pub fn leader(&self) -> RelayId {
-        self.0[0]
-    }
-
-    pub fn helpers(&self) -> &[RelayId] {
+    fn helpers(&self) -> &[RelayId] {
         &self.0[1..]
-    }
-
-    pub fn position(&self, relay: RelayId) -> Option<usize> {
-        self.0.iter().position(|seated| *seated == relay)
     }
 }
 
@@ -133,31 +96,19 @@ impl Directory {
     }
 
     /// The relays that may help with this round, first choice first, each of another cooperative.
-    ///
-    /// Every round shuffles the relays afresh, so that no pair sits together more than others. Within
-    /// a round, each relay is a first choice equally often, at evenly spaced times.
     pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {
-        self.candidates_in(&self.shuffle(round), shard)
-    }
-
-    /// The working relays' places in the list, in the round's order.
-    pub(crate) fn shuffle(&self, round: Round) -> Vec<usize> {
         let mut places =
             Vec::from_iter((0..self.relays.len()).filter(|at| !self.relays[*at].joining));
         places.sort_by_cached_key(|at| {
             let (round, id) = (round.0.to_be_bytes(), self.relays[*at].id.0.to_be_bytes());
             Hash::of(&[b"lantern candidates\0", &round, &id]).0
         });
-        places
-    }
-
-    pub(crate) fn candidates_in(&self, shuffle: &[usize], shard: Shard) -> Vec<RelayId> {
-        let count = shuffle.len();
+        let count = places.len();
         let first = usize::from(shard.0) * count / usize::from(self.settings.shards);
         let offset = |nth: usize| nth % HELPERS * count / HELPERS + nth / HELPERS;
         let mut cooperatives = Vec::new();
         (0..HELPERS * count)
-            .map(|nth| &self.relays[shuffle[(first + offset(nth)) % count]])
+            .map(|nth| &self.relays[places[(first + offset(nth)) % count]])
             .filter(|relay| {
                 let is_new = !cooperatives.contains(&&relay.cooperative);
                 cooperatives.extend(is_new.then_some(&relay.cooperative));
@@ -167,40 +118,12 @@ impl Directory {
             .take(CANDIDATES)
             .collect()
     }
-
-    /// The fewest organizers who fill a page of this many columns by all sending to its bucket at once.
-    /// `None` if all of them together cannot.
-    pub fn organizers_to_fill(&self, columns: u16) -> Option<usize> {
-        let most = most_lanes(columns);
-        let mut lanes = Vec::from_iter(self.organizers.iter().map(|it| it.lanes.min(most)));
-        lanes.sort_unstable_by(|a, b| b.cmp(a));
-        let mut room = columns;
-        let last = lanes.into_iter().position(|lanes| {
-            room = room.saturating_sub(lanes);
-            room == 0
-        });
-        last.map(|index| index + 1)
-    }
-
-    /// Whether both are listed, and different cooperatives run them.
-    pub fn are_independent(&self, one: RelayId, other: RelayId) -> bool {
-        let pair = self.relay(one).zip(self.relay(other));
-        pair.is_some_and(|(one, other)| one.cooperative != other.cooperative)
-    }
 }
 
 impl Duty {
     /// `directory` is the version in force in the duty's round.
     pub fn check(&self, directory: &Directory) -> Result<(), DutyError> {
-        self.check_among(directory, &directory.candidates(self.shard, self.round))
-    }
-
-    /// `candidates` are those of the duty's shard and round.
-    pub fn check_among(
-        &self,
-        directory: &Directory,
-        candidates: &[RelayId],
-    ) -> Result<(), DutyError> {
+        let candidates = directory.candidates(self.shard, self.round);
         if self.directory != directory.version {
             return Err(DutyError::WrongDirectory);
         }
@@ -220,22 +143,9 @@ impl Duty {
         }
     }
 
-    /// How many of an organizer's lanes count in this round, so that she cannot fill a page alone.
-    pub fn lanes(&self, listed: u16) -> u16 {
-        listed.min(most_lanes(self.columns))
-    }
-
-    pub fn hash(&self) -> Hash {
+    fn hash(&self) -> Hash {
         let encoded = postcard::to_stdvec(self).expect("a duty is a few numbers");
         Hash::of(&[b"lantern duty\0", &encoded])
-    }
-
-    /// The leader's signature, by which any relay can show another that it seated this committee.
-    pub fn sign(self, leader: &Identity) -> SignedDuty {
-        SignedDuty {
-            duty: self,
-            signature: leader.sign(DUTY_PURPOSE, &self.hash().0),
-        }
     }
 
     /// A helper's signature. `padded` is the hash of the pages under all three pads, and `known` the
@@ -266,17 +176,6 @@ impl Duty {
             &absent,
         ]
         .concat()
-    }
-}
-
-impl SignedDuty {
-    /// `directory` is the version in force in the duty's round.
-    pub fn verify(&self, directory: &Directory) -> Result<(), DutyError> {
-        self.duty.check(directory)?;
-        let (leader, hash) = (self.duty.seats.leader(), self.duty.hash());
-        let key = directory.relay(leader).map(|relay| relay.card.signing);
-        let signed = key.is_some_and(|key| key.verifies(DUTY_PURPOSE, &hash.0, &self.signature));
-        signed.then_some(()).ok_or(DutyError::Unsigned(leader))
     }
 }
 
@@ -318,13 +217,7 @@ impl Attestation {
     }
 }
 
-/// The AES-128-CTR stream of `key` that starts at the counter block `label ‖ 0`.
-pub fn stream(key: &[u8; 16], label: u64) -> impl StreamCipher + use<> {
-    let start = (u128::from(label) << 64).to_be_bytes();
-    ctr::Ctr64BE::<Aes128>::new(key.into(), &start.into())
-}
-
-/// Puts a pad on, or takes it off.
+/// Puts a pad's AES-128-CTR stream on, or takes it off.
 pub fn apply(pad: &Pad, bytes: &mut [u8]) {
-    stream(pad, 0).apply_keystream(bytes);
+    ctr::Ctr64BE::<Aes128>::new(pad.into(), &[0; 16].into()).apply_keystream(bytes);
 }

@@ -193,6 +193,12 @@ impl Directory {
         names.collect::<HashSet<_>>().len()
     }
 
+    /// Whether both are listed, and different cooperatives run them.
+    pub fn are_independent(&self, one: RelayId, other: RelayId) -> bool {
+        let pair = self.relay(one).zip(self.relay(other));
+        pair.is_some_and(|(one, other)| one.cooperative != other.cooperative)
+    }
+
     /// The selection in force: the one that the settings name, or else the one that their release had.
     pub fn selection(&self) -> Selection {
         match self.settings.selection {
@@ -208,10 +214,7 @@ impl Directory {
 
     /// How many of an organizer's `listed` lanes can count in one round at the full pace.
     pub fn counted_lanes(&self, listed: u16) -> u16 {
-        match self.selection() {
-            Selection::Committee => listed.min(crate::committee::most_lanes(self.settings.pace)),
-            Selection::Rota => listed.min(self.settings.pace),
-        }
+        listed.min(self.settings.pace)
     }
 
     pub(crate) fn check(&self) -> Result<(), &'static str> {

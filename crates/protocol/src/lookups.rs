@@ -2,24 +2,10 @@
 //!
 //! Each method here gives what the [`Directory`]'s of that name does, and is found before it.
 
-use std::sync::PoisonError;
-
 use crate::turns::Mark;
-use crate::{
-    Directory, OrganizerEntry, PublicKey, RelayId, Round, Selection, Shard, Share, SignedDirectory,
-};
-
-/// A relay deals with this many at once.
-const KEPT_ROUNDS: usize = 4;
+use crate::{Directory, OrganizerEntry, PublicKey, Share, SignedDirectory};
 
 impl SignedDirectory {
-    pub fn selection(&self) -> Selection {
-        *self
-            .index
-            .selection
-            .get_or_init(|| Directory::selection(self))
-    }
-
     pub fn organizer_with_key(&self, key: &PublicKey) -> Option<&OrganizerEntry> {
         Some(&self.organizers[self.place_in_list(key)?])
     }
@@ -49,15 +35,5 @@ impl SignedDirectory {
     pub fn share(&self, key: &PublicKey) -> Share {
         let shares = self.index.shares.get_or_init(|| self.shares());
         (self.place_in_list(key)).map_or(Share::whole(1), |place| shares[place])
-    }
-
-    pub fn candidates(&self, shard: Shard, round: Round) -> Vec<RelayId> {
-        let mut kept = (self.index.shuffles.lock()).unwrap_or_else(PoisonError::into_inner);
-        let place = kept.iter().position(|it| it.0 == round).unwrap_or_else(|| {
-            kept.truncate(KEPT_ROUNDS - 1);
-            kept.push_front((round, self.shuffle(round)));
-            0
-        });
-        self.candidates_in(&kept[place].1, shard)
     }
 }

@@ -1,20 +1,21 @@
-//! What an agent is told about a round: the hash of [her own offer](crate::Offers) in placed pages, and
-//! otherwise the hashes of all their columns.
+//! What an agent is told about a round: the hash of [her own offer](crate::Offers) in placed pages.
+//!
+//! Earlier pages have the hashes of all their columns instead. No agent reads those now, but replicas must
+//! still sign and verify the same bytes.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::committee::{Absent, Attestation, Seats};
 use crate::{
-    Certificate, CertificateError, Directory, Hash, Offers, OrganizerId, Page, PageNumber,
-    PublicKey, Round, Selection, Settings, Shard, SignedDirectory, merkle,
+    Certificate, CertificateError, Directory, Hash, Offers, Page, PageNumber, PublicKey, Round,
+    Settings, Shard, SignedDirectory, merkle,
 };
 
 /// A rota's leader knows an agent's column and may publish what it likes, so passing off another
 /// column must take a second preimage.
 const PLAIN_BYTES: usize = 16;
-/// No one seat can steer a committee's pages, so none can search for a match under their key. A column
-/// that is not among 20 matches by chance once in 2^51. journal/traffic.md has the other widths.
+/// In the receipts of a committee's pages.
 const KEYED_BYTES: usize = 7;
 
 /// The first half of a column's Merkle leaf.
@@ -44,7 +45,7 @@ pub struct Receipt {
     pub key: Option<ReceiptKey>,
     /// The committee whose attestation the replicas checked. `None` if no committee chose the pages.
     pub seats: Option<Seats>,
-    /// Whose offers that committee did not count. Read it through [`Self::counted`].
+    /// Whose offers that committee did not count.
     pub absent: Option<Absent>,
 }
 
@@ -67,21 +68,6 @@ impl PageHashes {
     pub fn of<'a>(key: Option<ReceiptKey>, columns: impl Iterator<Item = &'a [u8]>) -> Self {
         let hashes = columns.flat_map(|column| hash(key, column).into_iter().take(width(key)));
         Self(hashes.collect())
-    }
-
-    /// `key` is that of the receipt that these came in.
-    pub fn includes(&self, key: Option<ReceiptKey>, column: &[u8]) -> bool {
-        let wanted = &hash(key, column)[..width(key)];
-        self.each(key).any(|hash| hash == wanted)
-    }
-
-    /// What a page of this many columns adds to a new receipt.
-    pub fn wire_bytes(settings: &Settings, selection: Selection, columns: u16) -> usize {
-        usize::from(columns)
-            * match selection {
-                Selection::Committee if has_short_hashes(settings) => KEYED_BYTES,
-                _ => PLAIN_BYTES,
-            }
     }
 
     fn each(&self, key: Option<ReceiptKey>) -> std::slice::ChunksExact<'_, u8> {
@@ -126,12 +112,6 @@ impl Receipt {
             seats: attestation.map(|it| it.seats),
             absent,
         }
-    }
-
-    /// Whether the organizer's offer competed for these pages. `directory` is the version that the
-    /// receipt names. `None` if that does not list her, or no committee has said.
-    pub fn counted(&self, directory: &Directory, organizer: OrganizerId) -> Option<bool> {
-        Some(!self.absent.as_ref()?.includes(directory, organizer)?)
     }
 
     /// The hash that replicas sign.
@@ -200,8 +180,7 @@ impl CertifiedReceipt {
     }
 }
 
-/// Two seats that collude could search for a match with a short hash. But replicas must sign the same
-/// bytes, so they stay wherever one may be of release 0.4.0, which refuses a version with six.
+/// As releases 0.4.0 and 0.5.0 signed them.
 fn has_short_hashes(settings: &Settings) -> bool {
     settings.replicas < 6
 }
@@ -279,14 +258,9 @@ mod tests {
             for first in 0..200u8 {
                 let column = [0, 1, 2, 3].map(|nth| first + nth);
                 let is_in = first < 80 && first % 4 == 0;
-                assert_eq!(buckets[0].includes(key, &column), is_in);
+                let wanted = &hash(key, &column)[..width(key)];
+                assert_eq!(buckets[0].each(key).any(|it| it == wanted), is_in);
             }
         }
-    }
-
-    #[test]
-    fn a_match_found_for_one_page_is_none_for_another() {
-        let [one, other] = [1, 2].map(|head| receipt(5, Some(Absent::default()), head));
-        assert!(!other.buckets[0].includes(one.key, &[0, 1, 2, 3]));
     }
 }

@@ -1,9 +1,7 @@
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::committee::{Absent, Attestation, Duty, DutyError, Seats, apply};
-use lantern_protocol::{Directory, Hash, RelayId, Round, Selection, Settings, Shard};
+use lantern_protocol::{Hash, RelayId, Round, Selection, Settings, Shard};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -29,26 +27,6 @@ fn duty(keys: &Local) -> Duty {
         seats: Seats([leader, helpers[0], helpers[1], helpers[2]]),
         columns: 5,
     }
-}
-
-#[test]
-fn every_relay_helps_equally_often_and_no_pair_sits_together_much() {
-    let directory = federation(48).directory;
-    let mut pairs = BTreeMap::<_, u32>::new();
-    for round in (0..300).map(Round) {
-        let mut seated = [0; 48];
-        for shard in directory.settings.all_shards() {
-            let candidates = directory.candidates(shard, round);
-            assert_eq!(candidates.len(), 7);
-            for (one, other) in [(0, 1), (1, 2), (2, 0)] {
-                let (one, other) = (candidates[one], candidates[other]);
-                seated[usize::from(one.0)] += 1;
-                *pairs.entry((one.min(other), one.max(other))).or_default() += 1;
-            }
-        }
-        assert_eq!(seated, [3; 48]);
-    }
-    assert!(pairs.values().all(|together| *together < 100));
 }
 
 #[test]
@@ -80,8 +58,6 @@ fn a_leader_cannot_seat_whom_it_likes_or_shrink_the_page() {
     }
     let verdict = Duty { columns: 3, ..good }.check(directory);
     assert_eq!(verdict, Err(DutyError::WrongSize));
-    let lanes = [4, 9, 10, 20].map(|columns| Duty { columns, ..good }.lanes(100));
-    assert_eq!(lanes, [2, 2, 3, 6]);
 }
 
 #[test]
@@ -113,7 +89,7 @@ fn an_attestation_fits_only_its_own_pages_round_and_pads() {
     assert_eq!(attestation.verify(directory, shard, round, &pages), Ok(()));
     assert!((attestation.verify(directory, shard, round.next(), &pages)).is_err());
 
-    for absent in [None, Some(Absent::of(directory, |_| false))] {
+    for absent in [None, Some(postcard::from_bytes::<Absent>(&[1, 1]).unwrap())] {
         let other = Attestation {
             absent,
             ..attestation.clone()
@@ -127,15 +103,4 @@ fn an_attestation_fits_only_its_own_pages_round_and_pads() {
     let others = Vec::from_iter(padded.chunks(pages[0].len()).map(Bytes::copy_from_slice));
     let verdict = attestation.verify(directory, shard, round, &others);
     assert_eq!(verdict, Err(DutyError::Unsigned(duty.seats.0[2])));
-}
-
-#[test]
-fn a_signed_directory_remembers_the_candidates_of_the_right_round() {
-    let signed = federation(48).directory;
-    for round in [1, 2, 1, 3, 4, 5, 6, 2, 6, 1].map(Round) {
-        for shard in signed.settings.all_shards() {
-            let fresh = Directory::candidates(&signed, shard, round);
-            assert_eq!(signed.candidates(shard, round), fresh);
-        }
-    }
 }

@@ -56,7 +56,7 @@ impl Gathering {
     /// `None` if she has no column in the page, or the offer time has passed.
     pub fn invite(&mut self, agent: PublicKey, now_ms: u64) -> Option<Invite> {
         let wait_ms = (self.schedule.offer_ms.checked_sub(now_ms)).filter(|ms| *ms > 0)?;
-        let task = Task::Rota {
+        let task = Task {
             shard: self.shard,
             round: self.turn.round,
             directory: self.directory.version,
@@ -79,7 +79,6 @@ impl Gathering {
         let columns = match offer {
             Offer::Columns(bytes) => Columns::first(bytes, settings, self.shard),
             Offer::Channels(columns) => columns,
-            Offer::Shares(..) => return Err(Refusal::NotInvited),
         };
         if !columns.fits(settings, self.shard, owned.len()) {
             return Err(Refusal::Malformed);

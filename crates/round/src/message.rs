@@ -2,7 +2,6 @@
 //! what is real.
 
 use bytes::Bytes;
-use lantern_protocol::committee::{Duty, Seats};
 use lantern_protocol::{CertifiedReceipt, Columns, Directory, PageNumber, Release, Round, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -69,23 +68,20 @@ pub struct Invite {
     pub wait_ms: u16,
 }
 
+/// What a leader invites an agent to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Task {
-    /// From each helper.
-    Committee(Duty),
-    /// From the leader, which will publish this many of the agent's columns in each bucket.
-    Rota {
-        shard: Shard,
-        round: Round,
-        directory: u32,
-        lanes: u16,
-    },
+pub struct Task {
+    pub shard: Shard,
+    pub round: Round,
+    /// The version in force in that round.
+    pub directory: u32,
+    /// Her columns in each bucket's page.
+    pub lanes: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offer {
-    Shares(Seats, lantern_committee::Offer),
-    /// For a rota: [her first columns](Columns::first) of the page. Cover is random bytes.
+    /// [Her first columns](Columns::first) of the page. Cover is random bytes.
     Columns(Bytes),
     /// The same, for the channels that it names.
     Channels(Columns),
@@ -112,21 +108,17 @@ pub enum Refusal {
     NoMajority,
     #[error("the relay does not hold this shard")]
     NotAReplica,
-    #[error("the relays did not finish the round")]
+    #[error("the leader did not finish the round")]
     Aborted,
 }
 
 impl Task {
     pub fn shard(&self) -> Shard {
-        match *self {
-            Self::Committee(Duty { shard, .. }) | Self::Rota { shard, .. } => shard,
-        }
+        self.shard
     }
 
     pub fn round(&self) -> Round {
-        match *self {
-            Self::Committee(Duty { round, .. }) | Self::Rota { round, .. } => round,
-        }
+        self.round
     }
 }
 
@@ -136,15 +128,5 @@ impl Offer {
         // No shard has more buckets than the first.
         let columns = directory.settings.buckets_of(Shard(0)).len() * usize::from(lanes);
         columns * (usize::from(directory.settings.column_bytes) + 2) + 256
-    }
-}
-
-impl Refusal {
-    /// Whether it is about the round, and not about one offer, which other seats may yet count.
-    pub fn ends_round(self) -> bool {
-        !matches!(
-            self,
-            Self::Late | Self::NotInvited | Self::Repeated | Self::Malformed
-        )
     }
 }

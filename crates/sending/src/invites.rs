@@ -306,14 +306,10 @@ fn is_open(
 
 /// Returns how many of her lanes the task is for.
 fn check_task(directory: &SignedDirectory, task: &Task, key: &PublicKey) -> Result<u16, Rejection> {
-    let lanes = match *task {
-        Task::Rota {
-            lanes: lanes @ 1..,
-            directory: version,
-            ..
-        } if version == directory.version => lanes,
-        _ => return Err(Rejection::Malformed),
-    };
+    let lanes = task.lanes;
+    if lanes == 0 || task.directory != directory.version {
+        return Err(Rejection::Malformed);
+    }
     if Arrangement::of(directory, key).awaits_layout() {
         return Err(Rejection::NoChannel);
     }

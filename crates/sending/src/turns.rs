@@ -102,7 +102,6 @@ impl Turn {
         let columns = match offer {
             Offer::Columns(bytes) => Columns::first(bytes.clone(), settings, shard),
             Offer::Channels(columns) => columns.clone(),
-            Offer::Shares(..) => return None,
         };
         let count = settings.buckets_of(shard).len();
         let (mut rest, each) = (columns.bytes.clone(), columns.bytes.len() / count);

@@ -139,7 +139,7 @@ impl Contest {
         self.now_ms += STEP_MS;
         let (now_ms, settings) = (self.now_ms, &self.directory.settings);
         let is_offer = self.directory.next_round(Shard(0), now_ms) != round;
-        let task = Task::Rota {
+        let task = Task {
             shard: Shard(0),
             round,
             directory: self.directory.version,

@@ -34,12 +34,9 @@ impl Prober {
             return Vec::new();
         }
         let (shard, round, directory) = (task.shard(), task.round(), directories.at(task.round()));
-        let Task::Rota { lanes, .. } = task else {
-            return Vec::new();
-        };
         let width = usize::from(directory.settings.column_bytes);
         let buckets = directory.settings.buckets_of(shard);
-        let all = Vec::from_iter(buckets.map(|it| columns(it, round, lanes.into(), width)));
+        let all = Vec::from_iter(buckets.map(|it| columns(it, round, task.lanes.into(), width)));
         let offer = Offer::Columns(all.concat().into());
         vec![(
             from,

@@ -483,17 +483,11 @@ async fn a_new_directory_spreads_from_one_relay_and_takes_effect_at_its_round() 
     for relay in inviters {
         eventually(|| status(&cluster, relay.0.into()).filter(|status| status.directory == 2));
     }
-    let round_and_version = |task| match task {
-        Task::Committee(_) => unreachable!(),
-        Task::Rota {
-            round, directory, ..
-        } => (round, directory),
-    };
     let invite = first_invite(&cluster, inviters, &newcomer).await;
-    let (round, version) = round_and_version(invite.unwrap());
-    assert!(round >= activation && version == 2);
+    let task = invite.unwrap();
+    assert!(task.round >= activation && task.directory == 2);
     let too_late = |frame| match frame {
-        ToAgent::Invite(it) => (round_and_version(it.task).0 >= activation).then_some(()),
+        ToAgent::Invite(it) => (it.task.round >= activation).then_some(()),
         _ => None,
     };
     assert_eq!(expect(&mut revoked, too_late).await, None);

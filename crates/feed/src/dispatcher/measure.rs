@@ -15,7 +15,7 @@ const URGENT_MOVE_PER_S: f64 = 0.35;
 const SHORT_LAG_MS: u32 = 500;
 const FULL_LINK: f64 = 0.9;
 /// The link idles for this part of what a network takes that would fill it for ever. Packets that are sent
-/// again are not counted, so its queue would never drain once full, and committees would lose their rounds.
+/// again are not counted, so its queue would never drain once full, and rounds would be lost.
 const IDLE_DIVISOR: usize = 2;
 /// A phone gives a dial 10 s. If the oldest always went first, a long queue would serve only those about to give up.
 const LONGEST_HANDSHAKE_US: u64 = 7_000_000;

@@ -152,7 +152,6 @@ fn so_they_do_among_two_and_four() {
 fn a_leader_that_cannot_send_to_the_next_two_hands_over_to_another() {
     let mut world = running(1);
     world.network.cut.extend([(0, 1), (0, 2)]);
-    // It reaches too few relays for a committee.
     world.idle.insert(0);
     world.publish(4, 10_000).unwrap();
     world.settle().unwrap();

@@ -61,7 +61,7 @@ pub struct World {
     /// Every version that has been signed. A machine may know fewer.
     pub directories: Directories,
     pub proposing: bool,
-    /// Machines whose rounds all fail, as for want of a committee.
+    /// Machines whose rounds all fail.
     pub idle: BTreeSet<usize>,
     /// The shard settled under another leader, since its first replica had been passed over.
     pub first_waited: bool,

@@ -116,7 +116,7 @@ impl World {
 
     fn invite(&mut self, replica: usize, (shard, round): (Shard, Round)) {
         let directory = &self.keys.directory;
-        let task = Task::Rota {
+        let task = Task {
             shard,
             round,
             directory: 1,

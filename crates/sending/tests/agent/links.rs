@@ -93,7 +93,7 @@ impl Relays {
 }
 
 fn task(round: Round, directory: u32, lanes: u16) -> Task {
-    Task::Rota {
+    Task {
         shard: SHARD,
         round,
         directory,

@@ -60,7 +60,6 @@ fn all_relays_together_cannot_tell_an_alert_from_cover() {
         let bytes = Vec::from_iter(notes.0.take().into_iter().flat_map(|offer| match offer {
             Offer::Columns(columns) => columns,
             Offer::Channels(columns) => columns.bytes,
-            Offer::Shares(..) => unreachable!(),
         }));
         let words = Vec::from_iter(bytes.windows(6));
         assert_eq!(BTreeSet::from_iter(&words).len(), words.len());

@@ -68,9 +68,9 @@ impl Alteration for Thief {
 
     fn send(&mut self, to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
         if let Frame::ToAgent(ToAgent::Invite(Invite { task, .. })) = &mut frame
-            && let (Party::Agent(0), Theft::Lanes, Task::Rota { lanes, .. }) = (to, self.0, task)
+            && (to, self.0) == (Party::Agent(0), Theft::Lanes)
         {
-            *lanes = 0;
+            task.lanes = 0;
         }
         vec![(to, frame)]
     }
@@ -127,7 +127,7 @@ impl Alteration for Luring {
         if std::mem::replace(&mut self.1, round) == round {
             return Vec::new();
         }
-        let task = Task::Rota {
+        let task = Task {
             shard: Shard(0),
             round,
             directory: 1,

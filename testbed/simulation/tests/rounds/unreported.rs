@@ -1,7 +1,7 @@
 //! What one relay may do without anyone being told: breaks 13 and on of journal/full-pages-review.md.
 
 use lantern_relay_core::Output;
-use lantern_round::{Invite, Task, ToAgent};
+use lantern_round::{Invite, ToAgent};
 use lantern_sending::Trouble;
 use lantern_simulation::Frame;
 
@@ -13,9 +13,8 @@ use super::*;
 fn misdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
     if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
         (to, &mut frame)
-        && let Task::Rota { round, .. } = task
     {
-        round.0 += 1000;
+        task.round.0 += 1000;
     }
     vec![(to, frame)]
 }
@@ -76,9 +75,8 @@ const DAY_MS: u64 = 86_400_000;
 fn postdate(to: Party, mut frame: Frame) -> Vec<(Party, Frame)> {
     if let (Party::Agent(0), Frame::ToAgent(ToAgent::Invite(Invite { task, .. }))) =
         (to, &mut frame)
-        && let Task::Rota { round, .. } = task
     {
-        round.0 += DAY_MS / ROUND_MS;
+        task.round.0 += DAY_MS / ROUND_MS;
     }
     vec![(to, frame)]
 }

@@ -299,13 +299,12 @@ impl Bench {
                     }
                 }
             }
-            self.worker()
-                .hear(Notice::Offered(lantern_round::Task::Rota {
-                    shard,
-                    round,
-                    directory,
-                    lanes: turn,
-                }));
+            self.worker().hear(Notice::Offered(lantern_round::Task {
+                shard,
+                round,
+                directory,
+                lanes: turn,
+            }));
         }
         pages
     }

@@ -222,7 +222,7 @@ impl Impostors {
         } in turns
         {
             let invite = Invite {
-                task: Task::Rota {
+                task: Task {
                     shard: self.shard,
                     round,
                     directory,
