@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write, stdin};
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,12 +57,24 @@ pub(super) fn make(cluster: &Cluster, root: &Path, pages: u64) -> Result<()> {
         let mut child = cluster.spawn(&mut command)?;
         let (mut input, output) =
             (child.stdin.take().zip(child.stdout.take())).context("no pipes")?;
-        let mut answers = BufReader::new(output).lines();
+        let (answered, answers) = mpsc::channel();
+        thread::spawn(move || {
+            BufReader::new(output)
+                .lines()
+                .try_for_each(|it| answered.send(it))
+        });
         writeln!(input, "{}", serde_json::to_string(&seeds)?)?;
         for round in (end - pages * every..end).step_by(every as usize) {
             go_to(round)?;
             writeln!(input, "{round}")?;
-            answers.next().context("the past could not be made")??;
+            // The clock is held back meanwhile, or an election would make the round too old.
+            while let Err(error) = answers.recv_timeout(POLL) {
+                ensure!(
+                    error == RecvTimeoutError::Timeout,
+                    "the past could not be made"
+                );
+                go_to(round)?;
+            }
         }
         drop(input);
         ensure!(child.wait()?.success(), "the past could not be stored");
