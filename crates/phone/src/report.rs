@@ -27,6 +27,8 @@ pub(crate) struct Start {
     pub takes_over: bool,
     /// Whether it must start well before the cursor, which would show how far the keeper had got.
     pub goes_back: bool,
+    /// Whether its backlog starts at the cursor, because runs have been too short to get there.
+    pub oldest_first: bool,
     /// The earliest that the federation's time can be, if pages have shown it since the phone was last restarted, and else 0.
     pub known_ms: u64,
     /// Whether pages have borne its wall clock out since it was last restarted.

@@ -33,6 +33,7 @@ const TOLD: Key = (9, 0);
 const UNSEARCHED: Key = (10, 0);
 pub(crate) const ERASURE: Key = (11, 2);
 const NEEDED_FORMAT: Key = (11, 1);
+const STUCK_RUNS: Key = (11, 3);
 /// Without it, she has agreed to the whole pace alone.
 pub(crate) const CONSENT: Key = (12, 0);
 const WATCHED: Key = (12, 1);
@@ -78,6 +79,7 @@ impl Rows {
             (WATCHED, encode(&state.watched)),
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
+            (STUCK_RUNS, encode(&state.record.stuck_runs)),
         ]);
         rows.seal(generation);
         rows
@@ -135,6 +137,7 @@ impl Rows {
         state.record.unsearched = self.get(UNSEARCHED).flatten();
         state.record.erasure = self.get(ERASURE).unwrap_or_default();
         state.record.needed_format = self.get(NEEDED_FORMAT).unwrap_or_default();
+        state.record.stuck_runs = self.get(STUCK_RUNS).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {

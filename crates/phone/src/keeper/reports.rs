@@ -22,9 +22,12 @@ use crate::report::{Report, Start};
 const CHECKPOINT_PAGES: u64 = 512;
 /// Enough to prove the point. Replicas that fork at will must not fill the phone.
 const MAX_FORKS: usize = 8;
+/// After so many, a run reads its backlog from the cursor.
+const MAX_STUCK_RUNS: u8 = 2;
 
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
+        self.count_run();
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         self.run.heard = now;
         self.member.forget_ahead();
@@ -73,6 +76,7 @@ impl State {
             choices: self.run.choices.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
+            oldest_first: self.record.stuck_runs >= MAX_STUCK_RUNS && !self.run.has_moved,
             known_ms: self.earliest_time_ms(now).unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.trusts_clock(now),
@@ -90,9 +94,22 @@ impl State {
     /// Replicas see a run end, so the next may start there.
     pub fn end_run(&mut self) {
         self.record.may_be_ahead = self.run.told_until.is_some();
+        self.count_run();
         self.checkpoint_search();
         self.run = Run::default();
         self.checkpoint();
+    }
+
+    /// Pages ahead of the cursor are dropped with their run, so short ones could read the same for ever.
+    /// Call it only as a run ends, or an alert would decide whether the count is stored.
+    fn count_run(&mut self) {
+        let stuck = self.record.stuck_runs;
+        self.record.stuck_runs = match self.run.preview.newest() {
+            _ if self.run.level => 0,
+            _ if self.run.has_moved => stuck.saturating_sub(1),
+            Some(_) => MAX_STUCK_RUNS.min(stuck.saturating_add(1)),
+            None => stuck,
+        };
     }
 
     /// When the run began or last got anywhere.
@@ -278,6 +295,7 @@ impl State {
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()));
+        self.run.has_moved = true;
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();
             self.member.forget_ahead();

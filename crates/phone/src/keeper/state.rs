@@ -63,6 +63,7 @@ pub(super) struct Run {
     /// For quiet hours.
     pub zone: Zone,
     pub level: bool,
+    pub has_moved: bool,
     pub gap: Option<Gap>,
     /// Whether the next reader must not show where the keeper stood.
     pub hides_place: bool,
@@ -134,6 +135,9 @@ pub(crate) struct Record {
     /// And the record format of a version that could not be read, or else 0.
     #[serde(skip)]
     pub needed_format: u8,
+    /// And how many runs have lately ended with pages ahead of a cursor that had not moved.
+    #[serde(skip)]
+    pub stuck_runs: u8,
 }
 
 /// The part of the state that changes with every page.

@@ -27,6 +27,8 @@ pub(super) struct Progress {
     /// Earlier pages are read only to hide where the keeper stood.
     needed_from: u64,
     birth: Birth,
+    /// Until the phone is level, its backlog is read from the cursor.
+    is_oldest_first: bool,
     /// Of the last page that came.
     source: Option<Source>,
     /// Past the cursor. The keeper has previewed them, and gets them again in order.
@@ -57,11 +59,20 @@ impl Progress {
                 first_day_ms: start.first_day_ms,
             },
             source: None,
+            is_oldest_first: start.oldest_first,
             pages: BTreeMap::new(),
             batch: Batch::default(),
             is_contradicted: false,
             passed: None,
         }
+    }
+
+    pub fn is_oldest_first(&self) -> bool {
+        self.is_oldest_first
+    }
+
+    pub fn note_level(&mut self) {
+        self.is_oldest_first = false;
     }
 
     pub fn is_placed(&self) -> bool {

@@ -36,7 +36,6 @@ fn short_runs_read_a_backlog_through_a_cache() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: short-runs-on-a-thin-link")]
 fn so_they_do_on_a_link_that_carries_fewer_than_the_recent_pages_in_a_run() {
     let trial = after_short_runs(|world| {
         let mut trial = Trial::with_trusted_clock(world, 0);
@@ -44,11 +43,7 @@ fn so_they_do_on_a_link_that_carries_fewer_than_the_recent_pages_in_a_run() {
         trial
     });
     assert!(trial.link.page_count > 439);
-    assert_eq!(
-        trial.shown().len(),
-        1,
-        "open bug: short-runs-on-a-thin-link"
-    );
+    assert_eq!(trial.shown().len(), 1);
 }
 
 #[test]

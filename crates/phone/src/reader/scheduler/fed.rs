@@ -99,6 +99,12 @@ impl Fed {
             (self.pull, self.renewals, self.starved_ms) = (Pull::default(), RENEWALS, None);
             return self.pull.note_progress(now_ms);
         };
+        if progress.is_oldest_first() {
+            if progress.batch.has_room(reading) {
+                self.pull.ask_replica(reading, oldest.clone());
+            }
+            return;
+        }
         let is_on_its_way = self.cursor_pull.as_ref().is_some_and(|it| !it.is_idle())
             && newest.end <= top.saturating_sub(RECENT_PAGES).max(oldest.start + 1);
         match self.whole.prospect(reading, newest, top) {

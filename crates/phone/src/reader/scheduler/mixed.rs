@@ -187,8 +187,13 @@ impl Mixed {
             gaps.push(top..newest.number.next().0);
         }
         let first = self.edge.map_or(progress.next(), |(first, _)| first);
+        let recent_pages = if progress.is_oldest_first() {
+            URGENT_PAGES
+        } else {
+            RECENT_PAGES
+        };
         let [recent, urgent] =
-            [RECENT_PAGES, URGENT_PAGES].map(|pages| top.saturating_sub(pages).max(first));
+            [recent_pages, URGENT_PAGES].map(|pages| top.saturating_sub(pages).max(first));
         let recent = [cut(&gaps, recent..urgent), cut(&gaps, urgent..top)].concat();
         let end = (first + WINDOW_PAGES) / MAX_FETCH_PAGES * MAX_FETCH_PAGES;
         (recent.into_iter().rev().collect(), cut(&gaps, first..end))

@@ -15,6 +15,8 @@ mod mixed;
 use std::io;
 use std::rc::Rc;
 
+use lantern_protocol::feed::SPAN_PAGES;
+
 use super::order::Order;
 use super::progress::Progress;
 use super::reading::Reading;
@@ -230,9 +232,12 @@ impl Scheduler {
         match live {
             Live::Fed(fed) => {
                 fed.whole.look_for_directory(reading, progress).await;
-                // Earlier pages may not be read whole, so a feed is then asked for none.
-                fed.whole
-                    .ask(reading, progress, time, is_mixed.then_some(1));
+                let only_newest = match is_mixed {
+                    // Earlier pages may not be read whole.
+                    true => Some(1),
+                    false => progress.is_oldest_first().then_some(1 + SPAN_PAGES),
+                };
+                fed.whole.ask(reading, progress, time, only_newest);
                 if !is_mixed {
                     fed.ask(reading, progress);
                 }
@@ -268,6 +273,7 @@ impl Scheduler {
         let is_recent = self.reading.timetable.has_told() && !self.reading.is_overdue();
         if is_recent && !std::mem::replace(&mut self.has_been_level, true) {
             self.reading.report(Report::Level);
+            self.progress.note_level();
         }
         is_recent
     }
