@@ -1,6 +1,6 @@
 //! Three ways to XOR many random subsets of a bucket's blocks, over all the buckets of one relay.
 
-#[path = "../../crates/protocol/src/light/xor.rs"]
+#[path = "../digest-reads/protocol/xor.rs"]
 mod xor;
 
 use std::hash::{BuildHasher, RandomState};

@@ -36,7 +36,6 @@ mod index;
 mod key_file;
 mod lanes;
 mod layout;
-pub mod light;
 mod lookups;
 pub mod merkle;
 mod offers;

@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::merkle::{Node, Tree};
+use crate::merkle;
 use crate::{
     Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Places, Round, Settings,
     Shard,
@@ -75,26 +75,17 @@ impl Page {
                 .placed_head(directory, self.columns().len(), &body);
         }
         let header = self.header.encode(self.column_bytes, self.columns().len());
-        let root = Tree::new(&self.header.previous, self.columns()).root();
-        head(directory, &header, &root, &self.starts(&directory.settings))
+        let root = merkle::root(&self.header.previous, self.columns());
+        let start_bytes = usize::from(directory.settings.digest_bytes.min(self.column_bytes));
+        let starts = Vec::from_iter(self.columns().map(|column| &column[..start_bytes])).concat();
+        Hash::of(&[
+            b"lantern page\0",
+            &directory.federation.0,
+            &header,
+            &root,
+            &starts,
+        ])
     }
-
-    /// The part of each column that goes into the digest, back to back.
-    pub(crate) fn starts(&self, settings: &Settings) -> Vec<u8> {
-        let start_bytes = usize::from(settings.digest_bytes.min(self.column_bytes));
-        Vec::from_iter(self.columns().map(|column| &column[..start_bytes])).concat()
-    }
-}
-
-/// A page's head, from what its digest has too.
-pub(crate) fn head(directory: &Directory, header: &[u8], root: &Node, starts: &[u8]) -> Hash {
-    Hash::of(&[
-        b"lantern page\0",
-        &directory.federation.0,
-        header,
-        root,
-        starts,
-    ])
 }
 
 /// The first [`CONTEXT_BYTES`] of a page.
