@@ -22,6 +22,6 @@ A phone with a feed does not ask in that time, which would cost each phone a han
 **Tests.** `a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages` and `an_outage_costs_a_question_a_minute_and_none_if_all_relays_are_down`.
 `so_slow_a_path_that_a_poll_never_seems_late_does_not_hide_the_successors` fails with the second version.
 
-**Still open** (`light-reader-slow-to-find-successors`). The same model found that a light reader takes minutes if the one old relay left was no replica: 35 to 265 s, and over 280 s through that proxy, where a whole reader with no proxy takes 10 s.
+**Closed with the reads by digest** (`light-reader-slow-to-find-successors`). The same model found that a light reader takes minutes if the one old relay left was no replica: 35 to 265 s, and over 280 s through that proxy, where a whole reader with no proxy takes 10 s.
 It reads only from replicas, and asks one random relay after eight tours of them (`look_for_new_replicas`). No fix was tried. A light reader asks one thing at a time, so more questions to silent relays would delay its return from every ordinary outage.
 `a_light_reader_learns_of_the_successors_from_any_relay_in_a_minute` is expected to fail.

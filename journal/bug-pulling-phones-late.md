@@ -52,3 +52,5 @@ come as late as the backlog does. The replay does not record an alert's pages, s
 | `light-backlog` | A third return with no digests of the last 144 pages: 34 light readers' pages of 8,000 are late. With 292 pages to read, 341 | A digest is 530 bytes, so those are as much as 17 and 34 whole pages. Sending them all made feeds late, as above. A phone whose run went on while it was away needs only those that it missed |
 | `light-margin` | A replica falls silent as the crowd returns: 13 of 8,900, by up to 1.9 s. All relays restart: 22 to 49 | Three fetches take 7.2 s, and a change of replica takes 1.5 s and two handshakes, which then queue. Passing 8 s of new pages in place of 4 changed nothing |
 | `dozing-in-a-crowd` | A dozing phone that wakes in the crowd's first half minute is up to 28 s late, and after all relays restart up to 9 s | It needs 30 pages, as each of the crowd does, and a relay cannot tell them apart. All of those take [over 100 s](bug-slow-backlog.md) |
+
+`light-backlog` and `light-margin` were closed when the reads by digest were retired.

@@ -17,6 +17,7 @@ The fix also does nothing for the cursor of short runs that are killed, since th
 
 **Tests.** `short_runs_read_a_backlog_through_a_cache`, and two beside it for repeated and pruned pages.
 
-**Still open** (`short-runs-on-a-thin-link`). In the simulation the same happens without a cache, if no run is long enough for the link to carry 160 pages, about 740 kB. One longer run reads everything. No fix was tried:
-a second request beside every feed would compete in each returning crowd, and storing the pages ahead changes what a restart shows to relays.
-`so_they_do_on_a_link_that_carries_fewer_than_the_recent_pages_in_a_run` is expected to fail.
+**Without a cache** (`short-runs-on-a-thin-link`, now closed). The same happened if no run was long enough for the link to carry 160 pages, about 740 kB.
+A second request beside every feed would compete in each returning crowd, and storing the pages ahead changes what a restart shows to relays.
+So the phone counts the runs that ended with pages ahead of an unmoved cursor. After two, every second run reads from the cursor. The count changes only as a run ends, which relays see anyway.
+The test is `so_they_do_on_a_link_that_carries_fewer_than_the_recent_pages_in_a_run`. A run that is killed stores no cursor, so runs that are always killed within 512 pages still get nowhere.

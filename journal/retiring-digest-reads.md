@@ -1,0 +1,24 @@
+# Retiring the reads by digest
+
+**Problem.** There were two kinds of light reads. Digests and private fetches took 39 MB a day, missed the 10 s for a long text, a burst or a crowd, and trusted two replicas not to compare notes. A subscription takes 10 MB, keeps the 10 s for the first two, and needs four to collude.
+Digests also needed tags in every column, and were the only way by which what the keeper found reached the reader.
+
+They went, with six open bugs: `light-long-text`, `light-burst`, `forged-marks`, `light-backlog`, `light-margin` and `light-reader-slow-to-find-successors`. Old pages' heads still hash a Merkle root and each column's start.
+
+## The phone that still asks for them
+
+All were weighed on paper.
+
+| What `--reads light` does at the whole pace | Outcome |
+| --- | --- |
+| It is refused | A phone that is started by a script falls silent at its upgrade |
+| It reads whole | Five times the data, unasked |
+| **It says `UNDECIDED` with the cost, and its cursor waits** | Chosen. A change of pace already works so |
+
+For the same reason `--tick-ms` and `--columns` are still taken, and ignored.
+
+The phone used to ask about the oldest pace that lacked an answer. A member who declined whole reads would then never have been offered the light pace. It now asks first about the pace in force, and then about the pages that she has left unread.
+
+## What moving the tests found
+
+The fault tests of light readers now run on subscribers. One that began while every page was 18 s late never said that its clock was an hour fast, since the keeper was told the time only with a timely page. It is now told as soon as three replicas' dates show a fast clock.
