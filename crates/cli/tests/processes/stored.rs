@@ -1,5 +1,7 @@
 //! What a release stored opens whole today. `stores/make` says what each archive holds.
 
+mod light_reader;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
