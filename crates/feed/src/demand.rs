@@ -184,7 +184,7 @@ impl Demand {
     }
 
     /// Whether the network has credit for this answer, which is part of a lead-in, and the link has time
-    /// to lend. A light reader's can be ten times a feed's, and must make no feed late.
+    /// to lend. It must make no feed late.
     pub fn hurries_lead_in(
         &mut self,
         (network, wire_bytes): (Network, usize),

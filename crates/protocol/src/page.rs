@@ -128,17 +128,6 @@ impl Header {
         out
     }
 
-    /// Checks that a majority signed `head`, the head of the page with this header.
-    pub(crate) fn verify(
-        &self,
-        directory: &Directory,
-        head: &Hash,
-        certificate: &Certificate,
-    ) -> Result<(), PageError> {
-        let shard = self.shard(directory).ok_or(PageError::WrongDirectory)?;
-        Ok(certificate.verify(directory, shard, head)?)
-    }
-
     /// `None` if the page is not of this version of the directory.
     fn shard(&self, directory: &Directory) -> Option<Shard> {
         let fits = self.directory == directory.version && self.round >= directory.activation;
