@@ -1,45 +1,18 @@
 //! Taking a federation of an earlier release from a committee to the rota.
 
-use lantern_protocol::{Directory, Selection, sizing};
+use lantern_protocol::{Directory, Selection};
 
-/// Does nothing on a rota. A committee capped lanes at three tenths of a page, where a rota gives them in
-/// proportion to rosters, so they are sized again.
+/// Does nothing on a rota. Lanes are sized again by the upgrade, whether that comes before or after.
 pub(crate) fn leave(directory: &mut Directory) {
-    if !directory.is_on_a_committee() {
-        return;
+    if directory.is_on_a_committee() {
+        directory.settings.selection = Some(Selection::Rota);
     }
-    directory.settings.selection = Some(Selection::Rota);
-    let rosters = estimated_rosters(directory);
-    let all = rosters.iter().sum::<f64>() as u64;
-    for (entry, roster) in directory.organizers.iter_mut().zip(rosters) {
-        entry.lanes = sizing::lanes_among(&directory.settings, roster as u32, all);
-    }
-}
-
-/// Such a directory gives only the rosters' total. So each is taken for three quarters of the most that
-/// her lanes stood for, and the members who are left over go to those with the most lanes.
-fn estimated_rosters(directory: &Directory) -> Vec<f64> {
-    let settings = &directory.settings;
-    let members = settings.members.unwrap_or(settings.peak.into()) as f64;
-    // Lanes covered twice a roster's part of the pace.
-    let for_a_lane = members.min(settings.peak.into()) / f64::from(settings.pace) / 2.0;
-    // Most rosters were far too small for the fewest lanes, and are taken to fit those of a rota.
-    let in_a_column = f64::from(settings.column_bytes) / sizing::bucket_bytes(settings, 1.0, 0.0);
-    let usual = |lanes: u16| match lanes <= sizing::lone_alert_columns(settings) {
-        true => 0.75 * f64::from(lanes) * for_a_lane.min(in_a_column),
-        false => 0.75 * f64::from(lanes) * for_a_lane,
-    };
-    let lanes = directory.organizers.iter().map(|it| it.lanes);
-    let (counted, most) = (lanes.clone().map(usual).sum::<f64>(), lanes.clone().max());
-    let largest = lanes.clone().filter(|it| Some(*it) == most).count();
-    let left_over = (members - counted).max(0.0) / largest as f64;
-    Vec::from_iter(lanes.map(|it| usual(it) + if Some(it) == most { left_over } else { 0.0 }))
 }
 
 #[cfg(test)]
 mod tests {
     use lantern_local_federation::founding::{self, Local};
-    use lantern_protocol::{Directories, RecordFormat, Round, Settings};
+    use lantern_protocol::{Directories, RecordFormat, Round, Settings, sizing};
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -102,7 +75,7 @@ mod tests {
 
     /// Those whom the committee's lanes told apart have, together, within a third of a new city's lanes.
     fn assert_is_sized(city: &Directory) {
-        assert!(!city.is_on_a_committee() && !sizing::has_few_lanes(city));
+        assert!(!city.is_on_a_committee());
         let right = rosters().map(|it| sizing::lanes_among(&city.settings, it, MEMBERS.into()));
         let right = Vec::from_iter(right);
         for class in [0..5, 5..11, 11..300] {
@@ -119,7 +92,7 @@ mod tests {
     fn the_rota_and_the_upgrade_may_be_signed_and_take_effect_in_either_order() {
         let (rota, upgrade) = (&to_rota(), &Change::Upgrade(Fit::default()));
         for city in [RecordFormat::Short, RecordFormat::Bundled].map(city) {
-            assert_is_sized(&after(&city, &[(rota, 10)]));
+            assert!(!after(&city, &[(rota, 10)]).is_on_a_committee());
             assert!(after(&city, &[(upgrade, 10)]).is_on_a_committee());
             for [first, second] in [[rota, upgrade], [upgrade, rota]] {
                 for second_s in [10, 120, 600] {
@@ -132,12 +105,34 @@ mod tests {
     }
 
     #[test]
+    fn the_upgrade_sizes_the_lanes_of_a_rota_too() {
+        let mut city = Directory::clone(&city(RecordFormat::Bundled).directory);
+        leave(&mut city);
+        for (entry, roster) in city.organizers.iter_mut().zip(rosters()) {
+            entry.lanes = roster.div_ceil(2611).max(2) as u16;
+        }
+        Fit::default().move_to_current_format(&mut city).unwrap();
+        for (entry, roster) in city.organizers.iter().zip(rosters()) {
+            let right = sizing::lanes(&city.settings, roster);
+            assert!(
+                entry.lanes.abs_diff(right) <= 1,
+                "{} for {right}",
+                entry.lanes
+            );
+        }
+    }
+
+    #[test]
     fn a_recovery_does_not_go_back_to_the_committee() {
         let recovery = Change::Recover(Recovery {
             back_to: Some(1),
             ..Recovery::default()
         });
-        let changes = [(&to_rota(), 10), (&recovery, 10)];
+        let changes = [
+            (&to_rota(), 10),
+            (&Change::Upgrade(Fit::default()), 10),
+            (&recovery, 10),
+        ];
         assert_is_sized(&after(&city(RecordFormat::Bundled), &changes));
     }
 }

@@ -125,9 +125,7 @@ pub enum Remark {
     RepairWithout(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
-    /// A rota has lanes that do not follow rosters.
-    FewLanes,
-    /// A committee has been left, and lanes were sized for rosters that had to be estimated.
+    /// Lanes were sized for rosters that had to be estimated.
     EstimatedLanes,
     /// An earlier release listed them with no roster size, so their channels follow their lanes.
     EstimatedRosters(Vec<OrganizerId>),

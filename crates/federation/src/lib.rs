@@ -18,6 +18,7 @@ mod folder;
 pub mod found;
 mod harm;
 pub mod health;
+mod lanes;
 mod light_pace;
 pub mod network;
 mod notice;

@@ -61,7 +61,7 @@ fn carry_over<'a>(
         let [mut before, mut after] = step.map(|it| it.taking_effect(activation));
         let now = versions[versions.len() - 1].taking_effect(activation);
         let mut next = now.clone();
-        // Nothing goes back to a committee, and its lanes cannot be compared with a rota's.
+        // Nothing goes back to a committee.
         if !now.is_on_a_committee() || before.is_on_a_committee() && !after.is_on_a_committee() {
             [&mut next, &mut before, &mut after]
                 .into_iter()

@@ -5,7 +5,7 @@
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
 pub use crate::lanes::MIN_COLUMNS;
 pub use crate::settings::{digest_bytes, digest_bytes_of};
-use crate::{CertifiedPage, Directory, RecordFormat, RelayEntry, Selection, Settings, egress};
+use crate::{CertifiedPage, RecordFormat, RelayEntry, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.
 pub const FORMAT: RecordFormat = RecordFormat::Revised;
@@ -15,7 +15,14 @@ const PEAK_SENDERS: f64 = 300.0;
 /// dead neighbour.
 pub const UPLINK_FRACTION: f64 = 0.83;
 /// No organizer lengthens the others' cycle by more pages than this, whatever roster she states.
-const MOST_PAGES: u16 = 16;
+const MOST_PAGES: u16 = 24;
+/// What every organizer has, for a text, its proof and the few records that chance puts in a bucket.
+const TEXT_LANES: u16 = 4;
+/// The part of a roster that a list is sized for. Alerts to all of it go by audience keys.
+const USUAL_LIST: f64 = 0.4;
+/// Of a stream's column, and of one recipient in it.
+const SALT_BYTES: u16 = 9;
+const RECORD_BYTES: u16 = 15;
 
 /// What sizing knows of a record format. A text is taken to be 280 bytes that do not compress.
 struct Costs {
@@ -210,47 +217,39 @@ pub fn lanes(settings: &Settings, roster: u32) -> u16 {
     lanes_among(settings, roster, u64::MAX)
 }
 
-/// An organizer's lanes: a power of two that covers twice her roster's part of the pace, or the most
-/// that a round would count. With fewer, a long roster would still be sending when the others have
-/// finished, into pages that it cannot fill. More than she has members in a bucket buy nothing.
-///
-/// Her lanes are also her part of every page. So she has at least one for each column that a
-/// list of her whole roster takes in a bucket. journal/rota-by-default.md compares other rules.
+/// An organizer's lanes, which are her part of the turns. They follow what her part of a citywide alert
+/// takes in a bucket, so that all finish together. journal/shares.md compares other rules.
 pub fn lanes_among(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
-    let list = list_columns(settings, roster.into()).ceil() as u16;
+    let for_records = likely_list(settings, roster.into()) / recipients_for_a_lane(settings);
+    let lanes = TEXT_LANES.saturating_add(for_records.round() as u16);
     usable_lanes(
         settings,
-        lanes_in_a_round(settings, roster, all_rosters).max(list),
+        lanes.max(lanes_in_a_round(settings, roster, all_rosters)),
     )
 }
 
-/// Whether the lanes were sized without regard to lists, as before release 0.5.0.
-pub fn has_few_lanes(directory: &Directory) -> bool {
-    let (settings, organizers) = (&directory.settings, &directory.organizers);
-    let members = settings.members.unwrap_or(settings.peak.into());
-    !organizers.is_empty()
-        && organizers.iter().all(|it| it.lanes <= settings.pace)
-        && (directory.total_lanes() as f64) < list_columns(settings, members).floor()
+/// One whose roster is near the peak may be the only sender, and then writes to all of it.
+fn likely_list(settings: &Settings, roster: f64) -> f64 {
+    roster * (roster / f64::from(settings.peak.max(1))).clamp(USUAL_LIST, 1.0)
 }
 
-/// A new device's lanes. Where the others [have few](has_few_lanes) so has she, or she would take most of their turns.
-pub fn lanes_beside(directory: &Directory, roster: u32) -> u16 {
-    let settings = &directory.settings;
-    match has_few_lanes(directory) {
-        true => usable_lanes(settings, lanes_in_a_round(settings, roster, u64::MAX)),
-        false => lanes(settings, roster),
-    }
-}
-
-/// The largest roster that a rota lists with so many lanes.
+/// The largest roster that is listed with so many lanes.
 pub(crate) fn largest_roster(settings: &Settings, lanes: u16) -> u64 {
-    (f64::from(lanes) / list_columns(settings, 1)) as u64
+    let for_records = f64::from(lanes.saturating_sub(TEXT_LANES)) + 0.5;
+    let list = for_records * recipients_for_a_lane(settings);
+    (list * f64::from(settings.peak))
+        .sqrt()
+        .clamp(list, list / USUAL_LIST) as u64
 }
 
-fn list_columns(settings: &Settings, members: u64) -> f64 {
-    bucket_bytes(settings, members as f64, 0.0) / f64::from(settings.column_bytes)
+/// A lane stands for half a column of records in each bucket, so that rounding costs little.
+fn recipients_for_a_lane(settings: &Settings) -> f64 {
+    let records = (settings.column_bytes.saturating_sub(SALT_BYTES) / RECORD_BYTES).max(1);
+    f64::from(records) / 2.0 * f64::from(settings.buckets)
 }
 
+/// A power of two that covers twice her roster's part of the pace, so that a few organizers can fill
+/// the pages. More than she has members in a bucket buy nothing.
 fn lanes_in_a_round(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
     let surge = all_rosters.min(settings.peak.into()).max(1);
     let wanted = (2 * u64::from(roster) * u64::from(settings.pace)).div_ceil(surge);
@@ -335,26 +334,35 @@ mod tests {
         let mut last_pace = MIN_COLUMNS;
         for peak in [0, 1, 6_000, 60_000, 600_000, 6_000_000] {
             let settings = Settings::sized_for(48, peak);
-            assert_eq!(lanes(&settings, 0), 2);
+            assert_eq!(lanes(&settings, 0), TEXT_LANES);
             assert_eq!(lanes(&settings, u32::MAX), MOST_PAGES * settings.pace);
             assert_eq!(settings.check(), Ok(()));
             assert!(settings.pace >= last_pace);
             last_pace = settings.pace;
-            assert_eq!(lanes(&settings, 0), usable_lanes(&settings, 0));
+            for roster in [0, 1000, 5000, 100_000, 318_000, 600_000] {
+                let given = lanes(&settings, roster);
+                assert!(
+                    largest_roster(&settings, given) >= roster.into()
+                        || given == most_listed_lanes(&settings)
+                );
+                assert!(
+                    largest_roster(&settings, given - 1) <= roster.into() || given <= settings.pace
+                );
+            }
         }
     }
 
     #[test]
-    fn on_a_rota_lanes_are_in_proportion_to_rosters() {
+    fn lanes_are_nearly_equal_until_a_roster_nears_the_peak() {
         let listed = [100, 5_000, 60_000, 600_000].map(|roster| lanes(&city(1000), roster));
-        assert_eq!(listed, [2, 2, 23, 230]);
+        assert_eq!(listed, [4, 5, 18, 365]);
     }
 
     #[test]
     fn a_small_federation_on_a_rota_can_use_its_whole_pace() {
         let settings = Settings::sized_for(4, 600_000);
-        assert_eq!(lanes(&settings, 5_000), usable_lanes(&settings, 0));
+        assert_eq!(lanes(&settings, 5_000), TEXT_LANES + 1);
         assert_eq!(lanes_among(&settings, 5_000, 10_000), settings.pace);
-        assert_eq!(lanes_among(&settings, 200, 200), usable_lanes(&settings, 0));
+        assert_eq!(lanes_among(&settings, 200, 200), TEXT_LANES);
     }
 }

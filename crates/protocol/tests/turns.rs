@@ -57,16 +57,17 @@ fn a_stated_wait_is_never_passed_and_is_exact_for_whole_cycles() {
 }
 
 #[test]
-fn a_short_alert_waits_about_half_a_cycle_at_most() {
+fn a_short_alert_waits_about_a_quarter_of_a_cycle_at_most() {
     let directory = zipf(318_000);
-    let most = directory.cycle_pages() * 11 / 20;
+    let most = directory.cycle_pages() * 11 / 40;
     assert!((0..300).all(|whose| most_pages(&directory, whose, 1) <= most));
     assert!(directory.shares().iter().all(|it| it.rounds(1) <= most));
 }
 
 #[test]
 fn one_senders_list_of_the_whole_peak_has_its_turns_within_two_minutes() {
-    let columns = sizing::bucket_bytes(&city(), 600_000.0, 1.0) as usize / 204 + 1;
+    // The fullest bucket has about 2,500 records, at 13 to a column, and the text five times.
+    let columns = 200;
     assert!(most_pages(&zipf(600_000), 0, columns) <= 60);
 }
 
@@ -83,27 +84,4 @@ fn under_a_budget_the_lanes_ahead_of_a_lone_alert_go_at_the_resting_pace() {
     let shares = listing(Settings { budget, ..city() }, &[2; 21]).shares();
     // Forty lanes, in pages of four that come every third round.
     assert_eq!(shares[0].rounds(2), 30);
-}
-
-#[test]
-fn a_newcomer_is_sized_as_the_others_were() {
-    let settings = Settings {
-        buckets: 3,
-        shards: 3,
-        pace: 10,
-        members: Some(3000),
-        ..city()
-    };
-    let by_roster = sizing::lanes(&settings, 3000);
-    let beside = |lanes| sizing::lanes_beside(&listing(settings.clone(), &[lanes]), 3000);
-    assert!(by_roster > 90 && beside(settings.pace) <= settings.pace);
-    assert_eq!(beside(by_roster), by_roster);
-
-    // Small founders do not hold a large newcomer back.
-    let settings = Settings {
-        members: Some(60),
-        ..settings
-    };
-    let small = listing(settings.clone(), &[sizing::lanes(&settings, 30); 2]);
-    assert_eq!(sizing::lanes_beside(&small, 3000), by_roster);
 }

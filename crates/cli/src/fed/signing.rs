@@ -97,11 +97,6 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              --back-to {back_to} --list-again {id}.",
             terminal::plain(name)
         ),
-        Remark::FewLanes => println!(
-            "Large rosters may have too few lanes for a rota. Resize them all together, or the first will slow the others: \
-             each one's organizer stops her agent, runs `lantern org request --name NAME --roster N` and starts it again, \
-             and you pass that file to `lantern fed resize-organizer ID`."
-        ),
         Remark::EstimatedLanes => println!(
             "The directory lists no roster sizes, so these lanes are estimates. To make an organizer's exact, she stops her \
              agent, runs `lantern org request --name NAME --roster N` and starts it again, and you pass that file to \

@@ -5,7 +5,7 @@ use lantern_protocol::{
     Directories, Directory, OrganizerEntry, OrganizerId, Round, Settings, sizing,
 };
 
-use crate::doubt::{Doubt, Remark};
+use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::outline::Outline;
 use crate::plan;
@@ -18,11 +18,9 @@ pub fn add(next: &mut Directory, requests: &[Request], outline: &mut Outline) ->
         .iter()
         .filter_map(|it| it.organizers.last());
     let first_id = used.map(|entry| entry.id.0 + 1).max().unwrap_or(0);
-    let has_few = next.layout.is_none() && sizing::has_few_lanes(next);
-    (outline.remarks).extend(has_few.then_some(Remark::FewLanes));
     let mut known = Timeline::of(outline.directories()).organizers();
     for (id, request) in (first_id..).map(OrganizerId).zip(requests) {
-        let entry = sized(next, id, request, sizing::lanes_beside)?;
+        let entry = sized(next, id, request)?;
         if let Some(was) = known
             .iter()
             .rfind(|was| was.card.signing == entry.card.signing)
@@ -104,9 +102,7 @@ pub fn replace(
 
 /// Her name and her size, from a request by the device that she has.
 pub fn resize(next: &mut Directory, id: OrganizerId, request: &Request) -> Result<(), Error> {
-    let entry = sized(next, id, request, |whole, roster| {
-        sizing::lanes(&whole.settings, roster)
-    })?;
+    let entry = sized(next, id, request)?;
     let was = next.organizer(id).ok_or(Error::NoSuchId)?;
     if was.card != entry.card {
         return Err(Error::OtherDevice(id));
@@ -119,16 +115,14 @@ pub fn resize(next: &mut Directory, id: OrganizerId, request: &Request) -> Resul
 }
 
 /// Her entry for the roster that she states. Lanes are always her share at the whole pace.
-fn sized(
-    next: &Directory,
-    id: OrganizerId,
-    request: &Request,
-    lanes: impl Fn(&Directory, u32) -> u16,
-) -> Result<OrganizerEntry, Error> {
+fn sized(next: &Directory, id: OrganizerId, request: &Request) -> Result<OrganizerEntry, Error> {
     let mut whole = next.clone();
     whole.pace_for_whole();
     request::organizer(id, request, |roster| {
-        (lanes(&whole, roster), next.settings.listed_roster(roster))
+        (
+            sizing::lanes(&whole.settings, roster),
+            next.settings.listed_roster(roster),
+        )
     })
 }
 

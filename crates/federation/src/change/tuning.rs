@@ -118,7 +118,7 @@ impl Fit {
         outline: &mut Outline,
     ) -> Result<(), Error> {
         // An earlier release could plan a change of device. That cannot be withdrawn, and so follows.
-        // So does a plan that only leaves a committee, whose lanes are then sized again.
+        // So does a plan that only leaves a committee.
         let only_leaves = |plan: &Directory| {
             let mut rota = directory.taking_effect(plan.activation);
             committee::leave(&mut rota);
@@ -140,11 +140,13 @@ impl Fit {
         }
         self.move_to_current_format(directory)?;
         outline.remarks.extend(assumed_members(&directory.settings));
+        outline.remarks.push(Remark::EstimatedLanes);
         Ok(())
     }
 
-    /// Columns that have the current shape already keep their width, pace and budget.
-    pub(super) fn move_to_current_format(&self, directory: &mut Directory) -> Result<(), Error> {
+    /// Columns that have the current shape already keep their width, pace and budget. Lanes are sized again.
+    pub(crate) fn move_to_current_format(&self, directory: &mut Directory) -> Result<(), Error> {
+        let rosters = crate::lanes::estimated_rosters(directory);
         keeping_proportions(directory, |settings, relays| {
             let is_reshaped = settings.record_format < RecordFormat::Bundled;
             if is_reshaped {
@@ -156,7 +158,12 @@ impl Fit {
                 self.apply(settings, relays, settings.pace);
             }
             Ok(())
-        })
+        })?;
+        let all = rosters.iter().copied().map(u64::from).sum();
+        for (entry, roster) in directory.organizers.iter_mut().zip(rosters) {
+            entry.lanes = sizing::lanes_among(&directory.settings, roster, all);
+        }
+        Ok(())
     }
 }
 
@@ -214,9 +221,8 @@ impl Tuning {
         {
             return Err(Error::PacePlanned(plan.version));
         }
-        if self.selection.is_some() && directory.is_on_a_committee() {
+        if self.selection.is_some() {
             committee::leave(directory);
-            outline.remarks.push(Remark::EstimatedLanes);
         }
         if self.pacing.pace_for == Some(Reads::Whole) {
             directory.pace_for_whole();

@@ -63,7 +63,7 @@ pub fn signed(
         let back = &shut_out(before, round) & &keys(after.at(round));
         require(back.is_subset(&may_return), rule)?;
         let directory = after.at(round);
-        let most = 16 * directory.settings.pace;
+        let most = 24 * directory.settings.pace;
         let mut lanes = directory.organizers.iter().map(|it| it.lanes);
         // At the light pace lanes only wait for a return to the whole one.
         let fit = directory.layout.is_some() || lanes.all(|lanes| lanes <= most);
