@@ -21,4 +21,4 @@ This comes from reading each cause against the subscriber's code. The city, whic
 The keeper now scans those pages ahead of the cursor. Twelve joins, 1, 3 or 20 s apart, leave every alert within 10 s.
 
 **`withheld-backlog`.** A front got 12 s for older pages, so that a crowd would not share afresh while it waited for scans. But an honest front starts a scan or says that it is full within 8 s. It now gets 8.3 s, and the next 30 s as before, so a phone in a crowd moves once, only sooner.
-A front that sends 32 pages every 8 s still passes for a busy one.
+A front that answers each fetch after 8 s still passes for a busy one, and 2,000 pages then take 24.5 s. That is open, as `dawdling-front`.

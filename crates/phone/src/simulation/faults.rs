@@ -26,7 +26,9 @@ pub enum Fault {
     WithholdsBacklog,
     /// The same, but only for fetches that end over 32 pages back.
     WithholdsOldBacklog,
-    /// The same, and it ticks in place of a feed's first two pages, to make backlog of them.
+    /// Answers each of those 8 s after it was asked.
+    DelaysOldBacklog,
+    /// Withholds the backlog, and ticks in place of a feed's first two pages, to make backlog of them.
     Leaps,
     /// Gets every page this much late.
     Late {

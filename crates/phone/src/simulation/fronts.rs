@@ -377,13 +377,14 @@ impl Front {
             Some(Fault::WithholdsBacklog | Fault::SkipsAPage)
         );
         while let Some((pages, asked_ms)) = served.fetches.first().cloned().filter(|_| !withholds) {
-            if pages.end + 32 < replicas.held(self.relay).end
-                && matches!(
-                    replicas.fault(self.relay, replicas.at_ms),
-                    Some(Fault::WithholdsOldBacklog)
-                )
-            {
-                break;
+            if pages.end + 32 < replicas.held(self.relay).end {
+                match replicas.fault(self.relay, replicas.at_ms) {
+                    Some(Fault::WithholdsOldBacklog) => break,
+                    Some(Fault::DelaysOldBacklog) if replicas.at_ms < asked_ms + 8000 => {
+                        return asked_ms + 8000;
+                    }
+                    _ => {}
+                }
             }
             let (mut answered, mut replies, mut last) =
                 (pages.start..pages.start, Vec::new(), None);

@@ -5,24 +5,60 @@ use crate::keeper::State;
 use crate::simulation::pieces::run_stored;
 use crate::simulation::storage::stored_phone;
 
+/// For the last to come of so many pages, whichever replica has the fault.
+fn longest_backlog_wait_ms(fault: Fault, pages: usize) -> u64 {
+    let mut world = with_pages(1, pages);
+    let back_ms = world.now_ms();
+    world.publish(10);
+    let waits = (0..6).map(RelayId).map(|liar| {
+        let mut trial = Trial::new(&world, 0);
+        trial.suffer(liar, fault, BEGINS_MS..u64::MAX);
+        trial.run(&world, back_ms..world.now_ms() + PROMISED_MS, 0);
+        trial.assert_has_all_once(&world);
+        trial
+            .read_ms
+            .range(..pages as u64)
+            .map(|it| it.1 - back_ms)
+            .max()
+            .unwrap()
+    });
+    waits.max().unwrap()
+}
+
 #[test]
 fn a_front_that_withholds_old_pages_does_not_make_them_late() {
-    let longest_wait_ms = |pages| {
-        let mut world = with_pages(1, pages);
-        let back_ms = world.now_ms();
+    for pages in [20, 200] {
+        let wait_ms = longest_backlog_wait_ms(Fault::WithholdsOldBacklog, pages);
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: dawdling-front")]
+fn nor_does_one_that_answers_just_in_time() {
+    let wait_ms = longest_backlog_wait_ms(Fault::DelaysOldBacklog, 2000);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: dawdling-front, {wait_ms} ms"
+    );
+}
+
+#[test]
+fn runs_that_are_too_short_for_the_recent_pages_still_reach_an_old_alert() {
+    let mut world = with_pages(1, 400);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    trial.link.bytes_per_s = Some(6000);
+    for _ in 0..4 {
+        let from_ms = world.now_ms();
         world.publish(10);
-        let waits = (0..6).map(RelayId).map(|liar| {
-            let mut trial = Trial::new(&world, 0);
-            trial.suffer(liar, Fault::WithholdsOldBacklog, BEGINS_MS..u64::MAX);
-            trial.run(&world, back_ms..world.now_ms() + PROMISED_MS, 0);
-            trial.assert_has_all_once(&world);
-            trial.read_ms[&0] - back_ms
-        });
-        waits.max().unwrap()
-    };
-    assert!(longest_wait_ms(20) <= PROMISED_MS);
-    let wait_ms = longest_wait_ms(200);
-    assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
+        trial.run(&world, from_ms..from_ms + 8000, 0);
+    }
+    assert!(
+        trial
+            .shown_ids()
+            .iter()
+            .any(|id| world.sent[id].page == Some(0))
+    );
 }
 
 #[test]
