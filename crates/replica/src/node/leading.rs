@@ -104,6 +104,7 @@ impl Leadership {
         (signing, shelf): (&Signing, &Shelf),
     ) {
         if !group.is_sound()
+            || group.in_force().is_on_a_committee()
             || signing.awaits_pledge()
             || only_awaits_signatures(group, signing)
             || Flaw::KeepsIdleLeader.is_planted()
