@@ -74,6 +74,9 @@ quinn's BBR also has [an open report](https://github.com/quinn-rs/quinn/pull/279
 A link takes about two fifths more processor time, which we put down to notes: 0.14 of a core for a country's relay against 0.10, and 0.006 for an agent against 0.005. A message that loses a packet takes a round trip more, so 180 KB take about 105 ms where they took under 60.
 No more turns are lost. That buys about 600 lines fewer, and no cipher or decoder beside QUIC's. The two were not measured apart.
 
+On thin links (`benches/thin-link.sh` at the light pace, one run of the kept design alone) all 246 alerts were saved. The slowest that was sent after an outage took 8.5 s, and with a shrunken MTU 8.1 s.
+With committees those had taken up to 6.2 and 3.9 s, and 4.4 s after an outage of an hour.
+
 ## What we had wrong
 
 - **Short messages did not overtake a long one that had begun.** With `send_fairness(false)` quinn finishes a stream whatever the others' priority. The test passed only because parity went first, and held the long message back. It failed once parity was gone, and the setting is now quinn's default.
