@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_notification::PackedId;
+use lantern_notification::ColumnId;
 use lantern_protocol::{Round, Settings, Shard};
 use parking_lot::Mutex;
 
@@ -17,7 +17,7 @@ pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
 
 /// A real column.
 pub struct RealColumn {
-    pub(crate) packed: PackedId,
+    pub(crate) id: ColumnId,
     pub bytes: Bytes,
 }
 
@@ -28,7 +28,7 @@ pub struct Lanes(pub(crate) Arc<[RealColumn]>);
 /// One shard's next offer, in whichever round that is.
 #[derive(Clone, Default)]
 pub struct Plan {
-    /// Which [`Sender`](crate::Sender) made it. Its packed columns mean nothing to any other.
+    /// Which [`Sender`](crate::Sender) made it. Its columns' ids mean nothing to any other.
     pub(crate) generation: u64,
     pub(crate) column_bytes: u16,
     pub(crate) arrangement: Arrangement,

@@ -1,18 +1,19 @@
 //! An agent's core. No I/O: time and randomness are arguments.
 //!
-//! It has two halves, for two threads. [`Sender`] knows what is real. It keeps a table of signed
-//! columns for each [`Channel`], and leaves in the [`Handoff`] those that
+//! It has two halves, for two threads. [`Sender`] knows what is real. It keeps a stream
+//! writer for each [`Channel`], and leaves in the [`Handoff`] those that
 //! go in the next offer. [`Links`] does all that a relay can see, and never
 //! waits for the first: [`Invites`] says which rounds to answer and when, [`LaneLimit`] with how many
 //! lanes, and each offer takes whatever is in the handoff and makes up the rest with cover.
 //! [`Followers`] get each shard's receipts.
 
+mod backlog;
 mod channel;
-mod column;
 mod downlink;
 mod follow;
 mod followers;
 mod handoff;
+mod homes;
 mod invites;
 mod lane_limit;
 mod links;
@@ -21,13 +22,13 @@ mod outcome;
 mod pace;
 mod portion;
 mod queue;
-mod rank;
 mod sender;
-mod table;
+mod shard;
 mod time;
 mod traffic;
 mod turns;
 
+pub use backlog::{Batch, KeyDelivery, Notification, Recipients, SEAM_BYTES, Source};
 pub use channel::{Arrangement, Channel};
 pub use downlink::Downlink;
 pub use follow::Follower;
@@ -40,8 +41,8 @@ pub use offer::Assignment;
 pub use outcome::{Outcome, Published};
 pub use pace::{Outdated, Pace};
 pub use portion::Portion;
-pub use queue::{Batch, KeyDelivery, Load, Notification, Recipients, Source};
-pub use rank::Rank;
-pub use sender::{Exposure, Forecast, Refill, Sender};
+pub use queue::Load;
+pub use sender::{Forecast, Refill, Sender};
+pub use shard::Exposure;
 pub use time::{CLOCK_TOLERANCE_MS, Now};
 pub use traffic::{Outage, ShardTraffic, Traffic, Trouble, outage_ms};

@@ -33,6 +33,11 @@ impl Pace {
         }
     }
 
+    /// How long after the next page's offer a channel is sure to have had turns for so many columns.
+    pub(crate) fn after_next_page_ms(&self, columns: u64) -> u64 {
+        self.share.rounds(columns).saturating_sub(1) * self.page_ms
+    }
+
     /// The longest that one channel takes to have turns for so many columns. `None` if it has no turns.
     pub fn wait_ms(&self, columns: u64) -> Option<u64> {
         (self.lanes > 0).then(|| self.share.rounds(columns) * self.page_ms)

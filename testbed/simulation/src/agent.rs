@@ -396,8 +396,8 @@ impl Agent {
             self.sender.spacing(),
         );
         for (channel, mut recipients) in self.unsaved(number) {
-            recipients.columns[0] =
-                alert.spaced_columns((recipients.others.len(), 0), layout, spacing) as u32;
+            recipients.bytes[0] =
+                alert.stream_bytes(recipients.others.len(), layout, spacing) as u32;
             (self.sender).enqueue((alert.id(), *priority), channel, [recipients]);
         }
     }

@@ -11,7 +11,6 @@ use lantern_protocol::{Directories, PageNumber, Round, Settings, Shard, SignedDi
 use lantern_round::Task;
 use lantern_sending::{Arrangement, Handoff, Notice, Outcome, Portion, Published};
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::agent::Agent;
@@ -186,8 +185,10 @@ impl Contest {
     fn choose(&mut self, round: Round, mut offered: Vec<Bytes>) {
         let rng = &mut self.rng;
         let strays = Vec::from_iter(self.strays.extract_if(.., |_| rng.random_bool(0.2)));
-        offered.extend(strays);
-        offered.shuffle(rng);
+        // Her own columns keep their order, and a leader can put what it likes in the places of others.
+        for stray in strays {
+            offered.insert(rng.random_range(0..=offered.len()), stray);
+        }
         let chosen = offered
             .into_iter()
             .take(self.directory.settings.pace.into());

@@ -194,10 +194,7 @@ impl<'a> Source<'a> {
         let notices =
             (notices.into_iter()).filter(|(to, it)| !self.hold_if_stranded(*to, &it.pair));
         let each = notices.map(|(to, it)| {
-            let content = Content {
-                standing: it.standing,
-                ..Content::notice(content.id, it.notice, content.sent_ms, it.name)
-            };
+            let content = it.content(content.id, content.sent_ms);
             Ok(batch(encode(content)?, vec![(to.into(), it.pair)]))
         });
         each.collect()

@@ -1,6 +1,6 @@
 //! The notices that phones are owed, and their serials.
 
-use lantern_notification::{MarkKey, Notice, Pair, Standing};
+use lantern_notification::{AlertId, Content, MarkKey, Notice, Pair, Standing};
 use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
 
@@ -22,6 +22,15 @@ pub struct Owed {
 /// Every copy of the store has the same, however old it is.
 pub fn mark_key(store: &Store, bucket: Bucket) -> MarkKey {
     MarkKey(store.tag("marks", &bucket.0.to_be_bytes()).as_chunks().0[0])
+}
+
+impl Owed {
+    pub fn content(&self, id: AlertId, sent_ms: u64) -> Content {
+        Content {
+            standing: self.standing,
+            ..Content::notice(id, self.notice, sent_ms, self.name.clone())
+        }
+    }
 }
 
 impl Roster {

@@ -1,12 +1,11 @@
-//! How many columns a merged alert takes once its fields are filled in.
+//! How much room a merged alert takes once its fields are filled in.
 
 use std::collections::HashMap;
 
-use lantern_notification::{Alert, Layout};
-use lantern_protocol::Settings;
+use lantern_notification::{Alert, Layout, Spacing};
 use lantern_sending::Recipients;
 
-use super::columns::Columns;
+use super::size::Size;
 use crate::Error;
 use crate::outbox::merge::Template;
 use crate::outbox::source::LEAST_MERGED;
@@ -20,7 +19,7 @@ const SAMPLED: u64 = 128;
 /// What one person's own text takes.
 #[derive(Clone, Copy, Default)]
 struct Whole {
-    columns: f64,
+    bytes: f64,
     /// The same if her values cannot go with her record, and otherwise nothing.
     needed: f64,
 }
@@ -29,16 +28,16 @@ pub struct Filled {
     sampled: HashMap<u32, Whole>,
     mean: Whole,
     /// For each text, what those share whose values go with their records.
-    shared: Vec<Option<Alert>>,
+    shared: Vec<Option<Size>>,
 }
 
 impl Filled {
     pub fn sample(
         alert: &Stored,
         (roster, store): (&Roster, &Store),
-        settings: &Settings,
+        (layout, spacing): (Layout, Spacing),
     ) -> Result<Self, Error> {
-        let (layout, all, mut sampled) = (Layout::of(settings), alert.unsaved(), HashMap::new());
+        let (all, mut sampled) = (alert.unsaved(), HashMap::new());
         let templates = alert.all_texts().map(Template::parse);
         let templates: Vec<_> = templates.collect::<Result<_, _>>()?;
         let mut values = vec![Vec::new(); templates.len()];
@@ -53,23 +52,25 @@ impl Filled {
             let hers = alert.readers().text_of(number).min(templates.len() - 1);
             let template = &templates[hers];
             if let Ok(text) = template.fill(&person) {
-                let columns =
-                    outbox::encode(alert.content(text))?.estimated_columns(1, layout) as f64;
+                let bytes =
+                    outbox::encode(alert.content(text))?.stream_bytes(1, layout, spacing) as f64;
                 let fitting = template.coded_values(&person).filter(|it| it.fit(layout));
-                let needed = if fitting.is_some() { 0.0 } else { columns };
+                let needed = if fitting.is_some() { 0.0 } else { bytes };
                 values[hers].extend(fitting);
-                sampled.insert(number, Whole { columns, needed });
+                sampled.insert(number, Whole { bytes, needed });
             }
         }
         let content = alert.content(String::new());
         let shared = (templates.iter().zip(&values))
             .map(|(it, values)| Alert::merged(&content, &it.pieces(), values, layout).ok()?);
-        let shared = shared.collect();
+        let shared = shared
+            .map(|it| Some(Size::new(it?, (layout, spacing))))
+            .collect();
         let mean = |of: fn(&Whole) -> f64| {
             sampled.values().map(of).sum::<f64>() / sampled.len().max(1) as f64
         };
-        let (columns, needed) = (mean(|it| it.columns), mean(|it| it.needed));
-        let mean = Whole { columns, needed };
+        let (bytes, needed) = (mean(|it| it.bytes), mean(|it| it.needed));
+        let mean = Whole { bytes, needed };
         Ok(Self {
             sampled,
             mean,
@@ -77,19 +78,17 @@ impl Filled {
         })
     }
 
-    /// For these people, who get the `text` that has this bare `template`.
-    pub fn columns(&self, recipients: &Recipients, text: usize, template: &Columns) -> usize {
+    /// For these people, who are in this [part](Stored::part_of).
+    pub fn bytes(&mut self, recipients: &Recipients, part: usize) -> usize {
+        let text = part % self.shared.len();
         let people = recipients.others.iter();
         let wholes = people.map(|it| self.sampled.get(&it.person).unwrap_or(&self.mean));
-        let (count, columns, needed) = wholes.fold((0, 0.0, 0.0), |sum, it| {
-            (sum.0 + 1, sum.1 + it.columns, sum.2 + it.needed)
+        let (count, bytes, needed) = wholes.fold((0, 0.0, 0.0), |sum, it| {
+            (sum.0 + 1, sum.1 + it.bytes, sum.2 + it.needed)
         });
-        match self.shared[text].as_ref().filter(|_| count >= LEAST_MERGED) {
-            Some(shared) => {
-                let merged = shared.spaced_columns((count, 0), template.layout, template.spacing);
-                merged + needed.round() as usize
-            }
-            None => (columns.round() as usize).max(template.of_records(1, 0)),
+        match self.shared[text].as_mut().filter(|_| count >= LEAST_MERGED) {
+            Some(shared) => shared.bytes(count) + needed.round() as usize,
+            None => bytes.round() as usize,
         }
     }
 }

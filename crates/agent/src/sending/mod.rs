@@ -1,26 +1,27 @@
 //! Where the outbox meets the send path, which is the crate `lantern-sending`.
 
 pub mod budget;
-mod columns;
 mod filled;
+mod size;
 
 use std::collections::BTreeMap;
 
-use lantern_notification::Priority;
+use lantern_notification::{Layout, Priority, Spacing};
 use lantern_protocol::fresh;
-use lantern_sending::{Arrangement, Channel, Notification, Recipients, Sender};
+use lantern_sending::{Arrangement, Channel, Notification, Recipients, SEAM_BYTES, Sender};
 use rayon::prelude::*;
 use roaring::RoaringBitmap;
 
 use crate::cohorts::Cohorts;
-use crate::outbox::Stored;
 use crate::outbox::source::Source;
+use crate::outbox::{self, Stored};
 use crate::roster::Roster;
-use crate::store::Store;
+use crate::store::{Store, unless_damaged};
 use crate::{Error, threads};
-use columns::Columns;
 use filled::Filled;
+use size::Size;
 
+const SAMPLED_NOTICES: usize = 16;
 /// The fullest of some thousands of channels is this many standard deviations above the mean.
 const FULLEST_DEVIATIONS: f64 = 4.0;
 /// About how many columns one signer is given at a time: a few milliseconds' work.
@@ -81,33 +82,59 @@ pub fn fullest(alert: &Stored, roster: &Roster, arrangement: Arrangement) -> Cha
     channels
 }
 
-/// Notes the columns that each text takes in each channel: to show it, and to follow that.
+/// Notes the bytes that each text takes in each channel: to show it, and to follow that.
 pub fn measure(
     alert: &Stored,
     channels: &mut Channels,
     roster: (&Roster, &Store),
     sender: &Sender,
 ) -> Result<(), Error> {
-    let settings = &sender.directory().settings;
-    let columns = (alert.all_texts()).map(|text| Columns::of(alert, text.into(), sender));
-    let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
-    let filled = alert.merge.then(|| Filled::sample(alert, roster, settings));
-    let filled = filled.transpose()?;
-    for (text, it) in channels.values_mut().flatten() {
-        let text = text % columns.len();
-        let (columns, showing) = (&columns[text], it.cohorts.len() + it.others.len());
-        let [shown, all] = match &filled {
-            Some(filled) => [filled.columns(it, text, columns); 2],
-            None => [0, it.members.len()].map(|following| columns.of_records(showing, following)),
-        };
-        it.columns = [shown as u32, all.saturating_sub(shown) as u32];
+    let form = (Layout::of(&sender.directory().settings), sender.spacing());
+    let all = channels.values_mut().flatten();
+    if alert.merge {
+        let mut filled = Filled::sample(alert, roster, form)?;
+        all.for_each(|(part, it)| it.bytes = [filled.bytes(it, *part) as u32, 0]);
+        return Ok(());
+    }
+    if alert.is_notice {
+        let each = notice_bytes(alert, roster, form)? + SEAM_BYTES;
+        all.for_each(|(_, it)| it.bytes = [(it.others.len() * each) as u32, 0]);
+        return Ok(());
+    }
+    let size = |text: &str| Ok(Size::new(outbox::encode(alert.content(text.into()))?, form));
+    let mut sizes: Vec<_> = alert.all_texts().map(size).collect::<Result<_, Error>>()?;
+    let texts = sizes.len();
+    for (part, it) in all {
+        let (size, showing) = (&mut sizes[part % texts], it.cohorts.len() + it.others.len());
+        it.bytes = [showing, it.members.len()].map(|records| size.bytes(records) as u32);
     }
     Ok(())
 }
 
+/// Each has a text of its own. The first few stand for the rest.
+fn notice_bytes(
+    notice: &Stored,
+    (roster, store): (&Roster, &Store),
+    (layout, spacing): (Layout, Spacing),
+) -> Result<usize, Error> {
+    let (sent_ms, mut sizes) = (notice.content(String::new()).sent_ms, Vec::new());
+    let people = notice
+        .unsaved()
+        .iter()
+        .filter(|it| roster.bucket(*it).is_some());
+    for person in people.take(SAMPLED_NOTICES) {
+        if let Some(it) = unless_damaged(roster.notice(store, person))? {
+            sizes.push(
+                outbox::encode(it.content(notice.id, sent_ms))?.stream_bytes(1, layout, spacing),
+            );
+        }
+    }
+    Ok(sizes.iter().sum::<usize>().div_ceil(sizes.len().max(1)))
+}
+
 /// Those of all its texts in one channel.
-pub fn columns(texts: &BTreeMap<usize, Recipients>) -> [u64; 2] {
-    [0, 1].map(|nth| texts.values().map(|it| u64::from(it.columns[nth])).sum())
+pub fn bytes(texts: &BTreeMap<usize, Recipients>) -> [usize; 2] {
+    [0, 1].map(|nth| texts.values().map(|it| it.bytes[nth] as usize).sum())
 }
 
 /// Signs for the few channels that can least wait, on up to `threads` threads.
@@ -117,7 +144,7 @@ pub fn refill(
     threads: usize,
     now_ms: u64,
 ) -> Result<(), Error> {
-    let channels = (PIECE_COLUMNS / sender.lanes().max(1)).max(2) * threads;
+    let channels = (PIECE_COLUMNS / sender.pace().lanes.max(1)).max(2) * threads;
     let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
     sender.refill(channels, now_ms, |refills, priority| {
         let packed: Result<Vec<_>, Error> = match priority {

@@ -1,7 +1,7 @@
 //! When an alert will have gone, by what is queued ahead of it and the paces that are announced.
 
-use lantern_notification::{AlertId, Role};
-use lantern_sending::{Arrangement, Load, Pace, Rank};
+use lantern_notification::{AlertId, Layout};
+use lantern_sending::{Arrangement, Load, Pace};
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -52,26 +52,28 @@ impl Worker {
         let round_ms = u64::from(settings.round_ms);
         let until_sent_ms = alert.send_ms.saturating_sub(self.clock.now_ms());
         let in_channel = |(channel, texts)| {
-            let [showing, following] = sending::columns(&texts);
-            let last = if following > 0 {
-                Role::Follow
-            } else {
-                Role::Show
-            };
-            let own = showing + following;
-            let ahead = sender.ahead(channel, Rank::of(last, alert.priority()), replaces) as u64;
-            let [alone, behind] = [own, own + ahead].map(|it| sender.rounds_for(it));
-            let rounds = alone.max(behind.saturating_sub(until_sent_ms / round_ms));
-            let ahead = (ahead * (rounds - alone))
+            let load = sender.load_of_new(
+                channel,
+                (alert.priority(), sending::bytes(&texts)),
+                replaces,
+            );
+            let [alone, behind] =
+                [load.own, load.own + load.ahead].map(|it| sender.pace().wait_ms(it).unwrap_or(0));
+            // Some of what is ahead goes before it is sent.
+            let wait_ms = alone.max(behind.saturating_sub(until_sent_ms));
+            let ahead = (load.ahead * (wait_ms - alone))
                 .checked_div(behind - alone)
-                .unwrap_or(ahead);
-            (rounds, Load { own, ahead })
+                .unwrap_or(load.ahead);
+            (wait_ms, Load { ahead, ..load })
         };
         let channels = self.measured(alert, self.recipients(0, alert))?;
-        let slowest = channels.into_iter().map(in_channel).max_by_key(|it| it.0);
-        let (rounds, load) = slowest.unwrap_or_default();
+        let slowest = channels
+            .into_iter()
+            .map(in_channel)
+            .max_by_key(|it| (it.0, it.1.own + it.1.ahead));
+        let (wait_ms, load) = slowest.unwrap_or_default();
         let from_ms = self.clock.wall_ms() + until_sent_ms;
-        let times = (from_ms, from_ms + rounds * round_ms);
+        let times = (from_ms, from_ms + wait_ms);
         let offered_ms = self.across_paces(|| Ok(alert.clone()), load, times)?;
         // Under a budget, the pace rises only once the claim has been counted.
         let delay = (settings.budget).map_or(1, |budget| u64::from(budget.sum_rounds) + 3);
@@ -120,9 +122,10 @@ impl Worker {
     /// About the most that what is unsaved of the alert takes in one channel.
     fn columns_under(&self, alert: &Stored, arrangement: Arrangement) -> Result<u64, Error> {
         let channels = self.measured(alert, sending::fullest(alert, &self.roster, arrangement))?;
-        let columns = channels
+        let bytes = channels
             .values()
-            .map(|it| sending::columns(it).iter().sum());
-        Ok(columns.max().unwrap_or(0))
+            .map(|it| sending::bytes(it).iter().sum::<usize>());
+        let payload_bytes = Layout::of(self.settings()).payload_bytes();
+        Ok(bytes.max().unwrap_or(0).div_ceil(payload_bytes) as u64)
     }
 }

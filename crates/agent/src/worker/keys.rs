@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use lantern_notification::{Layout, Packer};
+use lantern_notification::{Layout, Writer};
 use lantern_protocol::{Bucket, fresh};
 use lantern_sending::{KeyDelivery, Notification, Sender};
 use roaring::RoaringBitmap;
@@ -166,7 +166,7 @@ impl Keys {
 
     /// Gives the sender the columns whose secret time has come. `delay` is the mean of those times.
     pub fn release(&mut self, sender: &mut Sender, delay: Duration, now_ms: u64) {
-        let each = Packer::key_column_members(Layout::of(&sender.directory().settings));
+        let each = Writer::key_column_members(Layout::of(&sender.directory().settings));
         for column in (self.cohorts).poll_due(each, delay, now_ms, &mut fresh::rng()) {
             let cohort = (self.cohorts.get(column.cohort)).expect("only live cohorts are due");
             let members = &cohort.members[column.position.into()..][..column.members.into()];

@@ -333,7 +333,7 @@ impl Worker {
         self.follow_stamps()?;
         let in_force = self.listing.directories.at_time(self.clock.wall_ms());
         let outdated = in_force.version != self.dispatch.sender.directory().version;
-        let was_unlisted = self.dispatch.sender.lanes() == 0;
+        let was_unlisted = self.dispatch.sender.pace().lanes == 0;
         if self.health.troubled
             || ((outdated || has_new_directory) && self.dispatch.paused != self.must_pause())
             || (outdated

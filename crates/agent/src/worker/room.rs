@@ -76,7 +76,7 @@ impl Worker {
             Arrangement::Whole => format!("Lanes in use: {columns}. Large alerts take longer."),
             Arrangement::Light { .. } => format!(
                 "Lantern uploads less, so even a short alert may wait {} s, and large ones take longer.",
-                (sender.rounds_for(1) * u64::from(self.settings().round_ms)).div_ceil(1000)
+                sender.pace().wait_ms(1).unwrap_or(0).div_ceil(1000)
             ),
         };
         let text = format!(

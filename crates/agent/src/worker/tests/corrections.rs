@@ -14,9 +14,8 @@ fn settle(bench: &mut Bench) {
 
 #[test]
 fn a_cancelled_alert_is_corrected_for_exactly_those_who_got_it() {
-    let mut bench = Bench::new(1200);
+    let mut bench = Bench::in_short_runs(1200);
     let wrong = bench.sent(to_all("wrong"));
-    // The fourth offer has the vouchers for the bundles before it.
     (0..3).for_each(|_| bench.round(|_| true));
     let under_way = bench.offer(|_| true);
     assert!(bench.worker().cancel(wrong).unwrap().unsure);
@@ -36,7 +35,7 @@ fn a_cancelled_alert_is_corrected_for_exactly_those_who_got_it() {
 
 #[test]
 fn a_stalled_shard_holds_up_a_correction_for_a_while_only() {
-    let mut bench = Bench::new(1200);
+    let mut bench = Bench::in_short_runs(1200);
     let wrong = bench.sent(to_all("wrong"));
     let under_way = bench.offer(|_| true);
     let mut receipts = bench.publish(under_way);
@@ -66,7 +65,7 @@ fn a_stalled_shard_holds_up_a_correction_for_a_while_only() {
 
 #[test]
 fn after_a_crash_a_correction_misses_nobody_whose_receipt_was_lost() {
-    let mut bench = Bench::new(1200);
+    let mut bench = Bench::in_short_runs(1200);
     let wrong = bench.sent(to_all("wrong"));
     let under_way = bench.offer(|_| true);
     bench.restart();
@@ -100,7 +99,7 @@ fn corrects_exactly(mut bench: Bench, wrong: AlertId) {
 #[test]
 fn a_restart_or_a_change_of_phone_adds_nobody_to_a_correction() {
     for restarts in [true, false] {
-        let mut bench = Bench::new(1200);
+        let mut bench = Bench::in_short_runs(1200);
         let wrong = bench.sent(to_all("wrong"));
         bench.round(|_| true);
         let under_way = bench.offer(|_| true);
@@ -203,9 +202,9 @@ fn a_correction_for_a_few_neither_stops_an_open_alert_nor_reaches_the_rest() {
 
 #[test]
 fn an_original_can_be_corrected_again_once_what_replaced_it_is_cancelled() {
-    let mut bench = Bench::new(1200);
+    let mut bench = Bench::in_short_runs(1200);
     let wrong = bench.sent(to_all("wrong"));
-    // Until its first bundles have a voucher, so that it has reached more than one round of a correction can.
+    // So that it has reached more than one round of a correction can.
     (0..4).for_each(|_| bench.round(|_| true));
     let worse = bench.sent(correction(wrong, "worse"));
     bench.round(|_| true);

@@ -7,7 +7,7 @@ use super::*;
 
 #[test]
 fn express_and_then_urgent_alerts_pass_the_backlog() {
-    let mut bench = Bench::new(600);
+    let mut bench = Bench::in_short_runs(600);
     let bulk = bench.send(to_all("bulk")).unwrap().alert;
     bench.round(|_| true);
     bench
@@ -37,12 +37,12 @@ fn express_and_then_urgent_alerts_pass_the_backlog() {
 fn an_express_alert_does_not_wait_out_a_round_that_left_no_page() {
     let mut bench = Bench::new(1);
     bench.send(to("0", "lone")).unwrap();
-    let mut is_offered = || !bench.offer(|_| true).concat().is_empty();
-    assert!((0..1024).all(|_| is_offered()));
-    assert!(
-        !is_offered(),
-        "with receipts this late, the copies wait for an answer"
-    );
+    for _ in 0..1024 {
+        assert!(!bench.offer(|_| true).concat().is_empty());
+        clock::SKIPPED_MS.set(clock::SKIPPED_MS.get() + 2000);
+        let worker = bench.worker();
+        worker.dispatch.sender.handle_time(worker.clock.now());
+    }
     bench.drain();
     assert_eq!(bench.texts("0"), ["lone"]);
 }

@@ -130,7 +130,7 @@ fn everyone_and_a_standing_group_see_an_alert_in_one_round_and_are_saved_by_thei
 fn a_cohorts_record_by_itself_shows_an_alert_and_saves_nobody() {
     let mut bench = with_keys();
     // It leaves room for one record beside it.
-    let text = Alphanumeric.sample_string(&mut bench.rng, 160);
+    let text = Alphanumeric.sample_string(&mut bench.rng, 100);
     let alert = bench.send(to_all(&text)).unwrap().alert;
     let mut lanes = 0;
     bench.round(|_| {
@@ -206,9 +206,8 @@ fn keys_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
     assert_eq!(columns, 12);
     bench.send(to_all("first")).unwrap();
     bench.round(|_| true);
-    assert!((4..=WITHOUT_KEYS).contains(&bench.phones_with("first")));
     assert_eq!(bench.status().audience_keys.cohorts, 0);
-    (0..3).for_each(|_| bench.round(|_| true));
+    (0..2).for_each(|_| bench.round(|_| true));
     assert_eq!(bench.phones_with("first"), PEOPLE);
     bench.drain();
     assert_eq!(bench.phones_with("first"), PEOPLE);

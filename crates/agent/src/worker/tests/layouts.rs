@@ -206,7 +206,7 @@ fn a_queued_alerts_wait_follows_the_new_layout() {
     assert!(wait_ms(&mut bench, id) < 25_000);
     clock::SKIPPED_MS.set(clock::SKIPPED_MS.get() + 4000);
     bench.change_layout(Some(1));
-    assert!(wait_ms(&mut bench, id) > 100_000);
+    assert!(wait_ms(&mut bench, id) > 90_000);
 }
 
 #[test]

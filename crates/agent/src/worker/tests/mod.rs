@@ -123,6 +123,12 @@ impl Bench {
         Self::with_settings(people, |_| {})
     }
 
+    /// Her turns are listed as so far apart that a run fits one offer. So each round shows an alert to some more.
+    fn in_short_runs(people: usize) -> Self {
+        let others = vec![LANES + 4; LOOKBACK_PAGES as usize * 7 / 8];
+        Self::among(people, &[&[LANES][..], &others].concat(), |_| {})
+    }
+
     fn with_settings(people: usize, adjust: impl FnOnce(&mut Settings)) -> Self {
         Self::among(people, &[LANES], adjust)
     }

@@ -99,7 +99,7 @@ fn a_crash_between_offer_and_receipt_loses_nothing() {
 
 #[test]
 fn written_progress_is_not_sent_again() {
-    let mut bench = Bench::new(400);
+    let mut bench = Bench::in_short_runs(400);
     let alert = bench.send(to_all("hall")).unwrap().alert;
     (0..2).for_each(|_| bench.round(|_| true));
     let saved = bench.worker().alert(alert).unwrap().saved;
@@ -182,7 +182,7 @@ fn past_its_bound_the_outbox_refuses_all_but_express_alerts_and_drops_nothing() 
 
 #[test]
 fn cancelling_stops_all_that_is_not_yet_offered() {
-    let mut bench = Bench::new(400);
+    let mut bench = Bench::in_short_runs(400);
     let alert = bench.send(to_all("wrong")).unwrap().alert;
     bench.send(to_all("right")).unwrap();
     let pages = bench.offer(|_| true);

@@ -23,7 +23,7 @@ fn timetables_go_from_both_copies_and_their_neighbours_stay() {
         Vault::generate().into(),
     );
     migrations::apply_through(&mut db, &vault, 11).unwrap();
-    let places = [29, TIMETABLES, BOOKINGS, 34].map(|table| table << 32);
+    let places = [29, TIMETABLES, BOOKINGS, 35].map(|table| table << 32);
     for place in places {
         file::write_row(&db, place, &vault.seal(&place.to_be_bytes(), vec![1])).unwrap();
     }

@@ -8,7 +8,7 @@ use lantern_protocol::Bucket;
 use crate::Channel;
 
 #[derive(Default)]
-pub(super) struct Homes {
+pub(crate) struct Homes {
     all: BTreeSet<(AlertId, Channel)>,
     /// How many the last sweep left.
     swept: usize,
