@@ -57,7 +57,9 @@ They are not the default: buckets are permanent, the whole pace would wait a thi
 A relay's 180,000 shares take [2.3 to 3.9 µs each](sums.md) at this size, against a roofline of about 2.3. That is 0.4 to 0.7 s of one core for each page. Without GFNI it is 2.4 s of the 4, on one thread, so a country should not rent such processors.
 
 The fronts' benchmark, with `--buckets 6 --channels 2539 --phones 12000`, held 45,000 long shares and 135,000 seeds in 1,527 MiB, of which the long shares must take 899.
-Its six relays and all their phones overloaded 8 cores: subscribing took 37 s, new pages fell behind, and the run failed. So it gives no steady time.
+Its six relays and all their phones overloaded 8 cores: subscribing took 37 s, new pages fell behind, and the run failed.
+A third of that load (`--subscriptions 15000 --phones 4000 --uplink-mbit 333`) also failed when given 40 s to subscribe. Given longer, it took 0.26 core and 585 MiB, and a page reached phones at a p99 of 1.1 s.
+**Its sums took 10 µs a share, four times the roofline**, which would be 1.9 s a page at the full load. Six relays were summing at once on 8 virtual cores, in a build without LTO. We have not found how much of the gap that explains. If it stays, sums need a second thread.
 After a restart a front must receive 950 MB of shares, which takes 7.6 s of a gigabit.
 
 A phone's answers are the same size in any federation. Her sharings are not: about seven a day take 150 kB in a country and 32 in a city, beside 10,200 kB of answers.
