@@ -24,4 +24,6 @@ By the code, though not by a run, it has two more faults. Honest texts whose rec
 So in any order of fetching the true one can come last, and be late, and under any limit it can be left out. Fetching faster would show the replicas that a record waits.
 A cure needs a mark that only the organizer can make for each member, which is a new record format.
 
-**Test.** `a_fellow_recipient_cannot_spend_a_light_readers_fetches_on_an_alert_that_never_ends` is expected to fail.
+**Test.** `a_fellow_recipient_cannot_spend_a_light_readers_fetches_on_an_alert_that_never_ends` was expected to fail.
+
+**Closed.** Reads by digests and fetches are gone, and the test with them.

@@ -5,13 +5,11 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
+use lantern_protocol::RecordFormat;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::error::Error;
 use crate::fields;
-use crate::layout::Layout;
-use crate::room::Packing;
-use crate::spacing::Spacing;
 use crate::standing::{Notice, Standing};
 use crate::text::{self, MAX_TEXT_BYTES};
 
@@ -126,11 +124,10 @@ pub struct Content {
     pub text: String,
 }
 
-/// Content that is compressed once, to be shared by the packers of all buckets.
+/// Content that is compressed once, to be shared by the writers of all channels.
 #[derive(Clone)]
 pub struct Alert {
     id: AlertId,
-    pub(crate) sent_ms: u64,
     message: Arc<Message>,
     /// For a merged text, what each recipient's fields are padded to. Otherwise zero.
     pub(crate) field_bytes: usize,
@@ -141,8 +138,6 @@ struct Message {
     header: Vec<u8>,
     text: Vec<u8>,
     coded: OnceLock<Vec<u8>>,
-    /// The packer's header, and its messages in formats 2 and 3.
-    packed: (Vec<u8>, [OnceLock<Vec<u8>>; 2]),
 }
 
 impl Alert {
@@ -164,10 +159,8 @@ impl Alert {
             .map_or_else(|| content.long_header(), Ok)?;
         Ok(Self {
             id: content.id,
-            sent_ms: content.sent_ms,
             message: Arc::new(Message {
                 header,
-                packed: (content.long_header()?, Default::default()),
                 text: text.into(),
                 coded: Default::default(),
             }),
@@ -179,48 +172,10 @@ impl Alert {
         self.id
     }
 
-    /// About how many columns the alert takes in a bucket that holds `recipients` of its recipients.
-    pub fn estimated_columns(&self, recipients: usize, layout: Layout) -> usize {
-        let packing = Packing::new(layout, self.field_bytes, true);
-        packing.columns(
-            packing.whole(self.packed_message(layout).len()),
-            0,
-            recipients,
-        )
-    }
-
-    /// The same with what is sent again at this spacing, for so many records that show the alert and
-    /// so many that follow a cohort's. It errs on the high side.
-    pub fn spaced_columns(
-        &self,
-        (showing, following): (usize, usize),
-        layout: Layout,
-        spacing: Spacing,
-    ) -> usize {
-        let packing = Packing::new(layout, self.field_bytes, true).spaced(spacing);
-        let mut whole = packing.whole(self.packed_message(layout).len());
-        let shared = showing.min(following).min(1);
-        whole.extra |= shared > 0;
-        packing.spaced_columns(whole, shared, showing + following - shared, following > 0)
-    }
-
-    pub(crate) fn message(&self, layout: Layout) -> &[u8] {
+    pub(crate) fn message(&self) -> &[u8] {
         self.message.coded.get_or_init(|| {
-            let (coding, text) = text::compress(&self.message.text, layout.format);
+            let (coding, text) = text::compress(&self.message.text, RecordFormat::Revised);
             let mut message = [&self.message.header[..], &text].concat();
-            message[0] |= coding << CODING_SHIFT;
-            message
-        })
-    }
-
-    pub(crate) fn packed_message(&self, layout: Layout) -> &[u8] {
-        let (header, coded) = &self.message.packed;
-        coded[usize::from(layout.has_bundles())].get_or_init(|| {
-            let (coding, text) = text::compress(&self.message.text, layout.format);
-            let mut message = [&header[..], &text].concat();
-            if message[1] < KIND_BITS {
-                message[0] ^= KIND_BITS ^ message.remove(1);
-            }
             message[0] |= coding << CODING_SHIFT;
             message
         })

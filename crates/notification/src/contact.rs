@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::cohort::{HeldKey, HeldKeys};
 use crate::holder::{Holder, Keys};
 use crate::pair::Day;
-use crate::{
-    Columns, Content, Era, LOOKBACK_PAGES, MemberKey, Opened, Pair, Starts, Verified, Want,
-};
+use crate::{Columns, Content, Era, LOOKBACK_PAGES, MemberKey, Opened, Pair, Verified};
 
 mod ahead;
 pub(crate) mod stored;
@@ -127,7 +125,7 @@ impl Contact {
         };
         let (mut verified, mut given) = (Vec::new(), Vec::new());
         if page.layout.is_stream() {
-            let (others, is_in_order) = (window.clone().skip(1), !self.is_ahead);
+            let (others, is_in_order) = (window.skip(1), !self.is_ahead);
             for it in (self.stored.stream).scan(&keys.holders, device, page, others, is_in_order) {
                 if let Some(key) = HeldKey::read(&it.message, it.record, it.day, page.number()) {
                     given.extend((!it.of_cohort).then_some(key));
@@ -135,8 +133,9 @@ impl Contact {
                     verified.push(Verified::new(content, it.pseudonym, page.time_ms()));
                 }
             }
+        } else {
+            verified = (self.stored.old).scan(keys, device, page, window, &mut given);
         }
-        verified.extend((self.stored.old).scan(keys, device, page, window, &mut given));
         for key in given {
             self.stored.cohorts.add(key);
             self.keys = None;
@@ -144,34 +143,18 @@ impl Contact {
         verified
     }
 
-    /// As [`Contact::scan`], for a page whose own records have been dealt with. It may still hold text
-    /// for one that waits.
+    /// As [`Contact::scan`], for a page whose own records have been dealt with. In an older format it may
+    /// still hold text for one that waits.
     pub fn look_back(
         &mut self,
         device: &VerifyingKey,
         page: &Columns,
         earlier: &(impl AsRef<[Columns]> + ?Sized),
     ) -> Vec<Verified> {
-        (self.stored.old).look_back(device, page, window(page, earlier))
-    }
-
-    /// Why each of a page's columns, by its index, may hold something for this member. A column that
-    /// is left out holds nothing, or repeats the tag of a record that was opened.
-    pub fn wants(
-        &mut self,
-        member: &MemberKey,
-        device: &VerifyingKey,
-        page: &Starts,
-    ) -> Vec<(usize, Want)> {
-        let keys = Self::keys(
-            &mut self.keys,
-            &mut self.stored.pair,
-            &self.stored.cohorts,
-            member,
-            device,
-            (page.era, page.time_ms),
-        );
-        self.stored.old.wants(keys, page)
+        match page.layout.is_stream() {
+            true => Vec::new(),
+            false => (self.stored.old).look_back(device, page, window(page, earlier)),
+        }
     }
 
     /// Nothing, if the device key is unsafe.

@@ -1,8 +1,8 @@
 //! Sealing and opening notifications. No I/O: time and randomness are arguments.
 //!
 //! 1. An [`Invitation`] and its [`Reply`] give a member and an organizer one [`Pair`].
-//! 2. The organizer queues an [`Alert`] in each bucket's [`Packer`], which packs columns and is
-//!    told whether each was saved or missed. A [`CohortKey`] lets many members count as one recipient.
+//! 2. The organizer queues an [`Alert`] in each channel's [`Writer`], which seals columns and is
+//!    told which of them pages have. A [`CohortKey`] lets many members count as one recipient.
 //! 3. The member's [`Contact`] scans the [`Columns`] of every page and returns what it has
 //!    [`Verified`].
 //!
@@ -14,12 +14,10 @@ mod code_body;
 mod cohort;
 mod columns;
 mod contact;
-mod delivery;
 mod envelope;
 mod era;
 mod error;
 mod fields;
-mod group;
 mod holder;
 mod invitation;
 mod layout;
@@ -28,11 +26,8 @@ mod mark;
 mod member;
 mod merge;
 mod old;
-mod packed;
-mod packer;
+mod order;
 mod pair;
-mod room;
-mod seal;
 mod size;
 mod spacing;
 mod standing;
@@ -60,10 +55,7 @@ pub use mark::{Mark, MarkKey};
 pub use member::MemberKey;
 pub use merge::Piece;
 pub use old::opened::Opened;
-pub use old::tags::Starts;
-pub use old::want::{PartOdds, Want};
-pub use packed::{PackedColumn, PackedId, Priority, Role};
-pub use packer::Packer;
+pub use order::{Priority, Role};
 pub use pair::{Pair, RATCHET_MS};
 pub use spacing::Spacing;
 pub use standing::{Notice, PersonId, Serial, Standing};

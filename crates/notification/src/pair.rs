@@ -237,7 +237,7 @@ impl Pair {
 
     /// Moves the organizer's copy to `device`, if it is not there yet.
     ///
-    /// A packer does this for its own copies. Storing the result saves it one X25519 a recipient.
+    /// A writer does this for its own copies. Storing the result saves it one X25519 a recipient.
     pub fn bind_as_organizer(&mut self, device: &SigningKey) -> Result<(), Error> {
         let public = device.verifying_key().to_bytes();
         if self.device != public {

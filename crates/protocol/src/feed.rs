@@ -16,8 +16,8 @@ use crate::{RelayId, Settings, Signature, Word};
 pub const RECENT_PAGES: u64 = 160;
 /// The most pages that a feed starts with ahead of other phones' backlogs: 10 s of them by default.
 pub const MAX_NEWEST: u64 = 5;
-/// A notification's columns lie within this many pages before the one that saves it. Agents see to
-/// that, and relays hurry so many pages of a backlog, its *lead-in*.
+/// Relays hurry so many pages of a backlog, its *lead-in*, since an alert that is saved after a phone's
+/// return may begin in them.
 pub const SPAN_PAGES: u64 = 3;
 /// A page that is this late is covered by a tick. Pages' times differ by less on a healthy shard.
 const TICK_LAG_MS: u64 = 300;

@@ -13,8 +13,6 @@ use std::ops::Range;
 
 use subtle::ConstantTimeEq;
 
-use crate::layout::Layout;
-use crate::old::galois::PAIR_BYTES;
 use crate::old::layout::{
     BUNDLED_RECORD_BYTES, CHECK_BYTES, NONCE_BYTES, SALT_BYTES, SHAPE_BYTES, TRAILER_BYTES,
     fields_offset,
@@ -34,52 +32,12 @@ pub(crate) struct Claimed {
     pub fields: Option<Vec<u8>>,
 }
 
-/// The records in a full bundle.
-pub(crate) fn capacity(layout: Layout, field_bytes: usize) -> usize {
-    let bytes = layout.column_bytes + BUNDLED_RECORD_BYTES - NONCE_BYTES - TRAILER_BYTES;
-    let pair_bytes = PAIR_BYTES + 2 * (BUNDLED_RECORD_BYTES + field_bytes);
-    layout.coefficients().min(2 * bytes / pair_bytes)
-}
-
 /// The nonce, and two bytes of the trailer that no digest has to carry.
 pub(crate) fn salt(column: &[u8]) -> Salt {
     let mut salt = polynomial::padded_nonce(column);
     let trailer = &column[column.len() - TRAILER_BYTES..];
     salt[NONCE_BYTES..].copy_from_slice(&trailer[..SALT_BYTES - NONCE_BYTES]);
     salt
-}
-
-/// Turns random bytes into a bundle, and returns the key for its voucher. `None` if it needs other bytes.
-pub(crate) fn seal(
-    layout: Layout,
-    column: &mut [u8],
-    keys: &[&DayKey],
-    fields: &[u8],
-) -> Option<DayKey> {
-    let salt = &salt(column);
-    let secret = pad(keys[0], salt, 0);
-    for (slot, key) in keys.iter().enumerate().skip(1) {
-        let range = record_range(column.len(), slot).expect("planned to fit");
-        column[range.clone()].copy_from_slice(&pad(key, salt, slot).0);
-        xor(&mut column[range], &secret.0);
-    }
-    column[fields_offset(keys.len())..][..fields.len()].copy_from_slice(fields);
-    let shape = [keys.len(), fields.len() / keys.len()].map(|it| it as u8);
-    // Last, since the fields and records of a bundle that is not full may lie in the digest.
-    let tag_keys = keys.iter().map(|key| key.tag_key());
-    polynomial::fit(layout, column, tag_keys).then(|| finish(column, &secret, shape))
-}
-
-/// Writes the trailer, and returns the key.
-pub(crate) fn finish(column: &mut [u8], secret: &BundleSecret, shape: [u8; SHAPE_BYTES]) -> DayKey {
-    let (shape, check_at) = (
-        mask_shape(secret, &salt(column), shape),
-        column.len() - CHECK_BYTES,
-    );
-    column[check_at - SHAPE_BYTES..check_at].copy_from_slice(&shape);
-    let check = check(secret, &column[..check_at]);
-    column[check_at..].copy_from_slice(&check);
-    key(secret, column)
 }
 
 /// `None` unless the column is a bundle with a record for `own` in `slot`.

@@ -44,36 +44,9 @@ fn spread(element: u16, bit: usize) -> u16 {
     ((element << (15 - bit)).cast_signed() >> 15).cast_unsigned()
 }
 
-pub(crate) fn multiply(a: u16, b: u16) -> u16 {
-    Factor::new([a]).multiply_add([b], [0])[0]
-}
-
-/// Raises it to the power 2¹² − 2.
-pub(crate) fn invert(element: u16) -> u16 {
-    let step = |power, _| multiply(multiply(power, power), element);
-    let half = (2..BITS).fold(element, step);
-    multiply(half, half)
-}
-
 pub(crate) fn decode([a, b, c]: [u8; PAIR_BYTES]) -> [u16; 2] {
     [
         u16::from_be_bytes([a, b]) >> 4,
         u16::from_be_bytes([b & 0xf, c]),
     ]
-}
-
-pub(crate) fn encode([first, second]: [u16; 2]) -> [u8; PAIR_BYTES] {
-    let [_, pair @ ..] = (u32::from(first) << BITS | u32::from(second)).to_be_bytes();
-    pair
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// So the modulus is irreducible.
-    #[test]
-    fn every_element_but_zero_has_an_inverse() {
-        assert!((1..1 << BITS).all(|it| multiply(it, invert(it)) == 1));
-    }
 }

@@ -12,21 +12,19 @@ pub(crate) mod proof;
 pub(crate) mod segment;
 pub(crate) mod tags;
 pub(crate) mod unvouched;
-pub(crate) mod want;
 
 use ed25519_dalek::VerifyingKey;
-use lantern_protocol::{Hash, RecordFormat};
+use lantern_protocol::Hash;
 
 use crate::cohort::HeldKey;
 use crate::holder::Keys;
 use crate::pair::Day;
 use crate::verified::Key;
-use crate::{Columns, LOOKBACK_PAGES, Verified};
+use crate::{Columns, Verified};
 use opened::Opened;
 use pending::{MAX_PENDING, Pending};
-use tags::{Starts, Tags};
+use tags::Tags;
 use unvouched::{Bundle, Unvouched};
-use want::Want;
 
 /// What a member keeps between pages.
 #[derive(Clone, Default)]
@@ -125,7 +123,7 @@ impl Reader {
             {
                 given.push(key);
             } else {
-                let mut pending = Pending::new(vouched, of_cohort, day, number);
+                let mut pending = Pending::new(vouched, of_cohort, day);
                 pending.search(device, window.clone());
                 self.hold(pending);
             }
@@ -179,26 +177,21 @@ impl Reader {
         for (bundle, vouched) in whole {
             self.opened.note_bundle(&bundle);
             self.unvouched.drop_rivals(&bundle);
-            // `page` may hold a late copy of the voucher, from which the text would seem out of reach.
-            let mut pending = Pending::new(vouched, false, bundle.day, bundle.first_page);
+            let mut pending = Pending::new(vouched, false, bundle.day);
             pending.search(device, window.clone());
             self.hold(pending);
         }
     }
 
     /// Of two readings of one record, the one that has got further stays.
-    fn hold(&mut self, mut pending: Pending) {
+    fn hold(&mut self, pending: Pending) {
         match self
             .pending
             .iter_mut()
             .find(|held| held.pseudonym == pending.pseudonym)
         {
-            Some(held) => {
-                if pending.is_further_than(held) {
-                    std::mem::swap(held, &mut pending);
-                }
-                held.first_page = held.first_page.min(pending.first_page);
-            }
+            Some(held) if pending.is_further_than(held) => *held = pending,
+            Some(_) => {}
             None => self.pending.push(pending),
         }
     }
@@ -214,62 +207,5 @@ impl Reader {
             self.pending = Vec::new();
         }
         verified
-    }
-
-    pub fn wants(&self, keys: Option<&Keys>, page: &Starts) -> Vec<(usize, Want)> {
-        let is_short = page.layout.format != RecordFormat::Long;
-        let is_new = |&(index, slot): &(usize, usize)| {
-            !(self.opened).may_be_replay(page.start(index), slot, page.number)
-        };
-        let mut wants = Vec::new();
-        for holder in keys.iter().flat_map(|keys| &keys.holders) {
-            let want = |(index, slot)| match holder.position {
-                None => Some((index, Want::Record { likely: slot == 0 })),
-                Some(_) => is_short.then_some((index, Want::Cohort { likely: slot == 0 })),
-            };
-            wants.extend(
-                page.tags
-                    .matches(&holder.tag_key)
-                    .into_iter()
-                    .filter(is_new)
-                    .filter_map(want),
-            );
-        }
-        if !is_short {
-            wants.extend(self.long.wants(page));
-            return wants;
-        }
-        let tagged = |keys: &Keys| {
-            keys.tagged(
-                &page.tags,
-                |index| page.start(index),
-                page.number,
-                &self.opened,
-            )
-        };
-        let bundles = keys.into_iter().flat_map(tagged);
-        wants.extend(bundles.map(|index| (index, Want::Record { likely: false })));
-        wants.extend(self.unvouched.wants(page));
-        let waiting = self
-            .pending
-            .iter()
-            .filter(|held| page.number >= held.first_page);
-        for (key, held) in waiting.filter_map(|held| Some((held.key()?, held))) {
-            let from_page = match held.first_page {
-                // The look-back was cut short by the log's start, so the record's page is not known.
-                0 => page.number.min(LOOKBACK_PAGES),
-                first_page => first_page.saturating_add(LOOKBACK_PAGES),
-            };
-            let want = match held.of_cohort {
-                true => Want::Cohort { likely: true },
-                false => Want::Linked { from_page },
-            };
-            let may_hold = |&(index, slot): &(usize, usize)| {
-                open::may_hold_part(key, page.layout, page.start(index), slot)
-            };
-            let marked = page.tags.matches(key).into_iter().filter(may_hold);
-            wants.extend(marked.map(|(index, _)| (index, want)));
-        }
-        wants
     }
 }

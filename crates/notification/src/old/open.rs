@@ -104,16 +104,6 @@ pub(crate) fn part(
     }
 }
 
-/// Whether a digest, whose `slot` matches `key`, goes on as a segment with data would.
-pub(crate) fn may_hold_part(key: &Name, layout: Layout, digest: &[u8], slot: usize) -> bool {
-    let fits = |mut plain: Vec<u8>| {
-        // Where the digest ends before a length, it is taken to be the shortest.
-        plain.resize(layout.column_bytes, 1);
-        Segment::read(layout, &plain, slot_offset(slot)).is_some()
-    };
-    unmask(key, digest).is_some_and(|plain| Segment::may_start(&plain, slot) && fits(plain))
-}
-
 fn is_proved(
     device: &VerifyingKey,
     layout: Layout,

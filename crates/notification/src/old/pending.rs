@@ -8,9 +8,9 @@ use crate::old::open::{self, Vouched};
 use crate::old::segment::Name;
 use crate::pair::Day;
 use crate::verified::Key;
-use crate::{Columns, Content, LOOKBACK_PAGES, Verified};
+use crate::{Columns, Content, Verified};
 
-/// An honest packer finishes alerts in order and leaves few records waiting. Only the organizer
+/// An honest agent finished alerts in order and left few records waiting. Only the organizer
 /// can fill this, and that costs none but its own oldest notification. Replays cannot: see
 /// [`crate::Opened`].
 pub(crate) const MAX_PENDING: usize = 256;
@@ -25,9 +25,6 @@ pub(crate) struct Pending {
     /// The data of the segments that the proof and the links have vouched for so far.
     message: Vec<u8>,
     wanted: Option<Wanted>,
-    /// No segment that matters lies before this page. Zero is always safe, so it is not stored.
-    #[serde(skip)]
-    pub first_page: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,7 +35,7 @@ struct Wanted {
 }
 
 impl Pending {
-    pub fn new(vouched: Vouched, of_cohort: bool, day: Day, page: u64) -> Self {
+    pub fn new(vouched: Vouched, of_cohort: bool, day: Day) -> Self {
         Self {
             day,
             pseudonym: vouched.pseudonym,
@@ -49,7 +46,6 @@ impl Pending {
                 key: name.clone(),
                 name,
             }),
-            first_page: page.saturating_sub(LOOKBACK_PAGES),
         }
     }
 

@@ -5,8 +5,7 @@
 //! ```
 //!
 //! A tag in a slot must be long enough to be compared with every slot. A point is tested once in a
-//! column, so 12 bits do nearly what 16 do there, and every light reader's digests are that much
-//! shorter. journal/bundle-tags.md has the argument.
+//! column, so 12 bits do nearly what 16 do there. journal/bundle-tags.md has the argument.
 
 use aes::Block;
 use aes::cipher::BlockCipherEncrypt;
@@ -62,46 +61,6 @@ impl Polynomials {
         }
         matches
     }
-}
-
-/// Makes the column's polynomial pass through each key's point, by changing one coefficient for each.
-///
-/// It fails if two points lie one above the other, as in one full bundle of 63. The column then needs another nonce.
-#[must_use]
-pub(crate) fn fit(
-    layout: Layout,
-    column: &mut [u8],
-    tag_keys: impl Iterator<Item = Secret<16>>,
-) -> bool {
-    let counter = counter_block(&padded_nonce(column), 0);
-    let mut fitted = Vec::from_iter(coefficients(layout, column).map(|it| [it]));
-    // It is zero at the points so far, so adding a multiple of it keeps them.
-    let mut vanishing = vec![[1]];
-    for key in tag_keys {
-        let mut block = counter;
-        block_cipher(&key).encrypt_block(&mut block);
-        let [x, y] = point(block);
-        let x = Factor::new([x]);
-        let ([value], [divisor]) = (x.evaluate(&fitted), x.evaluate(&vanishing));
-        match (divisor, value == y) {
-            // A key may be in a bundle twice.
-            (0, true) => continue,
-            (0, false) => return false,
-            _ => {}
-        }
-        let scale = Factor::new([galois::multiply(value ^ y, galois::invert(divisor))]);
-        for (coefficient, term) in fitted.iter_mut().zip(&vanishing) {
-            *coefficient = scale.multiply_add(*term, *coefficient);
-        }
-        vanishing.insert(0, [0]);
-        for power in 1..vanishing.len() {
-            vanishing[power - 1] = x.multiply_add(vanishing[power], vanishing[power - 1]);
-        }
-    }
-    let pairs = fitted.as_flattened().as_chunks().0.iter().copied();
-    let bytes = Vec::from_iter(pairs.flat_map(galois::encode));
-    column[NONCE_BYTES..][..bytes.len()].copy_from_slice(&bytes);
-    true
 }
 
 /// The salt under which a key's stream begins with its point.

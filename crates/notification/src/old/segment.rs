@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use crate::layout::Layout;
-use crate::old::layout::{RECORD_BYTES, SALT_BYTES};
+use crate::old::layout::RECORD_BYTES;
 use crate::symmetric::{Secret, hash};
 
 /// A record carries a segment's name.
@@ -23,70 +23,11 @@ pub(crate) type Response = [u8; 32];
 pub(crate) type Commitment = [u8; 8];
 
 pub(crate) const MAX_RECORDS: usize = 31;
-pub(crate) const MAX_DATA_BYTES: usize = u8::MAX as usize;
 
 const COUNT_SHIFT: u32 = 3;
 const LINKED: u8 = 4;
 const DATA: u8 = 2;
 const EXTRA: u8 = 1;
-
-/// What decides a segment's length, apart from its count of records.
-#[derive(Clone, Copy)]
-pub(crate) struct Shape {
-    pub signed: bool,
-    pub linked: bool,
-    /// It has fields, or cohorts' records.
-    pub extra: bool,
-    pub field_bytes: usize,
-    pub data_bytes: usize,
-}
-
-impl Shape {
-    /// Records with a link to their text.
-    pub const FOLLOWER: Self = Self {
-        signed: true,
-        linked: true,
-        extra: false,
-        field_bytes: 0,
-        data_bytes: 0,
-    };
-
-    /// A whole message with its records.
-    pub fn whole(data_bytes: usize, field_bytes: usize) -> Self {
-        Self {
-            linked: false,
-            extra: field_bytes > 0,
-            field_bytes,
-            data_bytes,
-            ..Self::FOLLOWER
-        }
-    }
-
-    /// The last tail has a nonce in place of a link, so all are the same size.
-    pub fn tail(data_bytes: usize) -> Self {
-        Self {
-            signed: false,
-            data_bytes,
-            ..Self::FOLLOWER
-        }
-    }
-
-    pub fn follower(self) -> Self {
-        Self {
-            linked: true,
-            data_bytes: 0,
-            ..self
-        }
-    }
-
-    /// Without the tags and records themselves.
-    pub const fn bytes(self, records: usize) -> usize {
-        let header = 3 + self.extra as usize + (self.data_bytes > 0) as usize;
-        let link = self.linked as usize * LINK_BYTES;
-        let response = self.signed as usize * size_of::<Response>();
-        header + link + records * self.field_bytes + self.data_bytes + response
-    }
-}
 
 /// A piece of a message that needs no proof, since the link to it is its hash.
 #[derive(Clone)]
@@ -103,16 +44,6 @@ impl Tail {
             "tail",
             &[&[self.linked.into()], &self.link.0, &self.data],
         ))
-    }
-
-    pub fn body(&self) -> Vec<u8> {
-        let header = DATA | (u8::from(self.linked) * LINKED);
-        [
-            &[0, 0, header, self.data.len() as u8][..],
-            &self.link.0,
-            &self.data,
-        ]
-        .concat()
     }
 }
 
@@ -204,15 +135,6 @@ impl Segment {
             slots,
         };
         Some(Self::Signed(signed, take(&mut rest)?))
-    }
-
-    /// Whether a segment with data can start at `slot` of an unmasked digest.
-    pub fn may_start(digest: &[u8], slot: usize) -> bool {
-        let header = digest.get(SALT_BYTES + 2 * slot + 2);
-        header.is_some_and(|&header| match usize::from(header >> COUNT_SHIFT) {
-            0 => header & (DATA | EXTRA) == DATA,
-            count => header & DATA != 0 && count <= slot,
-        })
     }
 }
 

@@ -2,62 +2,15 @@
 
 use aes::Block;
 use aes::cipher::BlockCipherEncrypt;
-use bytes::Bytes;
 
-use crate::columns::usable;
-use crate::era::Era;
 use crate::layout::Layout;
-use crate::old::layout::{NONCE_BYTES, SALT_BYTES, SLOT_BYTES, slot_offset};
+use crate::old::layout::{SALT_BYTES, SLOT_BYTES, slot_offset};
 use crate::old::polynomial::Polynomials;
 use crate::symmetric::{Secret, block_cipher, counter_block};
 
 const BLOCK_SLOTS: usize = size_of::<Block>() / SLOT_BYTES;
 /// Blocks encrypted at a time, on the stack.
 const BATCH_BLOCKS: usize = 32;
-
-/// The digest of each of one page's columns, which is all that a light reader has of most.
-pub struct Starts {
-    pub(crate) number: u64,
-    pub(crate) time_ms: u64,
-    pub(crate) era: Era,
-    pub(crate) layout: Layout,
-    bytes: Bytes,
-    pub(crate) tags: Tags,
-}
-
-impl Starts {
-    /// As [`Columns::new`], but `bytes` has only the start of each column.
-    pub fn new(number: u64, time_ms: u64, layout: Layout, bytes: Bytes) -> Self {
-        let (layout, bytes) = usable(layout, bytes);
-        let starts = bytes.chunks_exact(layout.digest_bytes());
-        Self {
-            number,
-            time_ms,
-            era: Era::founding(layout.format),
-            layout,
-            tags: Tags::new(layout, starts),
-            bytes,
-        }
-    }
-
-    /// As [`Columns::in_era`].
-    pub fn in_era(self, era: Era) -> Self {
-        Self { era, ..self }
-    }
-
-    /// What every tag in a column depends on, so that a copy of them has to repeat it.
-    pub fn nonce(start: &[u8]) -> Option<&[u8; NONCE_BYTES]> {
-        start.first_chunk()
-    }
-
-    pub(crate) fn start(&self, index: usize) -> &[u8] {
-        &self.bytes[index * self.layout.digest_bytes()..][..self.layout.digest_bytes()]
-    }
-
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes.chunks_exact(self.layout.digest_bytes())
-    }
-}
 
 /// The slots of some columns, laid out beside the counter blocks that a tag key must encrypt.
 pub(crate) struct Tags {

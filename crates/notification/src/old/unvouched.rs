@@ -6,13 +6,10 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::Columns;
-use crate::columns::LOOKBACK_PAGES;
 use crate::holder::Holder;
 use crate::old::bundle::Claimed;
 use crate::old::open::{self, Vouched};
 use crate::old::pending::MAX_PENDING;
-use crate::old::tags::Starts;
-use crate::old::want::Want;
 use crate::pair::{Day, DayKey};
 use crate::symmetric::Salt;
 
@@ -102,8 +99,7 @@ impl Unvouched {
         });
     }
 
-    /// The others in the place of one that is vouched for are false. Their maker knows their keys, and
-    /// could keep a light reader fetching for them.
+    /// The others in the place of one that is vouched for are false.
     pub fn drop_rivals(&mut self, vouched: &Bundle) {
         self.0.retain(|it| it.place() != vouched.place());
     }
@@ -122,20 +118,6 @@ impl Unvouched {
             }
         }
         taken
-    }
-
-    /// The columns of a page that may hold their vouchers.
-    pub fn wants(&self, page: &Starts) -> impl Iterator<Item = (usize, Want)> {
-        let is_near = |it: &&Bundle| {
-            let first = it.first_page.saturating_sub(LOOKBACK_PAGES);
-            (first..=it.last_page.saturating_add(VOUCHER_PAGES)).contains(&page.number)
-        };
-        let wants = |it: &Bundle| {
-            let from_page = page.number.clamp(it.first_page, it.last_page);
-            let matches = page.tags.matches(&it.key.tag_key()).into_iter();
-            matches.map(move |(index, _)| (index, Want::Linked { from_page }))
-        };
-        self.0.iter().filter(is_near).flat_map(wants)
     }
 
     pub fn forget_before(&mut self, today: Day) {

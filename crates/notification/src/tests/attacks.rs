@@ -1,393 +1,347 @@
-//! Nothing is shown that the expected organizer did not send to this member.
+//! Nothing is shown that the expected organizer did not send to this member, and nothing that is saved is hidden.
 //!
-//! Each forger is given more than it could have, and each test has a control that is shown.
+//! Each forger is given more than he could have, and each test has a control that is shown.
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use std::collections::HashSet;
 
+use curve25519_dalek::Scalar;
+
+use super::forged::{Forged, day_key, name_in};
 use super::*;
-use crate::old::layout::{record_range, slot_offset};
-use crate::old::proof::{Pad, Statement};
-use crate::old::segment::{Name, Response, Segment, Signed, Tail};
-use crate::pair::{Day, DayKey};
-use crate::seal::Plan;
-use crate::symmetric::{Salt, Secret, xor};
+use crate::pair::Day;
+use crate::stream::column::{self, Back, SALT_BYTES, prefix};
+use crate::stream::proof::Commitment;
+use crate::symmetric::{Secret, xor};
 
-pub(super) fn day_key(world: &World, member: usize) -> DayKey {
-    world.members[member].pair.ratchet.key(Day::at(NOW_MS))
-}
-
-/// All that a recipient can take from a column whose first segment has her record.
-#[derive(Clone)]
-pub(super) struct Opened {
-    layout: Layout,
-    pub salt: Salt,
-    tags: Vec<u8>,
-    pub name: Name,
-    pub pads: Vec<Pad>,
-    pub segment: Signed,
-    pub response: Response,
-}
-
-impl Opened {
-    pub fn new(key: &DayKey, column: &[u8], slot: usize) -> Self {
-        let layout = layouts()
-            .into_iter()
-            .find(|it| it.column_bytes == column.len())
-            .unwrap();
-        let salt = *column.first_chunk().unwrap();
-        let name =
-            open::unmask_record(layout, column, slot, &key.derive("record", &salt, slot)).unwrap();
-        let plain = open::unmask(&name, column).unwrap();
-        let found =
-            (1..).find_map(
-                |slots| match Segment::read(layout, &plain, slot_offset(slots))? {
-                    Segment::Signed(segment, response) => Some((segment, response)),
-                    Segment::Tail(_) => None,
-                },
-            );
-        let (segment, response) = found.unwrap();
-        let pad = |slot| open::unmask_record(layout, column, slot, &name).unwrap();
-        Self {
-            layout,
-            salt,
-            tags: column[8..slot_offset(segment.slots.end)].to_vec(),
-            pads: segment.slots.clone().map(pad).collect(),
-            name,
-            segment,
-            response,
-        }
-    }
-
-    /// Puts the tag and the pad of `key` in `slot`.
-    pub fn address(&mut self, key: &DayKey, slot: usize) {
-        self.pads[slot] = key.derive("record", &self.salt, slot);
-        self.tag(key, slot);
-    }
-
-    fn tag(&mut self, key: &DayKey, slot: usize) {
-        let mut column = [&self.salt[..], &self.tags].concat();
-        seal::write(
-            &mut column,
-            &self.salt,
-            &key.tag_key(),
-            slot_offset(slot),
-            &[0; 2],
-        );
-        self.tags = column.split_off(8);
-    }
-
-    fn sign(&mut self, device: &SigningKey, rng: &mut ChaCha8Rng) {
-        let statement = Statement {
-            salt: &self.salt,
-            segment: &self.segment,
-            pads: &self.pads,
-        };
-        (self.name, self.response) = statement.prove(device, rng);
-    }
-
-    pub fn column(&self) -> Vec<u8> {
-        let mut column = [&self.salt[..], &self.tags].concat();
-        let offset = column.len();
-        column.resize(self.layout.column_bytes, 0);
-        let plain = [&self.segment.body()[..], &self.response].concat();
-        seal::write(&mut column, &self.salt, &self.name, offset, &plain);
-        for (slot, pad) in self.segment.slots.clone().zip(&self.pads) {
-            let record = &mut column[record_range(self.layout, slot).unwrap()];
-            record.copy_from_slice(&pad.0[..record.len()]);
-            xor(record, &self.name.0);
-        }
-        column
-    }
-}
-
-/// A one-column alert to the first members, as the first of them opens it.
-pub(super) fn opened(world: &mut World, text: &str, members: usize) -> Opened {
-    world.push(&content(1, text), Priority::Bulk, 0..members);
-    let column = world.pack().unwrap().column;
-    let opened = Opened::new(&day_key(world, 0), &column, 0);
-    assert_eq!(world.shown_by(members - 1, &opened.column()).len(), 1);
-    opened
+fn stored_bytes(member: &Member) -> usize {
+    postcard::to_stdvec(&member.contact).unwrap().len()
 }
 
 #[test]
 fn another_organizer_cannot_forge_even_with_the_pair_secret() {
-    let mut world = World::new(1, 1, default_width());
-    let mut forged = opened(&mut world, "true", 1);
-    forged.segment.data = Alert::new(content(1, "forged"))
-        .unwrap()
-        .packed_message(world.layout)
-        .to_vec();
-    for (device, shown) in [
-        (&*world.device.clone(), 1),
-        (&SigningKey::from_bytes(&[6; 32]), 0),
-    ] {
-        forged.sign(device, &mut world.rng);
-        assert_eq!(world.shown_by(0, &forged.column()).len(), shown);
+    for cell in [0, 1] {
+        let mut world = World::new(1, 1);
+        let mut forged = Forged::of_alert(&mut world, "true", 1, cell);
+        forged.set_message(Alert::new(content(1, "forged")).unwrap().message());
+        for (device, shown) in [(&*world.device, 1), (&SigningKey::from_bytes(&[6; 32]), 0)] {
+            forged.salt = Commitment::new(device, &Secret([0; 32])).salt();
+            forged.address(&day_key(&world, 0), 0);
+            assert_eq!(
+                world.shown_by(0, &forged.signed(device).page()).len(),
+                shown
+            );
+        }
     }
 }
 
 #[test]
 fn notification_is_not_shown_as_another_organizers() {
-    let mut world = World::new(2, 1, default_width());
-    let column = opened(&mut world, "hello", 1).column();
+    let mut world = World::new(2, 1);
+    let page = Forged::of_alert(&mut world, "hello", 1, 1).page();
     world.device = Arc::new(SigningKey::from_bytes(&[6; 32]));
-    assert_eq!(world.shown_by(0, &column), []);
+    assert_eq!(world.shown_by(0, &page), []);
 }
 
 #[test]
 fn no_flipped_bit_changes_what_is_shown() {
-    for layout in layouts() {
-        let mut world = World::of(3, 12, layout);
-        let sent = content(1, &world.noise(default_width()));
-        world.push(&sent, Priority::Bulk, 0..12);
-        let columns = joined(&world.pack_all());
-        let mut refused = 0;
-        for at in 0..columns.len() {
+    for gap in [1, 49] {
+        let mut world = World::new(3, 16).spaced(gap);
+        let sent = content(1, &world.noise(500));
+        world.push(&sent, Priority::Bulk, 0..16);
+        let (columns, width) = (world.offer(9), world.layout.column_bytes);
+        assert_eq!(world.shown_by(15, &columns), std::slice::from_ref(&sent));
+        for at in 0..columns.len() * width {
             let mut altered = columns.clone();
-            altered[at] ^= 1 << world.rng.random_range(0..8);
-            match &world.shown_by(11, &altered)[..] {
-                [] => refused += 1,
-                shown => assert_eq!(shown, std::slice::from_ref(&sent), "byte {at}"),
-            }
+            altered[at / width][at % width] ^= 1 << world.rng.random_range(0..8);
+            let shown = world.shown_by(15, &altered);
+            let may_be_filler = at > (columns.len() - 1) * width + SALT_BYTES;
+            assert!(
+                shown.iter().all(|it| *it == sent && may_be_filler),
+                "byte {at}"
+            );
         }
-        assert!(refused > 2 * layout.column_bytes);
     }
 }
 
 #[test]
 fn replay_repeats_the_id_and_fails_on_another_day_or_salt() {
-    let mut world = World::new(4, 1, default_width());
-    let mut replay = opened(&mut world, "once", 1);
-    world.publish(replay.column().repeat(2));
-    assert_eq!(world.members[0].inbox, [content(1, "once")]);
-    world.time_ms += RATCHET_MS;
-    assert_eq!(world.shown_by(0, &replay.column()), []);
-    world.time_ms = NOW_MS;
-    replay.salt[0] ^= 1;
-    replay.address(&day_key(&world, 0), 0);
-    assert_eq!(world.shown_by(0, &replay.column()), []);
+    for cell in [0, 1] {
+        let mut world = World::new(4, 2);
+        let mut replay = Forged::of_alert(&mut world, "once", 2, cell);
+        world.publish(&[replay.page(), replay.page()].concat());
+        assert_eq!(world.members[1].inbox, [content(1, "once")]);
+        world.time_ms += RATCHET_MS;
+        assert_eq!(world.shown_by(1, &replay.page()), []);
+        world.time_ms = NOW_MS;
+        replay.salt[0] ^= 1;
+        replay.address(&day_key(&world, 1), 1);
+        assert_eq!(world.shown_by(1, &replay.page()), []);
+        assert_eq!(
+            world
+                .shown_by(1, &replay.signed(&world.device).page())
+                .len(),
+            cell,
+            "a salt that leads must be part of the proof"
+        );
+    }
 }
 
-/// The forger holds the victim's pair secret, and so can make her tag and her pad.
+/// The forger holds the victim's pair secret, and so can make her records.
 #[test]
 fn record_cannot_be_redirected_moved_or_added() {
-    let mut world = World::new(5, 3, default_width());
-    let (own, victim) = (opened(&mut world, "for two", 2), day_key(&world, 2));
-    let mut redirected = own.clone();
-    redirected.address(&victim, 0);
-    // Here the record's bytes stay, and the name that the victim takes from them moves.
-    let mut renamed = redirected.clone();
-    let mut shift = own.pads[0].clone();
-    xor(&mut shift.0, &redirected.pads[0].0);
-    xor(&mut renamed.name.0, &shift.0);
-    xor(&mut renamed.pads[1].0, &shift.0);
-    let mut added = own.clone();
-    added.segment.slots.end += 1;
-    added.pads.push(shift);
-    added.tags.extend([0; 2]);
-    added.address(&victim, 2);
-    for mut forged in [redirected, renamed, added] {
-        assert_eq!(world.shown_by(2, &forged.column()), []);
-        forged.sign(&world.device.clone(), &mut world.rng);
-        assert_eq!(world.shown_by(2, &forged.column()).len(), 1);
+    for cell in [0, 1] {
+        let mut world = World::new(5, 4);
+        let own = Forged::of_alert(&mut world, "for three", 3, cell);
+        for (victim, nth) in [(3, 0), (3, 1), (3, 3), (1, 2), (1, 0)] {
+            let mut forged = own.clone();
+            forged.shape.records = own.records.len().max(nth + 1);
+            forged
+                .records
+                .resize(forged.shape.records, Default::default());
+            forged.address(&day_key(&world, victim), nth);
+            assert_eq!(world.shown_by(victim, &forged.page()), []);
+            assert_ne!(
+                world.shown_by(victim, &forged.signed(&world.device).page()),
+                []
+            );
+        }
     }
-    let mut swapped = own;
-    swapped.pads.swap(0, 1);
-    swapped.address(&day_key(&world, 1), 0);
-    assert_eq!(world.shown_by(1, &swapped.column()), []);
 }
 
-/// He learns the victim's tag and pad for that salt, and so can hand her any name.
 #[test]
 fn fellow_recipient_cannot_put_anything_under_the_victims_record() {
-    let mut world = World::new(9, 2, default_width());
-    let true_one = opened(&mut world, "Q7#z", 2);
-    let changes: [fn(&mut Opened); 7] = [
-        |it| *it.segment.data.last_mut().unwrap() ^= 1,
-        |it| it.segment.link = Some(Secret([1; 16])),
-        |it| it.segment.cohorts = 1,
-        |it| it.segment.fields = vec![1, 1],
-        |it| it.name.0[0] ^= 1,
-        |it| it.pads[0].0[0] ^= 1,
-        |it| {
-            let mut carry = 1;
-            for (byte, order_less_one) in it.response.iter_mut().zip((-Scalar::ONE).to_bytes()) {
-                carry += u16::from(*byte) + u16::from(order_less_one);
-                (*byte, carry) = (carry as u8, carry >> 8);
-            }
-        },
-    ];
-    only_the_true_one_shows(world, true_one, &changes);
+    for cell in [0, 1] {
+        let mut world = World::new(9, 3);
+        let true_one = Forged::of_alert(&mut world, "Q7#z 8f3ak2zq 91xx0c7d", 3, cell);
+        let changes: [fn(&mut Forged); 10] = [
+            |it| *it.body.last_mut().unwrap() ^= 1,
+            |it| (it.shape.has_rest, it.shape.message_bytes) = (true, it.body.len() - 18),
+            |it| (it.shape.field_bytes, it.shape.message_bytes) = (1, it.body.len() - 3),
+            |it| it.shape.cohorts = 1,
+            |it| it.name.0[0] ^= 1,
+            |it| it.records[2][0] ^= 1,
+            |it| it.records.swap(1, 2),
+            |it| it.proof[0] ^= 1,
+            |it| it.proof[32] ^= 1,
+            |it| {
+                let mut carry = 1;
+                for (byte, order_less_one) in it.proof.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+                    carry += u16::from(*byte) + u16::from(order_less_one);
+                    (*byte, carry) = (carry as u8, carry >> 8);
+                }
+            },
+        ];
+        for change in changes {
+            let mut forged = true_one.clone();
+            change(&mut forged);
+            world.publish(&forged.page());
+        }
+        assert_eq!((world.shown(), world.members[1].contact.pending()), (0, 0));
+        world.publish(&true_one.page());
+        assert_eq!(world.shown(), 3);
+    }
 }
 
-pub(super) fn only_the_true_one_shows(
-    mut world: World,
-    true_one: Opened,
-    changes: &[fn(&mut Opened)],
-) {
-    for change in changes {
-        let mut forged = true_one.clone();
-        change(&mut forged);
-        world.publish(forged.column());
+/// He shifts her record and the name alike, which would work if a record were only a pad XOR a name.
+#[test]
+fn fellow_recipient_cannot_have_the_victim_watch_for_names_of_his_own() {
+    let mut world = World::new(10, 2);
+    let true_one = Forged::of_alert(&mut world, "for two", 2, 1);
+    for has_her_key in [false, true] {
+        let before = stored_bytes(&world.members[1]);
+        for bit in 0..120 {
+            let mut forged = true_one.clone();
+            forged.name.0[bit / 8] ^= 1 << (bit % 8);
+            forged.records[1][bit / 8] ^= 1 << (bit % 8);
+            if has_her_key {
+                forged.address(&day_key(&world, 1), 1);
+            }
+            world.publish(&forged.page());
+        }
+        assert_eq!(stored_bytes(&world.members[1]) > before, has_her_key);
     }
-    assert_eq!((world.shown(), world.members[1].contact.pending()), (0, 0));
-    world.publish(true_one.column());
-    assert_eq!(world.shown(), 2);
+}
+
+#[test]
+fn a_lying_organizer_fills_a_bounded_store_that_empties_by_itself() {
+    let mut world = World::new(15, 1);
+    let (key, empty) = (day_key(&world, 0), stored_bytes(&world.members[0]));
+    let key = crate::stream::record::RecordKey::to_seal(&key);
+    for _ in 0..3 * LOOKBACK_PAGES {
+        let name = Secret::generate(&mut world.rng);
+        let salt = column::signed_salt(&name, world.rng.random());
+        let records = (0..world.layout.cells()).flat_map(|it| key.seal(&salt, it, &name));
+        world.publish(&[salt.into_iter().chain(records).collect()]);
+    }
+    assert!((40_000..60_000).contains(&stored_bytes(&world.members[0])));
+    (0..=LOOKBACK_PAGES).for_each(|_| _ = world.publish(&[]));
+    assert_eq!(stored_bytes(&world.members[0]), empty);
 }
 
 #[test]
 fn holder_of_a_cohorts_key_cannot_pass_his_own_alert_to_the_cohort() {
-    let mut world = World::new(11, 2, default_width());
-    let key = world
-        .cohort(1, 0..2)
-        .day_key(Day::at(NOW_MS), &world.device.verifying_key());
-    let mut forged = opened(&mut world, "for the first alone", 1);
-    forged.address(&key, 0);
-    for cohorts in [0, 1] {
-        forged.segment.cohorts = cohorts;
-        assert_eq!(world.shown_by(1, &forged.column()), []);
-        let mut signed = forged.clone();
-        signed.sign(&world.device.clone(), &mut world.rng);
-        assert_eq!(world.shown_by(1, &signed.column()).len(), cohorts);
-    }
-    let Member { key, contact, .. } = &mut world.members[1];
-    let digests = starts(world.layout, [&forged.column()[..]]);
-    assert_eq!(
-        contact.wants(key, &world.device.verifying_key(), &digests),
-        [(0, Want::Cohort { likely: true })]
-    );
-}
-
-#[test]
-fn fellow_recipient_can_neither_change_nor_block_the_tails() {
-    let mut world = World::new(6, 2, default_width());
-    let sent = content(1, &world.noise(1200));
-    world.push(&sent, Priority::Bulk, 0..2);
-    let mut packed_columns = world.pack_all();
-    let records = packed_columns.pop().unwrap();
-    let key = Opened::new(&day_key(&world, 0), &records.column, 0)
-        .segment
-        .link
-        .unwrap();
-    let mut lies = Vec::new();
-    for (packed, byte) in packed_columns.iter().cycle().zip(1..=255) {
-        let plain = open::unmask(&key, &packed.column).unwrap();
-        let Some(Segment::Tail(mut tail)) = Segment::read(world.layout, &plain, 8) else {
-            panic!("he can read every tail");
-        };
-        match byte % 3 {
-            0 => tail.data[0] ^= byte,
-            1 => tail.link.0[0] ^= byte,
-            _ => {
-                tail = Tail {
-                    linked: !tail.linked,
-                    ..tail
-                }
-            }
+    for cell in [0, 1] {
+        let mut world = World::new(11, 2);
+        let key = world
+            .cohort(1, 0..2)
+            .day_key(Day::at(NOW_MS), &world.device.verifying_key());
+        let mut forged = Forged::of_alert(&mut world, "for the first alone", 1, cell);
+        forged.address(&key, 0);
+        for cohorts in [0, 1] {
+            forged.shape.cohorts = cohorts;
+            assert_eq!(world.shown_by(1, &forged.page()), []);
+            assert_eq!(
+                world
+                    .shown_by(1, &forged.signed(&world.device).page())
+                    .len(),
+                cohorts
+            );
         }
-        let plan = Plan::Tail {
-            key: &key,
-            tail: &tail,
-        };
-        lies.extend(seal::column(&world.device, &[plan], world.layout, &mut world.rng).0);
     }
-    let mut saved = world.save(records);
-    for packed in packed_columns.into_iter().rev() {
-        world.publish(lies.clone());
-        assert_eq!(world.shown(), 0);
-        saved.extend(world.save(packed));
-    }
-    assert_eq!(saved.len(), 2);
-    assert_eq!(world.members[1].inbox, [sent]);
 }
 
 #[test]
-fn fellow_recipient_cannot_change_the_head_that_a_later_record_links_to() {
-    let mut world = World::new(12, 12, default_width());
-    let head = opened(&mut world, "Q7#z", 1);
-    world.push(&content(2, "Q8#z"), Priority::Bulk, 0..12);
-    let [first, follower] = world.pack_all().try_into().unwrap();
-    let true_one = Opened::new(&day_key(&world, 0), &first.column, 0);
-    let mut altered = true_one.clone();
-    *altered.segment.data.last_mut().unwrap() ^= 1;
-    let other = Opened {
-        name: true_one.name.clone(),
-        ..head
-    };
-    let tail = Tail {
-        link: Secret([0; 16]),
-        linked: false,
-        data: altered.segment.data.clone(),
-    };
-    let plan = Plan::Tail {
-        key: &true_one.name,
-        tail: &tail,
-    };
-    let (as_tail, _) = seal::column(&world.device, &[plan], world.layout, &mut world.rng);
-    let page = [altered.column(), other.column(), as_tail, follower.column].concat();
-    assert_eq!(world.shown_by(11, &page), []);
-    assert_eq!(
-        world.shown_by(11, &[page, first.column].concat()),
-        [content(2, "Q8#z")]
-    );
+fn a_key_is_taken_only_from_her_own_record_under_the_organizers_proof() {
+    for cell in [0, 1] {
+        let mut world = World::new(16, 1);
+        let shared = world
+            .cohort(1, 0..1)
+            .day_key(Day::at(NOW_MS), &world.device.verifying_key());
+        let (own, new) = (
+            day_key(&world, 0),
+            CohortKey::generate(2, NOW_MS, &mut world.rng),
+        );
+        let (device, other) = (world.device.clone(), SigningKey::from_bytes(&[6; 32]));
+        let mut forged = Forged::of_alert(&mut world, "text", 1, cell);
+        let cases = [
+            (&shared, 1, &*device, 0, 1),
+            (&own, 0, &other, 0, 1),
+            (&own, 0, &device, 64, 1),
+            (&own, 0, &device, 63, 2),
+        ];
+        for (key, cohorts, signer, position, held) in cases {
+            forged.shape.cohorts = cohorts;
+            forged.set_message(&new.message(Day::at(NOW_MS), position));
+            forged.address(key, 0);
+            world.publish(&forged.signed(signer).page());
+            assert_eq!(
+                (world.members[0].contact.audience_keys(), world.shown()),
+                (held, 0)
+            );
+        }
+    }
+}
+
+/// The leader sees each column before its page. Before and after it, he publishes the fellow recipient's fakes.
+#[test]
+fn fellow_recipient_and_leader_can_neither_change_nor_block_a_long_run() {
+    for (gap, members) in [(1, 30), (49, 20), (200, 5)] {
+        let mut world = World::new(6, members).spaced(gap);
+        let sent = content(1, &world.noise(1200));
+        world.push(&sent, Priority::Bulk, 0..members);
+        let (mut name, mut previous, mut saved) = (None, Vec::<Vec<u8>>::new(), 0);
+        while !world.writer.is_empty() {
+            let real = world.offer(1).remove(0);
+            let name = name.get_or_insert_with(|| name_in(&day_key(&world, 0), &real));
+            let altered = |at: usize| [&real[..at], &[!real[at]], &real[at + 1..]].concat();
+            let mut fakes = Vec::from_iter((SALT_BYTES..40).step_by(3).map(altered));
+            // These follow the true previous column and its fakes, under salts of their own.
+            for (before, mut fake) in previous.iter().rev().zip(fakes.clone()) {
+                let salt = Back::salt(name, &column::digest(before), world.rng.random());
+                for salt in [&prefix(&real), &salt] {
+                    xor(
+                        &mut fake[SALT_BYTES..],
+                        &column::key_stream(name, salt, real.len()),
+                    );
+                }
+                fakes.push([&salt, &fake[SALT_BYTES..]].concat());
+            }
+            world.publish(&fakes);
+            assert_eq!(world.shown(), 0);
+            saved += world.save(std::slice::from_ref(&real)).len();
+            world.publish(&fakes);
+            previous = [fakes, vec![real]].concat();
+        }
+        assert_eq!(saved, members);
+        assert!(
+            world
+                .members
+                .iter()
+                .all(|it| it.inbox == std::slice::from_ref(&sent))
+        );
+    }
+}
+
+#[test]
+fn replays_after_a_restart_push_out_no_run_that_waits_for_its_rest() {
+    let mut world = World::new(12, 1).spaced(200);
+    let mut firsts = Vec::new();
+    for id in 0..=300 {
+        let sent = content(id, &world.noise(250));
+        world.push(&sent, Priority::Bulk, [0]);
+        let first = world.offer(1);
+        world.save(&first);
+        if id == 300 {
+            world.members[0].restart();
+            world.publish(&firsts);
+        }
+        assert_eq!(world.members[0].contact.pending(), 1);
+        firsts.extend(first);
+        world.drain();
+    }
+    assert_eq!(world.shown(), 301);
+}
+
+#[test]
+fn the_true_column_shows_everything_after_a_copy_with_any_byte_spoiled() {
+    let mut world = World::new(1, 1);
+    world.push(&content(1, "a"), Priority::Bulk, [0]);
+    world.push(&content(2, "b"), Priority::Bulk, [0]);
+    let (page, member, mut partly_opened) = (world.offer(1), world.members[0].clone(), 0);
+    for byte in 0..world.layout.column_bytes {
+        let mut spoiled = page.clone();
+        (spoiled[0][byte], world.members[0]) = (page[0][byte] ^ 1, member.clone());
+        world.publish(&spoiled);
+        partly_opened += usize::from(world.shown() == 1);
+        world.publish(&page);
+        assert_eq!((world.have(1), world.have(2)), (1, 1), "byte {byte}");
+    }
+    assert!(partly_opened > 32);
 }
 
 /// Two responses under one nonce would give a recipient the device key.
 #[test]
 fn stuck_generator_never_repeats_a_nonce() {
-    let mut world = World::new(13, 2, default_width());
-    let first = opened(&mut world, "text", 1);
-    let commitment = |change: fn(&mut Opened)| {
+    let mut world = World::new(13, 2);
+    let (first, device) = (Forged::of_alert(&mut world, "text", 2, 1), &*world.device);
+    let commitment = |change: fn(&mut Forged)| {
         let mut it = first.clone();
         change(&mut it);
-        it.sign(&world.device, &mut ChaCha8Rng::seed_from_u64(1));
-        let blind = Scalar::from_bytes_mod_order(proof::blinds(&it.pads[0], &it.salt, 1)[0]);
-        let folded = blind * Scalar::from(u128::from_le_bytes(it.name.0));
-        let response = Scalar::from_bytes_mod_order(it.response);
-        (EdwardsPoint::mul_base(&response) - world.device.verifying_key().to_edwards() * folded)
-            .compress()
+        it.statement(device)
+            .prove(device, &mut ChaCha8Rng::seed_from_u64(1))[32..]
+            .to_vec()
     };
-    let changes: [fn(&mut Opened); 4] = [
+    let changes: [fn(&mut Forged); 6] = [
+        |_| {},
         |it| it.salt[0] ^= 1,
-        |it| it.pads[0].0[0] ^= 1,
-        |it| it.segment.data[0] ^= 1,
-        |it| it.segment.link = Some(Secret([0; 16])),
+        |it| it.name.0[0] ^= 1,
+        |it| it.records[1][0] ^= 1,
+        |it| it.body[0] ^= 1,
+        |it| it.shape.cohorts = 1,
     ];
     assert_eq!(commitment(|_| {}), commitment(|_| {}));
-    assert!(
-        changes
-            .into_iter()
-            .all(|change| commitment(change) != commitment(|_| {}))
-    );
-}
-
-#[test]
-fn knowing_a_long_text_does_not_find_it_in_another_bucket() {
-    let mut world = World::new(14, 1, default_width());
-    let alert = Alert::new(content(1, &world.noise(400))).unwrap();
-    let links = [(); 2].map(|()| {
-        world.packer = Packer::new(world.device.clone(), world.layout);
-        world
-            .packer
-            .push(&alert, Priority::Bulk, [(0, &world.members[0].pair)]);
-        let records = world.pack_all().pop().unwrap().column;
-        Opened::new(&day_key(&world, 0), &records, 0)
-            .segment
-            .link
-            .unwrap()
-    });
-    assert_ne!(links[0], links[1]);
+    assert_eq!(HashSet::from(changes.map(commitment)).len(), changes.len());
 }
 
 #[test]
 fn every_notification_has_its_own_pseudonym() {
-    let mut world = World::new(7, 12, default_width());
+    let mut world = World::new(7, 12);
     let cohort = world.cohort(1, 0..12);
     world.push(&content(1, "first"), Priority::Bulk, 0..12);
     world.push_cohort(&Alert::new(content(2, "second")).unwrap(), &cohort, 0..12);
-    let page = Columns::new(9, NOW_MS, world.layout, joined(&world.pack_all()).into());
+    let page = Columns::new(9, NOW_MS, world.layout, world.offer(9).concat().into());
     let device = world.device.verifying_key();
-    let mut keys = std::collections::HashSet::from([device.to_bytes()]);
+    let mut keys = HashSet::from([device.to_bytes()]);
     for Member { key, contact, .. } in &mut world.members {
         keys.extend(
             contact
@@ -400,16 +354,33 @@ fn every_notification_has_its_own_pseudonym() {
 }
 
 #[test]
-fn mutated_columns_and_messages_never_panic() {
-    let mut world = World::new(8, 3, default_width());
+fn a_recipient_cannot_unmask_another_alert_in_her_column() {
+    let mut world = World::new(14, 2);
+    let sent = [content(1, "for the first"), content(2, "for the second")];
+    (0..2).for_each(|it| world.push(&sent[it], Priority::Bulk, [it]));
+    let column = world.offer(1).remove(0);
+    let mut plain = column::key_stream(
+        &name_in(&day_key(&world, 0), &column),
+        &prefix(&column),
+        column.len(),
+    );
+    xor(&mut plain, &column[SALT_BYTES..]);
+    let is_seen = |it: Content| {
+        let alert = Alert::new(it).unwrap();
+        plain
+            .windows(alert.message().len())
+            .any(|it| it == alert.message())
+    };
+    assert_eq!(world.shown_by(1, &[column]), sent[1..]);
+    assert_eq!(sent.map(is_seen), [true, false]);
+}
+
+#[test]
+fn mutated_columns_shapes_and_messages_never_panic() {
+    let mut world = World::new(8, 3);
     let sent = content(1, "Meet at the hall at 7. Собрание в семь. 七点开会。");
-    world.push(&sent, Priority::Bulk, 0..3);
-    let columns = joined(&world.pack_all());
-    let message = Alert::new(sent.clone())
-        .unwrap()
-        .packed_message(world.layout)
-        .to_vec();
-    let mut rng = world.rng.clone();
+    let true_one = Forged::of_alert(&mut world, &sent.text, 3, 1);
+    let ([column], mut rng) = (true_one.page(), world.rng.clone());
     let mut mutate = |bytes: &[u8]| {
         let mut bytes = bytes.to_vec();
         for _ in 0..rng.random_range(1..4) {
@@ -422,26 +393,28 @@ fn mutated_columns_and_messages_never_panic() {
     for round in 0..3000 {
         assert!(
             world
-                .shown_by(0, &mutate(&columns))
+                .shown_by(0, &[mutate(&column)])
                 .iter()
-                .all(|shown| *shown == sent)
+                .all(|it| *it == sent)
         );
-        let fields = (round % 2 == 0).then(|| mutate(&message));
-        let decoded = Content::decode_long(&mutate(&message), fields.as_deref());
-        assert!(decoded.is_none_or(|content| content.text.len() <= MAX_TEXT_BYTES));
+        let mut lie = true_one.clone();
+        lie.set_message(&mutate(&true_one.body));
+        (lie.shape.field_bytes, lie.shape.has_rest) = (round % 2 * 4, round % 5 == 0);
+        let taken = 3 * lie.shape.field_bytes + 18 * usize::from(lie.shape.has_rest);
+        lie.shape.message_bytes = lie.body.len().saturating_sub(taken);
+        let shown = world.shown_by(0, &lie.signed(&world.device).page());
+        assert!(shown.iter().all(|it| it.text.len() <= MAX_TEXT_BYTES));
     }
-    let Member { key, contact, .. } = &mut world.members[0];
-    let device = world.device.verifying_key();
+    let (device, Member { key, contact, .. }) =
+        (world.device.verifying_key(), &mut world.members[0]);
     for column_bytes in [0, 1, 127, 128, 1024, 1025, usize::MAX] {
-        for format in [RecordFormat::Long, RecordFormat::Short] {
+        for format in (1..=4).flat_map(RecordFormat::try_from) {
             let layout = Layout {
                 format,
                 column_bytes,
             };
-            let page = Columns::new(u64::MAX, u64::MAX, layout, columns.repeat(5).into());
+            let page = Columns::new(u64::MAX, u64::MAX, layout, column.repeat(9).into());
             assert!(contact.scan(key, &device, &page, &[]).is_empty());
-            let starts = Starts::new(0, NOW_MS, layout, columns[..7].to_vec().into());
-            assert_eq!(contact.wants(key, &device, &starts), []);
         }
     }
 }

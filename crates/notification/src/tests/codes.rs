@@ -51,7 +51,7 @@ fn passed_on(code: &str) -> Vec<String> {
 
 #[test]
 fn a_code_is_read_however_it_was_passed_on() {
-    let mut world = World::new(1, 0, default_width());
+    let mut world = World::new(1, 0);
     for code in (0..20).flat_map(|_| one_of_each(&mut world)) {
         let text = code.to_string();
         let (prefix, body) = text.split_at(text.rfind(':').unwrap() + 1);
@@ -83,7 +83,7 @@ fn codes_of_earlier_releases_are_read_in_the_same_ways() {
 
 #[test]
 fn every_printing_of_an_invitation_enrols() {
-    let mut world = World::new(5, 0, default_width());
+    let mut world = World::new(5, 0);
     let (rng, person) = (&mut world.rng, PersonId([3; 8]));
     let secret = InvitationSecret::generate(OrganizerId(7), [9; 32], NOW_MS, rng);
     let printings = [
@@ -104,7 +104,7 @@ fn every_printing_of_an_invitation_enrols() {
 
 #[test]
 fn a_broken_code_does_not_swallow_the_next() {
-    let mut world = World::new(2, 0, default_width());
+    let mut world = World::new(2, 0);
     let [invitation, reply, leave] = one_of_each(&mut world);
     let cut = &reply.to_string()[..60];
     let text = format!("{cut}\n{reply}{leave}\n\nOn Monday you wrote:\n> {invitation}");
@@ -122,7 +122,7 @@ fn a_broken_code_does_not_swallow_the_next() {
 
 #[test]
 fn a_mutated_code_is_itself_or_is_refused() {
-    let mut world = World::new(3, 0, default_width());
+    let mut world = World::new(3, 0);
     let mut refused = 0;
     for code in one_of_each(&mut world) {
         for _ in 0..1000 {
@@ -144,7 +144,7 @@ fn a_mutated_code_is_itself_or_is_refused() {
 
 #[test]
 fn a_leave_code_holds_for_one_enrolment_and_only_its_member_makes_it() {
-    let mut world = World::new(4, 0, default_width());
+    let mut world = World::new(4, 0);
     let key = MemberKey::generate(&mut world.rng);
     let (_, _, mut pair) = enrol(&mut world, &key);
     let leave = Leave::new(&key, &pair);

@@ -15,7 +15,7 @@ fn invitation(world: &mut World) -> (InvitationSecret, Pair, Reply) {
 
 #[test]
 fn codes_give_both_sides_one_pair() {
-    let mut world = World::new(1, 0, default_width());
+    let mut world = World::new(1, 0);
     let (secret, pair, reply) = invitation(&mut world);
     let reply: Reply = reply.to_string().parse().unwrap();
     assert_eq!(reply.invitation_id(), secret.id());
@@ -28,7 +28,7 @@ fn codes_give_both_sides_one_pair() {
 
 #[test]
 fn reply_to_another_invitation_or_for_another_member_is_refused() {
-    let mut world = World::new(2, 1, default_width());
+    let mut world = World::new(2, 1);
     let (secret, _, reply) = invitation(&mut world);
     let (_, _, other) = invitation(&mut world);
     assert_eq!(secret.accept(&other, &world.device), Err(Error::WrongReply));
@@ -43,7 +43,7 @@ fn reply_to_another_invitation_or_for_another_member_is_refused() {
 
 #[test]
 fn device_key_with_torsion_is_refused() {
-    let mut world = World::new(4, 1, default_width());
+    let mut world = World::new(4, 1);
     let (secret, ..) = invitation(&mut world);
     let torsion = curve25519_dalek::constants::EIGHT_TORSION[1];
     for point in [torsion, world.device.verifying_key().to_edwards() + torsion] {
@@ -57,13 +57,13 @@ fn device_key_with_torsion_is_refused() {
 
 #[test]
 fn stolen_phone_opens_no_page_of_an_earlier_day() {
-    let mut world = World::new(5, 1, default_width());
+    let mut world = World::new(5, 1);
     world.push(&content(1, "yesterday"), Priority::Bulk, [0]);
     world.drain();
     world.time_ms += RATCHET_MS;
     world.members[0]
         .contact
-        .forget_before(Era::EARLY, world.time_ms);
+        .forget_before(Era::FIRST, world.time_ms);
     let old_column = world.pages[0].column(0).to_vec();
     for time_ms in [NOW_MS, world.time_ms] {
         let Member { key, contact, .. } = &mut world.members[0];
@@ -81,14 +81,14 @@ fn stolen_phone_opens_no_page_of_an_earlier_day() {
 
 #[test]
 fn new_device_keeps_its_members_and_shuts_out_the_thief() {
-    let mut world = World::new(6, 1, default_width());
+    let mut world = World::new(6, 1);
     let (stolen_device, stolen_pair) = (world.device.clone(), world.members[0].pair.clone());
     world.device = Arc::new(SigningKey::from_bytes(&[8; 32]));
     world.push(&content(1, "from the thief"), Priority::Bulk, [0]);
     world.drain();
     assert_eq!(world.shown(), 0);
 
-    world.packer = Packer::new(world.device.clone(), world.layout);
+    world.writer = Writer::new(world.device.clone(), world.layout);
     world.push(&content(2, "from the organizer"), Priority::Bulk, [0]);
     world.drain();
     assert_eq!(world.members[0].inbox, [content(2, "from the organizer")]);
@@ -96,6 +96,8 @@ fn new_device_keeps_its_members_and_shuts_out_the_thief() {
     // The thief has the chain and the old binding, but cannot even spot the new column.
     let (page, key) = (world.pages.last().unwrap(), &world.members[0].key);
     let old = stolen_device.verifying_key();
-    let starts = starts(world.layout, page.iter());
-    assert_eq!(Contact::new(stolen_pair).wants(key, &old, &starts), []);
+    let mut thief = Contact::new(stolen_pair);
+    let before = postcard::to_stdvec(&thief);
+    assert_eq!(thief.scan(key, &old, page, &[]), []);
+    assert_eq!(postcard::to_stdvec(&thief), before);
 }

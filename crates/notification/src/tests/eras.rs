@@ -15,7 +15,7 @@ fn era(number: u32, is_upgraded: bool) -> Era {
 }
 
 fn new_pair() -> Pair {
-    World::of(1, 1, bundled(204)).members.remove(0).pair
+    World::new(1, 1).members.remove(0).pair
 }
 
 fn key(pair: &Pair, era: Era, time_ms: u64) -> [u8; 32] {
@@ -95,7 +95,7 @@ fn a_leave_code_holds_whichever_eras_the_two_sides_are_in() {
             .into_iter()
             .flat_map(|it| eras.map(|other| (it, other)))
         {
-            let Member { key, mut pair, .. } = World::of(1, 1, bundled(204)).members.remove(0);
+            let Member { key, mut pair, .. } = World::new(1, 1).members.remove(0);
             let mut organizers = pair.clone();
             pair.forget_before(hers, NOW_MS);
             organizers.forget_before(theirs, NOW_MS + RATCHET_MS);
@@ -125,7 +125,7 @@ fn a_pair_is_stored_as_release_0_5_0_did_until_it_has_a_reserve() {
 /// After a deliberate change of format, run this with `REWRITE_VECTORS=1`.
 #[test]
 fn committed_vectors_of_eras_are_current() {
-    let (world, enrolment) = super::vectors::enrolled(bundled(204));
+    let (world, enrolment) = super::vectors::enrolled();
     let eras = [false, true].map(|it| [era(1, it), era(3, it)]).concat();
     let vector = |era: Era| {
         serde_json::json!({

@@ -1,4 +1,4 @@
-//! Columns look like random bytes, however often the same contents are packed.
+//! Columns look like random bytes, however often the same contents are sealed.
 
 use std::collections::HashSet;
 
@@ -6,17 +6,17 @@ use super::*;
 
 const COLUMNS: usize = 1024;
 
-/// One column, missed and packed again many times.
-fn repacks(layout: Layout, text_bytes: usize, recipients: usize) -> Vec<Vec<u8>> {
-    let mut world = World::of(1, recipients, layout);
+/// The column after so many, lost and sealed again many times.
+fn reseals(before: usize, gap: u64, text_bytes: usize, recipients: usize) -> Vec<Vec<u8>> {
+    let mut world = World::new(1, recipients).spaced(gap);
     let text = world.noise(text_bytes);
     world.push(&content(0, &text), Priority::Bulk, 0..recipients);
-    let repack = |_| {
-        let packed = world.pack().unwrap();
-        world.packer.missed(packed.id);
-        packed.column
+    (0..before).for_each(|_| _ = world.step());
+    let reseal = |_| {
+        world.time_ms += 1000;
+        world.offer(1).remove(0)
     };
-    (0..COLUMNS).map(repack).collect()
+    (0..COLUMNS).map(reseal).collect()
 }
 
 /// The furthest that any bit's count of ones strays from half, in standard deviations.
@@ -32,15 +32,16 @@ fn worst_bit_bias(columns: &[Vec<u8>]) -> f64 {
 
 #[test]
 fn no_bit_is_biased_and_no_bytes_are_offered_twice() {
-    let [short, bundled] = layouts();
-    for (layout, text_bytes, recipients) in [
-        (short, 1, 1),
-        (short, 1, 12),
-        (short, MAX_TEXT_BYTES, 1),
-        (bundled, 1, 30),
-        (bundled, 1, 2),
+    // A lone alert, a run's first and later records, its text, its proof, and a rest.
+    for (before, gap, text_bytes, recipients) in [
+        (0, 1, 1, 1),
+        (0, 1, 1, 30),
+        (1, 1, 1, 30),
+        (1, 1, 900, 1),
+        (1, 1, 200, 1),
+        (1, 200, 900, 1),
     ] {
-        let mut columns = repacks(layout, text_bytes, recipients);
+        let mut columns = reseals(before, gap, text_bytes, recipients);
         assert!(worst_bit_bias(&columns) < 5.0);
         let mut seen = HashSet::new();
         assert!(
@@ -63,8 +64,8 @@ fn no_bit_is_biased_and_no_bytes_are_offered_twice() {
 /// Half of all strings decode as points, and one in eight of those has prime order.
 #[test]
 fn no_offset_holds_a_bare_curve_point() {
-    let columns = repacks(short(default_width()), 1, 12);
-    for offset in 0..=default_width() - 32 {
+    let columns = reseals(0, 1, 1, 8);
+    for offset in 0..=columns[0].len() - 32 {
         let decodes = |column: &&Vec<u8>| {
             let bytes = *column[offset..].first_chunk().unwrap();
             curve25519_dalek::edwards::CompressedEdwardsY(bytes)
@@ -72,5 +73,17 @@ fn no_offset_holds_a_bare_curve_point() {
                 .is_some()
         };
         assert!((12..=52).contains(&columns[..64].iter().filter(decodes).count()));
+    }
+}
+
+#[test]
+fn a_generator_that_repeats_itself_gives_other_alerts_other_salts_and_filler() {
+    let [first, other_text, other_member] = [(1, 0), (2, 0), (1, 1)].map(|(id, member)| {
+        let mut world = World::new(2, 2);
+        world.push(&content(id, "Meet at six."), Priority::Bulk, [member]);
+        world.offer(1).remove(0)
+    });
+    for second in [other_text, other_member] {
+        assert!(first.chunks(4).zip(second.chunks(4)).all(|(a, b)| a != b));
     }
 }

@@ -109,7 +109,7 @@ impl Job {
         };
         let all = self
             .cargo
-            .shape(self.queue.iter().take_while(is_provable).count(), layout);
+            .shape(self.queue.iter().take_while(is_provable).count());
         let count = all.most_records(columns, layout).max(1);
         let mut recipients = Vec::from_iter(self.queue.drain(..count));
         recipients.sort_by_key(|it| !it.is_cohort());
@@ -124,25 +124,25 @@ impl Job {
 }
 
 impl Cargo {
-    pub fn message(&self, day: Day, layout: Layout) -> Cow<'_, [u8]> {
+    pub fn message(&self, day: Day) -> Cow<'_, [u8]> {
         match self {
-            Self::Alert(alert) => alert.message(layout).into(),
+            Self::Alert(alert) => alert.message().into(),
             Self::Key(key, position) => key.message(day, *position).into(),
             Self::Mark(_) => Cow::default(),
         }
     }
 
     /// That of one run with all of it.
-    pub fn shape(&self, records: usize, layout: Layout) -> Shape {
+    pub fn shape(&self, records: usize) -> Shape {
         match self {
-            Self::Alert(alert) => alert.shape(records, layout),
-            _ => Shape::whole(records, 0, self.message(Day(0), layout).len()),
+            Self::Alert(alert) => alert.shape(records),
+            _ => Shape::whole(records, 0, self.message(Day(0)).len()),
         }
     }
 
     pub fn stream_bytes(&self, records: usize, columns: usize, layout: Layout) -> usize {
         match self {
-            Self::Alert(alert) => alert.shape(records, layout).stream_bytes(columns, layout),
+            Self::Alert(alert) => alert.shape(records).stream_bytes(columns, layout),
             _ => records.min(1) * layout.payload_bytes(),
         }
     }

@@ -149,7 +149,7 @@ impl Writer {
         let showing = self.job(alert, Role::Show, priority);
         let others = showing.queue.iter().filter(|it| !it.is_cohort()).count();
         let in_cohorts: usize = showing.queue.iter().map(Recipient::cohort_members).sum();
-        let all = alert.shape((others + members.len()).max(1), layout);
+        let all = alert.shape((others + members.len()).max(1));
         // If their own records fit one column with the text, the cohorts' would gain nothing.
         if in_cohorts > 0 && in_cohorts == members.len() && all.within(1, 0, layout) == Some(all) {
             showing.queue.retain(|it| !it.is_cohort());

@@ -203,9 +203,7 @@ impl Writer {
         let batch = &self.batches[&id];
         let whole = Shape {
             cohorts: batch.recipients.partition_point(|it| it.is_cohort()),
-            ..self.jobs[&id.0]
-                .cargo
-                .shape(batch.recipients.len(), self.layout)
+            ..self.jobs[&id.0].cargo.shape(batch.recipients.len())
         };
         (whole.within(batch.columns, cell, self.layout)).filter(|it| *it == whole || cell == 0)
     }
@@ -294,7 +292,7 @@ impl Writer {
             let mut cursor = match &it.step {
                 Step::GoOn(head) => head.cursor.clone()?,
                 Step::Start(shape) => {
-                    let message = self.jobs[&it.batch.0].cargo.message(day, layout);
+                    let message = self.jobs[&it.batch.0].cargo.message(day);
                     Cursor::new((&draft, it.cell), (*shape, &message), key, |it| {
                         &recipients[it].fields
                     })
@@ -322,7 +320,7 @@ impl Writer {
                 Step::GoOn(head) => hasher.update(head.digest),
                 Step::Start(shape) => {
                     hasher.update(shape.encode());
-                    let message = self.jobs[&it.batch.0].cargo.message(day, self.layout);
+                    let message = self.jobs[&it.batch.0].cargo.message(day);
                     hasher.update(hash::<32>("message", &[&message]));
                     for recipient in &self.batches[&it.batch].recipients {
                         hasher.update(recipient.key(day, self.device.as_ref().as_ref()).0.0);

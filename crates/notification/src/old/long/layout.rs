@@ -27,7 +27,7 @@ const SLOT_SHIFT: u32 = 11;
 /// The header's bit for a part that has a next link. The bits below it hold the data's length.
 pub(crate) const LINKED: usize = 1 << 10;
 
-/// All tags lie in the digest, where a light reader can see them.
+/// All tags lie in the digest.
 pub(crate) const fn slots(column_bytes: usize) -> usize {
     (column_bytes - SALT_BYTES - SEGMENT_BYTES - RESPONSE_BYTES) / (SLOT_BYTES + RECORD_BYTES)
         + SEGMENT_SLOTS

@@ -13,7 +13,7 @@ use ed25519_dalek::VerifyingKey;
 use crate::holder::Holder;
 use crate::old::pending::MAX_PENDING;
 use crate::pair::Day;
-use crate::{Columns, Starts, Verified, Want};
+use crate::{Columns, Verified};
 use pending::Pending;
 
 /// A member's records that wait for their text.
@@ -39,19 +39,15 @@ impl Waiting {
                 continue;
             };
             note(page.column(index), slot);
-            let mut pending = Pending::new(vouched, day, page.number());
+            let mut pending = Pending::new(vouched, day);
             pending.search(columns(window.clone()));
             match self
                 .0
                 .iter_mut()
                 .find(|held| held.pseudonym == pending.pseudonym)
             {
-                Some(held) => {
-                    if pending.is_further_than(held) {
-                        std::mem::swap(held, &mut pending);
-                    }
-                    held.first_page = held.first_page.min(pending.first_page);
-                }
+                Some(held) if pending.is_further_than(held) => *held = pending,
+                Some(_) => {}
                 None => self.0.push(pending),
             }
         }
@@ -83,17 +79,6 @@ impl Waiting {
             .collect();
         self.0.drain(..self.0.len().saturating_sub(MAX_PENDING));
         verified
-    }
-
-    /// The columns of a page that may hold their texts.
-    pub fn wants(&self, page: &Starts) -> impl Iterator<Item = (usize, Want)> {
-        let waiting = self.0.iter().filter(|held| page.number >= held.first_page);
-        waiting.flat_map(|held| {
-            page.iter().enumerate().filter_map(|(index, start)| {
-                let odds = open::part_odds(&held.key, start, page.layout.column_bytes)?;
-                Some((index, Want::Part(odds)))
-            })
-        })
     }
 }
 

@@ -9,7 +9,6 @@ use super::layout::{LINKED, SALT_BYTES, SEGMENT_SLOTS, record_range, slot_offset
 use super::part::{GroupKey, Part};
 use super::proof::{Proof, Response};
 use super::record::{Place, Record};
-use crate::PartOdds;
 use crate::old::segment::take;
 use crate::pair::DayKey;
 use crate::symmetric::mask;
@@ -87,26 +86,6 @@ impl Marks {
         let pairs = slots.windows(SEGMENT_SLOTS).enumerate();
         pairs.filter_map(|(slot, pair)| (pair[0] == [0; 2]).then_some((slot, pair[1])))
     }
-}
-
-/// `None` only if the column that starts with `digest` has no data under `key`.
-pub(crate) fn part_odds(key: &GroupKey, digest: &[u8], column_bytes: usize) -> Option<PartOdds> {
-    let marks = Marks::new(key, digest, column_bytes)?;
-    let odds = |(marker, pointer)| {
-        let (first, offset) = unpack(&pointer);
-        let bodies = slot_offset(marker + SEGMENT_SLOTS);
-        let written = first <= marker && offset >= bodies;
-        // Only tags come before the first segment's marker.
-        let full = offset == bodies && marker + SEGMENT_SLOTS == slots(column_bytes);
-        match marks.plain.get(offset..).and_then(<[u8]>::first_chunk) {
-            _ if offset >= column_bytes => None,
-            Some(header) if unpack(header).1 & !LINKED == 0 => None,
-            _ if !written || (full && first == 0) => Some(PartOdds::Remote),
-            Some(_) => Some(PartOdds::Sure),
-            None => Some(PartOdds::Unknown),
-        }
-    };
-    marks.pointers().filter_map(odds).min()
 }
 
 pub(crate) fn segments(key: &GroupKey, column: &[u8]) -> Vec<Segment> {

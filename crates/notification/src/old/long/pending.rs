@@ -8,7 +8,7 @@ use super::part::{GroupKey, Link, Part};
 use crate::alert::MAX_MESSAGE_BYTES;
 use crate::pair::Day;
 use crate::verified::Key;
-use crate::{Content, LOOKBACK_PAGES, Verified};
+use crate::{Content, Verified};
 
 /// Parts held ahead of the chain, for readers that scan out of order. Fellow recipients can fill
 /// this with false ones, so a reader that scans in order depends only on looking back.
@@ -25,13 +25,10 @@ pub(crate) struct Pending {
     wanted: Option<Link>,
     /// Parts that the chain has not reached.
     loose: Vec<(Link, Part)>,
-    /// No part that matters lies before this page. Zero is always safe, so it is not stored.
-    #[serde(skip)]
-    pub first_page: u64,
 }
 
 impl Pending {
-    pub fn new(vouched: Vouched, day: Day, page: u64) -> Self {
+    pub fn new(vouched: Vouched, day: Day) -> Self {
         let (key, pseudonym, part) = vouched.into_fields();
         Self {
             key,
@@ -40,7 +37,6 @@ impl Pending {
             message: part.data,
             wanted: part.next,
             loose: Vec::new(),
-            first_page: page.saturating_sub(LOOKBACK_PAGES),
         }
     }
 

@@ -166,7 +166,7 @@ pub fn surge(shape: Shape) -> impl FnMut(&mut Organizer) {
         if organizer.backlog() < BACKLOG {
             let mut members: BTreeSet<usize> = (0..shape.phones).collect();
             members.extend((0..40).map(|_| organizer.rng.random_range(0..shape.members)));
-            // Only a list with many members in one bucket is sent in bundles.
+            // Only a list with many members in one bucket has its records in several columns.
             if organizer.rng.random_ratio(1, 3) {
                 let phone = organizer.rng.random_range(0..shape.phones);
                 members.extend(organizer.bucket_of(phone));

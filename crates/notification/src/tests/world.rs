@@ -13,6 +13,15 @@ pub fn stream(column_bytes: usize) -> Layout {
     }
 }
 
+#[derive(Clone)]
+pub struct Member {
+    pub key: MemberKey,
+    /// The organizer's copy.
+    pub pair: Pair,
+    pub contact: Contact,
+    pub inbox: Vec<Content>,
+}
+
 pub struct World {
     pub rng: ChaCha8Rng,
     pub device: Arc<SigningKey>,
