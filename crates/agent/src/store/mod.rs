@@ -46,6 +46,8 @@ pub use stamp::{Stamp, Stamps};
 pub use vault::Lock;
 use vault::Vault;
 
+const SCANNED_TERMS: usize = 64;
+
 /// The high half of a row's place. Its number is the low half.
 #[derive(Clone, Copy)]
 #[repr(u8)]
@@ -306,12 +308,18 @@ impl Store {
     ) -> Result<(), Error> {
         let sql = "SELECT sealed FROM rows WHERE place >= ? ORDER BY place";
         let (mut from, last) = places(table, from..=u32::MAX).into_inner();
-        let next = |from| self.proof.borrow().rows(from..=last).next();
         self.prove(table)?;
         self.read(|db| {
             let mut statement = db.prepare_cached(sql)?;
             let mut rows = statement.query([from])?;
-            while let Some((place, term)) = next(from) {
+            // A search of the terms for each row would take a third of the scan.
+            let chunks = std::iter::from_fn(|| {
+                let terms =
+                    Vec::from_iter(self.proof.borrow().rows(from..=last).take(SCANNED_TERMS));
+                from = terms.last()?.0 + 1;
+                Some(terms)
+            });
+            for (place, term) in chunks.flatten() {
                 let sealed =
                     Some(next_blob(&mut rows)?).filter(|it| self.vault.term(place, it) == term);
                 // The scan only saves searching for each row, while the first copy is whole.
@@ -322,7 +330,6 @@ impl Store {
                 if visit(place, plain).is_break() {
                     break;
                 }
-                from = place + 1;
             }
             Ok(())
         })

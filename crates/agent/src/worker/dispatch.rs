@@ -31,6 +31,8 @@ pub struct Dispatch {
     pub held_back: BTreeMap<u32, AlertId>,
     /// For each merged alert, those whose text has changed while it is unsaved for them.
     pub stale_texts: BTreeMap<u32, RoaringBitmap>,
+    /// By class of length, the bytes that one letter of a mailing has been found to take.
+    pub letter_bytes: BTreeMap<usize, u32>,
 }
 
 impl Dispatch {
@@ -51,6 +53,7 @@ impl Dispatch {
             paused: true,
             held_back: BTreeMap::new(),
             stale_texts: BTreeMap::new(),
+            letter_bytes: BTreeMap::new(),
         }
     }
 

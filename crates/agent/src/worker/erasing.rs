@@ -55,9 +55,17 @@ impl Erasing {
     }
 }
 
+/// Longer than a citywide alert takes.
+const POSTPONEMENT: Duration = Duration::from_secs(300);
+
 impl Compaction {
     pub fn is_due(&self, clock: &Clock) -> bool {
         self.is_wanted && clock.has_reached(self.not_before)
+    }
+
+    /// Nothing is sealed while it runs, so it lets what a start has found queued go first.
+    pub fn postpone(&mut self, clock: &Clock) {
+        self.not_before = Some(clock.instant() + POSTPONEMENT);
     }
 
     /// Alerts wait while it runs, so it takes a thousandth of the time at most. It needs room for a

@@ -160,6 +160,9 @@ impl Worker {
         self.health.begun = true;
         self.follow_lost_write()?;
         self.requeue()?;
+        if self.outbox.counts.queued > 0 {
+            self.upkeep.compaction.postpone(&self.clock);
+        }
         self.note_return();
         Ok(())
     }

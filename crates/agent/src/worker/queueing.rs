@@ -6,6 +6,9 @@ use super::Worker;
 use crate::outbox::Stored;
 use crate::{Error, sending};
 
+const LONG_MAILING: u64 = 1_000;
+const LENGTH_CLASS_BYTES: usize = 16;
+
 impl Worker {
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         self.enqueue_in(number, alert, |_| true)
@@ -23,7 +26,7 @@ impl Worker {
         {
             return Ok(());
         }
-        let channels = self.measured(alert, self.recipients(number, alert))?;
+        let channels = self.measured_or_alike(alert, self.recipients(number, alert))?;
         let members = channels
             .values()
             .flat_map(|it| it.values())
@@ -47,6 +50,35 @@ impl Worker {
             &self.keys.cohorts,
             self.clock.wall_ms(),
         )
+    }
+
+    /// Measuring compresses the text, which is most of the work of queueing an alert to one person. So in a
+    /// long mailing, the first letter of each length stands for the rest.
+    fn measured_or_alike(
+        &mut self,
+        alert: &Stored,
+        mut channels: sending::Channels,
+    ) -> Result<sending::Channels, Error> {
+        if self.outbox.open.numbers.len() < LONG_MAILING {
+            self.dispatch.letter_bytes.clear();
+            return self.measured(alert, channels);
+        }
+        if alert.unsaved().len() > 1 || alert.merge || alert.is_notice || alert.texts.is_some() {
+            return self.measured(alert, channels);
+        }
+        let class = alert.text.len() / LENGTH_CLASS_BYTES;
+        if let Some(&bytes) = self.dispatch.letter_bytes.get(&class) {
+            (channels.values_mut().flatten()).for_each(|(_, it)| it.bytes = [bytes, 0]);
+            return Ok(channels);
+        }
+        let channels = self.measured(alert, channels)?;
+        (self.dispatch.letter_bytes).extend(
+            channels
+                .values()
+                .flatten()
+                .map(|(_, it)| (class, it.bytes[0])),
+        );
+        Ok(channels)
     }
 
     /// Notes in each channel's recipients how much room they take.

@@ -157,3 +157,62 @@ fn after_a_repair_nothing_waits_for_the_time_of_void_receipts() {
         assert!(wait_ms(&bench.alert(id), now_ms()) < HOUR_MS / 2);
     }
 }
+
+#[test]
+fn a_start_with_alerts_queued_sends_before_it_compacts_the_store() {
+    for is_queued in [false, true] {
+        let mut bench = Bench::new(1);
+        is_queued.then(|| bench.sent(to("0", "Leave")));
+        bench.restart();
+        let worker = bench.worker();
+        worker.want_compaction();
+        assert_eq!(worker.upkeep.compaction.is_due(&worker.clock), !is_queued);
+        worker.clock.advance(HOUR_MS);
+        assert!(worker.upkeep.compaction.is_due(&worker.clock));
+    }
+}
+
+#[test]
+fn only_a_preview_that_no_later_alert_can_pass_is_a_promise() {
+    let mut bench = Bench::new(40);
+    let text = room::noise(&mut bench, 1500);
+    let lone = to("0", &text);
+    let drafts = [
+        to_all("Meeting"),
+        room::urgent(to_all("Fire")),
+        steps::later(lone.clone(), HOUR_MS),
+        lone.clone(),
+    ];
+    let previews = drafts.map(|it| bench.preview(it).unwrap());
+    assert_eq!(
+        previews.each_ref().map(|it| it.yields),
+        [true, true, true, false]
+    );
+    let id = bench.sent(lone);
+    for _ in 1..previews[3].estimated_ms.unwrap() / 2000 {
+        bench.sent(room::urgent(to_all(&text)));
+        bench.sent(room::urgent(to("0", &text)));
+        bench.round(|_| true);
+    }
+    assert!(room::is_saved(&mut bench, id));
+}
+
+#[test]
+fn the_last_letter_of_a_long_mailing_takes_as_long_as_she_is_told() {
+    let mut bench = Bench::new(8);
+    let letter = |nth: usize| {
+        to(
+            &(nth % 8).to_string(),
+            &room::noise(&mut bench, 40 + nth % 3 * 200),
+        )
+    };
+    let letters = Vec::from_iter((0..1100).map(letter));
+    let last = bench.worker().accept(letters).pop().unwrap().unwrap().alert;
+    bench.restart();
+    let (said, mut taken) = (room::wait_ms(&mut bench, last) / 2000, 0);
+    while !room::is_saved(&mut bench, last) {
+        bench.round(|_| true);
+        taken += 1;
+    }
+    assert!(said.abs_diff(taken) <= taken / 10, "{said} for {taken}");
+}
