@@ -1,4 +1,4 @@
-# K20: with a committee, alerts are tried seldom after a long outage (open)
+# K20: with a committee, alerts are tried seldom after a long outage (closed)
 
 **Found by** the design of [timetables](timetables.md), and shown on real processes by a model checking a record of requests.
 
@@ -14,4 +14,4 @@ So a shorter longest wait can be bought, but only with that leak. Leaving out th
 
 A rota has no timetables, so there what waited goes at once.
 
-**Test.** `with_a_committee_what_waited_through_an_outage_goes_at_once` is expected to fail, and `on_a_rota_*` beside it passes, in `worker/tests/room.rs`.
+**Closed** when the committee was removed. `on_a_rota_what_waited_through_an_outage_goes_at_once` tests the same on a rota.

@@ -1,4 +1,4 @@
-# With a committee, a starved agent misses tries (open)
+# With a committee, a starved agent misses tries (closed)
 
 **Found by** a model reading the code, after [replays on a crowded machine](bug-starved-agent.md). A rota, which is the default, has one plan for any round.
 
@@ -12,4 +12,4 @@
 
 No plan of fixed length covers every wait, and a worker that gets no processor signs nothing either.
 
-**Test.** `with_a_committee_a_starved_worker_misses_no_try` in `worker/tests/room.rs` is expected to fail.
+**Closed** when the committee was removed. `on_a_rota_a_starved_worker_misses_no_turn_for_what_it_has_signed` tests the same on a rota.

@@ -1,4 +1,4 @@
-# With a committee, an agent waits after a crash (open)
+# With a committee, an agent waits after a crash (closed)
 
 **Found by** a model timing an urgent alert after a crash: 13.3 s, for 3.5 s before [offers stopped waiting for the disk](bug-stalled-disk.md). A rota, which is the default, has no wait.
 
@@ -21,4 +21,4 @@ The second run can be ruled out only by having offers stop when the disk does. R
 **Closed on a rota.** There she still sat out the lease, up to 10 s after the crash, which could cost a turn of a minute, or three pages at the light pace. The lease guarded nothing there: a restart signs every column
 under a new salt, so two offers for one round are independent random bytes. It now binds only a committee's invites. The test is `after_a_crash_she_answers_a_rotas_first_invite_whatever_her_lease_says`.
 
-**Test.** `with_a_committee_an_agent_that_crashed_long_ago_offers_at_once` in `links/lease.rs` is expected to fail.
+**Closed** when the committee was removed. `after_a_start_she_answers_the_first_invite` tests the same on a rota.

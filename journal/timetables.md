@@ -6,7 +6,7 @@ A column gets in unless its page is full, so whoever can recognise one column le
 unsaved in every round. A stall therefore piled up a crowd, and its cure for that, credit, let a leader choose whose crowd it was
 ([round-review.md](round-review.md)). Twelve breaks had one cause: what an agent offered depended on what she heard.
 
-Now each column has a timetable, fixed at the send time ([the rules](../docs/round.md#timetables)). `timetable.rs` has no input for a receipt, an invite or the pace.
+Now each column has a timetable, fixed at the send time ([the rules](../docs/round.md#the-agent)). `timetable.rs` has no input for a receipt, an invite or the pace.
 The simulation's test plays the same sends twice, once with every relay dead and once with random stalls, crashes and withheld receipts, and checks each real offer of the
 second against the timetables of the first. It fails with `TriesEveryRound` planted.
 

@@ -110,7 +110,7 @@ fn a_disk_that_stalls_costs_no_offer() {
     rota.shim.set(Control::SyncDelayMs, 0).unwrap();
     let after = rota.status();
     assert!(after.traffic.last_offer_ms > Some(past_any_lease_ms));
-    // Every round is her turn. A lease covers a quarter of these, and a crowded machine loses a few.
+    // Every round is her turn. A crowded machine loses a few.
     let pages = |it: &Status| it.traffic.receipt_sizes.values().sum::<u64>();
     let (made, pages) = (
         offers(&after) - offers(&before),
