@@ -267,11 +267,11 @@ fn pages_of_another_federation_are_refused_even_without_their_log() {
     check(ours).unwrap();
 }
 
-/// Rounds are as large as a city's, and come five times a second.
+/// Rounds are as large as a city's, and new ones come once a second.
 #[test]
-#[ignore = "a measurement, which writes 2 GB"]
+#[ignore = "a measurement, which holds 1.5 GB of files"]
 fn a_wiped_disk_catches_up_at_the_light_pace() {
-    const PAGES: u64 = 300;
+    const PAGES: u64 = 200;
     for uplink_mbit in [Some(1_000), None] {
         let mut group = Group::found_with(6, |it| {
             it.settings.set_columns(RecordFormat::Revised, 204);
@@ -279,7 +279,7 @@ fn a_wiped_disk_catches_up_at_the_light_pace() {
             it.set_layout(Layout::new([(OrganizerId(0), 1_620)]).unwrap());
             it.settings.uplink_mbit = uplink_mbit;
         });
-        group.publish(PAGES);
+        (1..=4).for_each(|part| group.publish(part * PAGES / 4));
         let (first, last) = (group.ids()[0], group.ids()[5]);
         let round = group.replica(first).archive().certified(PageNumber(0));
         let bits = 8 * round.unwrap().bytes() as u64;
@@ -298,13 +298,15 @@ fn a_wiped_disk_catches_up_at_the_light_pace() {
                 if let Some((_, at)) = proposed.take_if(|(before, _)| end(it) > *before) {
                     waits.push(Instant::elapsed(&at));
                 }
-                if proposed.is_none() && round > it.round {
+                if proposed.is_none() && round.0 >= it.round.0 + 5 {
                     (it.round, proposed) = (round, Some((end(it), Instant::now())));
                     (it.replicas.iter().flatten())
                         .for_each(|to| _ = to.propose(it.proposal(round)));
                 }
                 let status = it.replica(last).status();
-                status.current && status.missing_pages == 0 && (is_wiped || waits.len() >= 40)
+                status.current
+                    && status.missing_pages == 0
+                    && waits.len() >= if is_wiped { 1 } else { 8 }
             });
             waits.sort();
             let mbit = u64::from(is_wiped) * pages * bits / started.elapsed().as_micros() as u64;

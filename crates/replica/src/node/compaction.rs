@@ -14,6 +14,8 @@ use crate::proposal::Proposal;
 /// For slow followers the log keeps no more than these bytes, unless that is fewer entries than these.
 const KEPT_BYTES: usize = 2 << 20;
 const LEAST_KEPT: usize = 2;
+/// A leader keeps this many times more for a peer in touch, or its snapshot could be stale before it is proven.
+const AWAITED_TIMES: usize = 4;
 
 /// Earlier states of the chain, oldest first, to which the log may be compacted.
 #[derive(Default)]
@@ -59,6 +61,9 @@ fn is_old(group: &Group, checkpoint: &Chain) -> bool {
     let index = checkpoint.applied.index;
     let applied = group.chain.applied.index.saturating_sub(index);
     let kept = group.log().after(index).iter().take(applied as usize);
-    let is_full = kept.len() >= LEAST_KEPT && kept.map(bytes).sum::<usize>() >= KEPT_BYTES;
+    let is_awaited = group.leads() && group.gate.reports().any(|(_, it)| it.last.index < index);
+    let times = if is_awaited { AWAITED_TIMES } else { 1 };
+    let is_full =
+        kept.len() >= times * LEAST_KEPT && kept.map(bytes).sum::<usize>() >= times * KEPT_BYTES;
     is_full || applied >= group.setup.compact_every
 }

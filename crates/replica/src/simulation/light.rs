@@ -74,6 +74,18 @@ fn a_wiped_disk_fetches_a_city_s_pages_from_all_followers_at_once_and_costs_no_p
     Ok(())
 }
 
+/// The leader's log must not have moved on by the time that the snapshot's last page has been fetched.
+#[test]
+fn a_wiped_disk_rejoins_although_a_snapshot_takes_longer_than_a_page() {
+    let mut world = World::founded_with(1, 4, None, |it| lay_out(it, 1, CITY_CHANNELS));
+    world.network.trip_ms = Some(250);
+    world.publish(20, 30_000).unwrap();
+    world.damage(3, Damage::Wipe);
+    world.start(3);
+    let is_back = |it: &World| it.status(3).unwrap().current;
+    world.run_until(30_000, "it", is_back).unwrap();
+}
+
 #[test]
 fn the_pages_that_are_kept_span_the_retention_through_changes_of_pace() -> Outcome {
     const RETENTION: u64 = 60;
