@@ -1,4 +1,4 @@
-# K15: two seats can fake a hash in a committee's receipt (fixed with six replicas)
+# K15: two seats can fake a hash in a committee's receipt (gone with the committee)
 
 **Found by** a model reviewing the round. A rota's receipts have 16 bytes for each column, and are not affected.
 

@@ -1,5 +1,7 @@
 # Four relays choose the page
 
+This design was [retired](retiring-the-committee.md) in release 0.6.0.
+
 ## The problem
 
 In release 0.2.0 an opener saw every parcel in rank order. Whoever could recognise one parcel could count the real ones ahead of

@@ -70,7 +70,6 @@ enum Command {
         who: Answer,
     },
     /// Follow the bucket and print alerts as they arrive.
-    #[command(alias = "listen")]
     Run(Run),
     /// Print every alert, newest first.
     Inbox,
