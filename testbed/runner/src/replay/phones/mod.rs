@@ -33,8 +33,9 @@ use watcher::Watcher;
 
 /// How long phones may wait for a first page before the workload starts without.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
-/// A thread takes no fewer phones than this, unless there are no more.
-const LEAST_CROWD: usize = 2000;
+/// A thread takes no fewer phones than this, unless there are no more. When all subscribe at once,
+/// the phones of a thread wait for each other, and take that for a slow relay.
+const LEAST_CROWD: usize = 250;
 
 struct Phones<'a> {
     orders: Orders,
