@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use lantern_judge::record::{Node, Record, Tampering};
 use lantern_local_federation::founding::Local;
 use lantern_protocol::{
-    Certificate, CertifiedReceipt, ColumnHash, PageNumber, Receipt, RelayId, Round, Shard,
+    Certificate, CertifiedReceipt, Columns, Hash, Offers, OrganizerId, OwnOffer, PageNumber,
+    Receipt, RelayId, Round, Shard,
 };
 use lantern_round::{Invite, Task, ToAgent};
 
@@ -255,40 +256,53 @@ impl Impostors {
         })
     }
 
-    fn receipt(&self, turn: Turn, columns: &[Vec<u8>]) -> Receipt {
-        Receipt {
+    fn receipt(&self, turn: Turn, columns: &[Vec<u8>]) -> (Receipt, Offers) {
+        let directory = &self.federation.directory;
+        let offer = Columns::first(columns.concat().into(), &directory.settings, self.shard);
+        // Her leaf is the first of two.
+        let (hash, other) = (
+            offer.hash(directory, self.shard, OrganizerId(0)),
+            Hash::default(),
+        );
+        let offers = Offers {
+            root: Hash::of(&[b"lantern offers\0", &hash.0, &other.0]),
+            own: Some(Box::new(OwnOffer {
+                hash,
+                path: vec![other],
+            })),
+        };
+        let receipt = Receipt {
             shard: self.shard,
             number: PageNumber(self.log.0),
             round: turn.round,
             previous_round: self.log.1,
             directory: turn.directory,
-            buckets: vec![
-                columns
-                    .iter()
-                    .map(|column| ColumnHash::of(column))
-                    .collect(),
-            ],
+            buckets: Vec::new(),
             key: None,
             seats: None,
             absent: None,
-        }
+        };
+        (receipt, offers)
     }
 
     fn publish(&mut self, turn: Turn, columns: &[Vec<u8>]) {
         self.commit(self.receipt(turn, columns));
     }
 
-    fn commit(&mut self, receipt: Receipt) {
+    fn commit(&mut self, (receipt, offers): (Receipt, Offers)) {
         self.log = (receipt.number.0 + 1, receipt.round);
-        self.announce(receipt, self.federation.directory.settings.majority());
+        self.announce(
+            (receipt, offers),
+            self.federation.directory.settings.majority(),
+        );
     }
 
     /// Every replica sends it, with this many signatures, and the agent gets a moment to act.
-    fn announce(&self, receipt: Receipt, signers: usize) {
+    fn announce(&self, (receipt, offers): (Receipt, Offers), signers: usize) {
         let directory = &self.federation.directory;
         let mut replicas = directory.replicas(self.shard).to_vec();
         replicas.sort();
-        let hash = receipt.hash(directory);
+        let hash = receipt.hash_with(directory, Some(&offers));
         let sign = |id: &RelayId| {
             (
                 *id,
@@ -299,7 +313,7 @@ impl Impostors {
         let frame = ToAgent::Receipt(CertifiedReceipt {
             receipt,
             certificate,
-            offers: None,
+            offers: Some(offers),
         });
         (replicas.iter()).for_each(|&replica| self.interceptor.send(replica, 0, &frame));
         sleep_until_ms(now_ms() + ROUND_MS / 5);
