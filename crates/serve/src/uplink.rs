@@ -13,6 +13,8 @@ pub(crate) struct Uplink {
     dispatcher: Mutex<Dispatcher<Waiting>>,
     /// Sent by the mesh, and not yet counted. The mesh must never wait for the lock.
     mesh_bytes: AtomicUsize,
+    /// The part of those that subscriptions did not send, and have yet to make way for.
+    ahead_bytes: AtomicUsize,
     pub driver: Arc<Driver>,
     started: Instant,
 }
@@ -57,6 +59,7 @@ impl Uplink {
         Self {
             dispatcher: Dispatcher::new(conditions, 0).into(),
             mesh_bytes: 0.into(),
+            ahead_bytes: 0.into(),
             driver: Arc::default(),
             started: Instant::now(),
         }
@@ -82,6 +85,13 @@ impl Uplink {
     /// Counts bytes that have gone to a relay or an agent, with their packets' headers.
     pub fn make_way(&self, wire_bytes: usize) {
         self.mesh_bytes.fetch_add(wire_bytes, Relaxed);
+        self.ahead_bytes.fetch_add(wire_bytes, Relaxed);
+    }
+
+    /// The same for subscriptions' bytes. Returns what the mesh has sent since the last call.
+    pub fn make_way_for_subscriptions(&self, wire_bytes: usize) -> usize {
+        self.mesh_bytes.fetch_add(wire_bytes, Relaxed);
+        self.ahead_bytes.swap(0, Relaxed)
     }
 
     pub async fn handshake(&self, network: Network) {

@@ -1,6 +1,7 @@
 //! Hands subscriptions' frames to their sockets on a clock, and no faster than the uplink takes them.
 //!
-//! They never wait for whole reads. The dispatcher is told of them as it is of the mesh, and gives
+//! Backlog makes way for the mesh, and nothing waits for whole reads.
+//! The dispatcher is told of them as it is of the mesh, and gives
 //! whole readers the rest. The clock also hides how long one share's sums took.
 
 use std::collections::VecDeque;
@@ -17,6 +18,8 @@ use crate::shared::Shared;
 const TICK_US: u64 = 5000;
 /// Idle time that may be made up in one burst.
 const BURST_US: u64 = 4 * TICK_US;
+/// How long a burst of the mesh can hold up the backlog. It never holds up new pages.
+const MOST_BEHIND_US: f64 = 1_000_000.0;
 /// No more of the backlog is worked out while this much waits.
 const BACKLOG_BYTES: usize = 2 << 20;
 
@@ -90,12 +93,18 @@ impl Pacer {
 
     /// Blocks until it is stopped.
     pub fn run(&self, shared: &Shared) {
-        // When the link will have sent all that it was given.
-        let mut idle_at_us = 0.0_f64;
+        // When the link will have sent all that it was given here, and that with the mesh's bytes.
+        let (mut idle_at_us, mut spare_at_us) = (0.0_f64, 0.0_f64);
         while !self.has_stopped() {
             let is_idle =
                 |it: &mut State| it.ranks.iter().all(VecDeque::is_empty) && !it.has_stopped;
-            self.has_frames.wait_while(&mut self.state.lock(), is_idle);
+            let mut state = self.state.lock();
+            if is_idle(&mut state) {
+                self.has_frames.wait_while(&mut state, is_idle);
+                // What the mesh sent meanwhile has gone.
+                shared.uplink.make_way_for_subscriptions(0);
+            }
+            drop(state);
             std::thread::sleep(Duration::from_micros(
                 TICK_US - shared.uplink.now_us() % TICK_US,
             ));
@@ -103,9 +112,11 @@ impl Pacer {
             let byte_us = (shared.uplink_kbit())
                 .map_or(0.0, |kbit| 8000.0 / (UPLINK_PART * kbit.max(1) as f64));
             idle_at_us = idle_at_us.max(now_us - BURST_US as f64);
+            spare_at_us = spare_at_us.max(idle_at_us);
             let (mut state, mut due, mut wire_bytes) = (self.state.lock(), Vec::new(), 0);
             while idle_at_us + wire_bytes as f64 * byte_us <= now_us
-                && let Some(waiting) = state.pop()
+                && let Some(waiting) =
+                    state.pop(spare_at_us + wire_bytes as f64 * byte_us <= now_us)
             {
                 wire_bytes += match waiting {
                     // These share their packets.
@@ -118,7 +129,9 @@ impl Pacer {
             }
             drop(state);
             idle_at_us += wire_bytes as f64 * byte_us;
-            shared.uplink.make_way(wire_bytes);
+            let mesh_bytes = shared.uplink.make_way_for_subscriptions(wire_bytes);
+            spare_at_us += (wire_bytes + mesh_bytes) as f64 * byte_us;
+            spare_at_us = spare_at_us.min(now_us + MOST_BEHIND_US);
             self.has_room.notify_all();
             for (rank, outbox, bytes) in due {
                 outbox.push(bytes, rank == Rank::Backlog);
@@ -128,8 +141,11 @@ impl Pacer {
 }
 
 impl State {
-    fn pop(&mut self) -> Option<Waiting> {
-        let (rank, outbox, bytes) = self.ranks.iter_mut().find_map(VecDeque::pop_front)?;
+    fn pop(&mut self, has_spare: bool) -> Option<Waiting> {
+        let last = if has_spare { Rank::Backlog } else { Rank::New };
+        let (rank, outbox, bytes) = self.ranks[..=last as usize]
+            .iter_mut()
+            .find_map(VecDeque::pop_front)?;
         self.backlog_bytes -= if rank == Rank::Backlog {
             bytes.len()
         } else {
