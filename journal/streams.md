@@ -7,7 +7,7 @@ and left the end of most columns empty. With a fixed owner for every column, a c
 
 ## What each change gains
 
-These are columns of 204 bytes in one channel, with no losses, from experiments/packer/compare.rs at commit b1dacf45. All three have the same 22-byte message header. Tags were not built: that column adds
+These are columns of 204 bytes in one channel, with no losses, from experiments/packer/compare.rs at commit b1dacf45. All three have the same 22-byte message header, and no run led its column yet. Tags were not built: that column adds
 two bytes a record to the real writer's bytes. Each cell gives a message of about 105 bytes, which is 280 of English, and then one of about 180.
 
 | Load | Pages between turns | Packer | Streams with tags | Streams |
@@ -35,13 +35,18 @@ These are for one key, on a shared AMD EPYC, from `cargo bench -p lantern-notifi
 
 | Columns a page | Native, a page | Native, a night | WebAssembly, a night, three runs |
 | --- | --- | --- | --- |
-| 28 with tags, as in 0.5.0 | 1.8 µs | 26 ms | 0.5, 0.5, 1.6 s |
-| None, as in most pages of most organizers | 0.2 µs | 2 ms | 0.02 s each |
-| 1, as at the light pace | 1.4 µs | 20 ms | 0.33 s each |
-| 28, if one organizer has every turn | 19 µs | 272 ms | 3.1, 4.1, 4.1 s |
+| 28 with tags, as in 0.5.0 | 2.0 µs | 29 ms | 0.5, 0.5, 1.6 s |
+| None, as in most pages of most organizers | 0.02 µs | 0.3 ms | 0.02 s each |
+| 1, as at the light pace | 0.7 µs | 10 ms | 0.33 s each |
+| 28, if one organizer has every turn | 21 µs | 304 ms | 3.1, 4.1, 4.1 s |
 
-The native figure with tags leaves out indexing the page. Opening a run takes 28 µs for one record, 36 µs for 32 and 122 µs for 512. The last was 443 µs until the blinds were reduced eight at a time,
+The native figure with tags leaves out indexing the page. The WebAssembly runs without tags still searched for tags too, so they err high. Opening a run takes 28 µs for one record, 36 µs for 32 and 122 µs for 512. The last was 443 µs until the blinds were reduced eight at a time,
 and a reader stopped going back from every column.
+
+## Size
+
+The packer had 2,450 lines, and the agent 520 more for the fates of its columns. The writer has 1,160, fates included. The format has 1,410, of which 470 are the reader's and 180 seal.
+The readers of formats 1 to 3 keep 1,860.
 
 ## Options
 
@@ -62,4 +67,6 @@ All but the chosen ones were weighed on paper.
 - The first record was the pad XOR the name. Writing the argument showed that a fellow recipient then learns her pad, and with the leader can have her watch for any number of names. Any limit on those lets him push out
   the true one. A secret factor, at one 120-bit product a cell, leaves him none.
 - A run was first cut to fit wherever the one before had ended. On far turns each then began late in a column and spilled a short text into a rest: 15 turns for 130 members, where the estimate said 14. A list is now cut where its text ends a column.
+- We dropped format 3's use of the salt as part of the proof, expecting a message header of 14 bytes. It came to 20, which left 120 for a text where format 3 had 126: a second turn for some standing groups.
+  With the salt back in the proof, a run that leads its column is 9 bytes shorter, and the text has 129.
 - The seeded test found a writer that replaced one ready column for ever, since later work fitted its gap but had to go behind another column.
