@@ -96,18 +96,20 @@ impl Folder {
             self.store().save(directory)?;
             make_public(&self.path(directory.version)).map_err(self.failed())?;
         }
-        self.store_runs(directories).map_err(self.failed())
+        Ok(())
     }
 
-    /// Writes those that are missing. Without one, a new phone fetches whole files.
-    fn store_runs(&self, directories: &Directories) -> io::Result<()> {
-        for first in 2..=directories.latest().version {
+    /// Writes those that are missing or differ. Without one, a new phone fetches whole files.
+    ///
+    /// She takes back an unpublished version by deleting its file, so no run may have such a version.
+    pub fn store_runs(&self, published: &Directories) -> Result<(), Error> {
+        for first in 2..=published.latest().version {
             let path = self.store().run_path(first);
-            if !path.exists()
-                && let Some(run) = directories.run_from(first)
+            if let Some(run) = published.run_from(first)
+                && !fs::read(&path).is_ok_and(|it| it == run)
             {
-                files::replace(&path, &run)?;
-                make_public(&path)?;
+                let written = files::replace(&path, &run).and_then(|()| make_public(&path));
+                written.map_err(self.failed())?;
             }
         }
         Ok(())
@@ -119,7 +121,7 @@ impl Folder {
     }
 
     fn set_aside_from(&self, first: u32) -> io::Result<()> {
-        let mut present = Vec::new();
+        let (mut present, mut runs) = (Vec::new(), Vec::new());
         for file in fs::read_dir(self.0.join("directories"))
             .into_iter()
             .flatten()
@@ -127,15 +129,18 @@ impl Folder {
             let path = file?.path();
             let name = path.file_name().and_then(|it| it.to_str()?.split_once('.'));
             match name.map(|(number, kind)| (number.parse::<u32>(), kind)) {
-                Some((Ok(version), "directory")) => present.push(version),
+                Some((Ok(version), "directory")) if version >= first => present.push(version),
                 Some((Ok(from), "changes")) if Directories::run_span(from).end > first => {
-                    fs::remove_file(&path)?;
+                    runs.push(path);
                 }
                 _ => {}
             }
         }
+        if !present.is_empty() {
+            runs.iter().try_for_each(fs::remove_file)?;
+        }
         present.sort_unstable();
-        for version in present.into_iter().filter(|version| *version >= first) {
+        for version in present {
             let aside = self.0.join(format!("set-aside/{version}.directory"));
             files::replace(&aside, &fs::read(self.path(version))?)?;
             fs::remove_file(self.path(version))?;

@@ -145,6 +145,9 @@ pub fn fetch(
     if let Some(first) = first {
         folder.store_from(first, &survey.directories)?;
     }
+    if survey.published() == Some(survey.directories.latest().version) {
+        folder.store_runs(&survey.directories)?;
+    }
     Ok(Fetched {
         held,
         holds: survey.directories,

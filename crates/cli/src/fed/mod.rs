@@ -83,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Rebalance(how) => rebalance::run(&folder, args.offline, &how)?,
         Command::Repair(repair) => repair::run(&folder, args.offline, repair)?,
         Command::Publish(confirm) => {
-            sync::publish_unless_harmful(&folder.directories()?, &confirm)?
+            sync::publish_unless_harmful(&folder, &folder.directories()?, &confirm)?
         }
         Command::Fetch(fetch) => sync::fetch(&folder, fetch)?,
         Command::Status(args) => return status::run(&folder, args),

@@ -23,7 +23,9 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
             "no relay answered; without a network, pass --offline to sign one step"
         );
         match rebalance::next(survey, delay_s) {
-            Next::Publish => sync::publish_unless_harmful(&survey.directories, &how.confirm)?,
+            Next::Publish => {
+                sync::publish_unless_harmful(folder, &survey.directories, &how.confirm)?
+            }
             Next::Wait(reason) if reason == said => {}
             Next::Wait(reason) => {
                 println!("Waiting: {reason}.");

@@ -37,7 +37,7 @@ pub fn run(folder: &Folder, offline: bool, args: Args) -> Result<()> {
     let signed = signing::make(folder, &mut session, change, &args.how)?;
     // It goes at once, while the logs still end where they did.
     let before = std::mem::replace(&mut session.survey.directories, signed);
-    if let Err(error) = sync::publish(&session.survey) {
+    if let Err(error) = sync::publish(folder, &session.survey) {
         folder.set_aside_after(&before)?;
         bail!(
             "{error}, so it has been set aside; run `lantern fed status`, and repair again if that says so"

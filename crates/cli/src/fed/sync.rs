@@ -19,9 +19,13 @@ pub struct Fetch {
     relay_key: Option<PublicKey>,
 }
 
-pub fn publish_unless_harmful(held: &Directories, confirm: &Confirm) -> Result<()> {
+pub fn publish_unless_harmful(
+    folder: &Folder,
+    held: &Directories,
+    confirm: &Confirm,
+) -> Result<()> {
     let survey = sync::agree(held, &Http, |doubts| confirm.despite(doubts))?;
-    publish(&survey)?;
+    publish(folder, &survey)?;
     // It may have been signed offline, by a clock that is wrong.
     let coming = survey.directories.current_and_coming(survey.now_ms());
     for new in coming.filter(|it| Some(it.version) > survey.published()) {
@@ -35,7 +39,7 @@ pub fn publish_unless_harmful(held: &Directories, confirm: &Confirm) -> Result<(
     Ok(())
 }
 
-pub fn publish(survey: &Survey) -> Result<()> {
+pub fn publish(folder: &Folder, survey: &Survey) -> Result<()> {
     let outcomes = sync::publish(survey, &Http);
     for (relay, outcome) in &outcomes {
         if let Err(cause) = outcome {
@@ -46,6 +50,12 @@ pub fn publish(survey: &Survey) -> Result<()> {
     let version = survey.directories.latest().version;
     ensure!(took > 0, "no relay took version {version}");
     println!("{took} of {relays} relays have version {version}, and will pass it on.");
+    // The folder may have come from the key's machine on a disk that cannot be written.
+    if let Err(error) = folder.store_runs(&survey.directories) {
+        println!(
+            "The folder's .changes files were not written, so joining takes more data: {error}"
+        );
+    }
     Ok(())
 }
 

@@ -2,7 +2,37 @@
 
 use std::fs;
 
+use lantern_protocol::Directories;
+
 use super::world::World;
+
+/// The newest version that a phone would get from any of the folder's runs.
+fn newest_in_runs(world: &World) -> Option<u32> {
+    let held = world.store().load().unwrap();
+    let after = |known: u32| {
+        let run = fs::read(world.store().run_path(known + 1)).ok()?;
+        let known = held.iter().take(known as usize).cloned().map(Ok);
+        let read = Directories::from_versions(known).unwrap().read_run(&run);
+        Some(read.last()?.version)
+    };
+    (1..=held.latest().version).filter_map(after).max()
+}
+
+#[test]
+fn a_version_that_she_deletes_unpublished_reaches_no_phone_through_the_folder() {
+    let world = World::founded(2);
+    world.change("set --app-address https://a.example");
+    assert_eq!(newest_in_runs(&world), Some(2));
+    world.ok("fed revoke 0");
+    fs::remove_file(world.store().path(3)).unwrap();
+    assert_eq!(newest_in_runs(&world), Some(2));
+
+    for mends in ["fed publish", "fed fetch"] {
+        fs::write(world.store().run_path(2), "damaged").unwrap();
+        world.ok(mends);
+        assert_eq!(newest_in_runs(&world), Some(2), "{mends}");
+    }
+}
 
 #[test]
 fn a_stale_copy_of_the_folder_catches_up_or_says_that_it_must() {
