@@ -35,6 +35,22 @@ impl Worker {
         Some(Finding::new(kind, text))
     }
 
+    /// While the directory in force lacks this device.
+    pub(super) fn not_listed(&self) -> Finding {
+        let (listing, now_ms) = (&self.listing, self.clock.wall_ms());
+        let in_force = listing.directories.at_time(now_ms);
+        let text = match listing.entry(now_ms) {
+            Some(hers) if in_force.organizer(hers.id).is_some() => "This device takes over on",
+            Some(_) => {
+                "Alerts are accepted, and wait here until the federation lists you. It will from"
+            }
+            None => {
+                "The directory in force does not list this device, so it sends nothing. Ask the administrator."
+            }
+        };
+        Finding::new(Concern::NotListed, text).at(listing.next_change_ms(now_ms))
+    }
+
     /// While she is listed, and the layout lacks her.
     pub(super) fn no_channel(&self) -> Option<Finding> {
         (self.dispatch.sender.arrangement().awaits_layout()).then_some(())?;

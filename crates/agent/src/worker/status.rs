@@ -109,15 +109,7 @@ impl Worker {
         let is_listed = self.is_listed();
         // A wrong clock also makes the wrong directory seem to be in force.
         if !is_listed && !traffic.clock_is_off {
-            of_links = vec![match self.listing.next_change_ms(self.clock.wall_ms()) {
-                Some(at_ms) => {
-                    Finding::new(Concern::NotListed, "This device takes over on").at(Some(at_ms))
-                }
-                None => Finding::new(
-                    Concern::NotListed,
-                    "The directory in force does not list this device, so it sends nothing. Ask the administrator.",
-                ),
-            }];
+            of_links = vec![self.not_listed()];
         }
         if let Some(unused) = self.unused_device_key() {
             of_links = vec![unused];

@@ -12,8 +12,8 @@ use crate::terminal;
 #[derive(clap::Args)]
 pub struct How {
     /// Seconds from now until the change takes effect. Leave time to publish it [default: 120; 10
-    /// to revoke, withdraw, recover, rebalance or repair; an hour for a new layout; a week to change
-    /// --pace-for]. A change of device does not wait.
+    /// to revoke, withdraw, recover, rebalance or repair; an hour for a new layout, or longer if
+    /// another is near; a week to change --pace-for]. A change of device does not wait.
     #[arg(long = "in", value_name = "SECONDS")]
     pub delay_s: Option<u32>,
     #[command(flatten)]

@@ -86,6 +86,14 @@ impl Story {
         self
     }
 
+    /// The new device gets an empty store.
+    fn start_afresh(&mut self) -> &mut Self {
+        (self.bench.worker, self.bench.dir) = (None, TempDir::new().unwrap());
+        let (folder, lock) = (self.bench.dir.path(), Lock::key(LOCK));
+        Agent::create(folder, &self.device, &self.signed, &lock).unwrap();
+        self
+    }
+
     /// She starts her agent, and it hears from the relays.
     fn run_at(&mut self, minute: u64) -> &mut Self {
         SKIPPED_MS.set(minute * MINUTE_MS);
@@ -186,15 +194,7 @@ fn so_may_one_beside_which_she_was_listed_by_mistake() {
 #[test]
 fn a_device_that_was_never_restored_sends_its_own_alert_once_it_is_listed() {
     let mut it = Story::on_old_device();
-    it.sign(&[New], 80).publish();
-    (it.bench.worker, it.bench.dir) = (None, TempDir::new().unwrap());
-    Agent::create(
-        it.bench.dir.path(),
-        &it.device,
-        &it.signed,
-        &Lock::key(LOCK),
-    )
-    .unwrap();
+    it.sign(&[New], 80).publish().start_afresh();
     it.bench.restart();
     let enrolment = it.bench.pair("0".into());
     it.bench.worker().enrol(vec![enrolment]).unwrap();
@@ -202,6 +202,18 @@ fn a_device_that_was_never_restored_sends_its_own_alert_once_it_is_listed() {
     it.bench.sent(later(to_all("Hers"), 40 * MINUTE_MS));
     it.run_at(30).run_at(90);
     assert_eq!(it.bench.texts("0"), ["Hers"]);
+}
+
+#[test]
+fn a_newcomer_is_told_that_her_alerts_wait_and_a_successor_that_she_takes_over() {
+    for (entries, words) in [(&[Old, New][..], "wait here"), (&[New], "takes over")] {
+        let mut it = Story::on_old_device();
+        it.sign(entries, 80).publish().start_afresh().run_at(20);
+        let (plan, problems) = (it.signed.latest(), it.bench.status().problems);
+        let start_ms = plan.settings.round_start_ms(plan.activation);
+        let told = problems.iter().find(|it| it.text.contains(words));
+        assert_eq!(told.map(|it| it.at_ms), Some(Some(start_ms)), "{words}");
+    }
 }
 
 #[test]
