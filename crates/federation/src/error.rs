@@ -67,6 +67,10 @@ pub enum Error {
     NoSuchId,
     #[error("this key has been listed before, as organizer {0}; a new device needs new keys")]
     OldOrganizerKey(OrganizerId),
+    #[error("it has the same key as request {0}")]
+    RequestTwice(usize),
+    #[error("request {0}, from {1}: {2}")]
+    AmongRequests(usize, String, Box<Self>),
     #[error(
         "this request is from the device that organizer {0} has now; to change her name or her \
          roster size, run `lantern fed resize-organizer {0}`"

@@ -19,13 +19,24 @@ pub fn add(next: &mut Directory, requests: &[Request], outline: &mut Outline) ->
         .filter_map(|it| it.organizers.last());
     let first_id = used.map(|entry| entry.id.0 + 1).max().unwrap_or(0);
     let mut known = Timeline::of(outline.directories()).organizers();
+    let place = |id: OrganizerId| (id.0 - first_id) as usize + 1;
     for (id, request) in (first_id..).map(OrganizerId).zip(requests) {
-        let entry = sized(next, id, request)?;
+        let refused = |error: Error| match &request.role {
+            _ if requests.len() == 1 => error,
+            Role::Organizer { name, .. }
+            | Role::Relay {
+                cooperative: name, ..
+            } => Error::AmongRequests(place(id), name.clone(), error.into()),
+        };
+        let entry = sized(next, id, request).map_err(refused)?;
         if let Some(was) = known
             .iter()
             .rfind(|was| was.card.signing == entry.card.signing)
         {
-            return Err(Error::OldOrganizerKey(was.id));
+            return Err(refused(match was.id.0 < first_id {
+                true => Error::OldOrganizerKey(was.id),
+                false => Error::RequestTwice(place(was.id)),
+            }));
         }
         if let Some(was) = known
             .iter()

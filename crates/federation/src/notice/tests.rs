@@ -154,7 +154,11 @@ fn many_organizers_join_in_one_version_and_are_compared_with_each_other() {
         doubts([0, 2]).unwrap()[..],
         [Doubt::Namesake { .. }]
     ));
-    assert!(matches!(doubts([0, 0]), Err(Error::OldOrganizerKey(_))));
+    let twice = doubts([0, 0]).unwrap_err().to_string();
+    assert_eq!(
+        twice,
+        "request 2, from Bo: it has the same key as request 1"
+    );
     city.sign(add([0, 1]));
     let latest = city.directories.latest();
     assert_eq!((latest.version, &*latest.organizers[301].name), (2, "Cy"));
