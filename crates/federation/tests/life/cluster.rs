@@ -41,6 +41,8 @@ pub struct Group {
     log: Vec<(u32, Round)>,
     /// How many of them each relay with a log holds.
     held: BTreeMap<RelayId, usize>,
+    /// How many a new replica serves, if it has followed more than its log holds.
+    followed: BTreeMap<RelayId, usize>,
     /// Has told the others different things, which stops the shard until a repair.
     pub liar: Option<RelayId>,
 }
@@ -49,6 +51,17 @@ pub struct Wires(pub Mutex<Cluster>);
 
 struct Wire<'a>(&'a Wires, PublicKey);
 
+impl Group {
+    /// Cuts every log to so many pages, and the newcomer's to one. Returns how many that still serves.
+    pub fn outlive_in_memory(&mut self, kept: usize, newcomer: RelayId) -> usize {
+        self.held.values_mut().for_each(|it| *it = kept);
+        self.held.insert(newcomer, 1);
+        self.followed.insert(newcomer, self.log.len());
+        self.blank.push(newcomer);
+        self.log.len()
+    }
+}
+
 impl Cluster {
     pub fn new(first: SignedDirectory, is_old: bool, keys: Vec<Identity>) -> Self {
         let group = |voters: &Vec<RelayId>| Group {
@@ -56,6 +69,7 @@ impl Cluster {
             blank: Vec::new(),
             log: Vec::new(),
             held: BTreeMap::new(),
+            followed: BTreeMap::new(),
             liar: None,
         };
         let mut cluster = Self {
@@ -195,7 +209,9 @@ impl Cluster {
         }
         let shard = self.in_force().settings.shard_of(bucket)?;
         let group = &self.shards[usize::from(shard.0)];
-        Some((shard, &group.log[..*group.held.get(&self.id_of(key)?)?]))
+        let relay = self.id_of(key)?;
+        let end = group.followed.get(&relay).or(group.held.get(&relay))?;
+        Some((shard, &group.log[..*end]))
     }
 
     fn id_of(&self, key: &PublicKey) -> Option<RelayId> {

@@ -7,6 +7,7 @@
 mod administrator;
 mod cluster;
 mod paces;
+mod repairs;
 mod rules;
 mod whims;
 

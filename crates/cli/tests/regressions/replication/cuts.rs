@@ -2,11 +2,12 @@
 
 use std::net::{TcpListener, UdpSocket};
 use std::thread;
+use std::time::Duration;
 
 use lantern_protocol::{RelayId, Shard};
 
 use crate::federation_world::World;
-use crate::support::socks;
+use crate::support::{socks, within};
 
 /// The last two replicas are down, and the second reaches only the first.
 fn assert_a_star_publishes(mut world: World) {
@@ -26,9 +27,10 @@ fn assert_a_star_publishes(mut world: World) {
     }
     down.iter().for_each(|it| world.kill(&format!("r{}", it.0)));
     let goal = world.pages(up[0]).len() + 8;
-    world.wait_for("all to serve new pages", || {
-        up.iter().all(|it| world.pages(*it).len() >= goal)
-    });
+    let served = || Vec::from_iter(up.iter().map(|it| world.pages(*it).len()));
+    let all_serve = || served().iter().all(|it| *it >= goal).then_some(());
+    let is_in_time = within(Duration::from_secs(60), all_serve).is_some();
+    assert!(is_in_time, "{:?} of {goal} pages", served());
     world.deliver("ana", "star");
 }
 

@@ -102,6 +102,14 @@ fn a_countrys_entry_crosses_a_lossy_path_within_half_a_second() {
 }
 
 #[test]
+fn random_loss_costs_a_long_message_a_round_trip_and_seldom_more() {
+    let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
+    let mut times = Vec::from_iter((0..100).map(|_| path.time_ms(180_000)));
+    times.sort();
+    assert!(times[94] < 120 && times[99] < 250, "{times:?}");
+}
+
+#[test]
 fn the_window_outlasts_idleness_and_random_loss() {
     let mut path = Path::new(0, Traffic::Relay, wide_area(0.01));
     for _ in 0..100 {
