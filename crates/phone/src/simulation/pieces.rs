@@ -12,13 +12,13 @@ use ed25519_dalek::SigningKey;
 use lantern_notification::{
     Alert, CohortKey, Content, Layout, MemberKey, Pair, Priority, Spacing, Turn, Writer,
 };
-use lantern_protocol::{RecordFormat, Share};
+use lantern_protocol::{PaceFor, RecordFormat, Share};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::scenarios::verified;
 use super::storage::stored_phone;
-use super::world::{BEGINS_MS, World};
+use super::world::{BEGINS_MS, ORGANIZER, World};
 use super::{Trial, at, seeds};
 use crate::store::Store;
 use crate::{AlertId, Kind, Reads, Window};
@@ -41,7 +41,14 @@ pub(super) struct History {
 
 impl History {
     pub fn new(seed: u64) -> Self {
-        let mut world = World::new(seed, |it| it.set_columns(RecordFormat::Revised, 204));
+        Self::at_pace(seed, PaceFor::Whole)
+    }
+
+    fn at_pace(seed: u64, pace_for: PaceFor) -> Self {
+        let mut world = match pace_for {
+            PaceFor::Whole => World::new(seed, |it| it.set_columns(RecordFormat::Revised, 204)),
+            PaceFor::Light => World::light(seed, &[3, 3], |_| {}),
+        };
         let device = SigningKey::from_bytes(world.local.organizers[0].seed());
         let rng = &mut world.rng;
         let other = |_| {
@@ -91,9 +98,14 @@ impl History {
     pub fn publish(&mut self, chance: f64) {
         let (world, writer) = (&mut self.world, &mut self.writer);
         let (page, time_ms) = (world.pages.len() as u64, world.now_ms());
-        let pace = usize::from(world.local.directory.settings.pace);
+        let settings = &world.local.directory.settings;
+        let (place, lanes) = match world.channel(&world.local.directory, ORGANIZER) {
+            Some(channel) => (channel, 1),
+            None => (0, settings.pace),
+        };
+        let start = usize::from(place * settings.column_bytes);
         let turn = Turn {
-            lanes: pace,
+            lanes: lanes.into(),
             start_ms: time_ms,
             now_ms: time_ms,
         };
@@ -109,12 +121,12 @@ impl History {
             (self.saved).extend(saved.iter().filter(|it| it.1 == HER).map(|it| it.0));
         }
         let columns = offered.concat();
-        world.publish_altered(|body| body[..columns.len()].copy_from_slice(&columns));
+        world.publish_altered(|body| body[start..][..columns.len()].copy_from_slice(&columns));
     }
 
     /// Lists, groups and long texts all the time.
-    fn busy(seed: u64) -> Self {
-        let mut it = Self::new(seed);
+    fn busy(seed: u64, pace_for: PaceFor) -> Self {
+        let mut it = Self::at_pace(seed, pace_for);
         for _ in 1..PAGES {
             let rng = &mut it.world.rng;
             let (others, text_bytes) = (rng.random_range(40..=120), rng.random_range(1..1500));
@@ -132,9 +144,9 @@ impl History {
         it
     }
 
-    /// An alert to her group amid a burst that keeps a light reader busy for about five minutes.
-    fn burst(seed: u64) -> Self {
-        let mut it = Self::new(seed);
+    /// An alert to her group amid a burst of long texts.
+    fn burst(seed: u64, pace_for: PaceFor) -> Self {
+        let mut it = Self::at_pace(seed, pace_for);
         (0..160).for_each(|_| it.publish(1.0));
         let (before, after) = (
             it.world.rng.random_range(1..4),
@@ -198,7 +210,7 @@ pub(super) fn run_stored(trial: &mut Trial, world: &World, folder: &Path, online
     }
 }
 
-/// Runs of up to so many seconds in any of these ways, and at last one with whole reads.
+/// Runs of up to so many seconds in any of these ways, and at last one that streams.
 fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
     let world = &history.world;
     let (folder, mut trial) = (stored_phone(world), Trial::new(world, seed));
@@ -213,6 +225,9 @@ fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
     }
     trial.reads = Reads::Stream;
     run(&mut trial, world.now_ms()..world.now_ms() + 20_000);
+    if world.local.directory.layout.is_some() {
+        assert_eq!(trial.link.page_count, 0, "a subscriber read whole pages");
+    }
 
     let right = history.in_order();
     assert!(right.len() > 5 && right.is_superset(&history.saved));
@@ -232,7 +247,7 @@ fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
 fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
     for seed in seeds(6) {
         live(
-            &History::busy(seed),
+            &History::busy(seed, PaceFor::Whole),
             seed,
             &[Reads::Stream, Reads::Poll],
             20,
@@ -252,13 +267,37 @@ fn so_does_any_mixture_of_ways_to_read() {
     let every = Duration::from_secs(20);
     let ways = [Reads::Stream, Reads::Doze { every }, Reads::Poll];
     for seed in seeds(6) {
-        live(&History::busy(seed), seed, &ways, 90);
+        live(&History::busy(seed, PaceFor::Whole), seed, &ways, 90);
     }
 }
 
 #[test]
 fn so_does_a_burst() {
     for seed in seeds(12) {
-        live(&History::burst(seed), seed, &[Reads::Stream], 5000);
+        live(
+            &History::burst(seed, PaceFor::Whole),
+            seed,
+            &[Reads::Stream],
+            5000,
+        );
+    }
+}
+
+#[test]
+fn so_does_a_subscriber_in_each_case() {
+    let every = Duration::from_secs(20);
+    let ways = [Reads::Stream, Reads::Doze { every }, Reads::Poll];
+    for seed in seeds(6) {
+        let history = History::busy(seed, PaceFor::Light);
+        live(&history, seed, &[Reads::Stream], 20);
+        live(&history, seed, &ways, 90);
+    }
+    for seed in seeds(12) {
+        live(
+            &History::burst(seed, PaceFor::Light),
+            seed,
+            &[Reads::Stream],
+            5000,
+        );
     }
 }

@@ -345,6 +345,7 @@ fn relays_see_the_same_of_a_phone_whether_or_not_she_has_blocked_the_organizer()
         });
         assert!(!open.shown().is_empty() && blocked.shown().is_empty());
         assert!(open.requests == blocked.requests, "seed {seed}");
+        assert!(open.link.frames == blocked.link.frames, "seed {seed}");
         assert_eq!(open.link.dials, blocked.link.dials);
         assert_eq!(open.link.carried_bytes, blocked.link.carried_bytes);
     }
