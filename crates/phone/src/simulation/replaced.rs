@@ -6,8 +6,8 @@ use lantern_protocol::{Identity, RelayId, Settings};
 
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
-use super::world::{BEGINS_MS, ORDINARY, World};
-use crate::{AlertId, Reads};
+use super::world::{BEGINS_MS, ORDINARY, World, pace_for_light};
+use crate::{AlertId, Light, Reads};
 
 const RELAYS: u16 = 6;
 
@@ -22,7 +22,7 @@ fn with_old_relays(world: &World, seed: u64, fault: Fault, from_ms: u64) -> Tria
 }
 
 /// With the time of the change, and an alert from after it.
-fn replaced(adjust: fn(&mut Settings)) -> (World, u64, AlertId) {
+fn replaced(adjust: impl FnOnce(&mut Settings)) -> (World, u64, AlertId) {
     let mut world = World::with_relays(RELAYS, 1, adjust);
     world.publish(10);
     let replaced_ms = world.pages[9].saved_ms + 1;
@@ -44,7 +44,12 @@ fn replaced(adjust: fn(&mut Settings)) -> (World, u64, AlertId) {
 
 /// The seeds with which the one old relay that is left does not lead a phone to the alert in a minute.
 fn dead_ends(reads: Reads, detour_ms: u64, proxy_ms: Option<u64>) -> Vec<u16> {
-    let (world, replaced_ms, alert) = replaced(|settings| settings.replicas = 3);
+    let (world, replaced_ms, alert) = replaced(|settings| {
+        settings.replicas = 3;
+        if matches!(reads, Reads::Light(_)) {
+            pace_for_light(settings);
+        }
+    });
     let is_dead_end = |seed: &u16| {
         let mut trial = with_old_relays(&world, (*seed).into(), Fault::Dead, replaced_ms);
         trial.periods[usize::from(seed % RELAYS)].fault = Fault::CatchesUp;
@@ -65,8 +70,23 @@ fn so_slow_a_path_that_a_poll_never_seems_late_does_not_hide_the_successors() {
 }
 
 #[test]
+fn a_subscriber_learns_of_the_successors_from_any_relay_in_a_minute() {
+    let missed = dead_ends(Reads::Light(Light::default()), 0, None);
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
+#[test]
 fn a_phone_learns_of_their_successors_from_relays_that_have_no_more_pages() {
-    let (world, replaced_ms, alert) = replaced(|_| {});
+    learns_of_successors(|_| {});
+}
+
+#[test]
+fn so_does_a_subscriber() {
+    learns_of_successors(pace_for_light);
+}
+
+fn learns_of_successors(adjust: fn(&mut Settings)) {
+    let (world, replaced_ms, alert) = replaced(adjust);
     let every = Duration::from_secs(10);
     let ways = [Reads::Stream, Reads::Poll, Reads::Doze { every }];
     for (fault, within_ms) in [

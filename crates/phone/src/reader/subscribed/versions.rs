@@ -1,5 +1,6 @@
 //! Fetching newer directories while subscriptions read on, so that no relay can hold them up by naming one.
 
+use std::collections::VecDeque;
 use std::task::Poll;
 
 use lantern_protocol::SignedDirectory;
@@ -15,12 +16,16 @@ use crate::transport::{Request, Source};
 const SILENCE_MS: u64 = 10_000;
 const GIVE_UP_MS: u64 = 120_000;
 const LOOK_EVERY_MS: u64 = 12 * 3_600_000;
+/// One look goes on to so many other relays while none can be reached.
+const SPARE_RELAYS: usize = 7;
 
 #[derive(Default)]
 pub(in crate::reader) struct Versions {
     asked: Vec<Asked>,
     /// When any relay is next asked, in case one has hidden an announced change.
     look_ms: Option<u64>,
+    /// The relay that the last look has got to, and its spares.
+    tour: VecDeque<Source>,
 }
 
 struct Asked {
@@ -40,11 +45,11 @@ impl Versions {
     }
 
     pub fn ask_any(&mut self, reading: &mut Reading) {
-        let relay = reading.directories.latest().relays.choose(&mut reading.rng);
-        let source = relay
-            .filter(|_| !reading.setup.cached)
-            .map_or(Source::Cache, |it| Source::Relay(it.id));
-        self.ask(reading, source);
+        let relays = &reading.directories.latest().relays;
+        let drawn = relays.sample(&mut reading.rng, 1 + SPARE_RELAYS);
+        let drawn = drawn.filter(|_| !reading.setup.cached);
+        self.tour = drawn.map(|it| Source::Relay(it.id)).collect();
+        self.ask(reading, *self.tour.front().unwrap_or(&Source::Cache));
     }
 
     /// For all that the phone lacks, one after another.
@@ -107,6 +112,17 @@ impl Versions {
                 }
                 Err(trouble) => failed.push((asked.source, trouble)),
             }
+        }
+        let is_unreached = |(source, trouble): &(Source, Trouble)| {
+            self.tour.front() == Some(source) && matches!(trouble, Trouble::Unreachable(_))
+        };
+        if failed.iter().any(is_unreached) {
+            self.tour.pop_front();
+            if let Some(&next) = self.tour.front() {
+                self.ask(reading, next);
+            }
+        } else if self.is_idle() {
+            self.tour.clear();
         }
         failed
     }
