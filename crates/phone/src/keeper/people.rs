@@ -188,9 +188,10 @@ impl People {
         (self.get(number)).is_some_and(|it| matches!(it.notice, Some((_, Notice::Renewed))))
     }
 
-    /// Whether a notice has said that this enrolment was accepted.
+    /// Whether a notice has said that this enrolment was accepted. Release 0.5.0 kept no empty name.
     pub fn is_welcomed(&self, number: u32) -> bool {
-        self.get(number).is_some_and(|it| it.name.is_some())
+        self.get(number)
+            .is_some_and(|it| it.name.is_some() || matches!(it.notice, Some((_, Notice::Enrolled))))
     }
 
     /// As the organizer last gave it.

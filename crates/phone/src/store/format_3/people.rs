@@ -122,7 +122,9 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         (Enrolled, Some("Obi"), Some(5), Some(9), 7),
         (Removed, Some("Obi"), Some(6), Some(10), 8),
         (Replaced, Some("Ana Riuz"), Some(7), None, 9),
-        (Enrolled, Some("Ana Ruiz"), Some(8), Some(11), 10),
+        // The roster has no name for her.
+        (Enrolled, None, Some(8), Some(12), 10),
+        (Enrolled, Some("Ana Ruiz"), Some(8), Some(11), 11),
     ];
     let numbered = || (1u32..).zip(old);
     let enrolments = Vec::from_iter(numbered().map(|(number, (state, name, ms, ..))| {
@@ -143,13 +145,14 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         ..Default::default()
     };
     let tokens = Tokens::from_iter(numbered().map(|(number, it)| (number, it.3)));
-    let member = encode(&(&key, 10u32, enrolments, Vec::<Left>::new(), &preferences));
+    let member = encode(&(&key, 11u32, enrolments, Vec::<Left>::new(), &preferences));
     let mut rows = Rows([(OLD_MEMBER, member), (TOKENS, encode(&tokens))].into());
     convert(&mut rows);
     let (mut member, kept): (crate::Member, crate::Preferences) = rows.get(MEMBER).unwrap();
     assert_eq!((rows.0.len(), kept.keep_ms), (1, Some(5)));
-    for (number, (state, name, .., first)) in numbered() {
+    for (number, (state, name, stamp, _, first)) in numbered() {
         let people = &member.people;
+        assert_eq!(people.is_welcomed(number), stamp.is_some());
         assert_eq!(
             (people.state(number), people.name(number).as_deref()),
             (state, name)
@@ -165,8 +168,8 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         let idle = (member.enrolments.iter()).filter(|it| member.reaching(it).next().is_none());
         Vec::from_iter(idle.filter_map(|it| Some((it.number, member.status_of(it).may_be?))))
     };
-    assert_eq!(questions(&member), [(3, 7), (4, 7), (9, 10)]);
+    assert_eq!(questions(&member), [(3, 7), (4, 7), (9, 11)]);
     member.people.identify(3, crate::Who::SomeoneElse);
     (member.people).identify(7, crate::Who::SameAs { enrolment: 4 });
-    assert_eq!(questions(&member), [(9, 10)]);
+    assert_eq!(questions(&member), [(9, 11)]);
 }
