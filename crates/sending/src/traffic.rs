@@ -192,8 +192,8 @@ impl Traffic {
         shard.note_offer(round, to, now_ms);
     }
 
-    /// Returns the gap before this offer, if it was long and the agent was away in it. Otherwise the
-    /// relays ran no rounds, and learnt nothing of her.
+    /// If the gap before this offer was long, returns it up to when the agent was last away. In the rest
+    /// the relays gave her no turn, and learnt nothing of her.
     pub(crate) fn note_offer(&mut self, now_ms: u64) -> Option<Outage> {
         self.note_links((self.relays_linked, self.relays), now_ms);
         self.clock_is_off = false;
@@ -201,7 +201,7 @@ impl Traffic {
         let is_hers = now_ms > from_ms + self.longest_gap_ms && self.absent_ms > from_ms;
         is_hers.then_some(Outage {
             from_ms,
-            to_ms: now_ms,
+            to_ms: self.absent_ms.min(now_ms),
         })
     }
 
@@ -495,6 +495,17 @@ mod tests {
         };
         assert!(!is_hers(3, 250));
         assert!(is_hers(0, 250) && is_hers(3, 20_000));
+    }
+
+    #[test]
+    fn her_outage_ends_when_she_is_back_though_the_relays_run_no_rounds_until_later() {
+        let mut traffic = healthy();
+        traffic.note_offer(NOW_MS);
+        let (back_ms, invited_ms) = (NOW_MS + 60_000, NOW_MS + 3_600_000);
+        let times = (back_ms..invited_ms).step_by(250);
+        times.for_each(|now_ms| traffic.note_links((6, 6), now_ms));
+        let outage = traffic.note_offer(invited_ms).unwrap();
+        assert_eq!((outage.from_ms, outage.to_ms), (NOW_MS, back_ms));
     }
 
     #[test]
