@@ -42,8 +42,6 @@ pub struct Plan {
     /// Of each organizer.
     pub members: usize,
     pub conditions: Conditions,
-    /// A relay that leads every shard that it holds, as an altered one can.
-    pub usurper: Option<RelayId>,
 }
 
 pub struct World {
@@ -78,7 +76,6 @@ impl Default for Plan {
             lanes: vec![2, 2, 3, 2],
             members: 24,
             conditions: Conditions::LOSSY,
-            usurper: None,
         }
     }
 }
@@ -98,13 +95,7 @@ impl World {
         };
         let addresses =
             Vec::from_iter((0..plan.relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let mut keys =
-            founding::local(settings, &addresses, &plan.lanes, rng).expect("a sound plan");
-        let mut directory = Directory::clone(&keys.directory);
-        for replicas in &mut directory.shards {
-            replicas.sort_by_key(|it| Some(*it) != plan.usurper);
-        }
-        keys.directory = directory.sign(&keys.federation).expect("the same plan");
+        let keys = founding::local(settings, &addresses, &plan.lanes, rng).expect("a sound plan");
         let directories = Arc::new(Directories::new(keys.directory.clone()).expect("version 1"));
         let relays = (0..keys.relays.len())
             .map(|it| Relay::new(&keys, directories.clone(), it, START_MS, rng));

@@ -46,7 +46,6 @@ fn plan(seed: u64) -> Plan {
 fn crowded_rota(seed: u64) -> Plan {
     Plan {
         relays: [7, 6, 5][seed as usize % 3],
-
         lanes: vec![2, 2, 3, 2, 6, 1, 2, 2],
         ..Plan::default()
     }

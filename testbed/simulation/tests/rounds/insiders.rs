@@ -5,19 +5,22 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lantern_protocol::Bucket;
+use lantern_relay_core::Output;
 use lantern_round::{Offer, ToRelay};
 use lantern_simulation::{Alteration, Frame};
 
+use super::altered::Deciding;
 use super::*;
 
 /// Whether an organizer who fills her lanes finds other counts of her columns in a surge than in silence.
-fn a_surge_shows(plan: &Plan) -> bool {
+fn a_surge_shows(in_a_surge: impl Fn(&mut World)) -> bool {
     let own_columns = |is_surge| {
-        let mut world = World::new(plan, 1);
+        let mut world = World::new(&Plan::default(), 1);
         world.probe_as(0);
         world.run(4 * ROUND_MS);
         if is_surge {
             surge(&mut world, &mut StdRng::seed_from_u64(1));
+            in_a_surge(&mut world);
         }
         world.run(8 * ROUND_MS);
         let pages = world.logs[&Bucket(0)].iter();
@@ -30,7 +33,21 @@ fn a_surge_shows(plan: &Plan) -> bool {
 
 #[test]
 fn an_organizer_cannot_tell_a_citywide_alert_from_silence() {
-    assert!(!a_surge_shows(&Plan::default()));
+    assert!(!a_surge_shows(|_| {}));
+}
+
+#[test]
+fn she_could_if_a_surge_took_one_column_of_each_page() {
+    assert!(a_surge_shows(|world| {
+        let width = usize::from(world.keys.directory.settings.column_bytes);
+        let displacing = Deciding(move |mut output| {
+            if let Output::Propose { pages, .. } = &mut output {
+                pages[0] = [&vec![7; width], &pages[0][width..]].concat().into();
+            }
+            vec![output]
+        });
+        world.alter(first_leader(world), displacing);
+    }));
 }
 
 /// Every offer that the relays which share it have had.

@@ -92,7 +92,7 @@ fn a_rota_gives_every_lane_the_page_in_order() {
 
 #[test]
 fn a_rota_publishes_no_page_of_the_old_size_under_a_directory_that_came_late() {
-    let plan = Plan { ..Plan::default() };
+    let plan = Plan::default();
     let mut world = running(&plan, 6);
     world.run(ROUND_MS);
     let round = world.next_round(Shard(0)).next();
