@@ -92,10 +92,10 @@ class PhoneTest(unittest.TestCase):
         self.receive(phone, Reads.WHOLE(), TEXT)
         self.assertFalse(phone.status().cut_off)
         phone.agree(Choice.WHOLE_PACE)
-        self.receive(phone, Reads.LIGHT(), "No digests.")
+        self.receive(phone, Reads.LIGHT(), "Read whole.")
 
         alerts = [entry.alert for entry in Phone.open(folder).inbox()]
-        self.assertEqual([alert.text for alert in alerts], ["No digests.", TEXT])
+        self.assertEqual([alert.text for alert in alerts], ["Read whole.", TEXT])
         self.assertEqual((alerts[0].organizer_name, alerts[0].kind), ("Organizer 0", Kind.VOTE))
         phone.set_blocked(alerts[0].organizer, True)
         self.assertEqual(phone.status().organizers[0].standing, Standing.BLOCKED)

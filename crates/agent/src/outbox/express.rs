@@ -1,7 +1,7 @@
 //! Which alerts go express.
 //!
-//! All express columns rank alike, whoever sends them and however urgent they are. So the class
-//! passes a surge only if a surge of small sends stays out of it. See journal/express.md.
+//! Express alerts pass her own large ones. That helps only if a surge of small sends does not go
+//! express too. See journal/express.md.
 
 use std::collections::HashMap;
 

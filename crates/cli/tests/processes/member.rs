@@ -276,7 +276,7 @@ fn survive_two_bad_replicas(mut world: World, has_way: fn(&&str) -> bool) {
 
     let ways = [
         "phone --reads doze --wake-every 2",
-        "phone --reads light --tick-ms 500",
+        "phone --reads light",
         "phone --reads light-doze --wake-every 2",
         &cache,
     ];
@@ -380,7 +380,7 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
 fn a_proxy_that_is_set_during_a_run_is_never_gone_round() {
     let world = World::of(Plan::small(1).light());
     world.enrol("org0", "ada", "phone");
-    let phone = world.start("phone --reads light --tick-ms 500");
+    let phone = world.start("phone --reads light");
     phone.next("current");
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     world.run(&format!(

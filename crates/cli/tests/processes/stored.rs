@@ -187,7 +187,7 @@ fn anchor_in_place(shard: &Path) {
 }
 
 /// Asserts that the two are equal, but for fields that `now` has gained and for what time changes:
-/// a scheduled alert falls due and is given its class, and another expires. A person's version is
+/// a scheduled alert falls due, and another expires. A person's version is
 /// worked out and not stored, and covers more than it did.
 fn assert_kept(place: &str, now: &Value, then: &Value) {
     match (now, then) {
