@@ -19,6 +19,10 @@ For the same reason `--tick-ms` and `--columns` are still taken, and ignored.
 
 The phone used to ask about the oldest pace that lacked an answer. A member who declined whole reads would then never have been offered the light pace. It now asks first about the pace in force, and then about the pages that she has left unread.
 
+**Open: `declined-backlog`.** Her cursor then stays before those pages, so each run reads only new pages and a few recent ones. Alerts that were saved at the light pace while she was away wait too, and the phone says so. Reading all later pages ahead of the cursor would repeat them in every run. The cure is a second stored cursor, with keys kept for the first.
+
 ## What moving the tests found
 
 The fault tests of light readers now run on subscribers. One that began while every page was 18 s late never said that its clock was an hour fast, since the keeper was told the time only with a timely page. It is now told as soon as three replicas' dates show a fast clock.
+
+`light-reader-slow-to-find-successors` was thought to have gone with digests, but subscribers had it too. With five of six known relays dead, 16 of 24 had no newer directory after a minute: each look asked one relay at random, and the waits doubled. A look now goes on to the next relay when one cannot be reached.

@@ -58,7 +58,7 @@ pub fn agreed(status: &PaceStatus) -> Vec<String> {
 pub fn question(pace: &Pace) -> String {
     let from = time(pace.from_ms);
     let news = match pace.has_begun {
-        true if pace.has_ended => "UNDECIDED: pages from before the last change of pace are still unread. Any alerts in them wait at the relays until you answer.".into(),
+        true if pace.has_ended => "UNDECIDED: pages from before the last change of pace are still unread. Until you answer, this phone is sure to get only the alerts that are sent while it is running and online. The others wait at the relays.".into(),
         true if pace.from_ms == 0 => "UNDECIDED: this phone needs your word on how to read. Alerts wait at the relays until you answer.".into(),
         true => format!(
             "UNDECIDED: the way that this phone must read changed at {from}. Alerts since then wait at the relays until you answer."

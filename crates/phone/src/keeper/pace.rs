@@ -29,7 +29,8 @@ pub struct PaceStatus {
 pub struct Pace {
     pub from_ms: u64,
     pub has_begun: bool,
-    /// Another has taken its place, so only pages of the backlog are at this pace.
+    /// Another has taken its place, so only pages of the backlog are at this pace. Until she answers,
+    /// the later part of the backlog waits too, and only new pages are sure to be read.
     pub has_ended: bool,
     /// `None` while she is undecided.
     pub choice: Option<Choice>,

@@ -4,7 +4,8 @@ use lantern_protocol::{CHANNEL_MEMBERS, Directory, PaceFor, RecordFormat, Round}
 
 use super::*;
 use crate::consent::{Choice, Consent};
-use crate::{Light, Reads};
+use crate::simulation::at;
+use crate::{AlertId, Light, Reads};
 
 fn lay_out(channels: u32) -> impl FnOnce(&mut Directory) {
     move |directory| {
@@ -118,6 +119,42 @@ fn a_program_that_asks_for_light_reads_gets_a_subscription_once_the_pace_is_ligh
         );
         assert!(trial.seemed_current(world.now_ms()));
     }
+}
+
+/// She never agreed to the whole pace, and first runs well into the light one. Also returns its alerts.
+fn declined_the_whole_pace() -> (World, Trial, Vec<AlertId>) {
+    let mut world = at_the_whole_pace(20);
+    world.amend(lay_out(5));
+    publish(&mut world, 300);
+    let mut trial = Trial::new(&world, 0);
+    trial.reads = Reads::Light(Light::default());
+    trial.state.directories = world.directories.clone();
+    trial.state.agree(Choice::LightReads).unwrap();
+    trial.run(&world, world.pages[280].saved_ms..world.now_ms(), 0);
+    let later = world.sent.iter().filter(|it| it.1.page >= Some(20));
+    let later = Vec::from_iter(later.map(|it| *it.0));
+    (world, trial, later)
+}
+
+#[test]
+fn a_subscriber_with_whole_pages_unread_is_never_current_and_gets_all_once_she_answers() {
+    let (world, mut trial, _) = declined_the_whole_pace();
+    assert!(trial.longest_wait_ms(&world, world.pages[280].saved_ms..u64::MAX) <= PROMISED_MS);
+    assert!(!(trial.verdicts.iter()).any(|it| matches!(it.1, Event::Current)));
+    let pace = trial.state.pace_status(None, at(world.now_ms()));
+    assert!(pace.question.is_some_and(|it| it.has_ended));
+    trial.state.agree(Choice::WholePace).unwrap();
+    trial.run(&world, world.now_ms()..world.now_ms() + PROMISED_MS, 0);
+    trial.assert_has_all_once(&world);
+}
+
+#[test]
+#[should_panic(expected = "open bug: declined-backlog")]
+fn she_need_not_answer_for_alerts_that_were_saved_at_the_light_pace() {
+    let (_, trial, later) = declined_the_whole_pace();
+    let shown = trial.shown_ids();
+    let lacking = later.iter().filter(|it| !shown.contains(it)).count();
+    assert_eq!(lacking, 0, "open bug: declined-backlog");
 }
 
 #[test]
