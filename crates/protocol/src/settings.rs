@@ -21,7 +21,7 @@ pub struct Settings {
     pub replicas: u8,
     pub round_ms: u32,
     pub column_bytes: u16,
-    /// How much of the start of each column a light reader gets in a page's digest.
+    /// Before record format 4, how much of each column's start a page's head hashes apart.
     pub digest_bytes: u16,
     /// Only in versions that releases up to 0.2.0 signed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -30,7 +30,7 @@ pub struct Settings {
     pub peak: u32,
     /// Columns in a page: always at ε = 0, and at most under a budget.
     pub pace: u16,
-    /// Notifications that one organizer may send in the express class in a minute.
+    /// Notifications that one organizer may send express in a minute.
     pub express_per_minute: u32,
     /// Likewise.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -278,15 +278,10 @@ impl Budget {
     }
 }
 
-/// The digest of a column of long records.
-pub const fn digest_bytes(column_bytes: usize) -> usize {
-    8 + 2 * (column_bytes.saturating_sub(46) / 34 + 2)
-}
-
 /// The start of a column that holds all its tags, and as much of its salt as they depend on.
 pub fn digest_bytes_of(format: RecordFormat, column_bytes: u16) -> u16 {
     match format {
-        RecordFormat::Long => digest_bytes(column_bytes.into()) as u16,
+        RecordFormat::Long => 8 + 2 * (column_bytes.saturating_sub(46) / 34 + 2),
         RecordFormat::Short => 8 + 2 * (column_bytes.saturating_sub(59) / 18).min(31),
         // A bundle's nonce, and three bytes for every two of its records.
         RecordFormat::Bundled | RecordFormat::Revised => {

@@ -4,7 +4,7 @@
 
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
 pub use crate::lanes::MIN_COLUMNS;
-pub use crate::settings::{digest_bytes, digest_bytes_of};
+pub use crate::settings::digest_bytes_of;
 use crate::{CertifiedPage, RecordFormat, RelayEntry, Selection, Settings, egress};
 
 /// The record of new federations, and of those that upgrade.

@@ -93,11 +93,6 @@ impl MemoryReplica {
         events
     }
 
-    /// When to poll again if no input comes first.
-    pub fn next_wake_ms(&self) -> u64 {
-        self.tick_due_ms
-    }
-
     /// Starts again from what had been synced, as after a power cut.
     pub fn restart(&mut self, now_ms: u64) {
         self.disk.interrupt(|| false);
