@@ -72,7 +72,7 @@ impl Front {
         let (shares, more_us) = match request {
             Request::Subscribe { partners, .. } => (1 + partners.len() as u64, 0),
             Request::Follow { from, newest, .. } => {
-                (0, page_us * back(*from).min(MAX_NEWEST.min(*newest).into()))
+                (0, page_us * pushed_pages(back(*from), *newest))
             }
             Request::Replace { sharing, .. } if let Ok(share) = self.share_of(phone, *sharing) => {
                 let Subscription {
@@ -335,7 +335,7 @@ impl Front {
         } = self.subscriptions[&share];
         replica.pages(terms.bucket).ok_or(Trouble::Lacking)?;
         let held = held(replica, terms.bucket);
-        let oldest = held.pages.end.saturating_sub(newest.min(MAX_NEWEST).into());
+        let oldest = held.pages.end - pushed_pages(held.pages.end.saturating_sub(from), newest);
         let from = from.max(oldest).max(held.pages.start);
         self.reply(
             phone,
@@ -372,6 +372,17 @@ impl Front {
         self.subscriptions.remove(&share);
         self.phone(phone).sharings.retain(|(_, it)| *it != share);
         self.subscribed.subtract(self.phones[&phone].network, 1);
+    }
+}
+
+/// How many published pages a following starts with. They go among everyone's new pages, so a phone that
+/// must fetch a backlog anyway gets only one. A returning crowd would otherwise make new pages late.
+fn pushed_pages(lacking: u64, newest: u8) -> u64 {
+    let most = u64::from(newest.min(MAX_NEWEST));
+    if lacking <= most {
+        lacking
+    } else {
+        most.min(1)
     }
 }
 

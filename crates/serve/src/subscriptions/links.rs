@@ -40,7 +40,7 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Each side speaks twice a second.
 const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 /// More waits in the outbox, where a new page can pass the backlog.
-const UNSENT_BYTES: u32 = 128 << 10;
+const UNSENT_BYTES: u32 = 512 << 10;
 const OWN_BUFFER_BYTES: usize = 256 << 10;
 
 /// Links the relay's own front and partner, and dials each other front for as long as the directory says.

@@ -30,6 +30,8 @@ pub(super) fn start(desk: &Arc<Desk>) -> io::Result<()> {
         (Lane::New, "sums", 0),
         (Lane::Opening, "unseal", 2),
         (Lane::Opening, "unseal", 2),
+        (Lane::Opening, "unseal", 2),
+        (Lane::Opening, "unseal", 2),
         (Lane::Recent, "recent", 2),
         (Lane::Old, "scans", 4),
         (Lane::Old, "scans", 4),

@@ -97,9 +97,9 @@ fn main() -> Result<()> {
     ask(&mut city.relays, &addresses)?;
     ask(&mut city.crowds, &addresses)?;
     ask(&mut city.crowds, "leave 1 0")?;
-    let gently = format!("return {}", options.subscriptions);
+    let gently = format!("return {}", options.subscriptions * 2 / 3);
     city.during(
-        "all subscribe, 1,000 a second at each front",
+        "all subscribe, 1,500 a second at each front",
         &gently,
         REPLICAS,
     )?;

@@ -94,6 +94,27 @@ fn any_replica_may_lie_or_dawdle_at_either_interval() {
 }
 
 #[test]
+fn replicas_that_restart_two_by_two_neither_make_a_phone_late_nor_all_see_her_address() {
+    let world = with_pages(1, 20);
+    for (seed, fault) in seeds(8).flat_map(|it| [(it, Fault::Dead), (it, Fault::Paused)]) {
+        let mut trial = Trial::new(&world, seed);
+        let wave_ms = if fault == Fault::Dead { 5000 } else { 9000 };
+        for relay in 0..6 {
+            let from_ms = FAILS_MS + seed * 997 % 4000 + u64::from(relay / 2) * wave_ms;
+            trial.suffer(RelayId(relay), fault, from_ms..from_ms + wave_ms - 500);
+        }
+        trial.run_through(&world);
+        let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+        let is_direct = trial.sharings().iter().any(|it| it.is_direct);
+        assert!(
+            wait_ms <= PROMISED_MS && !is_direct,
+            "{wait_ms} ms with seed {seed} and {fault:?}"
+        );
+        trial.assert_has_all_once(&world);
+    }
+}
+
+#[test]
 fn a_dead_partners_seed_goes_to_another_with_no_new_sharing() {
     let world = with_pages(1, 20);
     let (_, partners) = first_team(&world, 0);
