@@ -12,13 +12,16 @@ With a committee that is `slow-after-outage`. On a rota it is the budget's slow 
 | --- | --- |
 | Have an agent claim again for its backlog when a budget begins or it restarts | It breaks the budget's argument, in which a unit leaves the agent once |
 | Wait longer whenever a budget is on | At the floor the pages carry a twelfth or less of the full pace, so the limit would be ten minutes, and would pass a shard that stalls |
-| Measure the wait in what was published | Taken |
+| Measure the wait in what was published | Taken first, and replaced. A second reader found it more patient than before, up to twelve times 45 s at the floor |
+| A deadline from the floor, her lanes and her waiting alerts | Taken |
 
-Promise 5 sets no time, and the 45 s stood for "the agent had its turns and used none". The checker now excuses, for each page under a budget, the time that the full pace would not have needed for it,
-and for at most the floor's gap between pages. It takes the least of all buckets. Without a budget, at the full pace, or while any bucket has no pages, the limit is 45 s as before.
+Promise 5 sets no time, and the 45 s stood for "the agent had its turns and used none". A budget promises work without a claim only the organizer's part of the floor.
+With a third of four columns every 6 s, a text of 1,500 bytes to 40 members of a bucket needs 60 s before anyone is saved. So the old limit failed a system that kept its word.
 
-**A second reader** found it as strict without a budget, and more patient with one: up to twelve times 45 s at the floor. It still requires that everything is saved.
-It no longer fails a pace that is wrongly stuck at the floor while the backlog drains, which the old limit did only when an alert was long enough.
+The limit is now 45 s, or the floor's time for her longest waiting alert in its fullest bucket, plus one page, if that is more. Nothing that the cluster publishes or withholds moves it.
+`new-budget`, and `new-budget,kill-agents`, held every promise under it, once each. The seeds above were not run again, and nobody else has checked this limit.
+
+It does not fail a pace that is wrongly stuck at the floor, which the old limit did only when an alert was long enough.
 `a_surge_lifts_every_shard_and_is_counted_once_although_a_relay_on_duty_dies` tests that on real processes.
 
-**Test.** `only_what_a_budget_kept_from_every_bucket_is_excused`.
+**Test.** `only_a_piece_that_the_floor_cannot_carry_in_45_s_gets_longer`.

@@ -68,8 +68,11 @@ impl Reader {
         is_in_order: bool,
     ) -> Vec<Proved> {
         let mut proved = Vec::new();
+        // A page of the backlog may come between two new ones, in which a run has begun and will end.
+        let newest = (self.sightings.iter().map(|it| it.page)).fold(page.number(), u64::max);
         (self.sightings).retain(|it| {
             it.page.abs_diff(page.number()) <= LOOKBACK_PAGES
+                || newest - it.page <= LOOKBACK_PAGES
                 || (is_in_order && it.page > page.number())
         });
         for holder in holders.iter().filter(|_| page.iter().len() > 0) {

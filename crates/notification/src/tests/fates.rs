@@ -258,3 +258,20 @@ fn pages_in_any_order_show_what_one_reading_in_order_does() {
         assert!((0..4).all(|id| member.has(AlertId(id))), "seed {seed}");
     }
 }
+
+#[test]
+fn an_old_page_between_two_new_ones_does_not_hold_back_their_alert() {
+    let mut world = World::new(1, 1);
+    let mut member = world.members[0].clone();
+    (0..2 * LOOKBACK_PAGES).for_each(|_| _ = world.save(&[]));
+    let (sent, old) = (content(1, &world.noise(500)), world.pages.len());
+    world.push(&sent, Priority::Bulk, 0..1);
+    world.drain();
+    let (device, pages) = (world.device.verifying_key(), &world.pages);
+    let mut scan = |page, near: &[Columns]| {
+        (member.contact).ahead(|it| it.scan(&member.key, &device, page, near).len())
+    };
+    let found =
+        (old..pages.len()).map(|nth| scan(&pages[0], &[]) + scan(&pages[nth], &pages[old..nth]));
+    assert_eq!(found.sum::<usize>(), 1);
+}

@@ -13,7 +13,9 @@ use crate::scene::{Member, key, pages, shard, trouble};
 fn a_follower_gets_the_newest_pages_and_then_each_in_452_bytes() {
     let shard = &mut shard(10, 100);
     let mut member = Member::subscribe(shard, [4, 0, 5, 2], 0);
-    shard.send(member.phone, member.subscriber.follow(0));
+    shard.send(member.phone, member.subscriber.follow(5));
+    assert_eq!(member.hear(shard), pages([9]), "she has a backlog to fetch");
+    shard.send(member.phone, member.subscriber.follow(6));
     assert_eq!(member.hear(shard), pages(6..10));
     shard.publish(&[]);
     let [reply] = &shard.receive(member.phone)[..] else {
