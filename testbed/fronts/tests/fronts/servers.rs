@@ -177,7 +177,7 @@ fn a_websocket_carries_the_same_frames() {
         let (mut socket, _) = tokio_tungstenite::client_async(url, stream).await.unwrap();
         for request in [
             subscriber.subscribe(archive, &keys[..4], &mut rand::rng()),
-            subscriber.follow(0),
+            subscriber.follow(archive.end() - 4),
         ] {
             socket
                 .send(Message::binary(request.encode()))
