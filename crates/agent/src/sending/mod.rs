@@ -24,8 +24,9 @@ use size::Size;
 const SAMPLED_NOTICES: usize = 16;
 /// The fullest of some thousands of channels is this many standard deviations above the mean.
 const FULLEST_DEVIATIONS: f64 = 4.0;
-/// About how many columns one signer is given at a time: a few milliseconds' work.
-const PIECE_COLUMNS: usize = 8;
+/// About how many columns one signer is given at a time: some ten milliseconds' work. Between pieces all
+/// signers wait while a shard's plan is copied.
+const PIECE_COLUMNS: usize = 48;
 
 /// In each channel, by the number of their part, those whom an alert is unsaved for.
 pub type Channels = BTreeMap<Channel, BTreeMap<usize, Recipients>>;

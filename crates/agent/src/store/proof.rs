@@ -94,7 +94,8 @@ impl Proof {
     }
 
     pub fn term(&self, place: i64) -> Option<u64> {
-        Some(self.rows(place..=place).next()?.1)
+        let table = u8::try_from(place >> 32).ok()?;
+        self.tables.get(&table)?.get(&place).copied()
     }
 
     fn replace_tag(&mut self, tag: Tag, number: Option<i64>) -> Option<i64> {
