@@ -131,6 +131,16 @@ impl Queue {
         others.flatten().copied()
     }
 
+    /// Those who will be looked up first in a refill, in order. It may stop after any of them.
+    pub fn upcoming(&self, turn: Turn) -> impl Iterator<Item = &Notification> {
+        let backlog = self.next_to_feed(turn).map(|it| &self.jobs[&it].backlog);
+        let people = backlog.and_then(|it| match it {
+            Backlog::Showing { others: all, .. } | Backlog::Following(all) => Some(all),
+            Backlog::Key(_) => None,
+        });
+        people.into_iter().flatten()
+    }
+
     /// The most pressing priority for which [`Self::refill`] has something to do.
     pub fn need(&self, turn: Turn) -> Option<Priority> {
         let feeding = self.next_to_feed(turn).map(|(rank, _)| match rank {

@@ -48,6 +48,11 @@ impl Refill<'_> {
         self.channel
     }
 
+    /// Those whom [`Self::run`] will look up first.
+    pub fn upcoming(&self) -> impl Iterator<Item = &Notification> {
+        self.queue.upcoming(self.turn)
+    }
+
     /// Returns all whom the channel's columns could now show an alert to. None of the new columns is
     /// offered before [`Sender::refill`] returns.
     pub fn run<S: Source>(

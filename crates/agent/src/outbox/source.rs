@@ -1,6 +1,7 @@
 //! What sending reads: for notifications that wait as two numbers, the content and the pairs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use lantern_notification::{Alert, Content, Fields, Layout, Pair};
 use lantern_sending::{Batch, Exposure, Notification};
@@ -13,7 +14,7 @@ use crate::error::Error;
 use crate::roster::person::Person;
 use crate::roster::rows;
 use crate::roster::{Roster, TooSoon};
-use crate::store::{Store, unless_damaged};
+use crate::store::{SealedRows, Store, unless_damaged};
 
 /// The most recipients that go to a packer at once. Each costs ten times the memory there.
 const BATCH_RECIPIENTS: usize = 64;
@@ -26,9 +27,13 @@ const SAMPLED: u64 = 128;
 type TextNumber = (u32, usize);
 type Enrolled = (Person, Pair);
 
-/// Shared by several signers at once. Compressing takes longer than signing, so the lock is let go for it.
+/// Shared by several signers at once. Compressing takes longer than signing, so no lock is held for it.
 pub struct Source<'a> {
-    rows: Mutex<(&'a mut Store, &'a mut Outbox)>,
+    /// Whoever needs both locks takes this one first.
+    outbox: Arc<Mutex<&'a mut Outbox>>,
+    store: Arc<Mutex<&'a mut Store>>,
+    /// The rows that were read for this signer before it began.
+    ahead: Option<SealedRows<rows::Entry>>,
     roster: &'a Roster,
     layout: Layout,
     too_soon: Option<TooSoon>,
@@ -52,12 +57,14 @@ impl lantern_sending::Source for Source<'_> {
             .drain(..count)
             .filter(|it| self.roster.bucket(it.person).is_some());
         let run = Vec::from_iter(run);
-        let mut rows = self.rows.lock();
-        let (store, outbox) = &mut *rows;
+        let mut outbox = self.outbox.lock();
         if !outbox.open.numbers.contains(number) {
             return Ok(Vec::new());
         }
-        let stored = outbox.get(store, number)?;
+        let stored = match outbox.cached(number) {
+            Some(stored) => stored,
+            None => outbox.get(&self.store.lock(), number)?,
+        };
         if stored.state() != State::Queued {
             return Ok(Vec::new());
         }
@@ -66,7 +73,7 @@ impl lantern_sending::Source for Source<'_> {
         let parts = Vec::from_iter(parts.map(|(run, it)| (run, it, stored.content_of(it))));
         let (is_notice, merge) = (stored.is_notice, stored.merge);
         let is_shared = stored.recipients().len() > 1;
-        drop(rows);
+        drop(outbox);
         let mut batches = Vec::new();
         for (run, text, content) in parts {
             match () {
@@ -92,7 +99,7 @@ impl lantern_sending::Source for Source<'_> {
 
     fn pair(&self, person: u32) -> Result<Option<Pair>, Error> {
         match self.roster.bucket(person) {
-            Some(_) => unless_damaged(rows::pair(self.rows.lock().0, person)),
+            Some(_) => unless_damaged(rows::pair(&self.store.lock(), person)),
             None => Ok(None),
         }
     }
@@ -106,24 +113,47 @@ impl<'a> Source<'a> {
         layout: Layout,
     ) -> Self {
         let too_soon = outbox.too_soon;
-        let rows = Mutex::new((store, outbox));
         Self {
-            rows,
+            outbox: Arc::new(outbox.into()),
+            store: Arc::new(store.into()),
+            ahead: None,
             roster,
             layout,
             too_soon,
         }
     }
 
+    /// A source that has read the rows of the first of these already.
+    pub fn with_rows_of<'n>(
+        &self,
+        upcoming: impl Iterator<Item = &'n Notification>,
+    ) -> Result<Self, Error> {
+        let people = (upcoming.take(BATCH_RECIPIENTS + LEAST_MERGED)).map(|it| it.person);
+        let people = people.filter(|it| self.roster.enrolled().contains(*it));
+        Ok(Self {
+            ahead: Some(self.store.lock().fetch(people)?),
+            outbox: self.outbox.clone(),
+            store: self.store.clone(),
+            ..*self
+        })
+    }
+
     /// Call it before any column that could show these an alert is offered.
     pub fn write_ahead(&self, packed: Vec<Exposure>) -> Result<(), Error> {
-        let (store, outbox) = &mut *self.rows.lock();
-        outbox.write_ahead(store, self.roster, packed)
+        let mut outbox = self.outbox.lock();
+        outbox.write_ahead(&self.store.lock(), self.roster, packed)
     }
 
     /// As [`Self::read`] with [`enrolled`], but whole rows are opened without the lock.
     fn enrolled(&self, run: &[Notification]) -> Result<Vec<(Notification, Enrolled)>, Error> {
-        let sealed = (self.rows.lock().0).fetch(run.iter().map(|it| it.person))?;
+        let people = || run.iter().map(|it| it.person);
+        let sealed = match &self.ahead {
+            Some(ahead) if ahead.numbers().take(run.len()).eq(people()) => ahead,
+            _ => &{
+                let store = self.store.lock();
+                store.fetch(people())?
+            },
+        };
         let mut found = Vec::with_capacity(run.len());
         for (&each, (_, entry)) in run.iter().zip(sealed.open()) {
             match entry {
@@ -145,8 +175,8 @@ impl<'a> Source<'a> {
         read: impl Fn(&Store, u32) -> Result<T, Error>,
     ) -> Result<Vec<(Notification, T)>, Error> {
         // Signers that took the lock for each row would spend more time waking each other than reading.
-        let lock = self.rows.lock();
-        let rows = run.iter().map(|it| unless_damaged(read(lock.0, it.person)));
+        let lock = self.store.lock();
+        let rows = run.iter().map(|it| unless_damaged(read(&lock, it.person)));
         let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
         drop(lock);
         let mut found = Vec::with_capacity(run.len());
@@ -168,7 +198,7 @@ impl<'a> Source<'a> {
     }
 
     fn hold(&self, notification: Notification) {
-        let held = &mut self.rows.lock().1.held;
+        let held = &mut self.outbox.lock().held;
         held.entry(notification.alert)
             .or_default()
             .insert(notification.person);
@@ -180,12 +210,12 @@ impl<'a> Source<'a> {
         (number, text): TextNumber,
         encode: impl FnOnce() -> Result<Option<Alert>, Error>,
     ) -> Result<Option<Alert>, Error> {
-        if let Some(known) = (self.rows.lock().1.encoded.get(&number)).and_then(|it| it.get(&text))
+        if let Some(known) = (self.outbox.lock().encoded.get(&number)).and_then(|it| it.get(&text))
         {
             return Ok(known.clone());
         }
-        let (encoded, mut rows) = (encode()?, self.rows.lock());
-        let texts = rows.1.encoded.entry(number).or_default();
+        let (encoded, mut outbox) = (encode()?, self.outbox.lock());
+        let texts = outbox.encoded.entry(number).or_default();
         Ok(texts.entry(text).or_insert(encoded).clone())
     }
 
@@ -244,8 +274,7 @@ impl<'a> Source<'a> {
         content: &Content,
         template: &Template,
     ) -> Result<Option<Alert>, Error> {
-        let mut rows = self.rows.lock();
-        let (store, outbox) = &mut *rows;
+        let (mut outbox, store) = (self.outbox.lock(), &self.store.lock());
         let alert = outbox.get(store, number)?;
         let all = &alert.parts(alert.recipients())[text];
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);

@@ -102,6 +102,11 @@ impl Outbox {
         hold(&mut self.cache, store, number).map(|alert| &*alert)
     }
 
+    /// If it is in memory.
+    pub fn cached(&self, number: u32) -> Option<&Stored> {
+        self.cache.get(&number)
+    }
+
     /// A copy, which is not kept in memory.
     pub fn read(&self, store: &Store, number: u32) -> Result<Stored, Error> {
         (self.cache.get(&number).cloned()).map_or_else(|| store.get(number), Ok)

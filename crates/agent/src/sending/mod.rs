@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{Layout, Priority, Spacing};
 use lantern_protocol::fresh;
-use lantern_sending::{Arrangement, Channel, Notification, Recipients, SEAM_BYTES, Sender};
-use rayon::prelude::*;
+use lantern_sending::{
+    Arrangement, Channel, Exposure, Notification, Recipients, Refill, SEAM_BYTES, Sender,
+};
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::cohorts::Cohorts;
@@ -146,13 +148,30 @@ pub fn refill(
     now_ms: u64,
 ) -> Result<(), Error> {
     let channels = (PIECE_COLUMNS / sender.pace().lanes.max(1)).max(2) * threads;
-    let run = |refill: lantern_sending::Refill| refill.run(source, &mut fresh::rng());
+    let run = |refill: Refill| refill.run(source, &mut fresh::rng());
     sender.refill(channels, now_ms, |refills, priority| {
         let packed: Result<Vec<_>, Error> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),
-            _ => threads::signers().install(|| refills.into_par_iter().map(run).collect()),
+            _ => run_on_signers(refills, source),
         };
         source.write_ahead(packed?.concat())
     })
+}
+
+/// This thread reads each channel's rows while the signers work on the ones before. Signers that read
+/// their own spend half their time waking each other for the store.
+fn run_on_signers(refills: Vec<Refill>, source: &Source) -> Result<Vec<Vec<Exposure>>, Error> {
+    let sealed = &Mutex::new(Vec::new());
+    threads::signers().in_place_scope(|scope| {
+        refills.into_iter().try_for_each(|refill| {
+            let source = source.with_rows_of(refill.upcoming())?;
+            scope.spawn(move |_| {
+                let exposures = refill.run(&source, &mut fresh::rng());
+                sealed.lock().push(exposures);
+            });
+            Ok::<_, Error>(())
+        })
+    })?;
+    sealed.lock().drain(..).collect()
 }

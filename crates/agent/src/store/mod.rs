@@ -40,7 +40,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 use crate::error::Error;
-use sealed::SealedRows;
+pub(crate) use sealed::SealedRows;
 pub use slots::Recipient;
 pub use stamp::{Stamp, Stamps};
 pub use vault::Lock;

@@ -33,6 +33,10 @@ impl<R: DeserializeOwned> SealedRows<R> {
         self.rows.push((place, term, self.bytes.len()));
     }
 
+    pub fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.rows.iter().map(|it| it.0 as u32)
+    }
+
     /// Each with its number. Ask the store for one that is `None`: it may be able to mend that.
     pub fn open(&self) -> impl Iterator<Item = (u32, Option<R>)> {
         let mut start = 0;
