@@ -2,164 +2,212 @@
 
 What was tried, what failed and why. Entries tell of their own day, so the [manual](../README.md#documentation) may differ. It lists [the bugs that are still open](../docs/known-issues.md).
 
-## Designs, reviews and measurements
+## Foundations and scale
 
-- [Saying that an organizer's computer is off](absent-organizers.md)
-- [An administrator's command never makes things worse](administrator-life.md)
-- [Where an agent's CPU goes](agent-cpu.md)
-- [One flipped bit in the agent's store](agent-damage.md)
-- [The agent's store](agent-store.md)
-- [An alert is announced at least once, and cannot be announced exactly once](announce-at-least-once.md)
-- [Any relay serves any bucket](any-relay.md)
-- [Audience keys in the agent](audience-keys.md)
 - [The baseline](baseline.md)
-- [The phone in a browser](browser-app.md)
-- [How often one claim is exposed](budget-exposures.md)
-- [What `lantern check` found](bugs-found.md)
+- [A country: what breaks first](country-scale.md)
+- [Foundations: buckets, blinded keys and padding](foundations.md)
+- [Defaults for a federation that is not a city](founding-defaults.md)
+- [The light pace against its targets](light-pace-targets.md)
+- [More organizers, and twenty million members](scale.md)
+- [One step from 0.5.0 to 0.6.0](step-to-0.6.0.md)
+- [Proving that a release's files still open](stored-formats.md)
+
+## Records and streams
+
+- [Audience keys in the agent](audience-keys.md)
 - [A review of bundles' tags and of light reads](bundle-tags-review.md)
 - [A bundle's tags are one polynomial](bundle-tags.md)
 - [The review of record format 3](bundles-review.md)
 - [Why record format 3 is secure](bundles-security.md)
 - [Record format 3: bundles, leading segments and a better text model](bundles.md)
-- [Certified time](certified-time.md)
-- [Changing the pace, and announcing layouts](changing-pace.md)
 - [How many members share a channel](channel-sizes.md)
+- [Codes that survive being passed on](codes.md)
+- [A repair begins a new chain of keys](key-eras.md)
+- [Packing by channel](packing-by-channel.md)
+- [Packing: the fewest bytes in a bucket](packing.md)
+- [A review of record format 2](record-review.md)
+- [Why the 34-byte record is secure](record-security.md)
+- [A restore is marked in every channel](restore-marks.md)
+- [Why the 18-byte record is secure](short-records-security.md)
+- [Short records, and the width that suits them](short-records.md)
+- [Spoiled copies, and generators that repeat](snapshots.md)
+- [Streams](streams.md)
+- [Compressing a short text](text-coding.md)
+
+## Rounds and the pace
+
+- [How often one claim is exposed](budget-exposures.md)
+- [Changing the pace, and announcing layouts](changing-pace.md)
+- [Four relays choose the page](committee.md)
+- [Getting a lone alert through](express.md)
+- [Choosing a gatherer that is alive](fallback-gatherer.md)
+- [Fitting the pace to the uplink, and pricing it](fitting-the-pace.md)
+- [A review of the rules against full pages](full-pages-review.md)
+- [No relay can fill a page, or choose who competes for it](full-pages.md)
+- [From offer to page](gathering.md)
+- [Rounds of 660 kB](large-rounds.md)
+- [What a lost round or a late receipt costs](lost-rounds.md)
+- [The order of service](order-of-service.md)
+- [A receipt for one's own offer](own-receipts.md)
+- [From noisy sums to a pace](pace-controller.md)
+- [Retiring the committee](retiring-the-committee.md)
+- [K30 and K31: the rota is the default](rota-by-default.md)
+- [A review of the committee's privacy argument](round-review.md)
+- [Timetables](timetables.md)
+- [The rota's turn is in the log](turn-in-the-log.md)
+- [Relays that are short of uplink](uplink-pacing.md)
+
+## The agent
+
+- [Where an agent's CPU goes](agent-cpu.md)
+- [One flipped bit in the agent's store](agent-damage.md)
+- [The agent's store](agent-store.md)
+- [Noticing a folder that was copied back](copied-folders.md)
+- [Deputies: several passphrases for one store, and taking one away](deputies.md)
+- [The largest agent at the light pace](largest-agent.md)
+- [Keeping a surge out of an offer's timing](offer-timing.md)
+- [One owner of a column's fate](one-owner-of-a-column.md)
+- [Three bugs that are limits](store-limits.md)
+- [One table of columns](table-of-columns.md)
+- [A thin link at the light pace](thin-links-and-channels.md)
+- [An agent on a thin link](thin-links.md)
+- [What an agent sends and receives](traffic.md)
+- [A store is used only if it proves itself whole](whole-store.md)
+- [A witness that has no room costs a review](witness-without-room.md)
+
+## People, alerts and the console
+
+- [Showing the organizer what she is deciding](console-decisions.md)
+- [The web console](console.md)
+- [The drop](drop.md)
+- [A person is not her id](identity.md)
+- [An import's guess may only raise a question](import-asks.md)
+- [An import shows all that it does, and doubts what is below a gap](import-shows-all.md)
+- [Reading workbooks as a stream](import-workbooks.md)
+- [Spreadsheet import](import.md)
+- [One alert to any audience, in several texts](mixed-audiences.md)
+- [Random lives of an organizer](organizer-lives.md)
+- [Only the organizer says what is a renaming](renamings.md)
+- [An alert keeps one id, and a replaced device never returns](revisions.md)
+- [Making "saved" mean that the right people can read it](right-recipients.md)
+- [A series of corrections is one thing](series.md)
+- [Who may have an alert](who-may-have-it.md)
+
+## Replication
+
+- [A wiped disk at the light pace](catching-up.md)
+- [Certified time](certified-time.md)
+- [Disk work on threads of its own, and a node in parts](disk-threads.md)
+- [Shards of two, four and six](even-shards.md)
+- [One liar, two histories](forks.md)
+- [Rounds that come after a revocation](late-rounds.md)
+- [One replica that lies](lying-leader.md)
+- [Making one liar of six cost seconds](pledges-and-terms.md)
+- [Which Raft library](raft-library.md)
+- [Replicas that come back](recovery.md)
+- [A short log and a long archive](replica-storage.md)
+- [Three stalls that no design can end](replication-limits.md)
+- [K14, K17: six replicas](six-replicas.md)
+
+## Links
+
+- [Going round a cut link](detours.md)
+- [What links cost an agent's processor](link-cpu.md)
+- [A review of the cheaper links and rounds](links-review.md)
+- [Links that survive packet loss](links.md)
+- [Plain quinn, now that a round is one trip](plain-quinn.md)
+- [Links on QUIC](quic.md)
+- [Links survive a repeated nonce](resumed-links.md)
+
+## Serving pages
+
+- [Any relay serves any bucket](any-relay.md)
+- [Simulating the city's serving](city-simulation.md)
+- [Phones on a full uplink](full-uplinks.md)
+- [One client on the public port](greedy-clients.md)
+- [HTTP clients](http-clients.md)
+- [The page header](page-header.md)
+- [A head that a light reader can work out, and a member's channel](placed-head.md)
+- [Where a relay's processor time goes, and what happens when it runs out](relay-cpu.md)
+- [A review of returning phones, greedy clients and light reads](returning-phones-review.md)
+- [Phones that come back in mid-surge](returning-phones.md)
+- [Serving a page to 41,667 phones](serving.md)
+- [No program waits for whoever reads its output](stalled-output.md)
+
+## Subscriptions, and the light reads before them
+
+- [How a relay serves subscriptions](fronts-and-partners.md)
+- [What light reads cost, and the least that they can](light-cost.md)
+- [Light reads that keep the 10 s](light-fetches.md)
+- [K26: what light reads cannot do in 10 s](light-limits.md)
+- [Light reads](light-reads.md)
+- [A light reader's tick of 2.5 s](light-tick.md)
+- [Retiring the reads by digest](retiring-digest-reads.md)
+- [Sharing the scans of a backlog](shared-scans.md)
+- [Whom a subscriber asks when replicas fail](subscriber-faults.md)
+- [Two reviews of subscriptions](subscription-reviews.md)
+- [A relay's sums for subscriptions](sums.md)
+
+## Phones
+
+- [Saying that an organizer's computer is off](absent-organizers.md)
+- [An alert is announced at least once, and cannot be announced exactly once](announce-at-least-once.md)
+- [The phone in a browser](browser-app.md)
+- [Which relay a phone reads, and when it dials another](choosing-a-relay.md)
+- [A keeper that holds only her channels](keeper-and-channels.md)
+- [Which late alerts the light pace has ended](late-alerts-by-pace.md)
+- [The member's word on a pace](members-word.md)
+- [The reader as one scheduler](one-scheduler.md)
+- [Who someone is, is settled when she joins, and the highest notice wins](person-ids.md)
+- [A phone's clocks](phone-clocks.md)
+- [How a phone reads, and when it gives up on a replica](phone-reading.md)
+- [A phone's storage: few writes, and flipped bits](phone-store.md)
+- [What a hit shifts on a phone](phone-timing.md)
+- [Reading across changes of pace and layout](reading-across-paces.md)
+- [A reader that can be stepped](stepped-reader.md)
+
+## Administration
+
+- [An administrator's command never makes things worse](administrator-life.md)
+- [Getting a new directory to two million phones](directory-changes.md)
+- [The directory's history in a large federation](directory-history.md)
+- [Growing, shrinking and changing keys](growing-and-keys.md)
+- [A revocation that overtakes a plan](planned-changes.md)
+
+## Checks, reviews and measurements
+
+- [What `lantern check` found](bugs-found.md)
 - [Checking from outside](checker.md)
 - [Checking release 0.4.0 against its promises](checking-0.4.0.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 - [Checking the rota](checking-the-rota.md)
-- [Which relay a phone reads, and when it dials another](choosing-a-relay.md)
-- [Simulating the city's serving](city-simulation.md)
-- [Codes that survive being passed on](codes.md)
-- [Four relays choose the page](committee.md)
-- [Showing the organizer what she is deciding](console-decisions.md)
-- [The web console](console.md)
-- [Noticing a folder that was copied back](copied-folders.md)
-- [Deputies: several passphrases for one store, and taking one away](deputies.md)
-- [Getting a new directory to two million phones](directory-changes.md)
-- [The drop](drop.md)
-- [Shards of two, four and six](even-shards.md)
-- [Getting a lone alert through](express.md)
-- [Choosing a gatherer that is alive](fallback-gatherer.md)
 - [One fault proxy, and a lossy network on one machine](fault-proxy-and-lossy-network.md)
 - [The figures of release 0.2.0](figures-of-0.2.0.md)
 - [The figures of release 0.3.0](figures-of-0.3.0.md)
-- [Fitting the pace to the uplink, and pricing it](fitting-the-pace.md)
-- [One liar, two histories](forks.md)
-- [Foundations: buckets, blinded keys and padding](foundations.md)
-- [Defaults for a federation that is not a city](founding-defaults.md)
-- [How a relay serves subscriptions](fronts-and-partners.md)
 - [The citywide alert with every recipient a live phone](full-city.md)
-- [A review of the rules against full pages](full-pages-review.md)
-- [No relay can fill a page, or choose who competes for it](full-pages.md)
-- [Phones on a full uplink](full-uplinks.md)
 - [Fuzzing the decoders](fuzzing.md)
-- [From offer to page](gathering.md)
-- [One client on the public port](greedy-clients.md)
-- [Growing, shrinking and changing keys](growing-and-keys.md)
-- [HTTP clients](http-clients.md)
-- [A person is not her id](identity.md)
-- [An import's guess may only raise a question](import-asks.md)
-- [An import shows all that it does, and doubts what is below a gap](import-shows-all.md)
-- [Reading workbooks as a stream](import-workbooks.md)
-- [Spreadsheet import](import.md)
-- [A keeper that holds only her channels](keeper-and-channels.md)
-- [A repair begins a new chain of keys](key-eras.md)
-- [Rounds of 660 kB](large-rounds.md)
-- [Rounds that come after a revocation](late-rounds.md)
-- [What light reads cost, and the least that they can](light-cost.md)
-- [Light reads that keep the 10 s](light-fetches.md)
-- [K26: what light reads cannot do in 10 s](light-limits.md)
-- [The light pace against its targets](light-pace-targets.md)
-- [Light reads](light-reads.md)
-- [A light reader's tick of 2.5 s](light-tick.md)
-- [What links cost an agent's processor](link-cpu.md)
-- [A review of the cheaper links and rounds](links-review.md)
-- [Links that survive packet loss](links.md)
-- [What a lost round or a late receipt costs](lost-rounds.md)
-- [One replica that lies](lying-leader.md)
 - [Measuring the light pace](measuring-the-light-pace.md)
-- [The member's word on a pace](members-word.md)
-- [One alert to any audience, in several texts](mixed-audiences.md)
-- [Keeping a surge out of an offer's timing](offer-timing.md)
 - [One judge](one-judge.md)
-- [The order of service](order-of-service.md)
-- [Random lives of an organizer](organizer-lives.md)
-- [A receipt for one's own offer](own-receipts.md)
-- [From noisy sums to a pace](pace-controller.md)
-- [Packing by channel](packing-by-channel.md)
-- [Packing: the fewest bytes in a bucket](packing.md)
-- [The page header](page-header.md)
-- [Who someone is, is settled when she joins, and the highest notice wins](person-ids.md)
-- [A phone's clocks](phone-clocks.md)
-- [How a phone reads, and when it gives up on a replica](phone-reading.md)
-- [A phone's storage: few writes, and flipped bits](phone-store.md)
-- [What a hit shifts on a phone](phone-timing.md)
-- [A head that a light reader can work out, and a member's channel](placed-head.md)
-- [A revocation that overtakes a plan](planned-changes.md)
-- [Links on QUIC](quic.md)
-- [Which Raft library](raft-library.md)
-- [Reading across changes of pace and layout](reading-across-paces.md)
-- [A review of record format 2](record-review.md)
-- [Why the 34-byte record is secure](record-security.md)
-- [Replicas that come back](recovery.md)
-- [Where a relay's processor time goes, and what happens when it runs out](relay-cpu.md)
-- [Only the organizer says what is a renaming](renamings.md)
 - [Timing 600,000 deliveries without 600,000 phones](replay.md)
-- [A short log and a long archive](replica-storage.md)
-- [A restore is marked in every channel](restore-marks.md)
-- [Links survive a repeated nonce](resumed-links.md)
-- [A review of returning phones, greedy clients and light reads](returning-phones-review.md)
-- [Phones that come back in mid-surge](returning-phones.md)
 - [A model's review of the cryptography and the round](review.md)
-- [An alert keeps one id, and a replaced device never returns](revisions.md)
-- [Making "saved" mean that the right people can read it](right-recipients.md)
-- [K30 and K31: the rota is the default](rota-by-default.md)
-- [A review of the committee's privacy argument](round-review.md)
-- [More organizers, and twenty million members](scale.md)
 - [A second review against the threat model](second-review.md)
 - [The citywide alert on separate machines](separate-machines.md)
-- [A series of corrections is one thing](series.md)
-- [Serving a page to 41,667 phones](serving.md)
-- [Sharing the scans of a backlog](shared-scans.md)
-- [Why the 18-byte record is secure](short-records-security.md)
-- [Short records, and the width that suits them](short-records.md)
-- [K14, K17: six replicas](six-replicas.md)
-- [Spoiled copies, and generators that repeat](snapshots.md)
-- [No program waits for whoever reads its output](stalled-output.md)
-- [One step from 0.5.0 to 0.6.0](step-to-0.6.0.md)
-- [A reader that can be stepped](stepped-reader.md)
-- [Three bugs that are limits](store-limits.md)
-- [Proving that a release's files still open](stored-formats.md)
-- [Whom a subscriber asks when replicas fail](subscriber-faults.md)
-- [Two reviews of subscriptions](subscription-reviews.md)
-- [A relay's sums for subscriptions](sums.md)
-- [One table of columns](table-of-columns.md)
 - [The time that the tests take](test-time.md)
-- [Compressing a short text](text-coding.md)
-- [A thin link at the light pace](thin-links-and-channels.md)
-- [An agent on a thin link](thin-links.md)
-- [Timetables](timetables.md)
-- [What an agent sends and receives](traffic.md)
-- [The rota's turn is in the log](turn-in-the-log.md)
-- [Relays that are short of uplink](uplink-pacing.md)
 - [Five tests that were weakened](weakened-tests.md)
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
-- [Who may have an alert](who-may-have-it.md)
-- [A store is used only if it proves itself whole](whole-store.md)
-- [A witness that has no room costs a review](witness-without-room.md)
 
 ## Bugs
 
 - [N6, N60: the administrator's clock closed true pages, or put a revocation off for hours](bug-administrators-clock.md)
-- [On a rota, an agent that reaches only a minority of the replicas sends nothing (open)](bug-agent-reaches-a-minority.md)
+- [On a rota, an agent that reaches only a minority of the replicas sends nothing](bug-agent-reaches-a-minority.md)
 - [A wrong clock silenced a live alert, or called it expired, just before `WRONG CLOCK`](bug-alert-before-clock.md)
 - [Alerts that were sent around a repair of clocks waited for the false time](bug-alerts-wait-for-void-time.md)
 - [After K12: pages lag when all phones start at once after a reboot](bug-all-phones-restart.md)
 - [Answering a question about one column of groups or names changed another](bug-answer-demotes-its-fellow.md)
-- [An alert waits while a backup copies the store (open)](bug-backup-holds-alerts.md)
+- [An alert waits while a backup copies the store](bug-backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](bug-backup-left-behind.md)
 - [A running agent makes no backup while its disk is full or read-only](bug-backup-needs-room.md)
 - [N16: an agent that started with no network made no backups](bug-backup-offline.md)
@@ -232,12 +280,13 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A flipped bit in the count of commits asked for a needless review](bug-flipped-counter.md)
 - [A flipped bit in an older store's format number converted it wrongly, in place](bug-flipped-format.md)
 - [`fed repair` missed a fork that only a follower had seen](bug-follower-drops-fork.md)
-- [A fellow recipient can use up a light reader's fetches (open)](bug-forged-marks.md)
+- [A fellow recipient can use up a light reader's fetches (closed)](bug-forged-marks.md)
 - [Old disks and a replaced relay forked a shard of three](bug-forgotten-swap.md)
 - [K34: erased secrets stay in the disk's free blocks](bug-freed-blocks.md)
-- [With every follower down and two replicas frozen, a phone in ten is late (open)](bug-frozen-replicas.md)
+- [With every follower down and two replicas frozen, a phone in ten was late](bug-frozen-replicas.md)
 - [N38: on a full disk an alert was listed as cancelled, and went after a restart](bug-full-disk-cancel.md)
 - [K1: after a full disk and a crash, a correction missed people who had the original](bug-full-disk-correction.md)
+- [A subscriber was late while two replicas' disks were full](bug-full-fronts.md)
 - [On a full disk a phone could not delete an alert or leave](bug-full-phone-cannot-erase.md)
 - [After a partial import, `{{Group}}` showed a member the organizer's label](bug-group-after-partial-import.md)
 - [K17 in growth: one replica becomes three, a newcomer is down, and the first reboots (forced)](bug-grow-restart.md)
@@ -272,8 +321,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [T4: a leader that heard late of a directory lost rounds, with two replicas down](bug-late-directory.md)
 - [A late edit became a correction for a colleague's wider audience](bug-late-edit-takes-audience.md)
 - [Among six with two down, replacing a live relay could stop the shard](bug-late-newcomer.md)
+- [A late preview hid why an alert was refused](bug-late-preview.md)
 - [More faults when a handover's versions are published late](bug-late-publishing-in-a-handover.md)
-- [Late successors never link if no replica that stays is up (open)](bug-late-successors.md)
+- [Late successors never link if no replica that stays is up](bug-late-successors.md)
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](bug-lead-ins-lag.md)
 - [N82: on a rota, an agent that could not reach the leader saved nothing](bug-leader-cut-from-agent.md)
 - [N78, N89: a leader that did its shard no good kept the lead](bug-leader-that-cannot-hand-over.md)
@@ -363,7 +413,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N101: a restarted light reader said only "Up to date."](bug-phone-warning-not-repeated.md)
 - [Phones did not ask dropped relays for the directory that drops them](bug-phones-miss-directory.md)
 - [N1, N2: after a crash a phone lost an alert of several columns](bug-pieces-out-of-order.md)
-- [K19: a plan takes effect whoever has died since (open)](bug-plan-after-deaths.md)
+- [K19: a plan takes effect whoever has died since (fixed)](bug-plan-after-deaths.md)
 - [N94: a relay that restarted while a move was planned listened on the future ports](bug-planned-move.md)
 - [A relay that refused pages kept a polling phone from the others](bug-poll-kept-by-a-refusing-relay.md)
 - [Many pollers behind few addresses fell behind when a third of the phones returned](bug-pollers-behind-few-addresses.md)
@@ -387,6 +437,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Four small faults of a relay and its status](bug-relay-small-faults.md)
 - [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](bug-reload-loses-key.md)
 - [Removing people during a mailing hung the agent](bug-removal-in-mailing.md)
+- [Someone who was removed before a repair counted as saved (closed)](bug-removed-before-repair.md)
 - [N59: a removed login's open requests went on](bug-removed-login.md)
 - [K4: a left-out group that was renamed let its new members in](bug-renamed-exclusion.md)
 - [N56: a renamed language value sent the main text with no warning](bug-renamed-language.md)
@@ -430,15 +481,15 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N18: after a power cut, the newest saved page was not served](bug-served-page-after-power-cut.md)
 - [N95: an organizer who held a version that was set aside could never send](bug-set-aside-version.md)
 - [N41: a row with an unquoted comma was imported out of line](bug-shifted-row.md)
-- [K15: two seats can fake a hash in a committee's receipt (fixed with six replicas)](bug-short-receipt-hashes.md)
+- [K15: two seats can fake a hash in a committee's receipt (gone with the committee)](bug-short-receipt-hashes.md)
 - [Short runs behind a cache never read their backlog](bug-short-runs.md)
 - [K10: alerts that were shown and never called saved](bug-shown-never-saved.md)
 - [Six replicas bore a slow disk less well than five](bug-six-with-a-slow-disk.md)
 - [`fed rebalance --yes` signed a version that no relay could read](bug-sixth-replica-before-the-upgrade.md)
-- [K20: with a committee, alerts are tried seldom after a long outage (open)](bug-slow-after-outage.md)
+- [K20: with a committee, alerts are tried seldom after a long outage (closed)](bug-slow-after-outage.md)
 - [K25: a backlog took far longer than its bytes need](bug-slow-backlog.md)
 - [N13: waits that were given under a slow clock counted for nothing](bug-slow-clock-waits.md)
-- [With very slow disks, replicas that have every page are not current (open)](bug-slow-disks-not-current.md)
+- [With very slow disks, replicas that have every page are not current](bug-slow-disks-not-current.md)
 - [Relays' slow disks made a right clock wrong](bug-slow-disks-wrong-clock.md)
 - [A replica that had just caught up called its old head current](bug-stale-head.md)
 - [After a reboot, a phone with a right clock judged alerts by a stale page](bug-stale-page-silences.md)
@@ -447,8 +498,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [After a sleep, a healthy rota was called stalled until her next turn](bug-stalled-after-waking.md)
 - [K32: an agent whose disk stalled missed offers](bug-stalled-disk.md)
 - [After an outage, a healthy rota was called stalled until her next turn](bug-stalled-while-waiting.md)
-- [A bare majority publishes nothing while two of its followers cannot reach each other (mended in part)](bug-star-majority.md)
-- [With a committee, a starved agent misses tries (open)](bug-starved-agent-misses-tries.md)
+- [A bare majority publishes nothing while two of its followers cannot reach each other](bug-star-majority.md)
+- [With a committee, a starved agent misses tries (closed)](bug-starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](bug-starved-agent.md)
 - [`fed status` said that agents of 0.4.0 could send nothing, while their alerts arrived](bug-status-old-agent.md)
 - [A clean stop erased who may have a cancelled alert](bug-stop-forgets-may-have.md)
@@ -481,7 +532,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](bug-use-mine.md)
 - [A valid address was refused, and a refusal gave a false reason](bug-valid-cell-refused.md)
 - [An unrelated change to the directory held a successor's scheduled alert](bug-void-plan-holds-alerts.md)
-- [With a committee, an agent waits after a crash (open)](bug-wait-after-crash.md)
+- [With a committee, an agent waits after a crash (closed)](bug-wait-after-crash.md)
 - [A wait that was given while all clocks were ahead ends late (fixed)](bug-wait-from-void-time.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](bug-withdraw-key-change.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](bug-withdrawn-handover.md)

@@ -1,4 +1,4 @@
-# A fellow recipient can use up a light reader's fetches (open)
+# A fellow recipient can use up a light reader's fetches (closed)
 
 **Found by** a model reviewing bundles.
 
