@@ -88,8 +88,13 @@ impl Store {
                 false => Ok(None),
             }
         });
-        let _left_until_the_next_start = self.watchers.sweep(&self.db);
+        self.forget_dropped_copies();
         outcome
+    }
+
+    /// Until then, every write is noted for them.
+    pub fn forget_dropped_copies(&self) {
+        let _left_until_the_next_start = self.watchers.sweep(&self.db);
     }
 
     fn try_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>, Error> {
@@ -187,6 +192,14 @@ impl Store {
             Error::Damaged(_) | Error::Unreadable => DAMAGED,
             error => error,
         })
+    }
+}
+
+#[cfg(test)]
+impl Store {
+    pub fn triggers_of_copies(&self) -> u32 {
+        let sql = "SELECT count(*) FROM temp.sqlite_schema WHERE type = 'trigger'";
+        self.db.query_row(sql, [], |row| row.get(0)).unwrap()
     }
 }
 

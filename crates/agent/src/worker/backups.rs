@@ -248,6 +248,11 @@ impl Backups {
         Ok(())
     }
 
+    /// No slice is copied while the store cannot be written, and it may lack the very room that the copy has.
+    pub fn drop_copy(&mut self) {
+        self.copying = None;
+    }
+
     /// What kept the last from being made has been put right.
     pub fn try_again(&mut self) {
         self.not_before = None;

@@ -296,6 +296,10 @@ impl Worker {
     }
 
     fn do_chore(&mut self) {
+        if self.health.store_error.is_some() {
+            self.upkeep.backups.drop_copy();
+        }
+        self.store.forget_dropped_copies();
         if let Some(chore) = self.next_chore().filter(|_| self.health.begun) {
             let outcome = chore(self);
             self.health.handle_chore(outcome);

@@ -362,3 +362,45 @@ fn no_step_of_a_backup_grows_with_the_store_and_it_has_what_was_done_between_the
     assert_eq!(bench.status().enrolled, 9_999);
     assert_eq!(bench.worker().review().unwrap().unwrap().alerts_total, 1);
 }
+
+/// No chore runs while the store cannot be written, so the copy would keep the disk full for good.
+#[test]
+fn an_unfinished_automatic_backup_gives_its_room_back_when_the_store_needs_it() {
+    let (mut bench, stick) = (Bench::new(3_000), tempfile::tempdir().unwrap());
+    let copies = |bench: &Bench| {
+        let names = bench.dir.path().read_dir().unwrap();
+        let names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+        (names.filter(|it| it.ends_with(lantern_protocol::files::PARTIAL))).count()
+    };
+    let preferences = crate::Preferences {
+        backup_folder: Some(stick.path().into()),
+        ..Default::default()
+    };
+    bench.worker().set_preferences(preferences).unwrap();
+    bench.worker().back_up().unwrap();
+    assert_eq!(copies(&bench), 1);
+    (bench.worker()).attempt(|_| Err(Error::Refused(Refusal::DiskFull)));
+    bench.worker().flush();
+    assert_eq!(
+        (copies(&bench), bench.worker().store.triggers_of_copies()),
+        (0, 0)
+    );
+}
+
+#[test]
+fn a_backup_is_whole_although_the_stores_key_changes_between_its_slices() {
+    let mut bench = Bench::new(3_000);
+    bench.sent(to("0", "hall"));
+    let mut copying = bench.worker().begin_copy().unwrap();
+    assert!(bench.worker().copy_slice(&mut copying).unwrap().is_none());
+    let store = bench.worker.take().unwrap().store;
+    let store = store.rekey(&Lock::key(LOCK)).unwrap();
+    let mut slices = std::iter::repeat_with(|| store.copy_slice(&mut copying).unwrap());
+    let mut file = (slices.find_map(|it| it).unwrap().into_backup(0)).unwrap();
+    let mut backup = Vec::new();
+    std::io::copy(&mut file, &mut backup).unwrap();
+    restore_to_send(&mut bench, &backup);
+    assert_eq!(bench.status().enrolled, 3_000);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["hall"]);
+}
