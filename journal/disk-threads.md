@@ -32,6 +32,7 @@ Simulated, with all syncs at 1.7 s for two minutes. The earlier figures had roun
 - Reluctant replicas drew their rank at every tick, so they tended to stand together. One seed split a bare majority's vote four times in a row. Ranks are now distinct.
 - A leader with a slow disk used to lose the lead by missing heartbeats. Now it kept it, and one seed of 250 made too few pages. Replicas now report their sync times, and a slow one among fast ones gives way.
 - A changed schedule showed that retention kept one page too few after a change of pace in the middle of a period.
+- A report could say that a replaced relay had left before that was on the disk, and such reports make it delete its folder. A tester found this by reading. The simulation now holds every promise against its sender's disk, which showed it in 5 of 128 schedules of four and six.
 
 ## The parts
 

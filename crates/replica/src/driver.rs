@@ -364,6 +364,8 @@ impl Worker {
                 note.write(self.node.known_time_ms());
             }
         }
+        // The relay deletes the folder next, so the disk's threads must have ended.
+        drop(self.node);
         outlet.emit(Event::Removed);
         Ok(())
     }

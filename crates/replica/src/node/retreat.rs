@@ -116,7 +116,9 @@ fn from_a_lie(
     }
     let index = settled.max(rounds.pledged);
     retagged.retain(|it| it.index <= index && conflicts(group, *it));
+    // Any leader that is unseated may leave other entries past our commit, and Raft replaces those.
     let commits = group.gate.reports().map(|(_, it)| it.commit);
+    let commits = commits.filter(|it| it.index <= group.raft_log().committed);
     let reason = if (rounds.waiting()).any(|it| it.index > index && it.agreement.is_outvoted()) {
         "half of the replicas were told of another page"
     } else if contradicted.is_some_and(|it| it > index) {

@@ -93,6 +93,10 @@ mod for_simulation {
             dispute.map_or(Vec::new(), |it| rounds.rounds_from(it.page.0))
         }
 
+        pub fn is_sound(&self) -> bool {
+            self.group.is_sound()
+        }
+
         pub fn has_seen_fail(&self, relay: RelayId) -> bool {
             self.leadership.watch().has_failed(relay)
         }

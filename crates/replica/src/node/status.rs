@@ -85,6 +85,10 @@ impl<S: Store> Node<S> {
             }
         }
         let is_settled = applied.is_entry() && !signing.lacks_departing_pages(group);
+        // A departing relay leaves on our word, and new voters are written only once they are applied.
+        let complete = is_settled
+            && membership == group.chain.membership
+            && shelf.holds_every_page(group, signing);
         Report {
             trust: group.gate.trust,
             may_have_forgotten: group.gate.may_have_forgotten,
@@ -98,7 +102,7 @@ impl<S: Store> Node<S> {
             certified_round: shelf.newest_round(),
             rounds_held: Vec::new(),
             swept: is_settled && shelf.is_swept(),
-            complete: is_settled && shelf.holds_every_page(group, signing),
+            complete,
             reluctant: self.leadership.is_reluctant(group) || !group.reaches_a_majority(),
             passed_over: self.leadership.watch().passed_over().collect(),
             leader: group.leader(),

@@ -25,6 +25,10 @@ pub enum Violation {
     StaleStart,
     /// A replica says that a peer signs other pages.
     Dissent,
+    /// A replica sent this before its disk had it.
+    Unsaved(&'static str),
+    /// A replica took entries back although nobody had lied.
+    NeedlessRetreat,
     BadPage(u64, &'static str),
     TwoLeaders {
         term: u64,

@@ -197,7 +197,10 @@ pub fn run_in(mut world: World, clocks: Clocks) -> Result<World, Violation> {
         }
     }
     schedule.world.settle()?;
-    Ok(schedule.world)
+    match schedule.world.has_retreated {
+        true => Err(Violation::NeedlessRetreat),
+        false => Ok(schedule.world),
+    }
 }
 
 struct Schedule {

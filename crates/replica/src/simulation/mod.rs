@@ -6,6 +6,7 @@
 mod administered;
 mod checker;
 mod dropped;
+mod durability;
 mod even;
 mod faults;
 mod forgotten_swaps;

@@ -13,7 +13,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::checker::{Checker, Violation};
+use super::durability::unsaved_promise;
 use super::network::{Network, Packet};
+use crate::agreement::fill_all_seats;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
@@ -65,6 +67,8 @@ pub struct World {
     pub idle: BTreeSet<usize>,
     /// The shard settled under another leader, since its first replica had been passed over.
     pub first_waited: bool,
+    /// A sound replica has taken entries back.
+    pub has_retreated: bool,
     /// A hash of everything sent, to show that a seed replays.
     pub trace: crc32fast::Hasher,
     /// The signatures on a head that replicas have sent, by page number.
@@ -156,6 +160,7 @@ impl World {
             proposing: true,
             idle: BTreeSet::new(),
             first_waited: false,
+            has_retreated: false,
             overheard: Vec::new(),
             trace: crc32fast::Hasher::new(),
             compact_every: [2, 5, 32][rng.random_range(0..3)],
@@ -454,7 +459,9 @@ impl World {
             machine.tick_due_ms = self.now_ms + TICK_MS;
             // Machine 0 plays the liar, and a replica among six may drop what only it was told.
             let disputed = node.disputed_rounds_from(RelayId(0));
+            let was_sound = node.is_sound();
             node.tick(now);
+            self.has_retreated |= was_sound && !node.is_sound();
             for round in disputed {
                 if node.chain().last_round < Some(round) {
                     self.checker.note_deceived(index, round);
@@ -496,6 +503,13 @@ impl World {
                         || message == SEEN_REQUEST,
                     "replicas send well-formed messages"
                 );
+                let (mut versions, disk) = (self.directories.iter(), &self.machines[from].disk);
+                let is_pledging = versions.all(|it| fill_all_seats(it.settings.replicas));
+                (body.as_ref())
+                    .and_then(|it| {
+                        unsaved_promise(it, &disk.0.borrow().contents.image, is_pledging)
+                    })
+                    .map_or(Ok(()), |it| Err(Violation::Unsaved(it)))?;
                 if let Some(Body::Signatures { number, signatures }) = &body {
                     (self.overheard).push((*number, (RelayId(from as u16), signatures[0])));
                 }
