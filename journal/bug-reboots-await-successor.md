@@ -13,7 +13,7 @@ Then `repair` names `replace-relay`. Relays do not report whether a disk is lost
 
 **What it leaves.** The shard waits until the administrator acts. A reboot and a rolled-back disk give the same report, so going on would reopen the fork. That is reasoning: no change to the survey was tried.
 
-**Tests.** `administrator/dead_successors.rs`, both of which time out without the change to `rebalance`. The wait is `reboots-await-successor`, which is now [a stated limit](replication-limits.md).
+**Tests.** `administrator/dead_successors.rs`, both of which time out without the change to `rebalance`. The wait is `reboots-await-successor`, which is [still open](replication-limits.md).
 
 **Its tester** showed both sides of the four pages. A voter that had merely been off for eight gets no step. A restored disk that is one page old gets one, which left it the only replica: `repair` refused until `add-relay`, `rebalance --offline` and `publish`.
 Nothing was lost. Replacing the successor ended the wait in both, so the advice now names that first. The step stays, since a plain power cut is likelier.

@@ -24,4 +24,4 @@ because a replica with no leader took a dropped relay back at once. The others n
 
 **Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, `a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement`, and the searches for forks among six.
 
-**Later,** [pledges and limits on terms](pledges-and-terms.md) ended all three rows. Two tests are still expected to fail: the case of five, and three followers of six that have each signed another page.
+**Later,** [pledges and limits on terms](pledges-and-terms.md) ended all three rows. That entry says what is still open.

@@ -18,6 +18,8 @@ Everything after the pledge, the last certified page and the last change of vote
 
 The last case was a page that all five had signed, and held under two terms.
 
+At first two peers' word counted against uncommitted entries too. Any unseated leader leaves those, so in 2 of 64 crash schedules of six a replica logged a lie and went to the gate with no liar.
+
 ## Heckling
 
 Pages in 120 rounds among six, while the liar does this four times a second. Before, the first three gave 0 to 6 in 600.
@@ -43,5 +45,6 @@ What failed on the way:
 ## Still open
 
 A leader can let one follower alone hear a quorum, and then outvote that page at the others. One such victim recovers. Three have signed three pages, and none can be certified.
+Among four, one victim is enough, since every page needs it. A page that names other replicas is pledged before it is confirmed, so there a plain split is enough. A tester showed both.
 To free them safely, confirmations would have to be signed and numbered by view, with a change of view that shows which page may have been certified. That is PBFT in place of Raft, and was not built.
 Odd sizes take nothing back: a stale confirmation could then outvote a page that witnesses had vouched for.

@@ -221,9 +221,10 @@ fn a_power_cut_does_not_wait_for_a_successor_that_never_started_once_that_is_rep
     world.publish(40, 45_000).map(drop)
 }
 
-/// A limit that docs/replication.md states. To the survey this is the same as two disks that were rolled back to before a swap.
+/// To the survey this is the same as two disks that were rolled back to before a swap.
 #[test]
-fn two_of_three_that_reboot_wait_for_a_successor_that_never_started() {
+#[should_panic(expected = "open bug: reboots-await-successor")]
+fn two_of_three_that_reboot_do_not_wait_for_a_successor_that_never_started() {
     let mut world = running_among(3, 1);
     world.replace(2, 0);
     (0..3).for_each(|index| world.spread_directories(index));
@@ -233,5 +234,5 @@ fn two_of_three_that_reboot_wait_for_a_successor_that_never_started() {
     world.run_for(45_000).unwrap();
     let has_waited = (0..2).all(|it| world.status(it).unwrap().role == Role::Recovering);
     world.settle().unwrap();
-    assert!(has_waited);
+    assert!(!has_waited, "open bug: reboots-await-successor");
 }

@@ -285,20 +285,25 @@ fn three_of_five_wait_for_a_fourth_after_one_of_them_reboots() {
     world.settle().unwrap();
 }
 
-/// A limit that docs/replication.md states. Replicas see the same when their clocks were right and then all fell behind.
+fn with_mended_clocks(were_ahead_ms: i64) -> World {
+    let mut world = running(1);
+    world.settled_error_ms = were_ahead_ms;
+    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = were_ahead_ms);
+    world.publish(4, 15_000).unwrap();
+    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
+    world
+}
+
+#[test]
+#[should_panic(expected = "open bug: clocks-ahead-together")]
+fn a_shard_goes_on_once_clocks_that_were_all_ahead_are_mended() {
+    let mut world = with_mended_clocks(3_600_000);
+    stuck_by("clocks-ahead-together", world.publish(4, 120_000));
+}
+
 #[test]
 fn a_shard_whose_clocks_were_all_ahead_waits_until_that_time_comes() {
-    let mut world = running(1);
-    let set = |world: &mut World, ms| {
-        world
-            .machines
-            .iter_mut()
-            .for_each(|it| it.clock_error_ms = ms)
-    };
-    world.settled_error_ms = 120_000;
-    set(&mut world, 120_000);
-    world.publish(4, 15_000).unwrap();
-    set(&mut world, 0);
+    let mut world = with_mended_clocks(120_000);
     assert!(matches!(
         world.publish(4, 110_000),
         Err(Violation::Stuck(_))

@@ -322,31 +322,69 @@ fn followers_that_were_told_one_page_in_different_terms_go_on() {
     });
 }
 
-/// Three times it lets one replica alone hear a quorum, and then outvotes the page at the other two.
+impl Liar {
+    /// Lets `victim` alone hear a quorum, and then outvotes the page at the followers after it.
+    fn trap(&mut self, victim: usize) -> Outcome {
+        let replicas = self.world.listed().len();
+        let quorum = victim..victim + replicas / 2;
+        self.learn_of_restarts();
+        self.confirms_to = Some(victim);
+        (quorum.end..replicas).try_for_each(|other| self.branch_unsigned(&[other]))?;
+        self.branch_unsigned(&Vec::from_iter(quorum))?;
+        self.audience = (victim + 1..replicas).collect();
+        let (number, hash) = (self.chain.next_page, Hash::default());
+        self.send(Body::Confirm { number, hash })?;
+        // It answers their surveys, so that they listen to it again before they elect another.
+        self.world.run_for(100)?;
+        self.learn_of_restarts();
+        let (report, wants_reply) = (self.report.clone(), false);
+        self.send(Body::Report {
+            report,
+            wants_reply,
+        })?;
+        self.hold_for(600)
+    }
+
+    /// Its followers should go on without it, and have none of its pages certified.
+    #[track_caller]
+    fn leave(mut self) {
+        assert_eq!(self.certifiable(), 0);
+        self.world.proposing = true;
+        stuck_by("stopped-by-a-liar", self.world.publish(1, 120_000));
+    }
+}
+
 #[test]
 #[should_panic(expected = "open bug: stopped-by-a-liar")]
 fn followers_go_on_after_three_of_them_have_each_signed_another_page() {
     let mut liar = Liar::among(6, 1);
-    let mut trap = |victim: usize| {
-        liar.learn_of_restarts();
-        liar.confirms_to = Some(victim);
-        (victim + 3..6).try_for_each(|other| liar.branch_unsigned(&[other]))?;
-        liar.branch_unsigned(&[victim, victim + 1, victim + 2])?;
-        liar.audience = (victim + 1..6).collect();
-        let (number, hash) = (liar.chain.next_page, Hash::default());
-        liar.send(Body::Confirm { number, hash })?;
-        // It answers their surveys, so that they listen to it again before they elect another.
-        liar.world.run_for(100)?;
-        liar.learn_of_restarts();
-        let (report, wants_reply) = (liar.report.clone(), false);
-        liar.send(Body::Report {
-            report,
-            wants_reply,
-        })?;
-        liar.hold_for(600)
-    };
-    (1..4).try_for_each(&mut trap).unwrap();
-    assert_eq!(liar.certifiable(), 0);
-    liar.world.proposing = true;
-    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
+    (1..4).try_for_each(|victim| liar.trap(victim)).unwrap();
+    liar.leave();
+}
+
+/// Without the liar, every page needs the one that has signed.
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn three_of_four_go_on_after_one_of_them_has_signed_another_page() {
+    let mut liar = Liar::among(4, 1);
+    liar.trap(1).unwrap();
+    liar.learn_of_restarts();
+    liar.audience = vec![2, 3];
+    // With the shortest log, the victim cannot lead and send them its page.
+    (0..2).for_each(|_| liar.commit(Command::Nothing).unwrap());
+    liar.leave();
+}
+
+/// A page that names other replicas is pledged before it is confirmed, so nobody takes it back.
+#[test]
+#[should_panic(expected = "open bug: stopped-by-a-liar")]
+fn followers_go_on_after_a_split_in_the_first_page_that_names_a_successor() {
+    let mut liar = Liar::among(6, 1);
+    liar.denounce(0);
+    liar.world.start(6);
+    liar.hold_for(600).unwrap();
+    for audience in [&[1, 2][..], &[3, 4], &[5]] {
+        liar.branch_under(2, audience).unwrap();
+    }
+    liar.leave();
 }
