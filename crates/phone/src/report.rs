@@ -37,6 +37,8 @@ pub(crate) struct Start {
     pub age_ms: RangeInclusive<u64>,
     /// When that was, by its wall clock.
     pub created_ms: u64,
+    /// When the phone had that age. A reader that replaces another begins later.
+    pub aged_ms: u64,
     /// No earlier page can be opened with the phone's keys. `None` if it has joined nobody.
     pub first_day_ms: Option<u64>,
 }

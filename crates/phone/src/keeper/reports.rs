@@ -81,6 +81,7 @@ impl State {
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,
+            aged_ms: now.wall_ms,
             first_day_ms: self.member.first_day_ms(),
         }
     }

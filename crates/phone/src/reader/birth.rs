@@ -14,6 +14,7 @@ const UNSET_CLOCK_MS: u64 = 30 * 86_400_000;
 pub(super) struct Birth {
     pub age_ms: RangeInclusive<u64>,
     pub created_ms: u64,
+    pub aged_ms: u64,
     pub first_day_ms: Option<u64>,
 }
 
@@ -26,7 +27,8 @@ impl Birth {
         // Nothing tells a clock that was always slow from one that stood still with the other.
         let slow_ms =
             (reading.timetable.federation_ms(reading.now_ms())).saturating_sub(reading.now_ms());
-        let oldest_ms = self.age_ms.end().saturating_add(slow_ms);
+        let waited_ms = reading.setup.began_ms.saturating_sub(self.aged_ms);
+        let oldest_ms = self.age_ms.end().saturating_add(slow_ms + waited_ms);
         let age_ms =
             (self.keys_age_ms(reading, newest_ms, slow_ms)).clamp(*self.age_ms.start(), oldest_ms);
         let back_ms = age_ms + (reading.now_ms() - reading.setup.began_ms);

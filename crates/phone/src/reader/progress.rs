@@ -56,6 +56,7 @@ impl Progress {
             birth: Birth {
                 age_ms: start.age_ms.clone(),
                 created_ms: start.created_ms,
+                aged_ms: start.aged_ms,
                 first_day_ms: start.first_day_ms,
             },
             source: None,

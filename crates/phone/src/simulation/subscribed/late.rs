@@ -1,9 +1,11 @@
 //! What could make a subscriber late.
 
 use super::*;
-use crate::keeper::State;
+use crate::keeper::{Event, Record, State};
+use crate::simulation::at;
 use crate::simulation::pieces::run_stored;
 use crate::simulation::storage::stored_phone;
+use crate::store::Store;
 
 /// For the last to come of so many pages, whichever replica has the fault.
 fn longest_backlog_wait_ms(fault: Fault, pages: usize) -> u64 {
@@ -101,4 +103,28 @@ fn the_longest_text_and_a_burst_are_shown_in_time() {
         trial.run_to_the_last_page(&world);
         assert!(trial.longest_alert_wait_ms(&world) <= PROMISED_MS);
     }
+}
+
+#[test]
+fn a_new_phone_whose_reader_is_replaced_at_once_misses_no_page() {
+    let mut world = World::light(1, &[3; 2], |_| {});
+    world.publish(10);
+    let (born_ms, pair) = (world.now_ms(), world.pair_with(OrganizerId(1)));
+    let (folder, mut trial) = (tempfile::tempdir().unwrap(), Trial::new(&world, 0));
+    let record = Record::new(None, at(born_ms));
+    let state = State::new(world.directories.clone(), world.member.clone(), record);
+    Store::create(folder.path(), &state).unwrap();
+    let join = move |it: &mut State| it.member.add_contact(OrganizerId(1), pair);
+    trial.acts.push((born_ms + 1, Box::new(join)));
+    // As in a browser that is put aside just after she has joined.
+    trial.go_back_step_ms = Some(born_ms + 60_000);
+    publish(&mut world, 40);
+    run_stored(&mut trial, &world, folder.path(), born_ms..world.now_ms());
+    assert_eq!(trial.shown().len(), world.sent.len());
+    // The first reader has no slot for the second organizer, so only pages in order count.
+    let first = trial.events.iter().find_map(|(_, event)| match event {
+        Event::Page(page) => Some(page.header().number.0),
+        _ => None,
+    });
+    assert!(first.unwrap() <= 10, "{first:?}");
 }
