@@ -281,7 +281,11 @@ impl Front {
                 from,
                 newest,
             } => {
-                let from = from.max(replicas.held(self.relay).end.saturating_sub(newest.into()));
+                let end = replicas.held(self.relay).end;
+                let from = match end.saturating_sub(from) > newest.into() {
+                    true => end - u64::from(newest.min(1)),
+                    false => from,
+                };
                 (self.served(sharing).follows, self.sent_ms) = (Some((from, now_ms, None)), now_ms);
                 self.replies.push(Reply::Following {
                     sharing,
