@@ -24,7 +24,7 @@ Missed pages of over a minute were made ahead of the clock, by real replicas, an
 | `peak-hour` | New alerts within 10 s | 210 of 8,744 were late, by up to five minutes. After the fix below, from 27 minutes away, none: at most 2.4 s | Met; the whole hour was not run again |
 | | Backlog within 1.25 times its bytes | 326 s, where the bytes need about 210 | **Missed**: 1.55 |
 | `peak-restart`, all silent for 10 s | Phones current 15 s after a majority is | p99 7.9 s, at most 8.8 s, counted from the processes' start | Met on the slice |
-| `peak-waves`, a quarter every 5 s | Nothing is lost | p99 15.3 s. But 4 of 4,378 were late, the worst at 13.9 s | **Promise 1 missed** |
+| `peak-waves`, a quarter every 5 s | Nothing is lost | p99 15.3 s. But 4 of 4,378 were late, the worst at 13.9 s. A second run, at a load average of 500 to 875, had 1,277 late, the worst at 51 s | **Promise 1 missed** |
 | `peak-power`, two replicas | Nothing is lost | p99 12.6 s; saved to shown at most 5.5 s; no round lost | Nothing lost. The slowest waited one page more |
 | `peak-wiped`, an hour to fetch | Nothing is lost, and new pages are not delayed | p99 8.5 s. Current after 3.9 s, and all 600 MB after 19.1 s, read back from its disk | Met |
 | `peak-agent`, 18,750 queued | It sends within two pages of starting | Phones showed more after 2.4 s | Met on the slice |
