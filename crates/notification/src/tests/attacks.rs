@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use curve25519_dalek::Scalar;
 
-use super::forged::{Forged, day_key, name_in};
+use super::forged::{Forged, day_key, first_in, name_in};
 use super::*;
 use crate::pair::Day;
 use crate::stream::column::{self, Back, SALT_BYTES, prefix};
@@ -242,7 +242,8 @@ fn fellow_recipient_and_leader_can_neither_change_nor_block_a_long_run() {
         let (mut name, mut previous, mut saved) = (None, Vec::<Vec<u8>>::new(), 0);
         while !world.writer.is_empty() {
             let real = world.offer(1).remove(0);
-            let name = name.get_or_insert_with(|| name_in(&day_key(&world, 0), &real));
+            let first = || day_key(&world, first_in(&world, &real));
+            let name = name.get_or_insert_with(|| name_in(&first(), &real));
             let altered = |at: usize| [&real[..at], &[!real[at]], &real[at + 1..]].concat();
             let mut fakes = Vec::from_iter((SALT_BYTES..40).step_by(3).map(altered));
             // These follow the true previous column and its fakes, under salts of their own.

@@ -20,6 +20,18 @@ pub fn name_in(key: &DayKey, column: &[u8]) -> Name {
     RecordKey::to_seal(key).pad(&prefix(column), 0)
 }
 
+/// The first recipient of the run which starts the column.
+pub fn first_in(world: &World, column: &[u8]) -> usize {
+    let (salt, payload) = column::split(column);
+    let start = |it| {
+        Signs::new(salt)
+            .of(&name_in(&day_key(world, it), column))
+            .start()
+    };
+    let mut members = 0..world.members.len();
+    members.find(|it| payload.starts_with(&start(*it))).unwrap()
+}
+
 #[derive(Clone)]
 pub struct Forged {
     layout: Layout,
@@ -52,8 +64,8 @@ impl Forged {
 
     pub fn of_next_column(world: &mut World) -> Self {
         let (column, layout) = (world.offer(1).remove(0), world.layout);
-        let ((&salt, payload), name) =
-            (column::split(&column), name_in(&day_key(world, 0), &column));
+        let (&salt, payload) = column::split(&column);
+        let name = name_in(&day_key(world, first_in(world, &column)), &column);
         let mut plain = column::key_stream(&name, &salt, payload.len());
         xor(&mut plain, payload);
         let shape = Shape::decode(prefix(&plain[START_BYTES..])).unwrap();

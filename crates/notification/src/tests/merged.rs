@@ -51,14 +51,9 @@ fn fellow_recipient_can_neither_read_change_nor_swap_fields() {
     let (own, each) = (Forged::of_next_column(&mut world), alert.field_bytes);
     assert_eq!(world.shown_by(1, &own.page()).len(), 1);
     let others = Fields::new(&values(1)).unwrap().padded(each).unwrap();
-    assert!(
-        own.body[each..]
-            .iter()
-            .zip(&others)
-            .filter(|(a, b)| a == b)
-            .count()
-            < 3
-    );
+    for fields in own.body[..2 * each].chunks(each) {
+        assert!(fields.iter().zip(&others).filter(|(a, b)| a == b).count() < 3);
+    }
     for at in 0..=2 * each {
         let mut forged = own.clone();
         match forged.body[..2 * each].get_mut(at) {

@@ -87,3 +87,16 @@ fn a_generator_that_repeats_itself_gives_other_alerts_other_salts_and_filler() {
         assert!(first.chunks(4).zip(second.chunks(4)).all(|(a, b)| a != b));
     }
 }
+
+/// In the list's order, two recipients could tell whether the one between them was left out.
+#[test]
+fn a_recipients_place_in_her_run_says_nothing_of_the_list() {
+    let (mut world, mut firsts) = (World::new(3, 3), [0; 3]);
+    for id in 0..300 {
+        world.push(&content(id, "Meet at six."), Priority::Bulk, 0..3);
+        let column = world.offer(1);
+        firsts[forged::first_in(&world, &column[0])] += 1;
+        world.save(&column);
+    }
+    assert!(firsts.iter().all(|it| (70..130).contains(it)), "{firsts:?}");
+}

@@ -89,8 +89,8 @@ fn push_examples(world: &mut World, cohort: &CohortKey) {
     world
         .writer
         .push_cohort(&to_all, Priority::Bulk, COHORT, cohort, 3);
-    for (id, place) in [(9, 0), (10, 20), (11, 39)] {
-        let crowd = (0..40).map(|it| usize::from(it == place));
+    for id in 9..=11 {
+        let crowd = (0..40).map(|it| usize::from(it == 0));
         world.push(
             &content(id, "She is in a long list. 今晚停水。"),
             Priority::Bulk,

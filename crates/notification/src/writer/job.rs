@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use ed25519_dalek::VerifyingKey;
+use rand::CryptoRng;
+use rand::seq::SliceRandom;
 
 use super::ColumnId;
 use crate::pair::{Day, DayKey, Ratchet};
@@ -100,8 +102,8 @@ impl Job {
         self.most_columns.min(spacing.run_columns())
     }
 
-    /// Takes as many from the queue as fit a run.
-    pub fn cut(&mut self, columns: usize, layout: Layout) -> Batch {
+    /// Takes as many from the queue as fit a run. Each sees her place in it, which must not tell her who else is there.
+    pub fn cut(&mut self, columns: usize, layout: Layout, rng: &mut impl CryptoRng) -> Batch {
         let mut pseudonyms = 0;
         let is_provable = |it: &&Recipient| {
             pseudonyms += if it.is_cohort() { COHORT_MEMBERS } else { 1 };
@@ -112,6 +114,9 @@ impl Job {
             .shape(self.queue.iter().take_while(is_provable).count());
         let count = all.most_records(columns, layout).max(1);
         let mut recipients = Vec::from_iter(self.queue.drain(..count));
+        if matches!(self.cargo, Cargo::Alert(_)) {
+            recipients.shuffle(rng);
+        }
         recipients.sort_by_key(|it| !it.is_cohort());
         self.queue.shrink_to(2 * self.queue.len());
         Batch {
@@ -175,8 +180,11 @@ impl Recipient {
 }
 
 impl Batch {
+    /// In rising order.
     pub fn tokens(&self) -> impl Iterator<Item = u64> {
-        self.recipients.iter().map(|it| it.token)
+        let mut tokens = Vec::from_iter(self.recipients.iter().map(|it| it.token));
+        tokens.sort_unstable();
+        tokens.into_iter()
     }
 
     /// One that it has not had, drawn from a secret `seed`.

@@ -83,7 +83,7 @@ impl Writer {
             (self.unsent(&heads).next()).and_then(|it| self.first_to_give_way(current, it));
         self.aside = self.ready.split_off(gives_way.unwrap_or(current));
         while self.ready.len() < turn.lanes
-            && let Some((planned, has_room)) = self.plan(turn)
+            && let Some((planned, has_room)) = self.plan(turn, rng)
         {
             let column = self.seal(planned, has_room, turn, rng);
             self.ready.push(column);
@@ -149,7 +149,7 @@ impl Writer {
     }
 
     /// The pieces of the next column, and whether it [has room](Column::has_room).
-    fn plan(&mut self, turn: Turn) -> Option<(Vec<Planned>, bool)> {
+    fn plan(&mut self, turn: Turn, rng: &mut impl CryptoRng) -> Option<(Vec<Planned>, bool)> {
         let (mut planned, layout) = (Vec::<Planned>::new(), self.layout);
         let has_room = loop {
             let last = planned.last().map(|it| it.batch);
@@ -170,7 +170,7 @@ impl Writer {
                 Some(_) if cell > 0 => break false,
                 Some((head, cursor)) => (cursor.next_end(layout), Step::GoOn(head.clone().into())),
                 None if batch.1 == UNCUT => {
-                    self.cut(batch.0);
+                    self.cut(batch.0, rng);
                     continue;
                 }
                 None => match self.shape(batch, cell) {
@@ -191,9 +191,9 @@ impl Writer {
         (!planned.is_empty()).then_some((planned, has_room))
     }
 
-    fn cut(&mut self, order: Order) {
+    fn cut(&mut self, order: Order, rng: &mut impl CryptoRng) {
         let (columns, layout) = (self.jobs[&order].columns(self.spacing), self.layout);
-        let batch = self.job_mut(order).cut(columns, layout);
+        let batch = self.job_mut(order).cut(columns, layout, rng);
         self.serial += 1;
         self.batches.insert((order, self.serial), batch);
     }
