@@ -14,8 +14,8 @@ use bytes::Bytes;
 use lantern_budget::Claimant;
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
-    CertifiedReceipt, Directories, PublicKey, RelayId, Release, Round, Settings, Shard,
-    SignedDirectory,
+    CertifiedReceipt, Columns, Directories, Hash, PublicKey, RelayId, Release, Round, Settings,
+    Shard, SignedDirectory,
 };
 use lantern_round::{Invite, Offer, Refusal, Schedule, Task, ToAgent, ToRelay};
 use parking_lot::Mutex;
@@ -289,6 +289,8 @@ impl Links {
             let receipt = &certified.receipt;
             let fate = self.invites.handle_receipt(&certified);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
+            let has_fakes = !matches!(fate, Some(Fate::Published(_)))
+                && certified.own_offer() != self.hash_of_no_offer(&certified);
             let (published, is_left_out) = match fate {
                 Some(Fate::Published(columns)) => (Published(columns), Some(false)),
                 fate => (Published::NOTHING, fate.map(|_| true)),
@@ -308,9 +310,20 @@ impl Links {
                 round: receipt.round,
                 directory: receipt.directory,
                 published,
+                has_fakes,
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
         }
+    }
+
+    /// What the receipt has if all her columns are absent. `None` if its version does not list her.
+    fn hash_of_no_offer(
+        &self,
+        CertifiedReceipt { receipt, .. }: &CertifiedReceipt,
+    ) -> Option<Hash> {
+        let directory = (self.directories.named(receipt.directory, receipt.round)).ok()?;
+        let id = directory.organizer_with_key(&self.key)?.id;
+        Some(Columns::default().hash(directory, receipt.shard, id))
     }
 
     fn handle_directory(&mut self, passed: Bytes) {

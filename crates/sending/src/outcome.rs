@@ -12,6 +12,8 @@ pub struct Outcome {
     /// The version that the pages name.
     pub directory: u32,
     pub published: Published,
+    /// The pages have something in her columns, and it is not her offer.
+    pub has_fakes: bool,
 }
 
 /// For each bucket, those of her columns that are in their channels' places, back to back.

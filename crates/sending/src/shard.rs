@@ -125,6 +125,9 @@ impl ShardQueues {
             .enumerate()
             .filter(|it| !it.1.1.is_empty())
         {
+            if outcome.has_fakes {
+                queue.writer.handle_fakes();
+            }
             for it in queue.handle_receipt(page, |column| published.includes(nth / each, column)) {
                 self.unsure.extend(it.cohort_of().map(|_| (*channel, it)));
                 saved.push(it);

@@ -214,6 +214,7 @@ impl Contest {
             round,
             directory: self.directory.version,
             published: Published(vec![columns.concat().into()]),
+            has_fakes: false,
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

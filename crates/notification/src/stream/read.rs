@@ -173,9 +173,12 @@ impl Reader {
                 let before = [(page, index)].into_iter().chain(earlier);
                 let before =
                     before.flat_map(|(page, end)| (0..end).rev().map(move |it| (page, it)));
-                let is_before =
-                    |it: &mut Box<Tip>| it.name == name && Back::from(&name, salt)(&it.digest);
-                let run = match self.tip.take_if(is_before).map(|it| it.lacking_columns) {
+                // A tip may be a fake, so it gives way to a start, and to any later column of its name.
+                let tip = self.tip.take_if(|it| it.name == name).filter(|it| {
+                    signs.of(&name).starts(payload).next().is_none()
+                        && Back::from(&name, salt)(&it.digest)
+                });
+                let run = match tip.map(|it| it.lacking_columns) {
                     Some(lacking) => Err(lacking - 1),
                     None => Run::ending_in(column, before, &name, device, page.layout),
                 };

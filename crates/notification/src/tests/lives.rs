@@ -149,6 +149,7 @@ impl Life {
                     .set_spacing(Spacing::of(Share::part(1, self.gap)));
             }
             (24..40, _) => world.writer.fill(world.turn(self.lanes), &mut world.rng),
+            (40, _) => world.writer.handle_fakes(),
             _ => {}
         }
     }

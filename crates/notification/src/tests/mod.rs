@@ -8,6 +8,7 @@ mod enrolment;
 mod eras;
 mod fates;
 mod forged;
+mod leaders;
 mod lives;
 mod merged;
 mod old;

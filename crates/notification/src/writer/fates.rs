@@ -86,6 +86,17 @@ impl Writer {
         saved
     }
 
+    /// A page has something in her columns that she did not offer for it. That can mislead a reader on her
+    /// way back, or push out a run that waits for its rest. So each run of several columns that is out begins again.
+    pub fn handle_fakes(&mut self) {
+        let offered = self.offered.iter().flat_map(|it| &it.column.pieces);
+        let saved = (self.batches.values()).filter_map(|it| Some(&it.saved.as_ref()?.0));
+        let begun = offered.chain(saved).filter(|it| !it.is_last());
+        let begun = BTreeSet::from_iter(begun.map(|it| it.batch));
+        begun.into_iter().rev().for_each(|it| self.requeue(it));
+        self.tidy();
+    }
+
     /// For a simulator that plays the relays too: up to so many columns for `page`, and what they save.
     pub fn write_page(
         &mut self,

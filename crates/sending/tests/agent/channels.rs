@@ -63,6 +63,7 @@ struct World {
     published: BTreeMap<(Shard, u16), Vec<u64>>,
     /// The bytes of hers that the sender was told were published.
     reported: usize,
+    saw_fakes: bool,
     rng: StdRng,
 }
 
@@ -85,6 +86,7 @@ impl World {
             followed: BTreeMap::new(),
             published: BTreeMap::new(),
             reported: 0,
+            saw_fakes: false,
             keys,
             rng,
         }
@@ -172,6 +174,7 @@ impl World {
                 }
                 Output::Notice(Notice::Receipt(outcome)) => {
                     self.reported += outcome.published.0.concat().len();
+                    self.saw_fakes |= outcome.has_fakes;
                 }
                 _ => {}
             }
@@ -248,9 +251,10 @@ fn columns_count_only_if_the_pages_have_each_in_its_own_channel_and_bucket() {
         let mut world = World::new(6, 2);
         world.alter = alter;
         world.run(3 * PAGE_MS);
-        world.reported > 0
+        (world.reported > 0, world.saw_fakes)
     });
-    assert_eq!(reported, [true, false, false, false]);
+    assert_eq!(reported.map(|it| it.0), [true, false, false, false]);
+    assert_eq!(reported.map(|it| it.1), [false, true, true, false]);
 }
 
 #[test]

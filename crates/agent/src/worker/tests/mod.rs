@@ -368,6 +368,7 @@ impl Bench {
             round: self.round,
             directory: self.version(shard).version,
             published: Published(settings.buckets_of(shard).map(columns).collect()),
+            has_fakes: false,
         };
         let receipts = settings.all_shards().map(receipt).collect();
         let channels = Vec::from_iter(self.phones.values().map(|it| self.channel_of(it)));

@@ -51,6 +51,26 @@ fn a_replaced_or_moved_column_is_not_saved() {
 }
 
 #[test]
+fn a_run_is_not_saved_across_a_page_with_fakes() {
+    for (has_fakes, saved) in [(false, 1), (true, 0)] {
+        let mut bench = Bench::new(1);
+        let text = String::from_iter((0..200).map(|_| bench.rng.random_range('!'..='z')));
+        let alert = bench.send(to("0", &text)).unwrap().alert;
+        let first = bench.offer_in([1, 1], |_| true);
+        let receipts = bench.publish(first);
+        bench.receive(receipts);
+        let between = bench.publish(Vec::new()).into_iter();
+        let second = bench.offer_in([1, 1], |_| true);
+        let heard = between.map(|it| Outcome { has_fakes, ..it });
+        let receipts = heard.chain(bench.publish(second)).collect();
+        bench.receive(receipts);
+        assert_eq!(bench.worker().alert(alert).unwrap().saved, saved);
+        bench.drain();
+        assert_eq!(bench.worker().alert(alert).unwrap().saved, 1);
+    }
+}
+
+#[test]
 fn a_page_that_names_the_wrong_directory_saves_nothing() {
     let mut bench = Bench::new(1);
     let mut next = bench
