@@ -20,7 +20,7 @@ fn one_column_shows_whole_cohorts_and_only_own_records_save() {
         .push(&alert, Priority::Bulk, [(128, &world.members[128].pair)]);
     let mut saved = world.step();
     assert_eq!(world.have(1), 129);
-    assert_eq!(saved, [COHORT, COHORT, 128].map(|it| (AlertId(1), it)));
+    assert_eq!(saved, [128, COHORT, COHORT].map(|it| (AlertId(1), it)));
     assert!(world.writer.queued().all(|it| it.1 == Role::Follow));
     saved.extend(world.drain());
     assert_eq!((saved.len(), world.have(1)), (2 + 129, 129));
