@@ -91,8 +91,8 @@ impl Worker {
         Ok(())
     }
 
-    /// An alert that was cancelled, replaced or has expired stays as it is. Nobody is sent again what
-    /// a newer version has put right for her.
+    /// An alert that was cancelled, replaced or has expired is not sent again, so those for whom it was
+    /// saved there only may have it. Nobody is sent again what a newer version has put right for her.
     fn reopen(&mut self, repair: &Repair, voids_pages: bool) -> Result<(), Error> {
         let settings = self.settings();
         let since_ms = repair
@@ -104,24 +104,23 @@ impl Worker {
             gone.contains(*it) || (self.roster.bucket(*it)).is_some_and(|it| buckets.contains(&it))
         };
         let reached_ms = self.clock.certified().map(|it| it.reached_ms());
-        let is_wanted = |it: &Stored| {
-            matches!(it.state(), State::Queued | State::Saved)
-                && it
-                    .ended_ms()
-                    .is_none_or(|ended_ms| ended_ms + CLOCK_SLACK_MS >= since_ms)
-                && (it.expires_ms).is_none_or(|expires_ms| Some(expires_ms) > reached_ms)
-        };
+        let is_recent =
+            |it: &Stored| (it.ended_ms()).is_none_or(|ms| ms + CLOCK_SLACK_MS >= since_ms);
         let mut void = Vec::new();
         self.store.scan(0, |number, alert: Option<Stored>| {
-            let saved = alert.filter(is_wanted).map(|it| it.saved());
+            let saved = alert.filter(is_recent).map(|it| it.saved());
             let people: RoaringBitmap = saved.into_iter().flatten().filter(is_there).collect();
             void.extend((!people.is_empty()).then_some((number, people)));
             ControlFlow::Continue(())
         })?;
         for (number, mut people) in void {
             let alert = self.outbox.read(&self.store, number)?;
-            let series = self.outbox.series_of(&self.store, &alert)?;
-            (series.after(alert.id).filter(|it| it.stands())).for_each(|it| people -= &it.holders);
+            let stands = matches!(alert.state(), State::Queued | State::Saved);
+            if stands {
+                let series = self.outbox.series_of(&self.store, &alert)?;
+                let newer = series.after(alert.id).filter(|it| it.stands());
+                newer.for_each(|it| people -= &it.holders);
+            }
             if people.is_empty() {
                 continue;
             }
@@ -131,10 +130,15 @@ impl Worker {
                     it.unsaved |= people;
                     it.express = false;
                 });
-                alert.end = None;
+                alert.end.take_if(|_| stands);
                 alert.clone()
             })?;
             self.outbox.doubts.handle_reopened(number, &alert);
+            if !stands {
+                self.outbox.doubts.handle_end(number, &alert);
+            } else if alert.expires_ms.is_some_and(|it| Some(it) <= reached_ms) {
+                self.end(number, State::Expired)?;
+            }
         }
         self.outbox.flush(&self.store)?;
         self.keys.handle_repair(&buckets, self.clock.instant());

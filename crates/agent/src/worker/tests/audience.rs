@@ -4,7 +4,8 @@ use lantern_notification::RATCHET_MS;
 
 use super::steps::*;
 use super::*;
-use crate::{AlertsQuery, Concern, Refusal, State};
+use crate::worker::clock::SKIPPED_MS;
+use crate::{AlertId, AlertsQuery, Concern, Refusal, State};
 
 fn merged(draft: Draft) -> Draft {
     Draft {
@@ -250,6 +251,68 @@ fn whoever_loses_her_phone_between_a_void_page_and_its_repair_does_not_count_as_
             (State::Saved, 39, 39, 1)
         );
     }
+}
+
+/// Repairs the first shard. Those for whom the alert was saved there only may have it then, and it goes to nobody.
+fn assert_repair_takes_back(bench: &mut Bench, alert: AlertId, state: State) {
+    let holders = (bench.phones.keys()).filter(|it| bench.texts(it).contains(&"hall"));
+    let (void, sound): (Vec<_>, Vec<_>) = holders.partition(|it| is_in_first_shard(bench, it));
+    let (void, sound) = (void.len() as u64, sound.len() as u64);
+    let before = bench.alert(alert);
+    assert!(void > 0 && sound > 0 && before.saved == void + sound);
+    bench.phones.values_mut().for_each(|it| it.inbox.clear());
+    repair_first_shard(bench);
+    for _ in 0..2 {
+        bench.drain();
+        let it = bench.alert(alert);
+        assert_eq!(
+            (it.state, it.saved, it.may_have, it.recipients),
+            (state, sound, before.may_have + void, before.recipients)
+        );
+        bench.stop_and_start();
+    }
+    assert_eq!(bench.phones_with("hall"), 0);
+}
+
+fn expiring(text: &str) -> Draft {
+    Draft {
+        expires_ms: Some(now_ms() + 3_600_000),
+        ..to_all(text)
+    }
+}
+
+fn pass_its_expiry(bench: &mut Bench) {
+    SKIPPED_MS.set(7_200_000);
+    let now_ms = bench.worker().clock.wall_ms();
+    bench.round = bench.local.directory.settings.round_at(now_ms);
+    bench.round(|_| false);
+}
+
+#[test]
+fn an_alert_that_was_given_up_does_not_count_void_pages_as_saved() {
+    for state in [State::Cancelled, State::Replaced, State::Expired] {
+        let mut bench = Bench::in_short_runs(400);
+        let alert = bench.sent(expiring("hall"));
+        bench.round(|_| true);
+        match state {
+            State::Cancelled => _ = bench.worker().cancel(alert).unwrap(),
+            State::Replaced => _ = bench.sent(correction(alert, "yard")),
+            _ => pass_its_expiry(&mut bench),
+        }
+        bench.drain();
+        assert_eq!(bench.alert(alert).state, state);
+        assert_repair_takes_back(&mut bench, alert, state);
+    }
+}
+
+#[test]
+fn a_saved_alert_has_expired_if_a_repair_comes_too_late_to_send_it_again() {
+    let mut bench = Bench::new(40);
+    let alert = bench.sent(expiring("hall"));
+    bench.drain();
+    pass_its_expiry(&mut bench);
+    assert_eq!(bench.alert(alert).state, State::Saved);
+    assert_repair_takes_back(&mut bench, alert, State::Expired);
 }
 
 #[test]
