@@ -54,8 +54,11 @@ pub struct RelayHealth {
     /// With this machine, or else with another relay.
     pub last_contact_ms: Option<u64>,
     pub problem: Option<String>,
-    /// The part of its uplink's room that its phones take at the full pace.
+    /// The part of its uplink's room that its phones take at the full pace, or of its limit on subscriptions
+    /// if that is more.
     pub fill: Option<f64>,
+    /// It has no room for their subscriptions. As a `problem`, that would hold up the rebalance that relieves it.
+    pub turns_phones_away: bool,
     /// Of all its shards together.
     pub missing_pages: u64,
     /// What the relay tells its own volunteer.
@@ -129,6 +132,7 @@ impl Health {
     pub fn relays_exit_code(&self) -> u8 {
         let degraded = !self.problems.is_empty()
             || self.relays.iter().any(|relay| relay.problem.is_some())
+            || self.relays.iter().any(|relay| relay.turns_phones_away)
             || self.shards.iter().any(|shard| !shard.missing.is_empty());
         match self.shards.iter().any(|shard| shard.stopped.is_some()) {
             true => EXIT_STOPPED,
@@ -165,9 +169,11 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
             (missing_pages > 0)
                 .then(|| format!("it lacks {missing_pages} pages, and is copying them"))
         }),
-        fill: report
-            .and_then(|report| report.load)
-            .map(|load| load.fill()),
+        fill: report.and_then(|it| {
+            let subscribed = it.subscriptions.percent_full as f64 / 100.0;
+            Some(it.load?.fill().max(subscribed))
+        }),
+        turns_phones_away: report.is_some_and(|it| it.subscriptions.is_full),
         missing_pages,
         warnings: Vec::from_iter(warnings.cloned()),
     }
@@ -381,6 +387,19 @@ pub(crate) mod tests {
         assert_eq!(verdict(&survey), (1, 0));
         let problem = Health::of(&survey).relays.remove(1).problem;
         assert!(problem.unwrap().contains("lacks 800 pages"));
+    }
+
+    #[test]
+    fn a_full_relay_shows_in_the_exit_code_and_holds_up_no_rebalance() {
+        let mut survey = sound(6);
+        let answer = survey.answers.get_mut(&RelayId(0)).unwrap();
+        let report = &mut answer.as_mut().unwrap().report;
+        let full = json!({"percent_full": 75, "is_full": true});
+        report.subscriptions = serde_json::from_value(full).unwrap();
+        report.load = Some(Default::default());
+        assert_eq!(verdict(&survey), (1, 1));
+        let relay = Health::of(&survey).relays.remove(0);
+        assert_eq!((relay.fill, relay.problem), (Some(0.75), None));
     }
 
     #[test]

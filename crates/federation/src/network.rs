@@ -49,7 +49,16 @@ pub struct Report {
     #[serde(default)]
     pub forked: Vec<Shard>,
     pub load: Option<Load>,
+    #[serde(default)]
+    pub subscriptions: SubscriptionReport,
     pub problems: Vec<String>,
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct SubscriptionReport {
+    pub percent_full: u64,
+    pub is_full: bool,
 }
 
 #[derive(Debug, Deserialize)]

@@ -23,6 +23,35 @@ const LEAST_PAGE_US: u64 = 20;
 pub(crate) const FOLLOW_WITHIN: u64 = 16;
 pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
 
+/// A relay counts as full for this long after it had no room for a share.
+const FULL_FOR_MS: u64 = 60_000;
+
+/// How near a front or a partner is to its limit on shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fill {
+    pub percent: u64,
+    /// It has no room, or has lately had none for someone. That can be from 75% on.
+    pub is_full: bool,
+}
+
+impl Fill {
+    /// By the tightest of several limits, each with what counts against it.
+    pub(crate) fn of(
+        held: &[(usize, usize)],
+        refused_ms: Option<u64>,
+        replica: &impl Replica,
+    ) -> Self {
+        let percent =
+            |(held, limit): &(usize, usize)| (100 * held).checked_div(*limit).unwrap_or(100);
+        let percent = held.iter().map(percent).fold(0, usize::max) as u64;
+        let has_refused = refused_ms.is_some_and(|it| replica.now().ms < it + FULL_FOR_MS);
+        Self {
+            percent,
+            is_full: percent >= 100 || has_refused,
+        }
+    }
+}
+
 /// Whether one more fits. The last quarter of `limit` is kept for those who hold fewer than `few`, so a
 /// carrier's or a proxy's many phones can take most of it, and no one client all.
 pub(crate) fn fits((total, limit): (usize, usize), (own, few): (usize, usize)) -> bool {

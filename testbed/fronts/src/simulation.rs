@@ -147,6 +147,15 @@ impl Simulation {
         self.fronts[relay].handle_page(Bucket(0), &view);
     }
 
+    /// As a front, and as a partner.
+    pub fn fills(&self, relay: usize) -> [lantern_front::limits::Fill; 2] {
+        let view = self.view(relay);
+        [
+            self.fronts[relay].fill(&view),
+            self.partners[relay].fill(&view),
+        ]
+    }
+
     pub fn unix_ms(&self) -> u64 {
         START_UNIX_MS + self.now_ms
     }

@@ -45,7 +45,11 @@ fn print(health: &Health) {
     for relay in &health.relays {
         let fill =
             (relay.fill).map_or(String::new(), |fill| format!(", {:.0}% full", fill * 100.0));
-        let state = &relay.problem.clone().unwrap_or(format!("up{fill}"));
+        let state = &match (&relay.problem, relay.turns_phones_away) {
+            (Some(problem), _) => problem.clone(),
+            (None, true) => format!("up{fill}, and turns phones away"),
+            (None, false) => format!("up{fill}"),
+        };
         let who = format!("relay {}", relay.relay);
         print_row(&who, relay.release.as_deref(), relay.last_contact_ms, state);
         for warning in &relay.warnings {

@@ -19,8 +19,8 @@ use lantern_subscription::frames::{Reply, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{ShareId, Ticket, ToPartner};
 use lantern_subscription::{Sealed, SignedKey, Terms};
 
-use crate::limits::FULL;
-use crate::replica::Layouts;
+use crate::limits::{self, FULL, Fill};
+use crate::replica::{Layouts, Replica};
 use adding::Adding;
 use backlog::Backlog;
 
@@ -64,6 +64,8 @@ pub struct Cost {
 pub struct Front {
     me: RelayId,
     most_subscriptions: usize,
+    /// When it last had no room for one.
+    refused_ms: Option<u64>,
     phones: BTreeMap<PhoneId, Phone>,
     subscriptions: BTreeMap<ShareId, Subscription>,
     readings: BTreeMap<Ticket, Reading>,
@@ -209,6 +211,7 @@ impl Front {
         Self {
             me,
             most_subscriptions,
+            refused_ms: None,
             phones: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             readings: BTreeMap::new(),
@@ -237,6 +240,11 @@ impl Front {
             partners: self.links.keys().filter(|it| **it != self.me).count() as u64,
             ..self.counts
         }
+    }
+
+    pub fn fill(&self, replica: &impl Replica) -> Fill {
+        let limit = limits::subscriptions(self.most_subscriptions, replica);
+        Fill::of(&[(self.subscribed.total, limit)], self.refused_ms, replica)
     }
 
     /// A connection that has none may be closed for being idle.

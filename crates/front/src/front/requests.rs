@@ -245,12 +245,14 @@ impl Front {
         let directory = self.layouts.find(terms.layout, replica);
         let answer_bytes = answer_bytes(&directory.ok_or(Trouble::Unopened)?.settings);
         let limit = limits::subscriptions(self.most_subscriptions, replica);
-        if sharings.len() >= MAX_SHARINGS
-            || !limits::fits(
-                (self.subscribed.total, limit),
-                (self.subscribed.of(network), FEW_SUBSCRIPTIONS),
-            )
-        {
+        if sharings.len() >= MAX_SHARINGS {
+            return Err(FULL);
+        }
+        if !limits::fits(
+            (self.subscribed.total, limit),
+            (self.subscribed.of(network), FEW_SUBSCRIPTIONS),
+        ) {
+            self.refused_ms = Some(replica.now().ms);
             return Err(FULL);
         }
         let (share, following, fetches) = (ShareId(self.fresh_number()), Following::No, Vec::new());

@@ -17,7 +17,7 @@ use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, To
 use lantern_subscription::{Sealed, Terms};
 use rand::CryptoRng;
 
-use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
+use crate::limits::{self, FOLLOW_WITHIN, FULL, Fill, OPEN_US, RECENT_PAGES};
 use crate::replica::{Layouts, Replica, holds};
 use client::{Client, Held, Reading};
 pub use job::{Done, Job, Lane, Prepared};
@@ -58,6 +58,8 @@ pub struct Partner {
     here_at_ms: u64,
     sweep_at_ms: u64,
     refusals: u64,
+    /// When it last had no room for a share.
+    refused_ms: Option<u64>,
     outputs: Vec<(RelayId, ToFront)>,
 }
 
@@ -83,6 +85,7 @@ impl Partner {
             here_at_ms: 0,
             sweep_at_ms: 0,
             refusals: 0,
+            refused_ms: None,
             outputs: Vec::new(),
         }
     }
@@ -96,6 +99,16 @@ impl Partner {
     /// Since the start, for being at a limit.
     pub fn refusals(&self) -> u64 {
         self.refusals
+    }
+
+    pub fn fill(&self, replica: &impl Replica) -> Fill {
+        let each = limits::subscriptions(self.most_subscriptions, replica);
+        let shares = || self.clients.values().map(|it| it.shares.len());
+        let held = [
+            (shares().sum(), each * limits::most_shares(replica)),
+            (shares().fold(0, usize::max), self.most_subscriptions),
+        ];
+        Fill::of(&held, self.refused_ms, replica)
     }
 
     /// Frames to send, in order.
@@ -274,6 +287,7 @@ impl Partner {
         if own.max(client.unopened.len()) >= self.most_subscriptions
             || !limits::fits((total, limit), (own, limit / self.clients.len()))
         {
+            self.refused_ms = Some(replica.now().ms);
             return Err(FULL);
         }
         self.charge(front, OPEN_US, replica.now().ms)?;

@@ -167,6 +167,12 @@ fn register_subscriptions(registry: &mut Registry, counts: SubscriptionCounts) {
     for (name, help, count) in gauges {
         registry.register(name, help, ConstGauge::new(count as f64));
     }
+    let fill = ConstGauge::new(counts.percent_full as f64 / 100.0);
+    registry.register(
+        "subscription_fill",
+        "The part of their limit that subscriptions take",
+        fill,
+    );
     let counters = [
         (
             "subscription_refusals",

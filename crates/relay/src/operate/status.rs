@@ -20,6 +20,10 @@ use crate::peers::Peers;
 use crate::shards::{Held, Shards};
 use crate::versions::Versions;
 
+const FULL: &str = "it turns phones away, having no room for their subscriptions; raise \
+    `--max-subscriptions`, `--max-share-mib` or `--uplink-mbit` as far as this machine allows, or else \
+    tell the administrator";
+
 /// What a status is read from.
 pub(crate) struct Monitor {
     pub me: RelayId,
@@ -129,6 +133,7 @@ impl Status {
             .map(|it| (it.load(), it.subscriptions()))
             .unwrap_or_default();
         problems.extend(uplink_problem(&load));
+        problems.extend(subscriptions.is_full.then(|| FULL.into()));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
             replica: held.replica.status(),

@@ -126,8 +126,13 @@ impl Desk {
 
     pub fn counts(&self) -> SubscriptionCounts {
         let (front, [phone_bytes, partner_bytes]) = (self.front.lock().counts(), self.pacer.sent());
+        let now = self.moment();
+        let as_front = self.front.lock().fill(&now);
         let partner = self.partner.lock();
+        let as_partner = partner.fill(&now);
         SubscriptionCounts {
+            percent_full: as_front.percent.max(as_partner.percent),
+            is_full: as_front.is_full || as_partner.is_full,
             as_front: front.subscriptions,
             as_partner: partner.shares() as u64,
             partners: front.partners,

@@ -34,9 +34,14 @@ use desk::Desk;
 const TIME_EVERY: Duration = Duration::from_millis(100);
 const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
 
-/// None depends on what is real, or on what a share selects. All but the first three are since the start.
+/// None depends on what is real, or on what a share selects. All but the first five are since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SubscriptionCounts {
+    /// Of the limit that it is nearest to, as a front or as a partner.
+    pub percent_full: u64,
+    /// It turns phones away for lack of room, or did in the last minute.
+    pub is_full: bool,
     pub as_front: u64,
     pub as_partner: u64,
     /// The other replicas that have reached this one as its partners.

@@ -26,6 +26,23 @@ fn lying_front(shard: &mut Simulation) -> impl Fn(ShareId) -> ToPartner + use<> 
     }
 }
 
+/// Whether it is full, and how full, as a front and as a partner.
+fn fills(shard: &Simulation, relay: usize) -> [(bool, u64); 2] {
+    shard.fills(relay).map(|it| (it.is_full, it.percent))
+}
+
+#[test]
+fn a_front_that_had_no_room_for_a_large_network_counts_as_full_for_a_minute() {
+    let shard = &mut shard(1, 200);
+    (0..150).for_each(|_| _ = Member::subscribe(shard, [0, 1, 2, 3], 0).hear(shard));
+    assert_eq!(fills(shard, 0)[0], (false, 75));
+    Member::subscribe(shard, [0, 1, 2, 3], 0).hear(shard);
+    shard.wait(59_000);
+    assert_eq!(fills(shard, 0)[0], (true, 75));
+    shard.wait(1_000);
+    assert!(!fills(shard, 0)[0].0);
+}
+
 #[test]
 fn one_address_gets_three_quarters_of_the_subscriptions_and_others_the_rest() {
     let shard = &mut shard(1, 200);
@@ -45,6 +62,7 @@ fn a_front_takes_no_more_shares_than_its_memory_holds() {
     let mut subscribe = |network| Member::subscribe(shard, [0, 1, 2, 3], network).hear(shard);
     (0..10).for_each(|network| assert_eq!(subscribe(network), pages([])));
     assert_eq!(subscribe(10), trouble(0, FULL));
+    assert_eq!(fills(shard, 0)[0], (true, 100));
 }
 
 #[test]
@@ -55,6 +73,7 @@ fn a_connection_has_a_limit_on_sharings_fetches_and_pages() {
         Member::subscribe_on(shard, (member.phone, number), [0, 1, 2, 3]);
     }
     assert_eq!(member.hear(shard), trouble(0, FULL));
+    assert!(!fills(shard, 0)[0].0, "that limit is not the relay's");
     member.fetch(shard, 0..129);
     assert_eq!(member.hear(shard), trouble(0, Trouble::Invalid));
     (0..=MAX_FETCHES).for_each(|_| member.fetch(shard, 0..1));
@@ -98,6 +117,7 @@ fn a_lying_front_is_refused_past_its_part_and_other_fronts_are_served() {
         (shard.partners[1].shares(), shard.partners[1].refusals()),
         (50, 51)
     );
+    assert_eq!(fills(shard, 1), [(false, 0), (true, 100)]);
     let ticket = Ticket(1);
     for _ in 0..200_000 {
         shard.tell_partner(5, 1, &ToPartner::Cancel { ticket });

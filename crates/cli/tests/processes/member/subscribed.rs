@@ -26,3 +26,31 @@ fn a_subscriber_behind_a_proxy_reads_on_whichever_two_replicas_are_down() {
         world.cluster.wait_for_pages(TIMEOUT).unwrap();
     }
 }
+
+#[test]
+fn a_relay_at_its_limit_on_subscriptions_tells_its_volunteer_and_the_administrator() {
+    let mut world = World::of(Plan::small(1).light());
+    world.enrol("org0", "ada", "phone");
+    for relay in 0..6 {
+        world.cluster.kill(relay).unwrap();
+        let limit = |it: &mut Command| _ = it.arg("--max-subscriptions=1");
+        world.cluster.start_with(relay, limit).unwrap();
+    }
+    world.cluster.wait_for_pages(TIMEOUT).unwrap();
+    let complains = |line: &str, words: &str| {
+        let output = world.attempt(line);
+        let said = [output.stdout, output.stderr].concat();
+        !output.status.success() && String::from_utf8_lossy(&said).contains(words)
+    };
+    let is_full = |relay| {
+        let dir = world.cluster.relay_dir(relay);
+        complains(
+            &format!("relay status --dir {}", dir.display()),
+            "--max-subscriptions",
+        )
+    };
+    let phone = world.start("phone");
+    phone.next("current");
+    let are_told = || (0..6).any(is_full) && complains("fed status --dir .", "100% full");
+    within(TIMEOUT, || are_told().then_some(())).expect("a full relay passes for healthy");
+}
