@@ -36,3 +36,11 @@ With that list queued the agent answers, and has begun to seal, 3.2 to 4.5 s aft
 **Open.** A start reads every queued alert three times and checks the whole file before it sends, so it grows with a mailing of separate letters. 600,000 of those make a store of over 1 GB,
 and will not be sending within two pages. That run was stopped before they had all been handed in. A turn whose offer time passes before the agent has sealed anything carries cover:
 to hold the offer back would show relays that she has something to send.
+
+This is `slow-start-in-a-mailing`. Its test counts calls to the disk before the first real column: 216 with 500 letters queued, and 10,635 with 4,000. Three things each read all of the mailing, so a fix must change all three:
+
+| What | What it would take |
+| --- | --- |
+| SQLite's integrity check, and the comparison of the two copies | Doing them in slices, after sending has begun |
+| No alert is trusted until its whole table adds up to the tally, or a lost write could bring back a cancelled one | A sum for each range of numbers, which changes the format |
+| Counts, deadlines and each channel's queue are made from the rows. The most pressing alert may be the last | A stored index of open alerts, with each one's priority, people and deadline |

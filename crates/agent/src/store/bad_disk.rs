@@ -58,6 +58,11 @@ impl BadDisk {
             .clone()
     }
 
+    pub fn calls(&self) -> u32 {
+        let plans = PLANS.lock();
+        plans.iter().find(|it| it.dir == self.0).unwrap().calls
+    }
+
     pub fn has_failed(&self) -> bool {
         let has_failed = |it: &Plan| it.dir == self.0 && it.calls > it.failing.start;
         PLANS.lock().iter().any(has_failed)

@@ -216,3 +216,30 @@ fn the_last_letter_of_a_long_mailing_takes_as_long_as_she_is_told() {
     }
     assert!(said.abs_diff(taken) <= taken / 10, "{said} for {taken}");
 }
+
+/// The calls to the disk between a crash, with so many letters queued, and the first real column.
+fn disk_calls_of_a_start(letters: usize) -> u32 {
+    let mut bench = Bench::new(10);
+    let letter = |nth: usize| to(&(nth % 10).to_string(), &format!("{nth:>500}"));
+    let accepted = bench
+        .worker()
+        .accept(Vec::from_iter((0..letters).map(letter)));
+    assert!(accepted.iter().all(Result::is_ok));
+    bench.work();
+    bench.worker().flush();
+    bench.worker = None;
+    let disk = crate::store::bad_disk::BadDisk::new(bench.dir.path(), 0..0, rustix::io::Errno::IO);
+    bench.restart();
+    assert!(bench.offer(|_| true).iter().any(|it| !it.is_empty()));
+    disk.calls()
+}
+
+#[test]
+#[should_panic(expected = "open bug: slow-start-in-a-mailing")]
+fn a_start_reads_no_more_before_its_first_column_when_more_letters_are_queued() {
+    let [few, many] = [500, 4_000].map(disk_calls_of_a_start);
+    assert!(
+        many < 2 * few,
+        "open bug: slow-start-in-a-mailing: {few} calls, and {many} for eight times the letters"
+    );
+}
