@@ -19,6 +19,7 @@ Everything after the pledge, the last certified page and the last change of vote
 The last case was a page that all five had signed, and held under two terms.
 
 At first two peers' word counted against uncommitted entries too. Any unseated leader leaves those, so in 2 of 64 crash schedules of six a replica logged a lie and went to the gate with no liar.
+In one of the next 336, it took entries that a snapshot had just replaced for a conflict.
 
 ## Heckling
 

@@ -57,8 +57,9 @@ pub(super) struct Doubts {
 
 /// Whether our log has an entry of another term there.
 fn conflicts(group: &Group, at: Position) -> bool {
-    let log = group.log();
-    (log.base.applied.index + 1..=log.last().index).contains(&at.index) && !group.has_entry(at)
+    // A snapshot that has come since the last flush has taken the entries before it.
+    let held = group.raft_log().first_index()..=group.log().last().index;
+    held.contains(&at.index) && !group.has_entry(at)
 }
 
 impl Doubts {

@@ -16,6 +16,12 @@ fn random_fault_schedules_of_six_lose_nothing_and_end_healthy() {
     }
 }
 
+/// In this schedule a tick comes between a snapshot and its flush, while peers' reports name older commits.
+#[test]
+fn entries_that_a_snapshot_has_just_replaced_are_no_sign_of_a_lie() -> Outcome {
+    faults::run_among(6, 373, Clocks::Minority).map(drop)
+}
+
 #[test]
 fn four_connected_replicas_publish_while_the_rest_stay_faulty() {
     assert_each_passes(seeds(), |seed| outlast_a_minority_of(6, seed));
