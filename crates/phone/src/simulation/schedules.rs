@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use lantern_protocol::RelayId;
@@ -11,7 +12,7 @@ use rand::seq::IndexedRandom;
 use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, World};
-use crate::{Event, Reads, Source};
+use crate::{Event, Light, Reads, Source};
 
 const ROUNDS: usize = 200;
 const SEEDS_PER_WORLD: u64 = 20;
@@ -138,13 +139,12 @@ impl Schedule {
             .zip(passed_ms)
             .filter(|(saved_ms, _)| self.is_promised(*saved_ms));
         let waits = promised.map(|(saved_ms, passed_ms)| passed_ms - saved_ms);
-        match waits.max().unwrap_or(0) {
-            wait_ms if wait_ms > PROMISED_MS => Err(format!("a page took {wait_ms} ms")),
-            wait_ms => Ok(wait_ms),
-        }
+        Ok(waits.max().unwrap_or(0))
     }
 
+    /// A subscriber cannot tell which of her replicas lied.
     fn has_lied(&self, relay: RelayId, at_ms: u64) -> bool {
+        let is_light = matches!(self.trial.reads, Reads::Light(_));
         self.trial.periods.iter().any(|period| {
             let lies = matches!(
                 period.fault,
@@ -155,7 +155,7 @@ impl Schedule {
             );
             let is_recent = (period.during.start - PROMISED_MS..period.during.end + PROMISED_MS)
                 .contains(&at_ms);
-            lies && is_recent && period.relay == relay
+            lies && is_recent && (is_light || period.relay == relay)
         })
     }
 
@@ -181,10 +181,43 @@ fn every_alert_is_shown_once_and_in_time_under_any_schedule() {
             schedule.play(&world);
             let verdict = schedule.judge(&world);
             longest_ms = longest_ms.max(verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}")));
+            assert!(
+                longest_ms <= PROMISED_MS,
+                "seed {seed}: a page took {longest_ms} ms"
+            );
         }
     }
     println!("the longest wait for a page was {longest_ms} ms");
     assert!(longest_ms > 0, "no page was covered by the promise");
+}
+
+/// The longest wait for a page under each schedule. Any other fault panics.
+static SUBSCRIBERS_WAITS_MS: LazyLock<Vec<u64>> = LazyLock::new(|| {
+    let reads = Reads::Light(Light::default());
+    let world = World::read_by(reads, |_| {}).made_busy(ROUNDS, 0.15);
+    Vec::from_iter(super::seeds(100).map(|seed| {
+        let mut schedule = Schedule::draw(&world, seed);
+        schedule.trial.reads = reads;
+        schedule.play(&world);
+        let verdict = schedule.judge(&world);
+        verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}"))
+    }))
+});
+
+#[test]
+fn a_subscriber_shows_every_alert_once_and_under_nine_schedules_in_ten_none_is_late() {
+    let late = SUBSCRIBERS_WAITS_MS.iter().filter(|ms| **ms > PROMISED_MS);
+    assert!(10 * late.count() <= SUBSCRIBERS_WAITS_MS.len());
+}
+
+#[test]
+#[should_panic(expected = "open bug: two-faulty-partners")]
+fn a_subscriber_is_in_time_under_any_schedule() {
+    let wait_ms = *SUBSCRIBERS_WAITS_MS.iter().max().unwrap();
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: two-faulty-partners, {wait_ms} ms"
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ use lantern_protocol::SignedDirectory;
 use lantern_subscription::frames::{self, MAX_RUN_PAGES, Reply, Run, SILENT_WITHIN_MS};
 
 use super::asking::Asking;
-use super::doubts::Plan;
+use super::doubts::{MAY_BE_FAULTY, Plan};
 use super::leg::{AGAIN_MS, Following, Leg, Sum, Wants};
 use super::relays::{Claim, Claimant, Draw, Relays};
 use super::sums::Sums;
@@ -19,7 +19,6 @@ use crate::report::Report;
 
 /// An honest front may say nothing for this long after a page, while it waits for a partner.
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
-const MAY_BE_FAULTY: usize = 2;
 /// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
 /// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
 const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 12_000, 30_000, 120_000];

@@ -9,10 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::RelayId;
 
+pub(super) const MAY_BE_FAULTY: usize = 2;
 /// How long a failed check counts against those who answered.
 const WRONG_MS: u64 = 3_600_000;
 /// How long a partner that some front did not hear comes after the others.
 const DOUBTED_MS: u64 = 180_000;
+/// How long that outweighs older doubts. In a run of faults, nearly every replica has one of those.
+const FRESH_MS: u64 = 10_000;
 /// How long that front is not given it at all. This grows while no front serves the phone.
 const BARRED_MS: [u64; 2] = [20_000, 600_000];
 
@@ -85,12 +88,22 @@ impl Doubts {
     }
 
     /// A front that accuses many is more likely at fault than any of them.
-    fn doubt(&self, it: &Candidate) -> usize {
+    fn doubt(&self, it: &Candidate, now_ms: u64) -> usize {
         let quarrels = self
             .unheard
             .keys()
             .filter(|(front, partner)| [*front, *partner].contains(&it.id));
-        2 * usize::from(it.has_failed || it.is_slow) + quarrels.count()
+        4 * usize::from(it.rests_until_ms > 0 || self.was_just_silent(it.id, now_ms))
+            + 2 * usize::from(it.has_failed || it.is_slow)
+            + quarrels.count()
+    }
+
+    /// On the word of a front that names no more than can be faulty.
+    fn was_just_silent(&self, partner: RelayId, now_ms: u64) -> bool {
+        let fresh = (self.unheard.iter()).filter(|(_, (at_ms, _))| now_ms < at_ms + FRESH_MS);
+        let fresh = fresh.map(|(quarrel, _)| *quarrel);
+        let named_by = |front| fresh.clone().filter(|it| it.0 == front).count();
+        (fresh.clone()).any(|(front, named)| named == partner && named_by(front) <= MAY_BE_FAULTY)
     }
 
     /// Those of whom one alone could have made the latest checks fail, and who are in all `others`.
@@ -139,7 +152,9 @@ impl Doubts {
                 .filter(move |it| Team::contains(team, &it.id))
         };
         let risk = |team| {
-            let doubted = members(team).map(|it| self.doubt(it)).sum::<usize>();
+            let doubted = members(team)
+                .map(|it| self.doubt(it, now_ms))
+                .sum::<usize>();
             (doubted, Reverse(suspects.difference(team).count()))
         };
         let luck = |team| members(team).map(|it| u64::from(it.draw)).sum::<u64>();
@@ -199,7 +214,7 @@ impl Doubts {
                 .iter()
                 .filter(|it| !self.is_barred(front, it.id, now_ms)),
         );
-        open.sort_by_key(|it| (self.doubt(it), suspects.contains(&it.id), it.draw));
+        open.sort_by_key(|it| (self.doubt(it, now_ms), suspects.contains(&it.id), it.draw));
         open.into_iter().map(|it| it.id).collect()
     }
 }
