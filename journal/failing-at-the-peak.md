@@ -65,7 +65,7 @@ On the busy machine, the full load on lossy links fell ten pages behind twice, b
 - **A long backlog.** Subscriptions get nine tenths of the uplink, which alone makes 1.16. On the slice, each page cost 1.43 times its bytes, and the first half minute went on dialling and sharing again.
   A fetch that has waited 8 s is refused, and its phone rests for 5 s, so a crowd that came together leaves the link idle together.
 - **Waves.** A restarted relay needs 2.5 to 4 s to have its pages, and the row kills the next ones after 1 s. Phones then spent 50 kB each on sharing again. We guessed that they kept
-  partners barred for too long, but the phone's simulation passed the same waves with relays that are ready at once. The cause is not traced. Wait until relays are current before restarting more.
+  partners barred for too long, but the phone's simulation passed the same waves with relays that are ready at once. If they lack partners for 3 s, it takes up to 15.4 s. That is the open bug `hasty-waves`, whose cause is not traced. Wait until relays are current before restarting more.
 - **A phone dials all six replicas** when handshakes take over 0.7 s, which multiplies a storm by five.
 
 ## The replay's own bottleneck

@@ -350,3 +350,23 @@ fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: hasty-waves")]
+fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
+    let world = with_pages(1, 20);
+    for seed in 0..60 {
+        let mut trial = Trial::new(&world, seed);
+        for relay in (0..6).map(RelayId) {
+            let from_ms = FAILS_MS + seed * 997 % 4000 + u64::from(relay.0 / 2) * 5000;
+            trial.suffer(relay, Fault::Dead, from_ms..from_ms + 4000);
+            trial.suffer(relay, Fault::HasNoPartners, from_ms + 4000..from_ms + 7000);
+        }
+        trial.run_through(&world);
+        let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+        assert!(
+            wait_ms <= PROMISED_MS,
+            "open bug: hasty-waves, {wait_ms} ms with seed {seed}"
+        );
+    }
+}
