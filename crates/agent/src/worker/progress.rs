@@ -1,7 +1,7 @@
 //! An accepted alert's life: started, saved for each recipient, expired or cancelled.
 
 use lantern_notification::AlertId;
-use lantern_sending::Notification;
+use lantern_sending::{Channel, Notification};
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -303,7 +303,17 @@ impl Worker {
         Ok(alert)
     }
 
-    pub(super) fn resume(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
+    pub(super) fn resume(&mut self, number: u32, alert: Stored) -> Result<(), Error> {
+        self.resume_in(number, alert, |_| true)
+    }
+
+    /// Drops those who have no phone, and queues the rest in the channels that the sender `lacks`.
+    pub(super) fn resume_in(
+        &mut self,
+        number: u32,
+        mut alert: Stored,
+        lacks: impl Fn(&Channel) -> bool,
+    ) -> Result<(), Error> {
         let gone = self.roster.unreachable(alert.unsaved());
         if !gone.is_empty() {
             let shown = (self.outbox.doubts).lasting_among(number, &gone & alert.unsure());
@@ -316,7 +326,7 @@ impl Worker {
             (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
             _ if self.dispatch.paused => {}
-            _ => self.enqueue(number, &alert)?,
+            _ => self.enqueue_in(number, &alert, lacks)?,
         }
         Ok(())
     }

@@ -15,43 +15,34 @@ use crate::store::unless_damaged;
 use crate::{Error, Person, State};
 
 impl Worker {
-    /// What is unsaved for these goes to a new phone, or is dropped if there is none.
+    /// What is unsaved for these goes to a new phone, or is dropped if there is none. A run that has
+    /// an old phone's record must never end, so those phones' channels start again.
     pub(super) fn follow_phones(&mut self, changes: &Changes) -> Result<(), Error> {
         let lost = &changes.lost_phone;
         if lost.is_empty() {
             return Ok(());
         }
         self.settle()?;
-        let (mut outdated, mut begun_again) = (RoaringBitmap::new(), RoaringBitmap::new());
+        let mut outdated = Vec::new();
         let former = |it| changes.former_channels.get(&it).copied();
         for number in self.outbox.open.numbers.clone() {
             let Some(alert) = self.queued(number)? else {
                 continue;
             };
-            if !alert.unsaved().is_disjoint(lost) {
-                let now = alert
-                    .unsaved()
-                    .iter()
-                    .filter_map(|it| self.roster.channel(it));
-                let before = (lost & alert.recipients()).into_iter().filter_map(former);
-                let channels = BTreeSet::from_iter(now.chain(before));
-                (self.dispatch.sender).abandon(alert.id, &channels, self.clock.wall_ms());
-                self.outbox.held.remove(&number);
-                outdated.insert(number);
-                continue;
-            }
-            // She has it, but a record of her cohort's may still be to go, or text that one of hers awaits.
-            let hers = (lost & alert.recipients()).into_iter().filter_map(former);
-            let channels = BTreeSet::from_iter(hers);
-            if !channels.is_empty() && !self.dispatch.paused {
-                self.begin_again(number, &alert, &channels)?;
-                begun_again.insert(number);
+            // Even if she has it, a record of her cohort's may still be to go.
+            let before = (lost & alert.recipients()).into_iter().filter_map(former);
+            let due = lost & alert.unsaved();
+            let now = due.iter().filter_map(|it| self.roster.channel(it));
+            let channels = BTreeSet::from_iter(now.chain(before));
+            if !due.is_empty() || !channels.is_empty() {
+                self.abandon(number, &alert, &channels);
+                outdated.push((number, channels));
             }
         }
-        self.doubt_offers_of(&(begun_again | &outdated))?;
-        for number in outdated {
+        self.doubt_offers_of(&outdated.iter().map(|it| it.0).collect())?;
+        for (number, channels) in outdated {
             if let Some(alert) = self.queued(number)? {
-                self.resume(number, alert)?;
+                self.resume_in(number, alert, |it| channels.contains(it))?;
             }
         }
         Ok(())
@@ -106,24 +97,19 @@ impl Worker {
             if channels.is_empty() {
                 continue;
             }
-            self.begin_again(number, &alert, &channels)?;
+            self.abandon(number, &alert, &channels);
+            self.enqueue_in(number, &alert, |it| channels.contains(it))?;
             outdated.insert(number);
         }
         self.doubt_offers_of(&outdated)
     }
 
-    fn begin_again(
-        &mut self,
-        number: u32,
-        alert: &Stored,
-        channels: &BTreeSet<Channel>,
-    ) -> Result<(), Error> {
+    fn abandon(&mut self, number: u32, alert: &Stored, channels: &BTreeSet<Channel>) {
         (self.dispatch.sender).abandon(alert.id, channels, self.clock.wall_ms());
         let stays = |it: &u32| (self.roster.channel(*it)).is_some_and(|it| !channels.contains(&it));
         let held = self.outbox.held.remove(&number).unwrap_or_default();
         let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
         (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
-        self.enqueue_in(number, alert, |it| channels.contains(it))
     }
 
     /// Those who await the alert, and whose text is not what it was.

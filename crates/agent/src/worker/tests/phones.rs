@@ -2,6 +2,7 @@
 
 use lantern_notification::Leave;
 use lantern_notification::Notice::{Enrolled, Removed, Replaced};
+use rand::distr::{Alphanumeric, SampleString};
 
 use super::steps::*;
 use super::*;
@@ -98,6 +99,26 @@ fn an_alert_waits_behind_few_of_a_great_many_notices() {
     bench.work();
     assert!((1..=512).contains(&bench.worker().outbox.counts.notices));
     assert_eq!(bench.status().queued, 0);
+}
+
+#[test]
+fn changes_of_phones_in_one_channel_hold_an_alert_up_in_no_other() {
+    let mut bench = Bench::new(200);
+    let channels = (bench.phones.iter()).map(|(id, it)| (id.clone(), bench.channel_of(it)));
+    let (leaving, others): (Vec<_>, Vec<_>) = channels.partition(|it| it.1 == 0);
+    let text = Alphanumeric.sample_string(&mut bench.rng, 1500);
+    let alert = bench.sent(to_all(&text));
+    for (id, _) in &leaving[..8] {
+        bench.round(|_| true);
+        bench.worker().opt_out(ids(&[id]), true).unwrap();
+    }
+    let have = others.iter().filter(|it| bench.texts(&it.0) == [&text]);
+    assert_eq!(have.count(), others.len());
+    bench.drain();
+    assert!(leaving[..8].iter().all(|it| bench.texts(&it.0).is_empty()));
+    let status = bench.alert(alert);
+    assert_eq!((status.saved, status.dropped, status.may_have), (192, 8, 0));
+    assert_eq!(bench.phones_with(&text), 192);
 }
 
 #[test]
