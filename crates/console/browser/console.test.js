@@ -156,33 +156,11 @@ step("an alert to everyone is confirmed first, and can be corrected", async () =
   await reaches("chen", "not 18:00");
 });
 
-step("an alert that an outage has slowed says when it will go, and can be renewed", async () => {
-  // An outage takes minutes to slow one, so the last alert is replayed as it would be after that.
-  let isRenewed = false;
-  /** @type {object | undefined} */
-  let last;
-  await page.route(/\/alerts\?/, async (route) => {
-    const json = await (await route.fetch()).json();
-    last ??= json.alerts[0];
-    if (last && !isRenewed && route.request().url().includes("open=true"))
-      json.alerts = [{ ...last, alert: "1", state: "queued", slowed: true, expected_ms: Date.now() + 2e5 }];
-    await route.fulfill({ json });
-  });
-  await page.route("**/alerts/1/renew", (route) => {
-    isRenewed = true;
-    return route.fulfill({ json: last });
-  });
-  await see("The rest goes by about");
-  await page.getByRole("button", { name: "Renew" }).click();
-  await see("Renewed.");
-  await page.getByText("The rest goes by about").waitFor({ state: "detached" });
-  await page.unrouteAll({ behavior: "wait" });
-});
-
 step("a scheduled alert can be cancelled, and a refused one says why", async () => {
   await write("Everyone", "Polls close tonight.");
   await page.getByRole("radio", { name: "Later" }).check();
   await page.getByLabel("Send at").fill(`${new Date().getFullYear() + 1}-05-01T09:00`);
+  await see("unless other alerts of yours go first.");
   // The demo's outbox is too large to fill, so the first answer is the agent's wording, replayed.
   const json = {
     status: 507,

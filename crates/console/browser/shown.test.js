@@ -446,6 +446,8 @@ scene("an alert that waits after a handover is shown whole before it is sent", a
   await card("Inherited").getByRole("button", { name: "Renew" }).click();
   await question().getByRole("group", { name: "Whom it is for" }).getByText("eli").waitFor();
   await inspect("inherited");
-  await answer("Go back");
+  await page.route(`**/alerts/${alert}/renew`, (route) => route.fulfill({ json: {} }));
+  await answer("Yes, send");
+  await page.getByText("Renewed.").waitFor();
   await page.unrouteAll({ behavior: "wait" });
 });

@@ -14,7 +14,7 @@ import { counted } from "./values.js";
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
  *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean,
  *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected: number,
- *   plan: string, people: Named[], next: number | null,
+ *   plan: string, people: Named[], next: number | null, yields: boolean,
  *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  * @typedef {{written: Written, wanted: Draft, it: Preview}} Foreseen
  */
@@ -67,10 +67,11 @@ export function recipientList(title, { written, wanted, it }) {
 }
 
 /** @param {Preview} it */
-export function timing({ send_ms, estimated_ms, delayed, recipients }) {
+export function timing({ send_ms, estimated_ms, yields, delayed, recipients }) {
   const start = send_ms > Date.now() + SOON_MS ? `Goes on ${time(send_ms)}` : "";
+  const unless = yields ? ", unless other alerts of yours go first" : "";
   if (estimated_ms !== null)
-    return `${start ? `${start}, and takes` : "Takes"} about ${duration(estimated_ms)}.`;
+    return `${start ? `${start}, and takes` : "Takes"} about ${duration(estimated_ms)}${unless}.`;
   if (start) return `${start}, if Lantern is sending by then.`;
   if (delayed === 0) return "It may be held up.";
   if (delayed < recipients)

@@ -15,10 +15,6 @@ const PAGE = 20;
 const PAGE_OF_OPEN = 200;
 /** An alert that went this long after its time is called late. */
 const LATE_MS = 30_000;
-/** One that is not urgent, and is for a multiple of this time, is spread over as long again. */
-const ROUND_TIME_MS = 300_000;
-const SLOWED =
-  "It has waited so long that it is tried only now and then, so that no relay can tell when you send. Renew it to send it now.";
 const LEFT_OVER =
   "It fell due before this computer took over, so the old one may have sent, edited or cancelled it. Ask, and then renew or cancel it.";
 const STATES = {
@@ -40,9 +36,6 @@ let cards = new Map();
 
 /** @param {Alert} alert */
 const isOpen = (alert) => alert.state === "scheduled" || alert.state === "queued";
-
-/** It fell due before this computer took over. @param {Alert} alert */
-const isLeftOver = (alert) => alert.state === "scheduled" && alert.slowed;
 
 /** One that was replaced is put right through what replaced it, unless that was stopped too.
  * @param {Alert} alert @param {Alert | null} later */
@@ -97,11 +90,7 @@ async function cancel(seen) {
 /** @param {Alert} alert */
 async function renew(alert) {
   const warning = "It goes even if it was cancelled on the old computer. What has gone cannot be taken back.";
-  if (
-    isLeftOver(alert) &&
-    !(await confirmed("Send it now?", [...(await inFull(alert)), warning], "Yes, send"))
-  )
-    return;
+  if (!(await confirmed("Send it now?", [...(await inFull(alert)), warning], "Yes, send"))) return;
   await post(`alerts/${alert.alert}/renew`);
   await showSent();
   notice.textContent = "Renewed. It goes as a new alert would.";
@@ -190,8 +179,7 @@ function heldTexts({ count, first }) {
 
 /** @param {Alert} alert */
 function when({ urgent, sent_by, send_ms, first_saved_ms }) {
-  const allowed_ms = !urgent && send_ms % ROUND_TIME_MS === 0 ? 2 * LATE_MS : LATE_MS;
-  const isLate = first_saved_ms !== null && first_saved_ms - send_ms > allowed_ms;
+  const isLate = first_saved_ms !== null && first_saved_ms - send_ms > LATE_MS;
   const at = isLate ? `Went late, on ${time(first_saved_ms)}; due ${time(send_ms)}` : time(send_ms);
   return [urgent && "Urgent", sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
 }
@@ -200,7 +188,7 @@ function when({ urgent, sent_by, send_ms, first_saved_ms }) {
 async function card(alert, quoted) {
   const what = alert.corrects ? "Correction" : `${alert.kind[0].toUpperCase()}${alert.kind.slice(1)} alert`;
   const title = `${what} to ${await addressee(alert)}`;
-  const element = frame(isLeftOver(alert) ? WAITING : STATES[alert.state], title, when(alert), alert.text);
+  const element = frame(alert.slowed ? WAITING : STATES[alert.state], title, when(alert), alert.text);
   if (alert.texts) element.lastElementChild?.replaceWith(...allTexts(alert));
   element.append(...wholeAudience(alert));
   if (alert.missing.length > 0) element.append(missing(alert));
@@ -209,8 +197,7 @@ async function card(alert, quoted) {
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
-  if (alert.slowed)
-    element.append(make("p", { className: "warning" }, alert.state === "queued" ? SLOWED : LEFT_OVER));
+  if (alert.slowed) element.append(make("p", { className: "warning" }, LEFT_OVER));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [
@@ -227,12 +214,11 @@ async function card(alert, quoted) {
 }
 
 /** @param {Alert} alert */
-function progress({ state, saved, recipients, may_have, dropped, expires_ms, expected_ms, slowed }) {
+function progress({ state, saved, recipients, may_have, dropped, expires_ms }) {
   const parts = [
     state === "no_recipients" && "Nobody was left to send it to",
     state === "scheduled" && `For ${people(recipients)} so far`,
     recipients > 0 && state !== "scheduled" && `Saved for ${number(saved)} of ${number(recipients)}`,
-    slowed && expected_ms !== null && `The rest goes by about ${time(expected_ms)}, if relays are running`,
     may_have > 0 && `Up to ${number(may_have)} more may have it`,
     dropped > 0 && `${people(dropped)} left or lost a phone before it went`,
     expires_ms !== null && `Stops mattering on ${time(expires_ms)}`,
