@@ -281,7 +281,10 @@ fn subscribers_get_their_own_language_from_a_small_part_of_each_page() {
     assert_eq!(summary["wait_lone_live_by_columns"]["1"]["count"], 4);
     let rate = |name: &str| summary[name].as_f64().unwrap();
     let whole = 41.0 * summary["settings"]["column_bytes"].as_f64().unwrap();
-    assert!(rate("usual_phone_wire_bytes_per_s") < whole / 4.0);
+    assert!(
+        rate("usual_phone_wire_bytes_per_s") < whole / 4.0,
+        "{summary}"
+    );
     assert!(rate("partner_bytes_per_s") > 0.0);
 }
 

@@ -30,7 +30,8 @@ pub fn command(folder: impl AsRef<Path>, line: &str) -> Command {
 #[track_caller]
 pub fn printed(output: Output) -> String {
     let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success(), "{complaint}");
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{said}{complaint}");
     String::from_utf8(output.stdout).unwrap().trim_end().into()
 }
 
