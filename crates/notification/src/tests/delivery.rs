@@ -212,3 +212,25 @@ fn a_long_list_takes_a_column_for_over_twelve_members_and_many_cohorts_few() {
     let columns = world.offer(9);
     assert_eq!((columns.len(), world.shown_by(0, &columns).len()), (5, 1));
 }
+
+#[test]
+fn a_list_that_was_held_up_for_long_goes_back_to_long_runs() {
+    let mut world = World::new(10, 2);
+    let alert = Alert::new(content(1, &world.noise(1000))).unwrap();
+    let list = (0..600).map(|it| (it, &world.members[usize::from(it == 599)].pair));
+    world.writer.push(&alert, Priority::Bulk, list);
+    world.members.remove(0);
+    world.step();
+    (0..2 * LOOKBACK_PAGES).for_each(|_| _ = world.save(&[]));
+    let before = world.pages.len();
+    assert_eq!((world.drain().len(), world.shown()), (600, 1));
+    let bytes = alert.stream_bytes(600, world.layout, Spacing::NONE);
+    let (taken, unbroken) = (
+        world.pages.len() - before,
+        bytes / world.layout.payload_bytes(),
+    );
+    assert!(
+        taken <= unbroken * 3 / 2,
+        "{taken} columns, against {unbroken}"
+    );
+}

@@ -212,6 +212,8 @@ impl Writer {
         if is_next && piece.is_last() && !job.is_void {
             saved.extend(batch.tokens().map(|token| (job.id, token)));
             self.batches.remove(&piece.batch);
+            let columns = piece.sent_bytes.div_ceil(self.layout.payload_bytes());
+            self.job_mut(piece.batch.0).handle_saved(columns, page);
             return;
         }
         self.doubt(&piece);
@@ -243,7 +245,7 @@ impl Writer {
             }
         });
         for (id, columns) in Vec::from_iter(late) {
-            self.job_mut(id.0).most_columns = columns.max(1);
+            self.job_mut(id.0).handle_given_up(columns, page);
             self.requeue(id);
         }
     }

@@ -13,7 +13,10 @@ use crate::stream::column::{Digest, Nonce};
 use crate::stream::seal::Cursor;
 use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, Shape};
 use crate::symmetric::hash;
-use crate::{Alert, AlertId, COHORT_MEMBERS, CohortKey, Layout, Mark, Priority, Role, Spacing};
+use crate::{
+    Alert, AlertId, COHORT_MEMBERS, CohortKey, LOOKBACK_PAGES, Layout, Mark, Priority, Role,
+    Spacing,
+};
 
 /// Jobs go by role, by priority, and then in order of arrival.
 pub(super) type Order = (Role, Priority, u64);
@@ -24,8 +27,10 @@ pub(super) struct Job {
     pub cargo: Cargo,
     /// Those who are in no batch.
     pub queue: VecDeque<Recipient>,
-    /// Once a run has been too slow for the look-back, half of the columns that it got in.
-    pub most_columns: usize,
+    /// Once a run has been too slow for the look-back, about the columns that the job gets in half of that.
+    most_columns: usize,
+    /// The page in which its last run was saved or given up.
+    last_page: u64,
     pub is_cancelled: bool,
     /// Its columns save nobody.
     pub is_void: bool,
@@ -87,6 +92,7 @@ impl Job {
             cargo,
             queue: VecDeque::new(),
             most_columns: MAX_COLUMNS,
+            last_page: 0,
             is_cancelled: false,
             is_void: false,
         }
@@ -100,6 +106,17 @@ impl Job {
     /// As [`Batch::columns`], for its next batch.
     pub fn columns(&self, spacing: Spacing) -> usize {
         self.most_columns.min(spacing.run_columns())
+    }
+
+    pub fn handle_given_up(&mut self, most_columns: usize, page: u64) {
+        (self.most_columns, self.last_page) = (most_columns.max(1), page);
+    }
+
+    /// Each run repeats the text, so they grow again once whatever held the job up has passed.
+    pub fn handle_saved(&mut self, columns: usize, page: u64) {
+        let pages = page.saturating_sub(std::mem::replace(&mut self.last_page, page));
+        let at_this_rate = columns as u64 * LOOKBACK_PAGES / 2 / pages.max(1);
+        self.most_columns = self.most_columns.max(at_this_rate as usize);
     }
 
     /// Takes as many from the queue as fit a run. Each sees her place in it, which must not tell her who else is there.
