@@ -90,7 +90,7 @@ fn mask_shape(
 }
 
 /// It only spares a reader from waiting for the vouchers of chance matches and of strangers' copies.
-fn check(secret: &BundleSecret, checked: &[u8]) -> [u8; CHECK_BYTES] {
+pub(crate) fn check(secret: &BundleSecret, checked: &[u8]) -> [u8; CHECK_BYTES] {
     hash("bundle check", &[&secret.0, checked])
 }
 

@@ -8,6 +8,11 @@ use serde_json::Value;
 
 use super::vectors::enrolled;
 use super::*;
+use crate::old::bundle;
+use crate::old::pending::MAX_PENDING;
+use crate::old::unvouched::VOUCHER_PAGES;
+use crate::pair::Day;
+use crate::symmetric::xor;
 
 const FILES: [(&str, RecordFormat); 3] = [
     (
@@ -117,6 +122,82 @@ fn a_contact_that_release_0_3_0_stored_keeps_its_audience_keys() {
     stored.splice(stored.len() - 4.., [77]);
     let (contact, next): (Contact, u8) = postcard::from_bytes(&stored).unwrap();
     assert_eq!((contact.audience_keys(), next), (1, 77));
+}
+
+/// A bundle from the vectors, the voucher that shows it, and so many false ones as a fellow recipient can make of it.
+fn flooded(count: usize) -> (World, [Vec<u8>; 2], Vec<Vec<u8>>) {
+    let (world, columns, _) = example(FILES[2]);
+    let key = world.members[1].pair.ratchet.key(Day::at(NOW_MS));
+    let slot_in = |it: &[u8]| {
+        (0..world.layout.coefficients()).find(|slot| bundle::open(&key, it, *slot).is_some())
+    };
+    let bundles = columns.iter().filter(|it| slot_in(it).is_some());
+    let mut pairs = bundles.flat_map(|a| columns.iter().map(|b| [a.clone(), b.clone()]));
+    let shown = |it: &[Vec<u8>]| world.shown_by(1, it).len();
+    let pair = pairs.find(|it| shown(it) > shown(&it[1..])).unwrap();
+    let slot = slot_in(&pair[0]).unwrap();
+    let secret = bundle::secret(&key, &pair[0], slot).unwrap();
+    let others = bundle::record_range(pair[0].len(), 1 + slot % 2).unwrap();
+    let spoil = |nth: usize| {
+        let mut column = pair[0].clone();
+        xor(&mut column[others.clone()], &nth.to_le_bytes());
+        let (checked, check) = column.split_last_chunk_mut().unwrap();
+        *check = bundle::check(&secret, checked);
+        column
+    };
+    let flood = (1..=count).map(spoil).collect();
+    (world, pair, flood)
+}
+
+fn bundles_held(world: &World) -> usize {
+    world.members[1].contact.stored.old.unvouched.len()
+}
+
+#[test]
+fn false_bundles_before_and_after_push_out_no_true_one_and_end_with_its_voucher() {
+    let (mut world, pair, flood) = flooded(2 * MAX_PENDING + 1);
+    let (expected, flood) = (
+        world.shown_by(1, &pair),
+        Vec::from_iter(flood.chunks(MAX_PENDING)),
+    );
+    world.publish(flood[0]);
+    world.publish(&pair[..1]);
+    (2..VOUCHER_PAGES).for_each(|_| _ = world.publish(&[]));
+    world.publish(flood[1]);
+    assert_eq!(bundles_held(&world), 2 * MAX_PENDING + 1);
+    world.publish(&pair[1..]);
+    assert_eq!(sorted(world.members[1].inbox.clone()), sorted(expected));
+    world.publish(flood[2]);
+    assert_eq!(bundles_held(&world), 0);
+}
+
+#[test]
+fn false_bundles_are_dropped_in_time_even_if_no_voucher_comes() {
+    let (mut world, pair, flood) = flooded(MAX_PENDING + 1);
+    world.publish(&pair[..1]);
+    world.publish(&flood[1..]);
+    (0..VOUCHER_PAGES).for_each(|_| _ = world.publish(&[]));
+    world.publish(&flood[..1]);
+    assert_eq!(bundles_held(&world), 2);
+}
+
+/// A phone that comes back reads the newest pages between those of its backlog.
+#[test]
+fn false_bundles_in_the_newest_pages_push_out_no_true_one_of_the_backlog() {
+    let (mut world, pair, flood) = flooded(MAX_PENDING + 1);
+    let expected = world.shown_by(1, &pair);
+    world.publish(&pair[..1]);
+    let newest = Columns::new(
+        4 * VOUCHER_PAGES,
+        NOW_MS,
+        world.layout,
+        flood.concat().into(),
+    );
+    let Member { key, contact, .. } = &mut world.members[1];
+    contact.scan(key, &world.device.verifying_key(), &newest, &[]);
+    assert!(bundles_held(&world) > MAX_PENDING);
+    world.publish(&pair[1..]);
+    assert_eq!(sorted(world.members[1].inbox.clone()), sorted(expected));
 }
 
 /// Scans of the last packer's columns and of forgeries, each by the case that it came from.
