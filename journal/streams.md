@@ -70,3 +70,18 @@ All but the chosen ones were weighed on paper.
 - We dropped format 3's use of the salt as part of the proof, expecting a message header of 14 bytes. It came to 20, which left 120 for a text where format 3 had 126: a second turn for some standing groups.
   With the salt back in the proof, a run that leads its column is 9 bytes shorter, and the text has 129.
 - The seeded test found a writer that replaced one ready column for ever, since later work fitted its gap but had to go behind another column.
+
+## The review
+
+A second model read the argument against the code. The proof held, with the salt in it: a column's seed covers all that decides a leading run's statement, and no commitment outlives its column. Four things did not hold.
+
+| Find | Cure |
+| --- | --- |
+| A leader alone could hide a text with a rest. Each first column that he loses has a true proof under a new name. He kept 64, let one through, and published the 64, which pushed it out of the phone | Receipts already hash all her columns, so the agent begins a run again after a page with fakes |
+| With a recipient and 2⁴⁰ hashes, he could mislead `back` | The same. A longer `back` costs a record in each column, and a reader who tries every match has twice the paths for each fake |
+| The reader's shortcut along a long run skipped a start. So such a fake also worked before a run, even one of a single column | The shortcut gives way to a start |
+| Records were in the list's order, and each recipient sees her place. Two members could tell whether the one between them was left out | Each run is shuffled |
+
+Pages whose receipts the agent misses stay open to the first two. We tried sealing the next column again after each gap in the receipts. An agent with a gap before each of its turns then never finished a run.
+
+An organizer who puts a false record in every cell costs a phone 0.1 ms a page with one column, 1.6 ms with 4 and 81 ms with 28, natively. That grows with the square, since each column is tried against each name that is kept.
