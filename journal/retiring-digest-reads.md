@@ -26,3 +26,14 @@ The phone used to ask about the oldest pace that lacked an answer. A member who 
 The fault tests of light readers now run on subscribers. One that began while every page was 18 s late never said that its clock was an hour fast, since the keeper was told the time only with a timely page. It is now told as soon as three replicas' dates show a fast clock.
 
 `light-reader-slow-to-find-successors` was thought to have gone with digests, but subscribers had it too. With five of six known relays dead, 16 of 24 had no newer directory after a minute: each look asked one relay at random, and the waits doubled. A look now goes on to the next relay when one cannot be reached.
+
+`schedules` makes changing pairs of six replicas fail or lie. A subscriber lost nothing, but was often late. Each wrong choice of partner costs her up to 3 s, and doubts from earlier faults weighed as much as new ones.
+
+| How partners are ranked | Schedules with a late page |
+| --- | --- |
+| All doubts of the last three minutes count alike | 69 of 500. One page took over 24 s |
+| A quarrel of the last 10 s counts more, against front and partner | 12 to 15 of 100 |
+| It counts more against the partner only | 15 of 500, but two fronts with no partners then made a page late |
+| **The same, unless that front has named more than two** | 15 of 500, and at most 13.1 s |
+
+The rest is **open: `two-faulty-partners`**. The simulated front names a silent partner as late as it may, and a real one usually takes half as long.
