@@ -93,6 +93,8 @@ impl Worker {
 
     /// An alert that was cancelled, replaced or has expired is not sent again, so those for whom it was
     /// saved there only may have it. Nobody is sent again what a newer version has put right for her.
+    ///
+    /// Void pages may have had false times, so only a later receipt expires what is queued again.
     fn reopen(&mut self, repair: &Repair, voids_pages: bool) -> Result<(), Error> {
         let settings = self.settings();
         let since_ms = repair
@@ -103,7 +105,6 @@ impl Worker {
         let is_there = |it: &u32| {
             gone.contains(*it) || (self.roster.bucket(*it)).is_some_and(|it| buckets.contains(&it))
         };
-        let reached_ms = self.clock.certified().map(|it| it.reached_ms());
         let is_recent =
             |it: &Stored| (it.ended_ms()).is_none_or(|ms| ms + CLOCK_SLACK_MS >= since_ms);
         let mut void = Vec::new();
@@ -136,8 +137,6 @@ impl Worker {
             self.outbox.doubts.handle_reopened(number, &alert);
             if !stands {
                 self.outbox.doubts.handle_end(number, &alert);
-            } else if alert.expires_ms.is_some_and(|it| Some(it) <= reached_ms) {
-                self.end(number, State::Expired)?;
             }
         }
         self.outbox.flush(&self.store)?;

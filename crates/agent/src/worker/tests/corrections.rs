@@ -397,6 +397,20 @@ fn after_a_repair_an_alert_goes_again_to_those_for_whom_it_was_not_corrected() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: saved-though-void")]
+fn after_a_repair_an_alert_is_not_saved_for_those_who_get_only_its_correction() {
+    let mut bench = Bench::new(2);
+    let original = bench.sent(to_all("hall"));
+    bench.drain();
+    bench.sent(correction(original, "yard"));
+    bench.drain();
+    bench.void_all_pages();
+    bench.drain();
+    let saved = bench.alert(original).saved;
+    assert_eq!(saved, 0, "open bug: saved-though-void");
+}
+
+#[test]
 fn a_new_device_corrects_what_the_old_one_may_have_sent_before_the_handover() {
     let mut bench = Bench::new(2);
     let id = bench.sent(later(to_all("Monday"), 3_600_000));

@@ -226,6 +226,25 @@ fn in_any_life_of_false_clocks_and_repairs_what_is_saved_is_shown() {
 }
 
 #[test]
+fn a_void_alert_goes_again_although_false_clocks_have_passed_its_expiry() {
+    let mut bench = Bench::new(2);
+    let alert = bench.sent(Draft {
+        expires_ms: Some(now_ms() + 3_600_000),
+        ..to_all("hall")
+    });
+    bench.drain();
+    bench.phones.values_mut().for_each(|it| it.inbox.clear());
+    bench.set_clocks(3);
+    bench.round(|_| true);
+    bench.repair(&SHARDS);
+    bench.set_clocks(0);
+    bench.stop_and_start();
+    bench.drain();
+    assert_eq!(bench.alert(alert).state, State::Saved);
+    assert_eq!(bench.phones_with("hall"), 2);
+}
+
+#[test]
 fn an_alert_that_expired_only_by_false_clocks_goes_after_the_repair() {
     const HOUR_MS: u64 = 3_600_000;
     let mut bench = Bench::new(2);
