@@ -194,6 +194,17 @@ impl Insiders {
         self.keep_arrivals();
         let (invites, mut seen) = (self.interceptor.take_invites(), HashSet::new());
         let settings = &self.twin.testbed.directory().settings;
+        // On a busy machine some rounds fall between trials, and relays remember those too.
+        for (key, arrivals) in &self.arrivals {
+            if !(self.trials.iter()).any(|(ms, _)| self.rounds(key.0, *ms).contains(key)) {
+                add_offers(
+                    &mut View::new(),
+                    arrivals,
+                    settings.column_bytes.into(),
+                    &mut seen,
+                );
+            }
+        }
         let complete = |(start_ms, view): &(u64, View)| {
             let mut view = view.clone();
             for rounds in settings.all_shards().map(|it| self.rounds(it, *start_ms)) {
