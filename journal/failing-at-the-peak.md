@@ -77,3 +77,4 @@ The one whole city had the old threads too, and broke a rule, probably the 10 s:
 
 It was a committee. Now the checker displaces one of the organizer's columns, and has one agent repeat 16 bytes, in two surges of three. No size, time or count of anything sent changes.
 Both were caught at both paces. At the light pace each leaned one way in 32 or 33 trials, and the other way in none. The first run at the whole pace timed out on four crowded cores, and the same seed was run again.
+A later run missed the relays' leak, seeing it in only 19 trials: the checker forgot columns of rounds that fell between trials. It now keeps them, and that seed was caught on a less busy machine.
