@@ -301,3 +301,34 @@ fn so_does_a_subscriber_in_each_case() {
         );
     }
 }
+
+/// Such an alert is new to the promise, though nearly all of it is in her backlog.
+#[test]
+fn a_phone_that_returns_at_the_end_of_a_long_run_shows_it_in_time() {
+    let spacings = [Spacing::NONE, Spacing::of(Share::part(1, 200))];
+    for pace_for in [PaceFor::Whole, PaceFor::Light] {
+        for (seed, spacing) in (0..).zip(spacings) {
+            let mut it = History::at_pace(seed, pace_for);
+            it.world.publish(1000);
+            it.writer.set_spacing(spacing);
+            it.send_to_list(3, 4000);
+            while it.saved.is_empty() {
+                it.publish(0.4);
+            }
+            let world = &mut it.world;
+            let back_ms = world.pages.last().unwrap().saved_ms;
+            assert!(world.pages.len() > 1030);
+            world.publish(10);
+            for reads in [Reads::Stream, Reads::Poll] {
+                let mut trial = Trial::new(world, seed);
+                trial.reads = reads;
+                trial.run(world, BEGINS_MS..BEGINS_MS + 20_000, 0);
+                trial.run(world, back_ms..back_ms + 10_000, 0);
+                assert!(
+                    trial.shown_ids().iter().eq(&it.saved),
+                    "{pace_for:?} {seed}"
+                );
+            }
+        }
+    }
+}
