@@ -122,6 +122,22 @@ fn changes_of_phones_in_one_channel_hold_an_alert_up_in_no_other() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: opt-outs-restart-a-channel")]
+fn changes_of_phones_do_not_keep_an_alert_from_all_of_their_channel() {
+    let mut bench = Bench::new(200);
+    let channel = (bench.phones.iter()).filter(|it| bench.channel_of(it.1) == 0);
+    let channel = Vec::from_iter(channel.map(|it| it.0.clone()));
+    let text = Alphanumeric.sample_string(&mut bench.rng, 1500);
+    bench.sent(to_all(&text));
+    for id in &channel[..12] {
+        bench.round(|_| true);
+        bench.worker().opt_out(ids(&[id]), true).unwrap();
+    }
+    let has_arrived = channel.iter().any(|id| bench.texts(id) == [&text]);
+    assert!(has_arrived, "open bug: opt-outs-restart-a-channel");
+}
+
+#[test]
 fn people_who_share_a_phone_each_get_their_own_text() {
     let mut bench = household();
     bench.sent(Draft {
