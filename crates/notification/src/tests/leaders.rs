@@ -30,6 +30,35 @@ fn withheld_columns_push_out_no_run_that_is_saved() {
     }
 }
 
+/// As above, but he publishes one withheld column a page, and the writer has no receipt of those pages.
+/// Returns how many were saved, and how many were shown the alert.
+fn after_unheard_pages_with_fakes(pages: usize) -> (usize, usize) {
+    let mut world = World::new(1, 1).spaced(200);
+    let sent = content(1, &world.noise(250));
+    world.push(&sent, Priority::Bulk, [0]);
+    let withheld = Vec::from_iter((0..pages).map(|_| {
+        let columns = world.offer(1);
+        world.save(&[]);
+        columns
+    }));
+    assert_eq!(world.step(), []);
+    withheld.iter().for_each(|it| _ = world.publish(it));
+    (world.drain().len(), world.have(1))
+}
+
+#[test]
+fn a_run_outlasts_63_pages_with_fakes_whose_receipts_are_missed() {
+    assert_eq!(after_unheard_pages_with_fakes(63), (1, 1));
+}
+
+#[test]
+#[should_panic(expected = "open bug: fakes-without-receipts")]
+fn a_run_outlasts_64_pages_with_fakes_whose_receipts_are_missed() {
+    let (saved, shown) = after_unheard_pages_with_fakes(64);
+    assert_eq!(saved, 1);
+    assert_eq!(shown, 1, "open bug: fakes-without-receipts");
+}
+
 /// The test chooses the run's salt, where a fellow recipient would try 2⁴⁰ fakes.
 #[test]
 fn a_fake_that_a_runs_first_salt_leads_back_to_hides_nothing() {
