@@ -107,7 +107,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Which Raft library](raft-library.md)
 - [Replicas that come back](recovery.md)
 - [A short log and a long archive](replica-storage.md)
-- [Three stalls that no design can end](replication-limits.md)
+- [Three stalls, of which one is forced](replication-limits.md)
 - [K14, K17: six replicas](six-replicas.md)
 
 ## Links
@@ -184,6 +184,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 - [Checking the rota](checking-the-rota.md)
+- [Failing at the peak, at the light pace](failing-at-the-peak.md)
 - [One fault proxy, and a lossy network on one machine](fault-proxy-and-lossy-network.md)
 - [The figures of release 0.2.0](figures-of-0.2.0.md)
 - [The figures of release 0.3.0](figures-of-0.3.0.md)
@@ -375,6 +376,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K14, K15, K17, K18, K22: what is still open in replication](bug-open-replication.md)
 - [N49: an opt-out went to the wrong id, or was lost with a change of id](bug-opt-out-spelling.md)
 - [N47: `--opt-out` ignored yes under a heading that ends in "status"](bug-opt-out-status.md)
+- [Opt-outs start an alert again in their channel](bug-opt-outs-restart-a-channel.md)
 - [Ordinary lists were refused, or asked needless questions](bug-ordinary-lists-refused.md)
 - [N30: an outdated correction went out after the last one](bug-outdated-correction.md)
 - [A replacement agent with no backup takes its own alerts for inherited ones](bug-own-alerts-wait.md)
