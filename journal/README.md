@@ -54,6 +54,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Retiring the committee](retiring-the-committee.md)
 - [K30 and K31: the rota is the default](rota-by-default.md)
 - [A review of the committee's privacy argument](round-review.md)
+- [Shares of the turns, and the message's header](shares.md)
 - [Timetables](timetables.md)
 - [The rota's turn is in the log](turn-in-the-log.md)
 - [Relays that are short of uplink](uplink-pacing.md)
@@ -186,6 +187,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Checking the rota](checking-the-rota.md)
 - [Failing at the peak, at the light pace](failing-at-the-peak.md)
 - [One fault proxy, and a lossy network on one machine](fault-proxy-and-lossy-network.md)
+- [Figures from before streams](figures-before-streams.md)
 - [The figures of release 0.2.0](figures-of-0.2.0.md)
 - [The figures of release 0.3.0](figures-of-0.3.0.md)
 - [The citywide alert with every recipient a live phone](full-city.md)

@@ -78,3 +78,15 @@ The one whole city had the old threads too, and broke a rule, probably the 10 s:
 It was a committee. Now the checker displaces one of the organizer's columns, and has one agent repeat 16 bytes, in two surges of three. No size, time or count of anything sent changes.
 Both were caught at both paces. At the light pace each leaned one way in 32 or 33 trials, and the other way in none. The first run at the whole pace timed out on four crowded cores, and the same seed was run again.
 A later run missed the relays' leak, seeing it in only 19 trials: the checker forgot columns of rounds that fell between trials. It now keeps them, and that seed was caught on a less busy machine.
+
+## Later runs on a machine of its own
+
+One run each, after the changes above.
+
+| Run | Result |
+| --- | --- |
+| `peak-restart`, the whole city | Nothing was late by the judge's rule. The p99 was 36.1 s, and saved to shown at most 18.2 s across 10 s of outage. Relays had their pages within 8.2 s of starting |
+| `peak-agent`, the whole city | Phones showed more 4.8 s after the start, and the p99 was 39.2 s. An earlier run had not ended after 240 s, while the host took back 2,276 s of processor time |
+| A full relay, a third back from a minute away | All caught up in 10.7 s, against 33 s before, with no silence named. **Still a miss** |
+| The same run, while all first subscribed | New pages took up to 34 s, and 6.9 s in the steady scene after it. We did not trace that. The scene of subscribing afresh did not end in the time given |
+| `peak`, `peak-power` and `peak-waves` as three eighths at once | Void: 71 s with no fault at all, and up to 215 late. The host took back 981 s. Nothing was lost |

@@ -33,3 +33,25 @@ Lone alerts of one column seemed to take 8 s. The replay had counted their colum
 | A relay on 180 Mbit/s; on 60 with pages of 12 s | 193; 68 | Those are scaled from 4,000 phones, who share little framing. [Real load](../docs/relay.md#at-the-light-pace) took 170, and the mesh adds 7 |
 
 A phone's 10.2 to 10.4 MB a day, its 3.4 MB with pages of 12 s, and an agent's 0.11 Mbit/s up and 0.05 down meet their targets. With two replicas silent, saved to shown took at most 4.0 s, and a phone's rate rose to 10.9 MB a day.
+
+## With streams
+
+The p99 of all notifications, and of the live phones, in seconds. Each is one run.
+
+| Row | Target | Whole city | Verdict |
+| --- | --- | --- | --- |
+| `city-groups`, an eighth | 6 | 5.7; 5.8 | Met on the slice. The whole city's 12.0 was not run again |
+| `city-lists` | 12 | 9.8; 9.8, and 9.8; 9.9 | Met |
+| `city-one` | 22 | 23.8; 25.8, and with the agent's later changes 20.1; 22.8 | Met for all, and missed by 0.8 s for the live phones |
+| `city-merged` | 25 | 22.5; 22.6 | Met |
+| `city-languages`, an eighth | 40 | 27.8; 27.7 | Met on the slice |
+| `city-everyone` | 25, and 18 with streams | 22.4; 23.8 | **18 is missed** |
+
+A channel of 32 members on average has 43 or more in about 4% of buckets, and their run takes five columns, which is 20 s. So the bottleneck is the channel's size.
+With `--channel-members 24`, everyone took 18.7 s, and a relay stored 91 GB a day in place of 77. We kept 32, since disk is what limits a country.
+
+## A loss that the night's benchmark found
+
+`benches/night.sh` joins three organizers within a second, and in four runs of five the third never confirmed the phone. We had seen that once before and blamed the load.
+Each join replaces the reader. The replacement was given the phone's age when it was ordered, but began some seconds later, so a phone with no cursor yet was placed that much too late.
+Our first guess, that previews had marked those pages as read, was wrong. The reader now counts its wait, and six runs of six passed. A night then took 6.2 to 6.3 s.

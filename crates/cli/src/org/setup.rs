@@ -21,7 +21,7 @@ const CITY_RELAYS: u16 = 48;
 const CITY_PEAK: u32 = 600_000;
 const CITY_ORGANIZERS: usize = 300;
 /// About what those have, with 2,000,000 members.
-const CITY_LANES: usize = 1100;
+const CITY_LANES: usize = 1700;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
