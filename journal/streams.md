@@ -87,3 +87,9 @@ That is the open bug `fakes-without-receipts`, whose test shows the first. We al
 And gaps add up over a run, so an honest agent that is often away could start a long text for ever.
 
 An organizer who puts a false record in every cell costs a phone 0.1 ms a page with one column, 1.6 ms with 4 and 81 ms with 28, natively. That grows with the square, since each column is tried against each name that is kept.
+
+## What it did to `lantern check`
+
+At the whole pace, on seed 2302183707, promises 1, 2, 3 and 5 held, every control was caught and no twins were told apart. But it exited with 1, because too few alerts "got out in their trial": 0 of 900 in `collusion`, 0 of 25 huge ones and 3 of 75 merged ones.
+That rule guards against comparing two silences. It asks whether anyone was saved, and a run saves nobody until it ends, which for those loads is probably after the trial. So those three comparisons prove nothing as they stand.
+A rule as strict needs the agent to count an alert's saved columns.
