@@ -6,7 +6,7 @@ Each change was tried once on real processes by a model that had not written it,
 
 | Change | Faults | The worst |
 | --- | --- | --- |
-| [The store](whole-store.md), [output](stalled-output.md) and [the relay's folder](bug-relay-folder.md) | 7 | A write lost from both copies of the index, under a running agent, let a retry be accepted again |
+| [The store](whole-store.md), [output](stalled-output.md) and [the relay's folder](bugs/relay-folder.md) | 7 | A write lost from both copies of the index, under a running agent, let a retry be accepted again |
 | [Even shards](even-shards.md) and [late rounds](late-rounds.md) | 3 | The rule for late rounds stalled a live majority in 7 of 700 schedules, and dropped a committed round in one. Its first test had allowed both |
 | [Person ids](person-ids.md) | 5 | A restore told no phone again, so a false warning stayed for good |
 | [Renamings](renamings.md) and [imports](import-shows-all.md) | 6 | After the upgrade, a newcomer to a group that 0.5.0 had guessed at got an alert that left it out |
@@ -17,7 +17,7 @@ Each change was tried once on real processes by a model that had not written it,
 
 ## The check `collusion`
 
-These are all the runs since [its cause](bug-counters-read-late.md) was removed. The first three were on commit ddac0445 with that change, on four cores of a busy machine.
+These are all the runs since [its cause](bugs/counters-read-late.md) was removed. The first three were on commit ddac0445 with that change, on four cores of a busy machine.
 
 | Run | Seed | All relays and an organizer guessed | Verdict |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ That last run also had `overload`, `forgery`, `backlog`, `impostors`, `skipped-r
 
 ## Promise 5 at a budget's floor
 
-Three short scripts that turn a budget on under a backlog passed with both the old checker and the new, so they did not reproduce [the failure](bug-check-stops-waiting.md).
+Three short scripts that turn a budget on under a backlog passed with both the old checker and the new, so they did not reproduce [the failure](bugs/check-stops-waiting.md).
 `lantern check faults --lossy --seed 429138993`, on which it had failed, held every promise on commit 6b66eff9, with all 105,831 notifications saved or refused.
 So did 0.5.0's checker beside it, so that is no proof of the change either. It rests on the first failure's records and on its unit test.
 

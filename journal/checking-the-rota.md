@@ -9,7 +9,7 @@ All were on 20 cores that other programs filled, at load averages of 150 to 600.
 
 | Scenarios | Build and disk | Seed | Result |
 | --- | --- | --- | --- |
-| All | Release; a shared disk | 1001 | **Failed.** 73 of 5,576 were late, [two were announced twice](bug-torn-note-repeats-alerts.md), and [a starved agent's stayed pending](bug-shown-never-saved.md). The twins did not finish. Nothing saved was lost |
+| All | Release; a shared disk | 1001 | **Failed.** 73 of 5,576 were late, [two were announced twice](bugs/torn-note-repeats-alerts.md), and [a starved agent's stayed pending](bugs/shown-never-saved.md). The twins did not finish. Nothing saved was lost |
 | `faults`, `overload`, `skipped-receipts`, `forgery`, `backlog` and two controls | Dev, with the phone mended; in memory | 1001 | Held. None of 12,188 was late |
 | `impostors` | Dev; in memory | 2 | Held, 12 of 12 |
 | `collusion` | The same | 2; 3 | An agent did not answer in 5 s; held, with 32 of 54 and 46 of 74 guessed |
@@ -27,7 +27,7 @@ One run, on seed 1002 with five replicas, **failed**. Promise 1 held, and so did
 
 | Scenario | Failure |
 | --- | --- |
-| `faults` | After `half-down`, a replica that had been dead for 13 s answered as current with 59 pages, where 66 had been announced. It had 67 at the next request, 0.2 s later. One case in 120 on that cluster. [Since fixed](bug-stale-head.md) |
+| `faults` | After `half-down`, a replica that had been dead for 13 s answered as current with 59 pages, where 66 had been announced. It had 67 at the next request, 0.2 s later. One case in 120 on that cluster. [Since fixed](bugs/stale-head.md) |
 | `overload` | At a load average of 330, two buckets had no page for 12 s, and two lone alerts of 40 took up to 13.6 s |
 | `collusion` | An agent did not answer in 5 s |
 
@@ -41,9 +41,9 @@ The classifier guessed 153 of 299. The old rate would give 249, and anything ove
 
 | Lead | Outcome |
 | --- | --- |
-| A leader times its invites against her disk | [Fixed](bug-rota-invite-timing.md) |
-| A leader drops her columns unreported | [Fixed](bug-rota-dropped-columns.md), with three relatives |
-| After a change to a committee, what waited has old timetables | True by reading, and left as a case of [K20](bug-slow-after-outage.md). To start them afresh would let a leader pile up alerts for the moment of the change. The alert shows as slowed, and renewing it helps |
-| A change of leader gives a false stall | [Fixed](bug-rota-false-stall.md) |
+| A leader times its invites against her disk | [Fixed](bugs/rota-invite-timing.md) |
+| A leader drops her columns unreported | [Fixed](bugs/rota-dropped-columns.md), with three relatives |
+| After a change to a committee, what waited has old timetables | True by reading, and left as a case of [K20](bugs/slow-after-outage.md). To start them afresh would let a leader pile up alerts for the moment of the change. The alert shows as slowed, and renewing it helps |
+| A change of leader gives a false stall | [Fixed](bugs/rota-false-stall.md) |
 | Under a budget the raised pace ends before her turn | Not tried |
 | Corrections, long texts and faults with turns far apart | Now in the seeded tests, which found nothing |

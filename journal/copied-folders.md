@@ -1,6 +1,6 @@
 # Noticing a folder that was copied back
 
-A [local witness](bug-copied-folder.md) has since been added, and [backups no longer wait](bug-backup-offline.md).
+A [local witness](bugs/copied-folder.md) has since been added, and [backups no longer wait](bugs/backup-offline.md).
 
 ## The problem
 

@@ -6,9 +6,9 @@ Four open bugs had one cause: two parties could not reach each other, though bot
 
 | Bug | The cut |
 | --- | --- |
-| [`agent-reaches-a-minority`](bug-agent-reaches-a-minority.md), [`leader-lacks-an-agent`](turn-in-the-log.md) | An agent and the leader |
-| [`star-majority`](bug-star-majority.md) | Two followers, who need each other's confirmations |
-| [`new-replica-drops-followed-pages`](bug-learner-stale-current.md) | The leader and a new replica |
+| [`agent-reaches-a-minority`](bugs/agent-reaches-a-minority.md), [`leader-lacks-an-agent`](turn-in-the-log.md) | An agent and the leader |
+| [`star-majority`](bugs/star-majority.md) | Two followers, who need each other's confirmations |
+| [`new-replica-drops-followed-pages`](bugs/learner-stale-current.md) | The leader and a new replica |
 
 Earlier fixes moved the lead to a replica with better links. That cannot serve two agents who reach different replicas, and it lets any agent's links move the lead.
 

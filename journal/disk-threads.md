@@ -1,6 +1,6 @@
 # Disk work on threads of its own, and a node in parts
 
-**Problem.** One thread synced and sent heartbeats. With syncs of 1.7 s, [replicas that had every page were not current](bug-slow-disks-not-current.md) for most of the time.
+**Problem.** One thread synced and sent heartbeats. With syncs of 1.7 s, [replicas that had every page were not current](bugs/slow-disks-not-current.md) for most of the time.
 The node was also one struct of 33 fields that every file reached into, which hid what depended on the order of writing and speaking.
 
 ## Options

@@ -73,8 +73,8 @@ had every fix to the agent's store. No input took a second, and no process grew 
 
 | Target | Minutes | Inputs | Findings before that |
 | --- | ---: | ---: | --- |
-| `agent_backup` | 10 | 46,369 | [A row marked as text](bug-row-marked-as-text.md) |
-| `agent_store` | 13 | 17,045 | [A tree cut short](bug-tree-cut-short.md) |
+| `agent_backup` | 10 | 46,369 | [A row marked as text](bugs/row-marked-as-text.md) |
+| `agent_store` | 13 | 17,045 | [A tree cut short](bugs/tree-cut-short.md) |
 | `budget` | 0.5 | 73,742 | None |
 | `codes` | 0.5 | 158,222 | None |
 | `columns` | 3 | 13,360 | None |
@@ -89,7 +89,7 @@ had every fix to the agent's store. No input took a second, and no process grew 
 | `link_session` | 1.5 | 603,295 | None |
 | `lists` | 3 | 37,740 | None |
 | `page` | 1.5 | 954,767 | None |
-| `phone_store` | 10 | 53,682 | [A file cut short](bug-file-cut-short.md) |
+| `phone_store` | 10 | 53,682 | [A file cut short](bugs/file-cut-short.md) |
 | `relay_links` | 3.5 | 1,457,851 | None |
 | `replica_files` | 3 | 16,469 | None |
 | `replica_messages` | 3 | 441,895 | None |

@@ -1,7 +1,7 @@
 # A repair begins a new chain of keys
 
 **Problem.** Keys follow the date and are erased as it passes. A repair takes the date back, so after clocks had been ahead a device lacked keys that it needed.
-If only the phone had erased them, alerts counted as saved and were never shown. [The first fix](bug-clocks-ahead-erase-keys.md) doubted jumps in the log's time for a day. It left longer errors open, and erased keys late after every outage.
+If only the phone had erased them, alerts counted as saved and were never shown. [The first fix](bugs/clocks-ahead-erase-keys.md) doubted jumps in the log's time for a day. It left longer errors open, and erased keys late after every outage.
 
 **The plan was an offset:** a repair names the latest void day, and key days go on from there. We set it aside on paper, and did not build it.
 The administrator can name only the void pages that she saw. A replica that is down, a fork's other branch, or a fast replica that passes midnight while she signs, each leaves a phone beyond the offset.

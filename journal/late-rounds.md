@@ -1,6 +1,6 @@
 # Rounds that come after a revocation
 
-**The claim** was that [nothing can be done](bug-held-rounds.md) about `held-rounds-in-a-partition`, since followers cannot tell a withheld round from a saved one, and that the harm is bounded,
+**The claim** was that [nothing can be done](bugs/held-rounds.md) about `held-rounds-in-a-partition`, since followers cannot tell a withheld round from a saved one, and that the harm is bounded,
 since the columns were offered before the revocation. Checking it showed that each half is only partly true.
 
 **The bound was false.** On a rota nothing proves when a column was made. A leader that has published nothing since before the revocation could fill those rounds with what the thief wrote afterwards.

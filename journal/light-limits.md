@@ -26,7 +26,7 @@ The default stays, and so the bug is open. Light reads exist to save data, and w
 
 ## Forged marks
 
-[Two ways to limit them were tried](bug-forged-marks.md). A voucher's or a text's mark is made with a key that all recipients hold, so a digest cannot tell a fellow recipient's from the organizer's. A limit on fetches lets him hide the true column behind it.
+[Two ways to limit them were tried](bugs/forged-marks.md). A voucher's or a text's mark is made with a key that all recipients hold, so a digest cannot tell a fellow recipient's from the organizer's. A limit on fetches lets him hide the true column behind it.
 Ranking a record's marks last once it has had its due would spare her other alerts. But the longest text is due over 20 fetches, which is 50 s, so they would still be late. A cure needs a mark that only the organizer can make for each member, which is a new record format.
 
 Within this format there is none. Before it is fetched, a forged column's digest is drawn just as the true one's is, and the forger can put any number ahead of it. So a reader

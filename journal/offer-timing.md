@@ -54,7 +54,7 @@ An agent may offer only once for a shard and round, across restarts.
 | A lease: a file names a round 10 s ahead, and is renewed in the background | Chosen. A crash costs up to 10 s of silence, and a clean stop hands the rest back |
 
 These were weighed on paper. The lease still ties offers to the disk: if a surge stalls it for over 6 s, offers stop,
-and that shows. That was [later mended](bug-stalled-disk.md). The lease follows the rounds in signed invites rather than the agent's clock, so a clock that is a day
+and that shows. That was [later mended](bugs/stalled-disk.md). The lease follows the rounds in signed invites rather than the agent's clock, so a clock that is a day
 ahead cannot lock the agent out for a day.
 
 ## Every receipt is checked

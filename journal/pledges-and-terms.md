@@ -1,6 +1,6 @@
 # Making one liar of six cost seconds
 
-**Problem.** [Three tricks](bug-stopped-by-a-liar.md) stopped six replicas until a repair or a replacement.
+**Problem.** [Three tricks](bugs/stopped-by-a-liar.md) stopped six replicas until a repair or a replacement.
 
 ## Splits
 

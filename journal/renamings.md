@@ -1,7 +1,7 @@
 # Only the organizer says what is a renaming
 
 **The problem.** A group was only a name that people have. When people lost a name that a scheduled alert left out, the agent guessed whether it had been renamed.
-Two tests made the same calls under other names and wanted opposite results, so no guess could pass both ([bug-false-heir.md](bug-false-heir.md)). Each patch to the guess added
+Two tests made the same calls under other names and wanted opposite results, so no guess could pass both ([bugs/false-heir.md](bugs/false-heir.md)). Each patch to the guess added
 state that the next version of the alert had to inherit, and some version always dropped it (`renaming-forgotten`).
 
 **The plan** was to give groups and fields ids, to refuse a change that takes people out of a named group until it says "renamed" or "left", and to let a renaming keep the id.

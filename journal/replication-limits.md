@@ -7,7 +7,7 @@ A shard could go on only by assuming that no disk is ever rolled back, and a pro
 L and B could agree that every quorum needs both while A is away. But then L and A could not go on without B, and a majority is promised that.
 
 **`reboots-await-successor`.** Two of three swap a newcomer in while the third is cut off, and save pages with it. The newcomer goes down, and both reboot on disks from before the swap. The three see just what they see if the newcomer never started.
-This twin has two bad disks of three, which is beyond what is promised. Release 0.4.0 went on here. So the wait is a choice. It stays for now, since it ends a fork that [a tester produced](bug-forgotten-swap.md).
+This twin has two bad disks of three, which is beyond what is promised. Release 0.4.0 went on here. So the wait is a choice. It stays for now, since it ends a fork that [a tester produced](bugs/forgotten-swap.md).
 
 **`clocks-ahead-together`.** Pages up to time T are saved, and a majority's clocks now show less. Either they were ahead and are right, or they were right and are behind. Voiding the pages loses true ones in the second case.
 Going on from T with an offset voids nothing, but phones and agents derive keys, tags and freshness from the round, so nobody could use those pages.

@@ -185,7 +185,7 @@ What remains:
 - Change 1 lets one client keep up to about a sixteenth of the link level with others' new pages. No test has a client of just that size.
 - None of it has run on real processes.
 
-The five changes were kept as a patch, which [bug-returning-phones-late.md](bug-returning-phones-late.md) finishes. With all five, the simulation at the run's size had no late page, and a longest wait of 8.4 s. They are not in the product, since two of the city's tests fail with them and they have not run on real processes. The patch leaves docs/relay.md to be rewritten.
+The five changes were kept as a patch, which [bugs/returning-phones-late.md](bugs/returning-phones-late.md) finishes. With all five, the simulation at the run's size had no late page, and a longest wait of 8.4 s. They are not in the product, since two of the city's tests fail with them and they have not run on real processes. The patch leaves docs/relay.md to be rewritten.
 
 ## What cannot be had
 

@@ -28,7 +28,7 @@ A replica whose disk is lost forgets its confirmation, and the three peers that 
 | A shard is down, if each relay is with chance p | 10p³ | 20p³ |
 
 `fed rebalance` lowers the pace with the sixth replica if it no longer fits: a simulated city that kept 22 was slow with its backlog. Two tests that passed with five failed narrowly with six:
-[late pages after all relays restart](bug-late-after-all-restart.md) and [a dawdling helper](bug-dawdling-helper.md). A split into three and three stops a shard. Releases before 0.5.0 refuse a directory with six, so `fed rebalance` asks first in a federation that one of them founded, and takes that step last.
+[late pages after all relays restart](bugs/late-after-all-restart.md) and [a dawdling helper](bugs/dawdling-helper.md). A split into three and three stops a shard. Releases before 0.5.0 refuse a directory with six, so `fed rebalance` asks first in a federation that one of them founded, and takes that step last.
 
 ## Tests that were held to five
 

@@ -43,6 +43,6 @@ clock has moved over 10 s since she last read it signs them all again. She offer
 
 ## What is left
 
-- Links' keys and packet numbers are used again by a resumed copy. So was [a relay's noise](bug-resumed-snapshot.md).
+- Links' keys and packet numbers are used again by a resumed copy. So was [a relay's noise](bugs/resumed-snapshot.md).
 - If the kernel repeats and the clock agrees to the nanosecond, only the first guard holds.
 - No real hypervisor was tried. The tests copy a generator's state.

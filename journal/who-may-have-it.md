@@ -48,7 +48,7 @@ Watching later receipts for the lost columns' hashes would be exact only after t
 ## What is left
 
 - A cohort's record stands for its whole bucket. A newcomer there who is in no cohort is counted although her own record may have missed.
-- A full disk must not stop an accepted alert, so it goes without the write. After a crash [everyone is then counted](bug-full-disk-correction.md).
+- A full disk must not stop an accepted alert, so it goes without the write. After a crash [everyone is then counted](bugs/full-disk-correction.md).
 - On a rota, a column that its own round's page lacks makes nobody unsure, since that is any late offer. A leader that lies can publish it after the correction has gone. It could as well withhold the correction.
 - A restored store cannot know, and counts everyone.
 

@@ -1,6 +1,6 @@
 # A witness that has no room costs a review
 
-**The problem.** While the [witness](bug-copied-folder.md) cannot be written, each start asks for a review (`no-room-for-witness`). That is now a limit in the threat model.
+**The problem.** While the [witness](bugs/copied-folder.md) cannot be written, each start asks for a review (`no-room-for-witness`). That is now a limit in the threat model.
 
 **Why no design avoids it.** Suppose that nothing outside the agent's folder takes a write, and compare two histories.
 

@@ -78,7 +78,7 @@ fn dozing_phones_are_never_late_in_a_crowd() {
     assert_eq!(late, [0, 0], "open bug: dozing-in-a-crowd");
 }
 
-/// No order of sending can do this. journal/bug-scattered-alerts.md counts the bytes.
+/// No order of sending can do this. journal/bugs/scattered-alerts.md counts the bytes.
 #[test]
 #[should_panic(expected = "open bug: scattered-alerts")]
 fn an_alert_that_began_twenty_pages_earlier_is_never_late_when_a_third_return() {

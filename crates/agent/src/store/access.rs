@@ -2,7 +2,7 @@
 //!
 //! A write that returns an error has not happened, unless the store then has a *fault*. A failed
 //! read gives it one too. With a fault it refuses everything, so that nothing is built on a wrong
-//! picture, until its owner has forgotten what it knew: see journal/bug-failed-sync.md.
+//! picture, until its owner has forgotten what it knew: see journal/bugs/failed-sync.md.
 
 use std::cell::{Cell, RefCell};
 

@@ -3,7 +3,7 @@
 //! A small file outside the folder, the *witness*, follows the count of commits in the store's
 //! tally. A store that is behind it has lost something, and one whose witness is gone may have. Each
 //! of the two also knows when its own file was made, so a copy shows as one, and a copy of the store
-//! needs a witness that is none. See journal/bug-copied-folder.md.
+//! needs a witness that is none. See journal/bugs/copied-folder.md.
 
 use std::fs::{DirBuilder, File, Metadata};
 use std::io;

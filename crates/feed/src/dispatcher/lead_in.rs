@@ -3,7 +3,7 @@
 //! An alert that is saved after a phone's return may begin [`SPAN_PAGES`] earlier, and the phone must not
 //! show whether it has one. So every feed gets those pages, its *lead-in*, ahead of all backlog. While few
 //! phones come back, the whole of their backlog is due too. What spare room has not carried takes room from
-//! new pages, so it goes as late as it safely can. journal/bug-lead-ins-lag.md has the figures.
+//! new pages, so it goes as late as it safely can. journal/bugs/lead-ins-lag.md has the figures.
 
 use std::collections::VecDeque;
 

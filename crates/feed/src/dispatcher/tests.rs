@@ -351,7 +351,7 @@ fn phones_that_return_between_pages_leave_each_new_page_within_its_round() {
     assert!(wait_when_a_third_returns_us(2 * SECOND) < 2_400_000);
 }
 
-/// No order of sending can keep both this and the 10 s. journal/bug-lead-ins-lag.md counts the bytes.
+/// No order of sending can keep both this and the 10 s. journal/bugs/lead-ins-lag.md counts the bytes.
 #[test]
 #[should_panic(expected = "open bug: lead-ins-lag")]
 fn phones_that_return_with_a_page_leave_each_new_page_within_its_round() {

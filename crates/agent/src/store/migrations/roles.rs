@@ -3,7 +3,7 @@
 //! "Email", which says more than who is who, stays a field.
 //!
 //! Nothing says which fields were copies. So one goes only if its heading then gives everyone just
-//! what she had under it: see journal/bug-upgrade-changes-group.md.
+//! what she had under it: see journal/bugs/upgrade-changes-group.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,391 @@
+# Bugs
+
+One file for each bug: what went wrong, why, and what was done about it. Those still open are in [known issues](../../docs/known-issues.md). Design decisions are in [the journal](../README.md).
+
+## Imports and the roster
+
+- [Answering a question about one column of groups or names changed another](answer-demotes-its-fellow.md)
+- [A column that was skipped in one list was skipped in another](borrowed-skip.md)
+- [N52: tags in brackets became wrong groups](bracketed-tags.md)
+- [N25: copies of the id, the name and the groups drifted](copies-drift.md)
+- [N29: Cut off left a stolen phone's invitation alive](cut-off-keeps-invitation.md)
+- [Ditto marks in three columns lost a row](dittos-in-three-columns.md)
+- [An empty column of groups became a field unasked](empty-fellow-demoted.md)
+- [N51: an error cell took someone out of a group](error-in-repeat.md)
+- [After a partial import, `{{Group}}` showed a member the organizer's label](group-after-partial-import.md)
+- [A member number that was typed by hand became a flat](hand-added-gets-flat.md)
+- [N46: a heading that came twice was misread](heading-twice.md)
+- [N45: repeated headings in another order put values in the wrong fields](headings-reordered.md)
+- [N43: text that a merge hides was read](hidden-under-merge.md)
+- [N24: a new household inherited the phone](household-renamed.md)
+- [N26: respelt ids paired the wrong two people](ids-paired-wrongly.md)
+- [N22: an import forgot the roles that she chose](import-forgets-roles.md)
+- [K7: a failed allocation in an import ended the agent](import-out-of-memory.md)
+- [Five small faults of importing and printing](import-small-misreadings.md)
+- [N50: a leave code was rejected beside its reply code, or after a cut-off](leave-code-rejected.md)
+- [One list of people gave a phone to a newcomer](list-names-id-twice.md)
+- [The next tenant got the last one's phone under "Name (Block 2)"](name-and-block.md)
+- [N23: under "Name" and "Surname" a new tenant inherited the phone](name-and-surname.md)
+- [A new id for nobody added someone](new-id-for-nobody.md)
+- [N48: a zero date, or any three numbers, opted someone out](not-a-date.md)
+- [N54 and K7: notes became people, and a person was taken for a note](notes-and-people.md)
+- [N42: number formats gave minutes for the month, or lost the number or its sign](number-formats.md)
+- [A tenant who moved kept his old flat](old-flat-stays.md)
+- [A heading that once gave ids stood for everyone's id](old-id-heading.md)
+- [N49: an opt-out went to the wrong id, or was lost with a change of id](opt-out-spelling.md)
+- [N47: `--opt-out` ignored yes under a heading that ends in "status"](opt-out-status.md)
+- [Ordinary lists were refused, or asked needless questions](ordinary-lists-refused.md)
+- [N44: everyone above a later row of headings was dropped](people-above-headings.md)
+- [Stray quotation marks swallowed rows](quote-swallows-rows.md)
+- [One small list changed what every other list meant](roles-cross-lists.md)
+- [Last month's command stopped at this month's list](same-command-stops.md)
+- [A sheet's own `ID` beside `Member no` was taken for the roster's ids](second-id-column.md)
+- [N53: one of two sheets was taken without a word](second-sheet.md)
+- [N21, N14: an alert saw half of a list of people, or waited for ever on one](send-in-mid-import.md)
+- [N41: a row with an unquoted comma was imported out of line](shifted-row.md)
+- [The next tenant got the last one's phone under a heading with "Street"](street-in-heading.md)
+- [A valid address was refused, and a refusal gave a false reason](valid-cell-refused.md)
+- [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
+
+## Corrections, edits and scheduled alerts
+
+- [N32: correcting a cancelled correction missed most who had the wrong text](cancelled-correction.md)
+- [Words for one person went to other people, after a colleague's change](change-follows-replacement.md)
+- [N36: a correction kept an expiry that she had cleared](cleared-expiry.md)
+- [N35: a correction that went in the original's place read as one of a missing alert](correction-in-place.md)
+- [N31: a correction of a replaced scheduled alert left the wrong text unmarked](correction-loses-thread.md)
+- [N33: someone who was shown an alert, cut off and enrolled again got no correction](correction-skips-reenrolled.md)
+- [A correction went beyond the audience of the version that it corrected](correction-widens.md)
+- [A colleague's edit just before hers counted as seen](edit-just-before.md)
+- [An edit let in the people of a left-out group that was partly renamed](edit-lets-heirs-in.md)
+- [An edit to an empty list of people kept the old audience](edit-to-nobody.md)
+- [A new group can be taken for one that a scheduled alert leaves out](false-heir.md)
+- [N38: on a full disk an alert was listed as cancelled, and went after a restart](full-disk-cancel.md)
+- [K1: after a full disk and a crash, a correction missed people who had the original](full-disk-correction.md)
+- [A late edit became a correction for a colleague's wider audience](late-edit-takes-audience.md)
+- [N19: an alert to a list read back as its first three people](list-reads-back-short.md)
+- [N30: an outdated correction went out after the last one](outdated-correction.md)
+- [No warning came when a scheduled alert's group was renamed for all but one](partly-renamed-group.md)
+- [K4: a left-out group that was renamed let its new members in](renamed-exclusion.md)
+- [N56: a renamed language value sent the main text with no warning](renamed-language.md)
+- [A clean stop erased who may have a cancelled alert](stop-forgets-may-have.md)
+- [Corrections after restoring a backup from an unwritable disk](unnoted-correction.md)
+- [N34: a correction, cancel or edit replaced a colleague's version unseen](unseen-version.md)
+
+## The console
+
+- ["Yes, use mine" sent her correction only to the group that a colleague had corrected](console-correction-narrowed.md)
+- [N108: small faults of the console](console-statuses.md)
+- [Saving a person took her out of a group whose name has quotes](edit-splits-group.md)
+- [N57: a false "Your earlier try did go out"](false-earlier-try.md)
+- [K23: a local guesser kept the organizer out of the console](guessing-locks-her-out.md)
+- [A console draft could go to the new holder of an id](new-holder-gets-draft.md)
+- [N55: "Someone new" dropped a group that she had just typed](newcomer-loses-group.md)
+- ["Cut it off", asked of an old shared phone, cut off a member's new one](old-phone-question.md)
+- [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](reload-loses-key.md)
+- [N59: a removed login's open requests went on](removed-login.md)
+- [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](stale-person.md)
+- [The console asked whom a correction was for, and hid the choices](stuck-correction-draft.md)
+- [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
+
+## The agent: sending
+
+- [N72: alerts that had ended held up later ones](dead-places.md)
+- [N73: while people were edited, no long alert was saved](edits-starve-alerts.md)
+- [N86, second part: on a rota an estimate left out her earlier alerts](estimate-ignores-queue.md)
+- [N67: idle connections stopped the agent](idle-connections.md)
+- [N85: on a rota a long text was sent again and again](long-text-feeds-on-itself.md)
+- [N85, second part: on a rota with long cycles, a long text went out about twice](long-text-goes-twice.md)
+- [N76: with over 16 fields in use, statuses and alerts waited or spun](many-fields.md)
+- [N74: a merged alert with a long field crawled](merged-long-field.md)
+- [N77: one request hung the agent, or took it to 1.7 GiB](one-request-hangs.md)
+- [Opt-outs start an alert again in their channel](opt-outs-restart-a-channel.md)
+- [K35: a member's wait tells her that others were sent an alert (a limit)](recipients-learn.md)
+- [After a short sleep the status said that the relays refuse her offers](refused-after-sleep.md)
+- [Removing people during a mailing hung the agent](removal-in-mailing.md)
+- [K11: replays after a restart pushed out a waiting record](replays-after-restart.md)
+- [K34: a machine that was resumed from a memory snapshot reused noise and packet numbers](resumed-snapshot.md)
+- [New: on a rota one replica could silence an organizer, and her status passed](rota-dropped-columns.md)
+- [N86: on a rota a preview said 8 s for what took 90](rota-estimates.md)
+- [New: after a change of leader, a healthy rota was called stalled](rota-false-stall.md)
+- [K32 on a rota: a leader could time her disk with its invites](rota-invite-timing.md)
+- [K1's rest: on a rota, an alert that its leader published late could not be corrected](rota-late-original.md)
+- [N63: on a rota each offer waited for a sync](rota-lease.md)
+- [N83: on a rota the status passed for minutes while a shard was dead](rota-stall-unreported.md)
+- [N84: on a rota one late offer halved her lanes for good](rota-thin-link.md)
+- [N75: scheduled alerts passed the outbox's bound](scheduled-past-bound.md)
+- [K10: alerts that were shown and never called saved](shown-never-saved.md)
+- [K20: with a committee, alerts are tried seldom after a long outage (closed)](slow-after-outage.md)
+- [K25: a backlog took far longer than its bytes need](slow-backlog.md)
+- [After a sleep, a healthy rota was called stalled until her next turn](stalled-after-waking.md)
+- [K32: an agent whose disk stalled missed offers](stalled-disk.md)
+- [After an outage, a healthy rota was called stalled until her next turn](stalled-while-waiting.md)
+- [With a committee, a starved agent misses tries (closed)](starved-agent-misses-tries.md)
+- [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](starved-agent.md)
+- [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
+
+## The agent: its store and clock
+
+- [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](crash-leaves-erased-text.md)
+- [N15: erasing an alert was reported as damage](erasing-is-damage.md)
+- [N7: a commit that failed was taken for undone](failed-sync.md)
+- [N11: an agent that started with a fast clock expired, erased and sent early](fast-clock-start.md)
+- [A file that was cut short stopped a phone or an agent, though its second copy was sound](file-cut-short.md)
+- [K9: one flipped bit lost alerts or people, or stopped the agent](flipped-bit.md)
+- [A flipped bit in the count of commits asked for a needless review](flipped-counter.md)
+- [K34: erased secrets stay in the disk's free blocks](freed-blocks.md)
+- [What was sent before an agent's first receipt was not counted against the cap](ledger-before-first-receipt.md)
+- [N71: a clock that was briefly a month ahead renewed the budget's cap](ledger-clock.md)
+- [One lost write beat the right second copy, and the status said "nothing lost"](lost-write.md)
+- [One flipped bit in a row's number stopped the agent](misplaced-row.md)
+- [N39: a phone that was cut off under a slow clock was never told](notice-stamps.md)
+- [N58: a new passphrase did not shut out the old one](old-passphrase.md)
+- [N107: a used-up quota was not a full disk](quota.md)
+- [N8: a read that failed was taken for a damaged row](read-error.md)
+- [Damage to the first copy's root gave "no directory yet", and no rebuild](root-damage-no-directory.md)
+- [N13: waits that were given under a slow clock counted for nothing](slow-clock-waits.md)
+- [A misplaced block emptied an agent's store, and it said "nothing lost"](tree-cut-short.md)
+- [Two starts at once on a damaged store lost confirmed writes](two-starts-lose-writes.md)
+- [Of two starts at once, often neither ran](two-starts-neither-runs.md)
+- [N12: receipts never pulled the agent's time back](uptime-ahead.md)
+
+## Backups, restores and handovers
+
+- [An alert waits while a backup copies the store](backup-holds-alerts.md)
+- [N70: a crash left a hidden backup that nothing erased](backup-left-behind.md)
+- [A running agent makes no backup while its disk is full or read-only](backup-needs-room.md)
+- [N16: an agent that started with no network made no backups](backup-offline.md)
+- [K2 and K3: a folder that was put back went unnoticed, or dialled round its proxy](copied-folder.md)
+- [A folder from before a change of passphrase was put back unnoticed](copy-from-before-new-key.md)
+- [A successor's correction went as a plain alert after the old device had come back](correction-before-old-device-returns.md)
+- [A successor's edit made her agent forget that the old device sends the alert](edit-before-takeover.md)
+- [N17: a backup that failed counted as made](failed-backup-counts.md)
+- [Correcting an alert that waited after a handover went to today's group](handover-correct-uncancelled.md)
+- [After a handover, a correction was refused because nobody got the alert](handover-correction.md)
+- [A successor sent next week's text now, as a correction of an alert that nobody had](handover-far-alert.md)
+- [After a handover, a correction missed those who had joined the audience since the review](handover-group-grew.md)
+- [After a handover, the successor sent what the old device had edited, cancelled or corrected](handover-old-text.md)
+- [A successor acted on a takeover that had not come, or whose time then changed](handover-plans-change.md)
+- [A crash in a restore left a journal full of people, which nothing erased](journal-left-behind.md)
+- [Gaps in the fixes to imports, corrections and handovers](last-import-and-handover-finds.md)
+- [A late preview hid why an alert was refused](late-preview.md)
+- [More faults when a handover's versions are published late](late-publishing-in-a-handover.md)
+- [A store that could be mended was told to restore a backup](mendable-says-restore.md)
+- [On a new device, a restore's alerts went on one lane](new-device-one-lane.md)
+- [An old device that gets its place back sends what the successor cancelled](old-device-returns.md)
+- [A replacement agent with no backup takes its own alerts for inherited ones](own-alerts-wait.md)
+- [K3, again: a copy that lacked only the proxy dialled relays directly](proxy-not-witnessed.md)
+- [A laptop that was replaced answered `enrolled`](replaced-laptop-enrols.md)
+- [N96: a laptop that was off when it was replaced never learnt of it](replaced-while-off.md)
+- [K33: a restore understated the budget that was spent](restore-forgets-spending.md)
+- [After a restore, a correction missed someone who was entered before the review](restore-group-grew.md)
+- [Colleagues who waited for the review locked its owner out](review-locks-owner-out.md)
+- [After a lost write, the review spoke of a backup that did not exist](review-of-no-backup.md)
+- [After a fast clock, a restore asks for two reviews (open)](second-review.md)
+- [Saving one file could delete another that was being made](swept-backup.md)
+- [A backup from an unwritable disk failed if another was saved in the same folder](swept-fallback-copy.md)
+- [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
+- [An unrelated change to the directory held a successor's scheduled alert](void-plan-holds-alerts.md)
+- [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](withdrawn-handover.md)
+
+## Phones: reading and showing alerts
+
+- [N104 in part, and two new ones: a block hid the wrong alerts](block-by-page.md)
+- [N37: a correction was silenced and its original announced](correction-silenced.md)
+- [A phone guessed by name which enrolments were one person's](enrolments-joined-by-name.md)
+- [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](false-no-longer-enrolled.md)
+- [A returning phone said that a correction's original was missing, and then showed it](false-original-missing.md)
+- [Two people of one name on one phone counted as one reader](namesakes-share-corrections.md)
+- [New: a repair left a phone past the log's end, or on a dead branch](phone-after-repair.md)
+- [New: a phone that was away while its shard moved kept asking the old replica](phone-away-after-move.md)
+- [N102: a returning phone said `REVOKED` of a listed organizer](phone-false-revoked.md)
+- [After N61: one stall in a long backlog left a running phone cut off](phone-held-up.md)
+- [K21, K26 and K29: a phone shows an alert late](phone-late.md)
+- [N10: a longer retention cut off phones that had been away](phone-longer-retention.md)
+- [N39, N40: a phone that was cut off said "enrolled"](phone-misses-notice.md)
+- [N105: the whole read after `WAITING` reported pages twice](phone-pages-twice.md)
+- [After N102 and N1: a revocation went unsaid, or unheeded out of order](phone-revocations.md)
+- [New: on a shared phone, someone who was never accepted got no warning](phone-shared-silent.md)
+- [After K12 and N110: a slow proxy kept a restarted phone from its alerts](phone-slow-proxy.md)
+- [N100: behind a stale cache a phone said "Up to date"](phone-stale-cache.md)
+- [N103: `member update` did nothing for a running phone](phone-update-while-running.md)
+- [Phones did not ask dropped relays for the directory that drops them](phones-miss-directory.md)
+- [N106: the Python reader refused every log after a change of keys](reader-rotated-key.md)
+- [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](reenrolled-correction.md)
+- [A running phone never said UNREADABLE](run-never-says-unreadable.md)
+- [Short runs behind a cache never read their backlog](short-runs.md)
+- [A phone hid warnings and joined threads although its tokens said otherwise](tokens-overruled.md)
+
+## Phones: clocks
+
+- [A wrong clock silenced a live alert, or called it expired, just before `WRONG CLOCK`](alert-before-clock.md)
+- [After a repair a dozing phone kept the time of the void pages](dozer-keeps-false-time.md)
+- [Pages from the future prolonged a block, and emptied an inbox](false-time-on-a-phone.md)
+- [A phone with a wrong clock flapped between `CUT OFF` and current once its uptime had gained 10 s](fast-clock-drift-flaps.md)
+- [`--delete-after` waits until the phone knows the time (narrowed, and now a stated limit)](kept-until-a-page.md)
+- [K12: a slow or stopped clock made a phone miss alerts](phone-clocks.md)
+- [After K12 and N100: relays that lagged made a right clock wrong, and a slow one cost weeks of pages](phone-false-clock.md)
+- [Behind a cache, a phone whose uptime had gained said `CUT OFF` until it rebooted](phone-uptime-ahead.md)
+- [Relays' slow disks made a right clock wrong](slow-disks-wrong-clock.md)
+- [After a reboot, a phone with a right clock judged alerts by a stale page](stale-page-silences.md)
+- [After an unblocking, a phone whose uptime had gained skipped new alerts](unblock-uptime-ahead.md)
+
+## Phones: storage
+
+- [A bad sector in one copy of an older phone's store read as a full disk](bad-sector-seems-full.md)
+- [K12: a crash left an alert in the inbox unannounced](crash-unannounced.md)
+- [On a full disk a phone could not delete an alert or leave](full-phone-cannot-erase.md)
+- [N97: one unreadable block stopped the phone](phone-bad-block.md)
+- [N68: deleted alerts stayed in the phone's database](phone-delete-leaves-text.md)
+- [N104, the rest: deleted alerts came back after a month of `WAITING`](phone-deleted-comes-back.md)
+- [N98: with `--delete-after`, a phone on a full disk did not start](phone-full-disk-start.md)
+- [N109: the phone's locks could not work on Android and Apple systems](phone-locks.md)
+- [N99: a run ended when the process was briefly out of files](phone-out-of-files.md)
+- [N1, N2: after a crash a phone lost an alert of several columns](pieces-out-of-order.md)
+- [New: after a power cut a phone announced its last alerts again](power-cut-repeats-alerts.md)
+- [New: a torn write made a phone announce several alerts again](torn-note-repeats-alerts.md)
+
+## Serving pages
+
+- [After K12: pages lag when all phones start at once after a reboot](all-phones-restart.md)
+- [A relay's `date` header stayed in the future after its clock was put right](date-stands-still.md)
+- [K27: dozing phones were late, and a client that redials was never greedy](dozing-phones-late.md)
+- [K24, what is left: nearly all phones behind five addresses or fewer](few-addresses.md)
+- [With every follower down and two replicas frozen, a phone in ten was late](frozen-replicas.md)
+- [A subscriber was late while two replicas' disks were full](full-fronts.md)
+- [K28: pages were late after all relays restarted](late-after-all-restart.md)
+- [T3: lead-ins made new pages lag, and the limits were raised to fit](lead-ins-lag.md)
+- [A relay with no file descriptors refuses pages that are not in its memory (open)](old-pages-without-files.md)
+- [A relay that refused pages kept a polling phone from the others](poll-kept-by-a-refusing-relay.md)
+- [Many pollers behind few addresses fell behind when a third of the phones returned](pollers-behind-few-addresses.md)
+- [K24, on real processes: light readers and polling phones that returned in a crowd were late](pulling-phones-late.md)
+- [K24: phones that return in a crowd missed the 10 s](returning-phones-late.md)
+- [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](scattered-alerts.md)
+- [N18: after a power cut, the newest saved page was not served](served-page-after-power-cut.md)
+- [Returning streams are late beside pollers behind two addresses (open)](streams-beside-pollers.md)
+
+## Light reads, which subscriptions replaced
+
+- [A blocked organizer delayed a light reader's other alerts](blocked-organizer-delays.md)
+- [A fellow recipient can use up a light reader's fetches (closed)](forged-marks.md)
+- [N62: a light reader with a closed output hung up after an alert](light-hangs-up.md)
+- [N9: a light reader lost a group alert after a burst](light-loses-group-alert.md)
+- [N66: slow readers shut out a light reader who was 30 pages behind](light-no-room.md)
+- [A light reader stayed on an old directory while its relays were replaced](light-old-directory.md)
+- [N64: a stranger took a relay's memory through slow Pass connections](light-pass-memory.md)
+- [N65: one reader's fetch closed the link that all light readers share](light-shared-link.md)
+- [N110: through a proxy, one dark replica made light readers 26 s late](phone-dark-replica.md)
+- [K8: a light reader with a queue said `CUT OFF` on a sound connection](phone-queue-cut-off.md)
+- [N101: a restarted light reader said only "Up to date."](phone-warning-not-repeated.md)
+- [N61: a slow app stopped a light reader's fetches](reader-held-up.md)
+
+## Replication: leaders, disks and liars
+
+- [On a rota, an agent that reaches only a minority of the replicas sends nothing](agent-reaches-a-minority.md)
+- [N89: a follower whose clock was behind stopped the shard once it restarted](clock-behind-after-restart.md)
+- [N90: a kill during a compaction made a replica wait at the gate](crash-in-compaction.md)
+- [K22: a helper that held its messages cost up to a fifth of the rounds](dawdling-helper.md)
+- [K22: a liar could make its peers sync without end](empty-entries.md)
+- [N79, K21: slow syncs gave elections without end](endless-elections.md)
+- [A one-way cut and one expired round stopped a shard for good](expired-round-refused-for-good.md)
+- [Leaders handed over again and again to a replica that could not be elected](handover-loop.md)
+- [K15: a lying leader can publish a revoked laptop's earlier rounds late, while two replicas are out of reach (forced)](held-rounds.md)
+- [N80, N81: a replica whose disk hung passed for current, and went on taking offers](hung-disk.md)
+- [N82: on a rota, an agent that could not reach the leader saved nothing](leader-cut-from-agent.md)
+- [N78, N89: a leader that did its shard no good kept the lead](leader-that-cannot-hand-over.md)
+- [On a rota, a leader that had lost an agent and a replica kept the lead](leader-without-agent.md)
+- [K13: a lone replica with an old disk gave used numbers to new pages](lone-replica-old-disk.md)
+- [K14, K15, K17, K18, K22: what is still open in replication](open-replication.md)
+- [A replica that resumed from a pause called its old head current](paused-says-current.md)
+- [K15: two seats can fake a hash in a committee's receipt (gone with the committee)](short-receipt-hashes.md)
+- [Six replicas bore a slow disk less well than five](six-with-a-slow-disk.md)
+- [With very slow disks, replicas that have every page are not current](slow-disks-not-current.md)
+- [A replica that had just caught up called its old head current](stale-head.md)
+- [A bare majority publishes nothing while two of its followers cannot reach each other](star-majority.md)
+- [K22: one lying leader stops its shards until a repair (mended in part)](stopped-by-a-liar.md)
+- [N89: with committees and five relays, two wrong clocks stopped every shard](two-wrong-clocks.md)
+- [K15: a log from before committees took pages that none signed](unattested-until-the-first.md)
+
+## Replication: replacing and adding relays
+
+- [A follower that was cut from its leader linked a dropped relay again](cut-follower-relinks.md)
+- [Among six with two down, replacing a successor that was still copying stopped the shard](dropped-learner.md)
+- [Old disks and a replaced relay forked a shard of three](forgotten-swap.md)
+- [K17 in growth: one replica becomes three, a newcomer is down, and the first reboots (forced)](grow-restart.md)
+- [A relay deleted a copy that was still needed](last-copy-deleted.md)
+- [T4: a leader that heard late of a directory lost rounds, with two replicas down](late-directory.md)
+- [Among six with two down, replacing a live relay could stop the shard](late-newcomer.md)
+- [Late successors never link if no replica that stays is up](late-successors.md)
+- [A follower that was becoming a replica called a stale head current](learner-stale-current.md)
+- [A stuck leader did not hand over to one that it had passed over](passed-over-successor.md)
+- [One pause in a swap of voters stopped a shard for good](pause-in-a-swap.md)
+- [One follower's pause linked a replaced relay again](pause-relinks-replaced.md)
+- [N87: one reboot during a replacement stopped the shard](reboot-during-replacement.md)
+- [After reboots a shard waited for a dead successor, and the advice went in a circle (mended in part)](reboots-await-successor.md)
+- [N88: replacing a relay stopped pages for up to 36 s](replacement-stalls-pages.md)
+- [No alert was saved while a lone replica's successor copied the archive](unlisted-leader-publishes-filler.md)
+
+## Repairs and forks
+
+- [Alerts that were sent around a repair of clocks waited for the false time](alerts-wait-for-void-time.md)
+- [Clocks that were ahead together erase keys that a repair needs again (fixed)](clocks-ahead-erase-keys.md)
+- [K18: clocks that were ahead together stopped a shard until that time came](clocks-ahead-together.md)
+- [Untraced until now: a committed round that was missing after a repair](deceived-follower.md)
+- [`fed repair` missed a fork that only a follower had seen](follower-drops-fork.md)
+- [Three faults in the hold for keys that were erased too soon](hold-for-erased-keys.md)
+- [Someone who was removed before a repair counted as saved (closed)](removed-before-repair.md)
+- [A repair did not resend a phone's notice (fixed for a week)](repair-drops-notices.md)
+- [A repair shows an alert twice to someone who enrolled again](repair-repeats-for-reenrolled.md)
+- [A repair never resent an alert that had any correction](repair-skips-corrected.md)
+- [N91: after a longer retention and a repair, an empty disk never recovered](repair-strands-replica.md)
+- [N3, N4: `fed repair` voided a whole log, and said that it voided nothing](repair-takes-silence-for-nothing.md)
+- [N5: `fed repair` voided what was saved while its question waited](stale-question.md)
+- [A wait that was given while all clocks were ahead ends late (fixed)](wait-from-void-time.md)
+
+## Administration and running a relay
+
+- [N6, N60: the administrator's clock closed true pages, or put a revocation off for hours](administrators-clock.md)
+- [N93: a change before the launch left a federation that never started](change-before-launch.md)
+- [K19: a plan takes effect whoever has died since (fixed)](plan-after-deaths.md)
+- [N94: a relay that restarted while a move was planned listened on the future ports](planned-move.md)
+- [N92: `fed rebalance` waited for a far plan, an undone step or a passed-over replica](rebalance-waits.md)
+- [A relay blamed the wrong disk, or a sound one](relay-folder.md)
+- [N109, a small one: a relay with a full disk ignored new directories](relay-full-disk-directory.md)
+- [Four small faults of a relay and its status](relay-small-faults.md)
+- [Retiring relays could change to a rota without the reminder about lanes](retire-omits-lanes.md)
+- [N95: an organizer who held a version that was set aside could never send](set-aside-version.md)
+- [N69: the service undid a later proxy](unit-forgets-proxy.md)
+- [N20: `fed withdraw` said that a change of keys would not happen, and it had](withdraw-key-change.md)
+
+## Upgrades
+
+- [A copy of the folder from before the upgrade escaped the witness](copy-from-before-the-witness.md)
+- [A flipped bit in an older store's format number converted it wrongly, in place](flipped-format.md)
+- [A successor who reviewed under 0.4.0 sent what the old device had cancelled](handover-across-upgrade.md)
+- [On a rota that 0.4.0 founded, a new organizer took most of the turns](newcomer-takes-old-lanes.md)
+- [K5: an older store's opt-out was tried in four spellings](old-opt-out-spellings.md)
+- [A look with the new program damaged a phone that 0.4.0 was running](phone-migrated-under-a-run.md)
+- [One flipped bit in an old store lost a person at the upgrade](row-marked-as-text.md)
+- [An upgraded phone with short runs never ended its search](search-never-ends.md)
+- [`fed rebalance --yes` signed a version that no relay could read](sixth-replica-before-the-upgrade.md)
+- [`fed status` said that agents of 0.4.0 could send nothing, while their alerts arrived](status-old-agent.md)
+- [After a handover on one computer, the upgrade stopped the agent that started second](successor-shares-witness.md)
+- [The upgrade erased a `Group` value, and showed a member the organizer's own groups](upgrade-changes-group.md)
+- [The upgrade erased a real column, and scheduled alerts went to the wrong people](upgrade-erases-column.md)
+- [The upgrade refused a damaged store that 0.4.0 rebuilds](upgrade-of-a-damaged-store.md)
+- [The upgrade could leave an automatic backup that was never renewed](upgrade-orphans-backup.md)
+- [After the upgrade, only a phone that held half an alert read the day again](upgrade-reads-again.md)
+
+## Tests and checks
+
+- [On six cores, `lantern check` starved its own clusters and called promises broken](check-starves-itself.md)
+- [`lantern check` fails promise 5 when a backlog meets a budget's floor](check-stops-waiting.md)
+- [`collusion` told an alert from silence by the relays' counters](counters-read-late.md)
+- [`lantern check --minutes 60 collusion` watched for 30 minutes](half-an-hour-of-twins.md)
+- [T2 and T3: the city's tests had an easy crowd, and limits were raised after they failed](lenient-city.md)
+- [T1 and T5: the judge excused more than the brief does](lenient-judge.md)
+- [T6: tests that had lost some of their strength](lenient-tests.md)
+- [T4: the replica's simulation had been loosened](loosened-replica-tests.md)
+- [Two of the phone's tests were weakened when shards got six replicas](phone-tests-of-six.md)
+- [A record that was published twice in simulation (the test was wrong)](published-twice.md)
+- [A test of replays by hand saved 0 of 300 (the test was wrong)](replay-test-starts-early.md)
