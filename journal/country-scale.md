@@ -64,6 +64,11 @@ After a restart a front must receive 950 MB of shares, which takes 7.6 s of a gi
 
 A phone's answers are the same size in any federation. Her sharings are not: about seven a day take 150 kB in a country and 32 in a city, beside 10,200 kB of answers.
 
+## What to rent
+
+[The relay's guide](../docs/relay.md#what-to-rent) has the table. Its pages and traffic are computed means, which slices of the large federations bear out. Columns of organizers whose computers are off take no room.
+Its cores and memory are scaled, with room for failures, from [a city's subscriptions](../docs/relay.md#at-the-light-pace) and from a country's, which took 1.5 GiB beside 0.3 for the agents' links. No whole country has been run.
+
 ## Hard limits
 
 | Limit | A country's use |
