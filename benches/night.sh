@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# How long the member's app takes to read a night of light pages on 10 Mbit/s. See docs/app.md.
+# How long the member's app takes to read a night of light pages on 10 Mbit/s. See crates/app/README.md.
 # Pages come five times a second, so 7,200 take 24 minutes.
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
