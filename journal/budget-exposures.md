@@ -90,3 +90,20 @@ Only the pairs that move an alert or reach the cap use the whole budget. An audi
 
 The first control for repeats claimed again once in each period. It was barely caught in 1,000 hours (1.40) and not at
 all in 100, so it now repeats in every round, as a count of the backlog would.
+
+## The exact rules, as of 0.6.0
+
+[The guide](../docs/budget.md) has the outline and the argument. Here B is the number of buckets, b = 2,000 / ε is the noise's scale, and a **period** is the `sum_rounds` rounds that have one sum.
+
+| Part | Rule |
+| --- | --- |
+| Weight | Columns are estimated from the number of members and the text's length alone, so weight is concave in that number. A merged text to n members weighs as n alerts to one |
+| Ledger | A claim waits for certified time, and only certified time opens the next 30-day window |
+| An instalment's limit | `lanes` × B × `sum_rounds` / 2. If her lanes are three tenths of a page or more, it is eight times that of `pace` lanes |
+| Attempts | A period has one in every two rounds, each with its own pair of relays. The first always runs, and the others only while the period has no sum. Agents send shares half a round in, if both relays have said that they are ready. A share is bound to its attempt |
+| Sum | It covers the shares that both relays hold and whose proofs verify, and is not opened over fewer than half of the organizers. Noise is drawn ahead on another thread, and never stored |
+| Pace | Sums add to a credit that cannot fall below zero, and what is published is deducted. The pace would use up the credit above 4b columns in two periods. It is never too low to carry 2b columns in four periods. No page has fewer than four columns |
+| Faults | If a relay fails after the shares were sent, that instalment is lost. The rest of a claim is enough for a shared text. Relays save recent sums, repeat them to each other, and list them at `/v1/status` |
+
+A relay that spoils its own sum loses one instalment of every claim, and up to 30b columns of credit. Any relay can make up the sum of a period whose first pair failed.
+Unless an organizer reaches her cap, ε also covers moving 1,000 notifications to other times or organizers.
