@@ -284,6 +284,13 @@ impl Sender {
             .collect()
     }
 
+    /// How many columns with a part of an alert have been saved since the last call.
+    pub fn take_alert_columns(&mut self) -> u64 {
+        (self.shards.iter_mut())
+            .map(|it| std::mem::take(&mut it.alert_columns))
+            .sum()
+    }
+
     /// Those whom offers that have no receipt yet could show an alert to.
     pub fn unanswered(&self) -> Vec<Exposure> {
         let each = self

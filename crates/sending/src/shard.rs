@@ -41,6 +41,7 @@ pub(crate) struct ShardQueues {
     /// The numbers of those that need sealing, the most pressing first.
     pub needs: BTreeSet<(Priority, usize)>,
     pub unsure: Vec<Exposure>,
+    pub alert_columns: u64,
     /// The last one, with the round that it was made for. `None` while nothing is sealed or out.
     plan: Option<(Arc<Plan>, Round)>,
     /// When it next has a column whose receipt is overdue.
@@ -74,6 +75,7 @@ impl ShardQueues {
             queues,
             needs: BTreeSet::new(),
             unsure: Vec::new(),
+            alert_columns: 0,
             plan: None,
             overdue_ms: None,
             last_offer: Round::default(),
@@ -132,6 +134,7 @@ impl ShardQueues {
                 self.unsure.extend(it.cohort_of().map(|_| (*channel, it)));
                 saved.push(it);
             }
+            self.alert_columns += queue.writer.take_alert_columns();
             queue.writer.discard_offers_after(last.next().0);
         }
         self.plan_all(terms, now_ms);

@@ -38,6 +38,11 @@ pub struct Status {
     pub queued: u64,
     pub scheduled: u64,
     pub outbox_bound: u64,
+    /// Columns with a part of an alert that have been saved since the agent started. A long list
+    /// saves nobody until its run ends, so this shows progress sooner than `queued`.
+    pub columns_saved: u64,
+    /// When the round of the latest of them began.
+    pub last_column_ms: Option<u64>,
     pub audience_keys: AudienceKeys,
     /// `None` at ε = 0.
     pub budget: Option<crate::Spending>,

@@ -25,6 +25,9 @@ pub struct Dispatch {
     /// What receipts have said that the outbox has yet to take.
     pub saved: Vec<Notification>,
     unsure: Vec<Exposure>,
+    /// As in the [status](crate::Status::columns_saved).
+    pub columns_saved: u64,
+    pub last_column_ms: Option<u64>,
     /// The sender was given nothing, so that only cover is offered.
     pub paused: bool,
     /// Alerts whose cancel could not be written. They are kept from the sender until it is.
@@ -50,6 +53,8 @@ impl Dispatch {
             paid_claims,
             saved: Vec::new(),
             unsure: Vec::new(),
+            columns_saved: 0,
+            last_column_ms: None,
             paused: true,
             held_back: BTreeMap::new(),
             stale_texts: BTreeMap::new(),
@@ -68,6 +73,10 @@ impl Dispatch {
         let saved = (self.sender).handle_receipt(receipt, &listing.directories, now_ms);
         self.saved.extend(saved);
         self.unsure.extend(self.sender.take_unsure());
+        let columns = self.sender.take_alert_columns();
+        let start_ms = (self.sender.directory().settings).round_start_ms(receipt.round);
+        self.columns_saved += columns;
+        self.last_column_ms = (self.last_column_ms).max((columns > 0).then_some(start_ms));
     }
 
     /// The sender finds some between receipts too.

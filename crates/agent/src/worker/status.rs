@@ -56,6 +56,8 @@ impl Worker {
             enrolled: self.roster.enrolled().len(),
             queued: counts.queued + counts.scheduled,
             scheduled: counts.scheduled,
+            columns_saved: self.dispatch.columns_saved,
+            last_column_ms: self.dispatch.last_column_ms,
             audience_keys: self.keys.status(self.options.key_delay.is_some()),
             outbox_bound: self.options.outbox_bound,
             // The status is how she learns that the store is failing.

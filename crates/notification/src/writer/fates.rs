@@ -73,6 +73,8 @@ impl Writer {
             Vec::from_iter(self.offered.extract_if(.., |it| it.round <= round))
         {
             let is_published = is_published(&column.bytes);
+            let is_of_alert = column.pieces.iter().any(|it| it.batch.0.0.is_of_alert());
+            self.alert_columns += u64::from(is_published && is_of_alert);
             for piece in column.pieces {
                 // Readers try only the keys of the page's day.
                 match is_published && (piece.day == day || !piece.has_records) {
@@ -178,6 +180,11 @@ impl Writer {
     /// column that was missed. [`settle`](Self::settle) may have reported some of them since.
     pub fn take_unsure(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.unsure)
+    }
+
+    /// How many columns with a part of an alert the receipts have shown in pages, since the last call.
+    pub fn take_alert_columns(&mut self) -> u64 {
+        std::mem::take(&mut self.alert_columns)
     }
 
     fn alerts_of(&self, column: &Column) -> impl Iterator<Item = AlertId> {

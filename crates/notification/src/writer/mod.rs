@@ -68,6 +68,7 @@ pub struct Writer {
     aside: Vec<Column>,
     serial: u64,
     unsure: Vec<u64>,
+    alert_columns: u64,
 }
 
 impl Writer {
@@ -91,6 +92,7 @@ impl Writer {
             aside: Vec::new(),
             serial: 0,
             unsure: Vec::new(),
+            alert_columns: 0,
         }
     }
 

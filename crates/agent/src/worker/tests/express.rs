@@ -111,3 +111,32 @@ fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
         assert_eq!(bench.texts("0"), ["lone"]);
     }
 }
+
+#[test]
+fn the_status_counts_published_columns_of_alerts_before_anyone_is_saved() {
+    let mut bench = Bench::new(1);
+    let counted = |bench: &mut Bench| {
+        let status = bench.status();
+        (status.columns_saved, status.last_column_ms)
+    };
+    bench.round(|_| true);
+    let text = Alphanumeric.sample_string(&mut rand::rng(), 2_000);
+    let alert = bench.sent(to("0", &text));
+    bench.round(|_| false);
+    assert_eq!(counted(&mut bench), (0, None));
+
+    for columns in 1..=2 {
+        let pages = bench.offer_in([1; 2], |_| true);
+        let receipts = bench.publish(pages);
+        let round_ms = (bench.local.directory.settings).round_start_ms(receipts[0].round);
+        if columns == 2 {
+            bench.worker().cancel(alert).unwrap();
+        }
+        bench.receive(receipts);
+        assert_eq!(counted(&mut bench), (columns, Some(round_ms)));
+    }
+    let at_the_end = counted(&mut bench);
+    bench.round(|_| true);
+    assert_eq!(counted(&mut bench), at_the_end);
+    assert_eq!(bench.alert(alert).saved, 0);
+}
