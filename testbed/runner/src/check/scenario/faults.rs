@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -14,11 +15,13 @@ use rand_chacha::ChaCha8Rng;
 use super::load::under_load;
 use super::scripts::{Aim, Fault};
 use crate::check::Options;
-use crate::check::testbed::{Action, GROUPS, MARKER, Organizer, POLL, Shape, Testbed, group};
+use crate::check::testbed::{
+    Action, GROUPS, MARKER, Organizer, POLL, Shape, TIMEOUT, Testbed, group,
+};
 use crate::shim::{Control, Loss};
-use crate::time::{now_ms, sleep_until_ms};
+use crate::time::{now_ms, sleep_until_ms, wait_for};
 use lantern_judge::Rule;
-use lantern_judge::record::{Node, Record};
+use lantern_judge::record::{Node, Outcome, Record};
 
 pub const RULES: &[Rule] = &[
     Rule::Shown,
@@ -134,21 +137,40 @@ pub fn lying_disks(options: &Options, folder: &Path) -> Result<Record> {
     };
     let mut testbed = Testbed::found(options, folder, shape)?;
     testbed.start_all()?;
-    under_load(
-        &mut testbed,
-        || surge(shape),
-        |testbed| {
-            let nodes = [testbed.nodes(Node::Relay), testbed.nodes(Node::Agent)].concat();
-            thread::sleep(Duration::from_secs(4));
-            testbed.apply(&Action::Set(nodes.clone(), Control::IgnoreSync, 1))?;
-            thread::sleep(Duration::from_secs(12));
-            testbed.apply(&Action::LosePower(nodes.clone(), Loss::Clean))?;
-            testbed.apply(&Action::Set(nodes.clone(), Control::IgnoreSync, 0))?;
-            testbed.apply(&Action::Start(nodes))?;
-            thread::sleep(Duration::from_secs(20));
+    let [is_lying, is_saved] = &[(); 2].map(|()| AtomicBool::new(false));
+    // An agent sends again what it had accepted before the lies, and a live phone keeps what it has shown.
+    // So only an alert that is accepted and saved meanwhile, for a member without a phone, is sure to be lost.
+    let habit = || {
+        let (mut surge, mut doomed) = (surge(shape), None);
+        move |organizer: &mut Organizer| {
+            surge(organizer);
+            if doomed.is_none() && is_lying.load(Relaxed) {
+                doomed = Some(organizer.sends.len());
+                organizer.write([shape.phones], 100);
+            }
+            let outcome = doomed.map(|it| organizer.sends[it].recipients[0].outcome);
+            is_saved.fetch_or(matches!(outcome, Some(Outcome::Saved(_))), Relaxed);
+        }
+    };
+    under_load(&mut testbed, habit, |testbed| {
+        let nodes = [testbed.nodes(Node::Relay), testbed.nodes(Node::Agent)].concat();
+        thread::sleep(Duration::from_secs(4));
+        testbed.apply(&Action::Set(nodes.clone(), Control::IgnoreSync, 1))?;
+        is_lying.store(true, Relaxed);
+        thread::sleep(Duration::from_secs(12));
+        wait_for(TIMEOUT, || {
+            ensure!(
+                is_saved.load(Relaxed),
+                "nothing was saved on the lying disks"
+            );
             Ok(())
-        },
-    )?;
+        })?;
+        testbed.apply(&Action::LosePower(nodes.clone(), Loss::Clean))?;
+        testbed.apply(&Action::Set(nodes.clone(), Control::IgnoreSync, 0))?;
+        testbed.apply(&Action::Start(nodes))?;
+        thread::sleep(Duration::from_secs(20));
+        Ok(())
+    })?;
     std::fs::write(testbed.disk(Node::Relay(0)).join("debug.txt"), MARKER)?;
     testbed.seize_relays()?;
     testbed.stop()
