@@ -189,9 +189,11 @@ pub struct Comparison {
     pub of_load: bool,
     /// For each trial: what was seen of the cluster with the first workload, then of the other.
     pub trials: Vec<[View; 2]>,
-    /// The alerts that were handed in, and those of which something was saved.
+    /// The alerts or changes of keys that were handed in, and those that got out in their trial.
     pub alerts: usize,
     pub alerts_published: usize,
+    /// How often an agent that was to be silent in a trial had a column of an alert in its rounds.
+    pub spills: usize,
 }
 
 /// What colluding replicas noted in two simulated runs with the same coins, which differ in one secret.

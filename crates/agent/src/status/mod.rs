@@ -80,6 +80,8 @@ pub struct AudienceKeys {
     pub settled: bool,
     /// Cohorts' records of alerts that have been saved since the agent started.
     pub records_saved: u64,
+    /// Keys that have been saved since then, one for each member who was given one.
+    pub keys_saved: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

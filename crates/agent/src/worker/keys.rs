@@ -42,6 +42,7 @@ pub(super) struct Keys {
     risen: BTreeSet<Bucket>,
     /// Cohorts' records that have been saved since the start.
     pub records_saved: u64,
+    keys_saved: u64,
 }
 
 impl Keys {
@@ -71,6 +72,7 @@ impl Keys {
             has_lost_phones,
             risen: BTreeSet::new(),
             records_saved: 0,
+            keys_saved: 0,
         })
     }
 
@@ -184,6 +186,7 @@ impl Keys {
     }
 
     pub fn handle_delivered(&mut self, deliveries: &[Notification], now: Instant) {
+        self.keys_saved += deliveries.len() as u64;
         for Notification { alert, person } in deliveries {
             // The cohorts that it replaces can go, and a small one may now be merged with it.
             if self.cohorts.handle_delivered(alert & !KEY, *person) {
@@ -200,6 +203,7 @@ impl Keys {
             delivering: delivering as u64,
             settled: !makes_keys || !(is_planning || delivering > 0),
             records_saved: self.records_saved,
+            keys_saved: self.keys_saved,
         }
     }
 }

@@ -84,17 +84,21 @@ fn of_twins(rule: Rule, comparison: &Comparison) -> Finding {
     finding
 }
 
-/// Two clusters in which nothing real got out would look alike, and show nothing.
+/// Two clusters in which nothing real got out would look alike, and show nothing. So would two that both sent.
 fn published(comparison: &Comparison) -> Finding {
     let Comparison {
         alerts,
         alerts_published,
+        spills,
         ..
     } = comparison;
     let mut finding =
         of_twins(Rule::Published, comparison).noting(format!("{alerts_published} of {alerts}"));
-    finding.case(2 * alerts_published >= *alerts, || {
+    finding.case(2 * alerts_published >= *alerts.max(&1), || {
         "the machine may be too busy".into()
+    });
+    finding.case(*spills == 0, || {
+        format!("{spills} went on into a trial in which their agent was to be silent")
     });
     finding
 }

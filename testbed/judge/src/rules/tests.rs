@@ -330,9 +330,29 @@ fn compared(seed: u64, leak: fn(&mut View)) -> Vec<Promise> {
             name: "test".into(),
             of_load: true,
             trials,
+            alerts: 30,
+            alerts_published: 30,
             ..Comparison::default()
         })
     })
+}
+
+#[test]
+fn twins_of_which_neither_or_both_sent_prove_nothing() {
+    let tallied = |alerts, alerts_published, spills| {
+        broken(|r| {
+            r.comparisons.push(Comparison {
+                alerts,
+                alerts_published,
+                spills,
+                ..Comparison::default()
+            })
+        })
+    };
+    assert_eq!(tallied(30, 15, 0), []);
+    for (alerts, published, spills) in [(30, 14, 0), (30, 0, 0), (0, 0, 0), (30, 30, 1)] {
+        assert_eq!(tallied(alerts, published, spills), [Promise::Seizure]);
+    }
 }
 
 #[test]

@@ -103,6 +103,8 @@ fn everyone_and_a_standing_group_see_an_alert_in_one_round_and_are_saved_by_thei
     let mut bench = with_keys();
     assert!(bench.phones.values().all(|it| it.inbox.is_empty()));
     assert_eq!(bench.worker().outbox.counts.queued, 0);
+    assert!(bench.status().audience_keys.keys_saved >= PEOPLE as u64);
+    assert_eq!(bench.status().columns_saved, 0);
     let alert = bench.send(to_all("all")).unwrap().alert;
     bench.round(|_| true);
     assert_eq!(bench.phones_with("all"), PEOPLE);

@@ -25,8 +25,8 @@ use tokio::task::JoinHandle;
 use super::interceptor::{Arrival, Arrivals, Fate, Interceptor, Meddling};
 use super::leaks::{Leak, START_BYTES};
 use super::rogue;
-use super::twin::{Setting, Twin, Workload, both};
-use super::twins::next_trial_ms;
+use super::tally::{as_control, tally};
+use super::twin::{Setting, Twin, Workload, both, next_trial_ms};
 use super::view::add;
 use crate::check::Options;
 use crate::time::{now_ms, sleep_until_ms};
@@ -67,10 +67,7 @@ pub fn control(options: &Options, folder: &Path) -> Result<Record> {
         relays: 6,
         ..options.plain()
     };
-    let mut record = compare(&options, folder, FEWEST_TRIALS, true)?;
-    // Only their guesses may count as catching it, and not alerts that a busy machine held up.
-    (record.comparisons.iter_mut()).for_each(|it| it.alerts = it.alerts_published);
-    Ok(record)
+    compare(&options, folder, FEWEST_TRIALS, true).map(as_control)
 }
 
 fn compare(options: &Options, folder: &Path, trials: usize, is_leaky: bool) -> Result<Record> {
@@ -79,7 +76,7 @@ fn compare(options: &Options, folder: &Path, trials: usize, is_leaky: bool) -> R
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     let coins = Vec::from_iter((0..trials).map(|_| usize::from(rng.random::<bool>())));
     for (trial, &coin) in coins.iter().enumerate() {
-        let start_ms = next_trial_ms(options);
+        let start_ms = next_trial_ms([&left.twin, &right.twin]);
         if trial % 3 != 0 {
             let leaks = [&left, &right][coin].leaks.iter().flatten();
             leaks.for_each(|leak| leak.arm(start_ms));
@@ -96,16 +93,13 @@ fn compare(options: &Options, folder: &Path, trials: usize, is_leaky: bool) -> R
         ..Comparison::default()
     };
     for Insiders { twin, .. } in [&left, &right] {
-        for alert in twin.alerts.iter().flatten() {
-            hers.alerts += 1;
-            hers.alerts_published +=
-                usize::from(twin.agents[alert.organizer].saved(&alert.id)? > 0);
-        }
+        tally(&twin.trials, &twin.agents, std::slice::from_mut(&mut hers))?;
     }
     let mut theirs = Comparison {
         name: "all relays and an organizer, a citywide alert against silence".into(),
         alerts: hers.alerts,
         alerts_published: hers.alerts_published,
+        spills: hers.spills,
         ..Comparison::default()
     };
     let pages = left.pages()?.into_iter().zip(right.pages()?);
@@ -139,7 +133,8 @@ impl Insiders {
             interceptor.plant(repeating.as_reused_nonce());
             [displacing.clone(), repeating]
         });
-        twin.start()?;
+        twin.testbed.start_all()?;
+        twin.get_ready()?;
         let probes = Arc::new(Mutex::new(Probes::new()));
         let (federation, offered) = (twin.testbed.cluster.federation().clone(), probes.clone());
         let probing = rogue::play(federation, move |federation, inviter, task| {

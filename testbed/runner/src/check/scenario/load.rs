@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 
-use crate::check::testbed::{History, Observer, Organizer, POLL, Testbed};
+use crate::check::testbed::{History, Observer, Organizer, POLL, STUCK, Testbed};
 use lantern_judge::record::Node;
 
 /// Each organizer calls her own `habit` five times a second until `work` returns, and then waits
@@ -51,12 +51,22 @@ fn organize(
         thread::sleep(POLL);
     }
     let (mut moved, directories) = (Instant::now(), history.get());
-    while organizer.backlog() > 0 && moved.elapsed() < organizer.patience(directories.latest()) {
+    // However long her lists may take, she must never go 45 s with nothing of them saved.
+    let last_column = |it: &Organizer| it.agent.progress().ok()?.last_column_ms;
+    let (mut stirred, mut column_ms) = (moved, last_column(organizer));
+    while organizer.backlog() > 0
+        && moved.elapsed() < organizer.patience(directories.latest())
+        && moved.max(stirred).elapsed() < STUCK
+    {
         let before = organizer.backlog();
         thread::sleep(POLL);
         organizer.tick();
         if organizer.backlog() < before {
             moved = Instant::now();
+        }
+        let latest_ms = last_column(organizer);
+        if latest_ms > column_ms {
+            (stirred, column_ms) = (Instant::now(), latest_ms);
         }
     }
 }

@@ -15,6 +15,7 @@ mod rogue;
 mod scripts;
 mod sealer;
 mod skipped;
+mod tally;
 mod twin;
 mod twins;
 mod view;
@@ -87,9 +88,11 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
     let roster = if minutes > 5 { 600_000 } else { 50_000 };
     let crush = Duration::from_secs(if minutes > 5 { 120 } else { 40 });
     let mut all = vec![
-        scenario("privacy", Tests(twins::RULES), move |options, folder| {
-            twins::run(options, folder, roster)
-        }),
+        scenario(
+            "privacy-twins",
+            Tests(twins::RULES),
+            move |options, folder| twins::run(options, folder, roster),
+        ),
         scenario(
             "overload",
             Tests(overload::RULES),
@@ -295,8 +298,8 @@ fn play(options: &Options, scenario: Scenario, folder: &Path) -> Run {
     });
     let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
     let load = load.split(' ').next().and_then(|load| load.parse().ok());
-    tracing::info!("{name}: done");
     let error = judged.as_ref().err().map(|error| format!("{error:#}"));
+    tracing::info!(error, "{name}: done");
     Run {
         name,
         breaks: breaks.into(),

@@ -7,11 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lantern_judge::record::{Node, View};
 
+use super::tally::{Due, Played, Sent};
 use super::view::Viewer;
 use crate::check::Options;
-use crate::check::testbed::{Action, AgentClient, App, GROUPS, MARKER, NAME, Shape, Testbed};
+use crate::check::testbed::{
+    Action, AgentClient, App, GROUPS, MARKER, NAME, Progress, Shape, Testbed,
+};
 use crate::shim::Control;
-use crate::time::sleep_until_ms;
+use crate::time::{now_ms, sleep_until_ms};
 
 const MEMBERS: usize = 300;
 /// Told any uplink, the twins get this one, and a crowd of phones on each relay that overfills it.
@@ -59,15 +62,7 @@ pub struct Twin {
     /// Members with phones, in different buckets.
     members: [usize; 2],
     setting: Setting,
-    /// Each trial's.
-    pub alerts: Vec<Vec<Sent>>,
-}
-
-pub struct Sent {
-    pub organizer: usize,
-    pub id: String,
-    /// Where she has the long roster's keys, her saved records for cohorts just before it.
-    pub cohort_records: Option<u64>,
+    pub trials: Vec<Played>,
 }
 
 impl Twin {
@@ -114,13 +109,13 @@ impl Twin {
             agents,
             members,
             setting,
-            alerts: Vec::new(),
+            trials: Vec::new(),
         })
     }
 
-    pub fn start(&mut self) -> Result<()> {
+    /// Between the start of its processes and the first trial.
+    pub fn get_ready(&mut self) -> Result<()> {
         let testbed = &mut self.testbed;
-        testbed.start_all()?;
         if let Setting::KeyedRoster(_) = self.setting {
             testbed.wait_for_keys_within(ROSTER_KEYS_TIMEOUT, 2..3)?;
         }
@@ -162,30 +157,34 @@ impl Twin {
         let end_ms = start_ms + self.testbed.options.trial_ms();
         let organize = || {
             sleep_until_ms(start_ms + rounds * round_ms);
-            if workload == Workload::NewKeys {
-                let group = GROUPS + self.alerts.len() % 2;
+            let new_keys = (workload == Workload::NewKeys).then_some(1);
+            if let Some(organizer) = new_keys {
+                let group = GROUPS + self.trials.len() % 2;
                 (0..8).try_for_each(|_| {
-                    self.agents[1].regroup(rand::random_range(0..MEMBERS), group)
+                    self.agents[organizer].regroup(rand::random_range(0..MEMBERS), group)
                 })?;
             }
-            let is_keyed = matches!(self.setting, Setting::KeyedRoster(_));
             let send = |organizer: usize| {
                 let agent = &self.agents[organizer];
-                let cohort_records = is_keyed.then(|| agent.cohort_records_saved()).transpose()?;
+                let due = match (self.setting, workload) {
+                    (Setting::KeyedRoster(_), _) => Due::Cohort(agent.progress()?.cohort_records),
+                    (_, Workload::Merged | Workload::Huge) => Due::NothingMore,
+                    _ => Due::Member,
+                };
                 let id = agent.send(&start_ms.to_string(), members, &text)?;
-                Ok(Sent {
-                    organizer,
-                    id: id.context("refused")?,
-                    cohort_records,
-                })
+                let id = id.context("refused")?;
+                Ok(Sent { organizer, id, due })
             };
             let alerts: Vec<Sent> = senders.map(send).collect::<Result<_>>()?;
-            // What is still unsent near the end would blur the next trial.
             sleep_until_ms(end_ms - round_ms / 2);
-            for alert in &alerts {
-                self.agents[alert.organizer].cancel(&alert.id)?;
-            }
-            Ok(alerts)
+            Ok(Played {
+                progress: quieten(&self.agents, &alerts)?,
+                quiet_ms: now_ms(),
+                start_ms,
+                end_ms,
+                alerts,
+                new_keys,
+            })
         };
         let observe = || {
             fault
@@ -196,10 +195,34 @@ impl Twin {
             fault.map(|[_, end]| self.testbed.apply(end)).transpose()?;
             Ok(view)
         };
-        let (view, alerts) = both(observe, organize)?;
-        self.alerts.push(alerts);
+        let (view, played) = both(observe, organize)?;
+        self.trials.push(played);
         Ok(view)
     }
+}
+
+/// Notes how far each agent has got, and cancels what is unsent, which would blur the next trial.
+fn quieten(agents: &[AgentClient], alerts: &[Sent]) -> Result<Vec<Progress>> {
+    let each = |organizer: usize| {
+        let progress = agents[organizer].progress()?;
+        let mut hers = alerts.iter().filter(|it| it.organizer == organizer);
+        hers.try_for_each(|it| agents[organizer].cancel(&it.id))?;
+        Ok(progress)
+    };
+    thread::scope(|scope| {
+        let all = Vec::from_iter((0..agents.len()).map(|it| scope.spawn(move || each(it))));
+        (all.into_iter()
+            .map(|it| it.join().expect("a twin does not panic")))
+        .collect()
+    })
+}
+
+/// A trial begins as the last one ends, unless that ran over by more than a moment. It never begins before
+/// the last one's alerts were cancelled.
+pub fn next_trial_ms(twins: [&Twin; 2]) -> u64 {
+    let round_ms = twins[0].testbed.options.trial_round_ms;
+    let quiet = (twins.iter()).filter_map(|it| Some(it.trials.last()?.quiet_ms));
+    (quiet.fold(now_ms() - round_ms / 2, u64::max)).next_multiple_of(round_ms)
 }
 
 pub fn both<A, B: Send>(

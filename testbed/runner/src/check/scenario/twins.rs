@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::twin::{Setting, Twin, Workload, both};
+use super::tally::{as_control, tally};
+use super::twin::{Setting, Twin, Workload, both, next_trial_ms};
 use crate::check::Options;
 use crate::check::testbed::{Action, Cut};
-use crate::time::now_ms;
 use lantern_judge::Rule;
 use lantern_judge::record::{Comparison, Node, Record, View};
 
@@ -119,6 +119,7 @@ pub fn leaky(options: &Options, folder: &Path) -> Result<Record> {
         40,
         Setting::Leaky,
     )
+    .map(as_control)
 }
 
 fn compare(
@@ -128,12 +129,11 @@ fn compare(
     trials: usize,
     setting: Setting,
 ) -> Result<Record> {
-    let twin = |name| {
-        let mut twin = Twin::found(options, &folder.join(name), setting)?;
-        twin.start().map(|()| twin)
-    };
-    let (left, right) = both(|| twin("left"), || twin("right"))?;
-    let mut twins = [left, right];
+    let twin = |name| Twin::found(options, &folder.join(name), setting);
+    let mut twins: [Twin; 2] = both(|| twin("left"), || twin("right"))?.into();
+    // In turn: the handshakes of two large meshes at once would starve each other.
+    (twins.iter_mut()).try_for_each(|it| it.testbed.start_all())?;
+    twins.iter_mut().try_for_each(Twin::get_ready)?;
     let comparison = |&(name, of_load, _): &Pairing| Comparison {
         name: name.into(),
         of_load,
@@ -143,7 +143,7 @@ fn compare(
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
     for trial in 0..trials * pairings.len() {
         let index = trial % pairings.len();
-        let start_ms = next_trial_ms(options);
+        let start_ms = next_trial_ms(twins.each_ref());
         let faulty = trial % FAULT_EVERY == FAULT_EVERY - 1 && setting != Setting::Leaky;
         let fault = faulty.then(|| fault(&mut rng, options.relays));
         let (coin, workloads) = (usize::from(rng.random::<bool>()), pairings[index].2);
@@ -155,23 +155,12 @@ fn compare(
         comparisons[index].trials.push(views);
     }
     for twin in &twins {
-        let mut records_after = twin.agents[2].cohort_records_saved()?;
         let is_keyed = matches!(setting, Setting::KeyedRoster(_));
         ensure!(
-            !is_keyed || records_after > 0,
+            !is_keyed || twin.agents[2].progress()?.cohort_records > 0,
             "no alert went by an audience key"
         );
-        for (trial, alerts) in twin.alerts.iter().enumerate().rev() {
-            let comparison = &mut comparisons[trial % pairings.len()];
-            for alert in alerts {
-                comparison.alerts += 1;
-                // A cohort's record goes first, and the trial may end before any member's own.
-                let by_key = (alert.cohort_records)
-                    .is_some_and(|before| before < std::mem::replace(&mut records_after, before));
-                let got_out = by_key || twin.agents[alert.organizer].saved(&alert.id)? > 0;
-                comparison.alerts_published += usize::from(got_out);
-            }
-        }
+        tally(&twin.trials, &twin.agents, &mut comparisons)?;
     }
     // Links fall back to TCP without a word, and then their usual traffic would go unexamined.
     for channel in ["agent-0 to relays by Udp", "relays to relays by Udp"] {
@@ -188,12 +177,6 @@ fn compare(
         failures,
         ..Record::default()
     })
-}
-
-/// A trial begins as the last one ends, unless that ran over by more than a moment.
-pub fn next_trial_ms(options: &Options) -> u64 {
-    let round_ms = options.trial_round_ms;
-    (now_ms() - round_ms / 2).next_multiple_of(round_ms)
 }
 
 /// A fault, and its end.

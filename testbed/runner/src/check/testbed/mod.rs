@@ -41,7 +41,8 @@ pub use members::{GROUPS, Members, group};
 pub use observer::Observer;
 use observer::Replica;
 pub use opener::Opener;
-pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL};
+pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL, Progress};
+pub use patience::STUCK;
 pub use screens::Screens;
 pub use shape::Shape;
 

@@ -40,6 +40,17 @@ pub struct AgentClient {
     revoked: Revoked,
 }
 
+/// What an agent's receipts have shown since it started.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    /// The start of the latest round whose page has a column of an alert.
+    pub last_column_ms: Option<u64>,
+    /// Alerts' records for whole cohorts.
+    pub cohort_records: u64,
+    /// Audience keys, one for each member who was given one.
+    pub keys: u64,
+}
+
 impl Testbed {
     /// Waits until these organizers' agents have delivered all their audience keys.
     pub fn wait_for_keys(&self, organizers: Range<usize>) -> Result<()> {
@@ -107,11 +118,14 @@ impl AgentClient {
             .with_context(|| answer.to_string())? as usize)
     }
 
-    /// How many records for whole cohorts have had a receipt.
-    pub fn cohort_records_saved(&self) -> Result<u64> {
+    pub fn progress(&self) -> Result<Progress> {
         let status = self.status()?;
-        let count = status["audience_keys"]["records_saved"].as_u64();
-        count.with_context(|| status.to_string())
+        let count = |it: &Value| it.as_u64().with_context(|| status.to_string());
+        Ok(Progress {
+            last_column_ms: status["last_column_ms"].as_u64(),
+            cohort_records: count(&status["audience_keys"]["records_saved"])?,
+            keys: count(&status["audience_keys"]["keys_saved"])?,
+        })
     }
 
     /// Takes a member out of her groups and puts her in this one, so that cohorts need new keys.
@@ -184,6 +198,7 @@ impl Organizer {
                     .max()
                     .unwrap_or(0),
                 is_merged: open.text.contains(NAME),
+                is_lone: recipients.len() == 1,
             }
         };
         patience(directory, self.index, self.open.iter().map(piece))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lantern_protocol::{Directory, OrganizerId};
 
-const STUCK: Duration = Duration::from_secs(45);
+pub const STUCK: Duration = Duration::from_secs(45);
 /// A proof and a message's header.
 const PIECE_BYTES: usize = 80;
 const RECORD_BYTES: usize = 18;
@@ -19,6 +19,8 @@ pub struct Piece {
     pub text_bytes: usize,
     pub members: usize,
     pub is_merged: bool,
+    /// It is to one person, and so goes ahead of every list.
+    pub is_lone: bool,
 }
 
 impl Piece {
@@ -28,8 +30,8 @@ impl Piece {
     }
 }
 
-/// It is 45 s, unless a budget's floor cannot carry one of her waiting pieces in that time. Work that has
-/// no claim is promised only her lanes' part of the floor, so she then has as long as that takes.
+/// It is 45 s, unless only lists are waiting and a budget's floor cannot carry one of them in that time. Work
+/// that has no claim is promised only her lanes' part of the floor, so she then has as long as that takes.
 pub fn patience(
     directory: &Directory,
     organizer: usize,
@@ -42,7 +44,11 @@ pub fn patience(
     let Some((budget, her)) = settings.budget.zip(her) else {
         return STUCK;
     };
-    let longest = waiting.map(|piece| piece.bytes()).max().unwrap_or(0);
+    let waiting = Vec::from_iter(waiting);
+    if waiting.iter().any(|it| it.is_lone) {
+        return STUCK;
+    }
+    let longest = waiting.iter().map(Piece::bytes).max().unwrap_or(0);
     let columns = longest.div_ceil(settings.column_bytes.into());
     let cycle: u64 = directory
         .organizers
@@ -69,18 +75,24 @@ mod tests {
         let founded = Plan::small(3).found(&addresses, |_| ()).unwrap();
         let mut directory = Directory::clone(&founded.directory);
         directory.settings.round_ms = 2_000;
+        let piece = |text_bytes, members| Piece {
+            text_bytes,
+            members,
+            is_merged: false,
+            is_lone: members == 1,
+        };
         let seconds = |directory: &Directory, text_bytes| {
-            let piece = Piece {
-                text_bytes,
-                members: 40,
-                is_merged: false,
-            };
-            patience(directory, 0, [piece].into_iter()).as_secs()
+            patience(directory, 0, [piece(text_bytes, 40)].into_iter()).as_secs()
         };
         assert_eq!(seconds(&directory, 4_096), 45);
         directory.settings.budget = Some(Budget::new(1_000));
         assert_eq!(seconds(&directory, 280), 45);
         // Twelve columns, with a third of four columns every 6 s.
         assert_eq!(seconds(&directory, 1_500), 54 + 6);
+        let with_a_lone_alert = [piece(1_500, 40), piece(100, 1)];
+        assert_eq!(
+            patience(&directory, 0, with_a_lone_alert.into_iter()),
+            STUCK
+        );
     }
 }
