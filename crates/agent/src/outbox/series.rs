@@ -3,6 +3,8 @@
 //! Its row lists the versions in the order in which they were written. Who may have each is in that
 //! version's own row, [ahead of every offer](super::write_ahead), and moves here when that is erased.
 
+use std::ops::ControlFlow;
+
 use lantern_notification::{AlertId, MAX_OUTRANKED};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
@@ -255,4 +257,20 @@ pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<(
         true => store.delete::<Versions>(series..=series),
         false => store.put(series, &versions),
     }
+}
+
+/// After a repair, no erased version counts as saved for those in its shard. Nothing says when it was saved.
+pub fn unsave_erased(store: &Store, is_there: impl Fn(&u32) -> bool) -> Result<(), Error> {
+    let mut changed = Vec::new();
+    store.scan(0, |series, versions: Option<Versions>| {
+        let (mut versions, mut is_changed) = (versions.unwrap_or_default(), false);
+        for trace in versions.0.iter_mut().flat_map(|it| &mut it.1) {
+            let void = RoaringBitmap::from_iter(trace.saved.iter().filter(&is_there));
+            is_changed |= !void.is_empty();
+            trace.saved -= void;
+        }
+        changed.extend(is_changed.then_some((series, versions)));
+        ControlFlow::Continue(())
+    })?;
+    store.transaction(|| changed.iter().try_for_each(|it| store.put(it.0, &it.1)))
 }

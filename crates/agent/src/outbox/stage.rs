@@ -74,10 +74,23 @@ impl Plan {
 impl Delivery {
     /// These have no phone any more. `shown` are those of them who may have had it.
     pub fn drop_people(&mut self, gone: &RoaringBitmap, shown: RoaringBitmap) {
-        self.former |= shown;
-        self.recipients -= gone;
-        self.unsaved -= gone;
-        self.unsure -= gone;
+        self.leave_out(gone, shown);
         self.dropped += gone.len();
+    }
+
+    /// It is not to go to these after all. `shown` are those of them who may have it.
+    pub fn leave_out(&mut self, people: &RoaringBitmap, shown: RoaringBitmap) {
+        self.former |= shown;
+        self.recipients -= people;
+        self.unsaved -= people;
+        self.unsure -= people;
+    }
+
+    /// The pages that saved it for these may be void.
+    pub fn unsave(&mut self, people: &RoaringBitmap) {
+        self.unsure |= people;
+        self.unsaved |= people;
+        self.express = false;
+        (self.first_saved_ms).take_if(|_| self.unsaved == self.recipients);
     }
 }

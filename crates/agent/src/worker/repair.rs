@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 
 use lantern_protocol::Repair;
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 
 use super::Worker;
-use crate::outbox::Stored;
+use crate::outbox::{Stored, series};
 use crate::roster::{Edit, former_buckets};
 use crate::store::unless_damaged;
 use crate::{Error, State};
@@ -27,13 +27,15 @@ impl Worker {
             (by.repairs.iter()).map(|it| (it.clone(), by.voids_pages.contains(&it.shard)))
         }));
         if !repairs.is_empty() {
+            // Receipts that have been heard and not counted may be of void pages too.
+            self.settle()?;
             self.undo_early_expiries()?;
             self.doubt_waits()?;
             self.outbox.flush(&self.store)?;
+            self.clock.handle_repair();
             let reopened = repairs
                 .iter()
                 .try_for_each(|(repair, voids)| self.reopen(repair, *voids));
-            self.clock.handle_repair();
             self.attempt(Self::requeue);
             reopened?;
             self.outbox.flush(&self.store)?;
@@ -91,9 +93,6 @@ impl Worker {
         Ok(())
     }
 
-    /// An alert that was cancelled, replaced or has expired is not sent again, so those for whom it was
-    /// saved there only may have it. Nobody is sent again what a newer version has put right for her.
-    ///
     /// Void pages may have had false times, so only a later receipt expires what is queued again.
     fn reopen(&mut self, repair: &Repair, voids_pages: bool) -> Result<(), Error> {
         let settings = self.settings();
@@ -105,6 +104,7 @@ impl Worker {
         let is_there = |it: &u32| {
             gone.contains(*it) || (self.roster.bucket(*it)).is_some_and(|it| buckets.contains(&it))
         };
+        series::unsave_erased(&self.store, is_there)?;
         let is_recent =
             |it: &Stored| (it.ended_ms()).is_none_or(|ms| ms + CLOCK_SLACK_MS >= since_ms);
         let mut void = Vec::new();
@@ -114,35 +114,43 @@ impl Worker {
             void.extend((!people.is_empty()).then_some((number, people)));
             ControlFlow::Continue(())
         })?;
-        for (number, mut people) in void {
-            let alert = self.outbox.read(&self.store, number)?;
-            let stands = matches!(alert.state(), State::Queued | State::Saved);
-            if stands {
-                let series = self.outbox.series_of(&self.store, &alert)?;
-                let newer = series.after(alert.id).filter(|it| it.stands());
-                newer.for_each(|it| people -= &it.holders);
-            }
-            if people.is_empty() {
-                continue;
-            }
-            let alert = self.outbox.change(&self.store, number, |alert| {
-                alert.progress(|it| {
-                    it.unsure |= &people;
-                    it.unsaved |= people;
-                    it.express = false;
-                });
-                alert.end.take_if(|_| stands);
-                alert.clone()
-            })?;
-            self.outbox.doubts.handle_reopened(number, &alert);
-            if !stands {
-                self.outbox.doubts.handle_end(number, &alert);
-            }
+        for (number, people) in void {
+            self.unsave(number, people)?;
         }
         self.outbox.flush(&self.store)?;
         self.keys.handle_repair(&buckets, self.clock.instant());
         self.keys.flush(&self.store)?;
         let told_ms = since_ms.saturating_sub(CLOCK_SLACK_MS);
         Edit::new(&mut self.roster, &self.store).tell_again(&buckets, told_ms, voids_pages)
+    }
+
+    /// The alert no longer counts as saved for these, who only may have it. It goes to them again unless it was
+    /// cancelled, replaced or has expired, or a newer version has put it right for them.
+    fn unsave(&mut self, number: u32, people: RoaringBitmap) -> Result<(), Error> {
+        let alert = self.outbox.read(&self.store, number)?;
+        let series = self.outbox.series_of(&self.store, &alert)?;
+        let stands = matches!(alert.state(), State::Queued | State::Saved);
+        let newer = || series.after(alert.id).filter(|it| stands && it.stands());
+        let corrected = newer().map(|it| &it.holders).union() & &people;
+        let enrolled = alert.recipients() & self.roster.enrolled();
+        let is_replaced = corrected == *alert.recipients()
+            || !corrected.is_empty() && newer().any(|it| enrolled.is_subset(&it.holders));
+        let alert = self.outbox.change(&self.store, number, |alert| {
+            alert.progress(|it| {
+                it.unsave(&people);
+                if !is_replaced {
+                    it.leave_out(&corrected, corrected.clone());
+                }
+            });
+            alert.end.take_if(|_| stands);
+            alert.clone()
+        })?;
+        self.outbox.doubts.handle_reopened(number, &alert);
+        if is_replaced {
+            self.end(number, State::Replaced)?;
+        } else if !stands {
+            self.outbox.doubts.handle_end(number, &alert);
+        }
+        Ok(())
     }
 }

@@ -394,10 +394,12 @@ fn after_a_repair_an_alert_goes_again_to_those_for_whom_it_was_not_corrected() {
     bench.void_all_pages();
     bench.drain();
     assert_eq!([bench.texts("0"), bench.texts("1")], [["yard"], ["hall"]]);
+    let it = bench.alert(original);
+    assert_eq!((it.saved, it.recipients, it.may_have), (1, 1, 1));
+    assert_eq!((it.state, it.uncorrected), (State::Saved, 1));
 }
 
 #[test]
-#[should_panic(expected = "open bug: saved-though-void")]
 fn after_a_repair_an_alert_is_not_saved_for_those_who_get_only_its_correction() {
     let mut bench = Bench::new(2);
     let original = bench.sent(to_all("hall"));
@@ -406,8 +408,9 @@ fn after_a_repair_an_alert_is_not_saved_for_those_who_get_only_its_correction() 
     bench.drain();
     bench.void_all_pages();
     bench.drain();
-    let saved = bench.alert(original).saved;
-    assert_eq!(saved, 0, "open bug: saved-though-void");
+    let it = bench.alert(original);
+    assert_eq!((it.saved, it.recipients, it.may_have), (0, 2, 2));
+    assert_eq!((it.state, it.first_saved_ms), (State::Replaced, None));
 }
 
 #[test]

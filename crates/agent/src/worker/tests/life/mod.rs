@@ -10,6 +10,7 @@ mod mishaps;
 mod model;
 mod notices;
 mod people;
+mod repairs;
 mod series;
 
 use std::collections::BTreeSet;
