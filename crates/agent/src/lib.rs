@@ -26,9 +26,14 @@ mod sending;
 mod status;
 mod store;
 mod threads;
+#[cfg(test)]
+mod wall;
 mod worker;
 
+#[cfg(not(test))]
 use lantern_protocol::clock::now_ms;
+#[cfg(test)]
+use wall::now_ms;
 
 pub use deputies::{Deputies, Deputy, DeputyState, KeyRequest, Removal, Unlock};
 pub use error::{Affected, Error, Flagged, Refusal};

@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use lantern_link::dial::Proxy;
 use lantern_link::{Credentials, Dialler, Order, Sender, encode};
-use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, Identity, RelayEntry, RelayId};
 use lantern_round::ToRelay;
 use lantern_sending::{LinkState, Transport};
@@ -13,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::link::{LinkEvent, RelayLink};
+use crate::now_ms;
 
 const QUEUED_EVENTS: usize = 64;
 /// A frame may be this much longer than the latest directory. The longest receipt is under half.

@@ -140,8 +140,6 @@ fn a_correction_outranks_what_another_store_has_sent_whatever_either_clock_said(
     let errors = CLOCK_ERRORS_MS;
     for (first_ms, second_ms) in errors.into_iter().flat_map(|a| errors.map(|b| (a, b))) {
         for has_receipts in [false, true] {
-            // A new bench starts its rounds at the real time, which may be a day before what was skipped.
-            SKIPPED_MS.set(0);
             let mut bench = Bench::new(1);
             let first = bench.sent(to_all("first"));
             bench.drain();

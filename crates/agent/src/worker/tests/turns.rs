@@ -1,8 +1,11 @@
 //! On a rota whose turns are as far apart as a city's, alerts take about as long as the agent says.
 
+use lantern_notification::RATCHET_MS;
+
 use super::room::{is_saved, merged, noise, set, urgent, wait_ms};
 use super::steps::later;
 use super::*;
+use crate::worker::clock::SKIPPED_MS;
 
 const PACE: u16 = 4;
 /// Beside her two, these make turns about 25 or 49 pages apart.
@@ -32,6 +35,15 @@ impl Rota {
         let receipts = self.bench.publish(pages);
         self.bench.receive(receipts);
         turn
+    }
+
+    /// Brings the clock to the round, as the links and the worker's loop would see it pass.
+    fn keep_time(&mut self) {
+        let settings = &self.bench.local.directory.settings;
+        SKIPPED_MS.set(settings.round_start_ms(self.bench.round) - now_ms());
+        let worker = self.bench.worker();
+        worker.dispatch.handoff.handle_time(worker.clock.wall_ms());
+        worker.dispatch.sender.handle_time(worker.clock.now());
     }
 
     /// Sends it just after she has had a turn, and holds both estimates to the time that it takes.
@@ -133,5 +145,37 @@ fn the_first_alert_after_many_have_joined_takes_as_long_as_she_is_told() {
         }
         rota.bench.work();
         rota.keeps_its_word(to_all("Welcome"));
+    }
+}
+
+#[test]
+fn an_alert_that_crosses_midnight_reaches_everyone_and_loses_at_most_one_run() {
+    for (lanes, bytes) in [(NEAR, 50), (NEAR, 3900), (FAR, 400)] {
+        let rounds_taken = |rounds_to_midnight: u64| {
+            let mut rota = Rota::new(160, lanes);
+            let midnight_ms = now_ms().next_multiple_of(RATCHET_MS);
+            let midnight = rota.bench.local.directory.settings.round_at(midnight_ms);
+            rota.bench.round = Round(midnight.0 - rounds_to_midnight);
+            rota.keep_time();
+            let text = noise(&mut rota.bench, bytes);
+            let (id, mut taken) = (rota.bench.sent(to_all(&text)), 0);
+            while !is_saved(&mut rota.bench, id) {
+                assert!(taken < 2000, "it does not end");
+                rota.round();
+                rota.keep_time();
+                taken += 1;
+            }
+            assert_eq!(rota.bench.phones_with(&text), 160);
+            SKIPPED_MS.set(0);
+            taken
+        };
+        let usual = rounds_taken(10_000);
+        for before in [1, 40, 90, usual / 2, usual - 1] {
+            let taken = rounds_taken(before);
+            assert!(
+                before < taken && taken <= usual + LOOKBACK_PAGES,
+                "{taken} for {usual}, from {before} before"
+            );
+        }
     }
 }

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, Identity, SignedDirectory};
 use rusqlite::Transaction;
 use rusqlite_migration::{HookError, HookResult};
@@ -11,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::groups::{ByName, Id, People, Place, Texts, Threads, To, Wait};
+use crate::now_ms;
 use crate::store::file;
 use crate::store::migrations::rows::{ALERTS, rewrite};
 use crate::store::vault::Vault;
