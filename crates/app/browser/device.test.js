@@ -70,6 +70,30 @@ step("an inbox that reaches a tab late takes back no newer notification", async 
   assert.match(await notified(page), /The next/);
 });
 
+step("no notification is forgotten while another tab takes one back", async () => {
+  const other = await phone.newPage();
+  await other.goto(app);
+  await other.evaluate(`import("./notices.js").then(async (it) => {
+    for (;;) await (it.withdrawQuestion(), it.raise([]));
+  }); 0`);
+  for (let nth = 0; nth < 100; nth++) {
+    const news = `{ is: "unreachable", organizer: "Union ${nth}." }`;
+    await page.evaluate(`import("./notices.js").then((it) => it.raise([${news}]))`);
+  }
+  await other.close();
+  assert.equal((await notified(page)).match(/Union \d+\./g)?.length, 100);
+});
+
+step("a tab that is frozen in its turn does not keep back another's notification", async () => {
+  await page.evaluate(`new Promise((hasTurn) =>
+    navigator.locks.request("lantern notifications", () => new Promise((end) => hasTurn(self.endTurn = end))))`);
+  await page.evaluate(
+    `import("./notices.js").then((it) => it.raise([{ is: "unreachable", organizer: "Thaw" }]))`,
+  );
+  await page.evaluate("endTurn()");
+  assert.match(await notified(page), /Thaw/);
+});
+
 step("a disk that hangs on an alert starts no new reader, and is not taken for calm", async () => {
   const [keeper, workers] = [await workerOf(page, "keeper.js"), page.workers()];
   await keeper.evaluate(async () => {

@@ -56,13 +56,14 @@ export const card = (page, text) =>
   page.locator("#alerts li", { has: page.locator(".message", { hasText: text }) });
 /** @param {Page} page */
 export const texts = (page) => page.locator("#alerts .message").allTextContents();
-/** The titles and bodies of its notifications. @param {Page} page */
+/** The titles and bodies of its notifications. It takes a turn as a tab does: see web/notices.js.
+ * @param {Page} page */
 export const notified = (page) =>
-  page.evaluate(async () =>
-    (await (await navigator.serviceWorker.ready).getNotifications())
-      .map((it) => `${it.title} ${it.body}`)
-      .join(),
-  );
+  page.evaluate(async () => {
+    const registration = await navigator.serviceWorker.ready;
+    const all = await navigator.locks.request("lantern notifications", () => registration.getNotifications());
+    return all.map((it) => `${it.title} ${it.body}`).join();
+  });
 /** @param {Page} page @param {string} name */
 export const workerOf = (page, name) =>
   until(name, () => page.workers().find((it) => it.url().endsWith(name)));

@@ -7,6 +7,8 @@ import { askToPersist } from "./settings.js";
 import { own, personOf, time, words } from "./words.js";
 
 const [CUT_OFF, TOO_OLD, STOPPED, QUESTION] = ["cut off", "too old", "stopped", "question"];
+/** A tab that was frozen in its turn holds up another's notification for no longer. */
+const TURN_MS = 2000;
 
 const permission = () => ("Notification" in window ? Notification.permission : "denied");
 /** @param {Alert} alert */
@@ -20,10 +22,22 @@ navigator.serviceWorker?.ready.then(() => {
   hasWorker = true;
 });
 
+/** Tabs take turns too. If one lists notifications while another raises one, Chrome shows it but forgets
+ * it, and it can never be taken back. @param {(registration: ServiceWorkerRegistration) => unknown} work */
+async function alone(work) {
+  const registration = await navigator.serviceWorker.ready;
+  const signal = AbortSignal.timeout(TURN_MS);
+  try {
+    await navigator.locks.request("lantern notifications", { signal }, () => work(registration));
+  } catch (error) {
+    if (error !== signal.reason) throw error;
+    await work(registration);
+  }
+}
+
 /** @param {(registration: ServiceWorkerRegistration) => unknown} work */
 function inTurn(work) {
-  if (permission() !== "granted") return;
-  turns = turns.then(async () => work(await navigator.serviceWorker.ready)).catch(reportError);
+  if (permission() === "granted") turns = turns.then(() => alone(work)).catch(reportError);
 }
 
 /** @param {string} title @param {NotificationOptions} options */
