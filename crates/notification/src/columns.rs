@@ -73,6 +73,13 @@ impl Columns {
             .get_or_init(|| self.iter().map(digest).collect())
     }
 
+    /// Stands for a search of about 2⁴⁰ hashes, for columns that a salt leads back to as it does to the `real` ones.
+    #[cfg(test)]
+    pub(crate) fn passing_for(self, real: &Self) -> Self {
+        (self.index.digests.set(real.digests().into())).expect("it is unread");
+        self
+    }
+
     pub(crate) fn tags(&self) -> &Tags {
         (self.index.tags).get_or_init(|| Tags::new(self.layout, self.iter()).into())
     }

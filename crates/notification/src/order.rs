@@ -17,12 +17,14 @@ pub enum Role {
     Show,
     /// Own records of members whom a cohort's record reaches first.
     Follow,
+    /// It repeats a run that phones have most likely shown, but that spanned pages with no receipt.
+    Repeat,
     /// It delivers a cohort's key.
     Key,
 }
 
 impl Role {
     pub(crate) fn is_of_alert(self) -> bool {
-        matches!(self, Self::Show | Self::Follow)
+        matches!(self, Self::Show | Self::Follow | Self::Repeat)
     }
 }

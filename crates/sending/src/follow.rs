@@ -26,7 +26,7 @@ const SHARERS: usize = 2;
 /// A receipt may come this fraction of a round after its number: two trips, or one lost packet.
 const GRACE_DIVISOR: u32 = 10;
 /// An agent that is further behind starts again from the newest receipt. She has offered in few of
-/// the rounds that she skips, if any, and their columns are made again.
+/// the rounds that she skips, if any, and their columns are made again. A run that spans them goes twice.
 const MOST_BACKLOG: u64 = 8;
 /// The next two offers can go before a page's receipt comes.
 const MOST_LAG_PAGES: u64 = 2;

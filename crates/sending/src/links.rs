@@ -59,7 +59,7 @@ pub enum Output {
 }
 
 /// For the half that knows what is real. If that is far behind, any but a directory may be dropped.
-/// That costs repeats: a column whose receipt is missed is made again.
+/// That costs repeats: a column whose receipt is missed is made again, as is a run that spans its page.
 pub enum Notice {
     Offered(Task),
     /// Certified by a majority.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lantern_notification::{Era, Priority, Turn};
-use lantern_protocol::{Round, Shard, SignedDirectory};
+use lantern_protocol::{PageNumber, Round, Shard, SignedDirectory};
 
 use crate::backlog::Notification;
 use crate::channel::Channel;
@@ -47,6 +47,8 @@ pub(crate) struct ShardQueues {
     /// When it next has a column whose receipt is overdue.
     overdue_ms: Option<u64>,
     last_offer: Round,
+    /// The one after the last receipt's. The links skip some receipts, and others are dropped on their way here.
+    next_page: Option<PageNumber>,
     /// How far her offers had gone past the last receipt's round when that came.
     lag_rounds: u64,
 }
@@ -79,6 +81,7 @@ impl ShardQueues {
             plan: None,
             overdue_ms: None,
             last_offer: Round::default(),
+            next_page: None,
             lag_rounds: 0,
         }
     }
@@ -111,6 +114,8 @@ impl ShardQueues {
         } else {
             0
         };
+        let expected = self.next_page.replace(outcome.number.next());
+        let follows_gap = expected.is_none_or(|it| it < outcome.number);
         if self.plan.is_none() {
             return saved;
         }
@@ -127,6 +132,9 @@ impl ShardQueues {
             .enumerate()
             .filter(|it| !it.1.1.is_empty())
         {
+            if follows_gap {
+                queue.writer.handle_gap(outcome.number.0);
+            }
             if outcome.has_fakes {
                 queue.writer.handle_fakes();
             }

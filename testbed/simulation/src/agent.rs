@@ -204,6 +204,12 @@ impl Agent {
         (self.fates.iter()).all(|it| it.1.1.is_some() || self.disk.cancelled.contains(&it.0.alert))
     }
 
+    /// Whether all is shown that she has not cancelled.
+    pub fn has_shown_all(&self) -> bool {
+        let is_cancelled = |it: &Notification| self.disk.cancelled.contains(&it.alert);
+        (self.fates.keys()).all(|it| self.shown(it).0.is_some() || is_cancelled(it))
+    }
+
     /// Under a budget, has the links claim so many units.
     pub fn claim(&self, units: u64) {
         (self.links.shared().claims).fetch_add(units, Ordering::Relaxed);

@@ -90,6 +90,10 @@ impl Cursor {
         self.run.shape.ends_at(self.progress)
     }
 
+    pub fn has_rest(&self) -> bool {
+        self.run.shape.has_rest
+    }
+
     pub fn is_finished(&self) -> bool {
         self.is_proved() && self.pieces == self.run.rest.len()
     }

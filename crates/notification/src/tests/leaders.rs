@@ -30,33 +30,115 @@ fn withheld_columns_push_out_no_run_that_is_saved() {
     }
 }
 
+/// The writer has no receipt of the last page.
+fn tell_of_gap(world: &mut World) {
+    world.writer.handle_gap(world.pages.len() as u64);
+}
+
 /// As above, but he publishes one withheld column a page, and the writer has no receipt of those pages.
-/// Returns how many were saved, and how many were shown the alert.
-fn after_unheard_pages_with_fakes(pages: usize) -> (usize, usize) {
-    let mut world = World::new(1, 1).spaced(200);
+#[test]
+fn a_run_outlasts_pages_with_fakes_whose_receipts_are_missed() {
+    for (pages, holds_page_open) in [(63, false), (64, false), (64, true)] {
+        let mut world = World::new(1, 1).spaced(200);
+        let sent = content(1, &world.noise(250));
+        world.push(&sent, Priority::Bulk, [0]);
+        let withheld = Vec::from_iter((0..pages).map(|_| {
+            let columns = world.offer(1);
+            world.save(&[]);
+            columns
+        }));
+        let first = world.offer(1);
+        match holds_page_open {
+            true => _ = world.publish(&first),
+            false => assert_eq!(world.save(&first), []),
+        }
+        withheld.iter().for_each(|it| _ = world.publish(it));
+        tell_of_gap(&mut world);
+        if holds_page_open {
+            assert_eq!(world.save(&first), []);
+        }
+        let is_shown = usize::from(pages < 64);
+        assert_eq!((world.step().len(), world.have(1)), (0, is_shown));
+        assert_eq!((world.drain().len(), world.have(1)), (1, 1));
+    }
+}
+
+#[test]
+fn a_run_outlasts_one_fake_that_its_salt_leads_back_to_and_whose_receipt_is_missed() {
+    let mut world = World::new(3, 2);
     let sent = content(1, &world.noise(250));
-    world.push(&sent, Priority::Bulk, [0]);
-    let withheld = Vec::from_iter((0..pages).map(|_| {
-        let columns = world.offer(1);
-        world.save(&[]);
-        columns
-    }));
-    assert_eq!(world.step(), []);
-    withheld.iter().for_each(|it| _ = world.publish(it));
-    (world.drain().len(), world.have(1))
+    world.push(&sent, Priority::Bulk, 0..2);
+    world.step();
+    let second = world.offer(1);
+    let fake = Columns::new(1, world.time_ms, world.layout, vec![7; 204].into());
+    world.pages.push(fake.passing_for(&world.pages[0]));
+    tell_of_gap(&mut world);
+    assert_eq!((world.save(&second).len(), world.have(1)), (0, 0));
+    assert_eq!(world.writer.take_unsure(), [0, 1]);
+    assert_eq!((world.drain().len(), world.have(1)), (2, 2));
+}
+
+/// An empty page whose receipt is missed, and then so many turns.
+fn turns_after_gap(world: &mut World, turns: usize) -> Vec<(AlertId, u64)> {
+    world.publish(&[]);
+    tell_of_gap(world);
+    (0..turns).flat_map(|_| world.step()).collect()
 }
 
 #[test]
-fn a_run_outlasts_63_pages_with_fakes_whose_receipts_are_missed() {
-    assert_eq!(after_unheard_pages_with_fakes(63), (1, 1));
+fn a_gap_before_each_turn_shows_no_text_later() {
+    for spacing in [1, 200] {
+        let [heard, unheard] = [false, true].map(|has_gaps| {
+            let mut world = World::new(5, 20).spaced(spacing);
+            for (id, priority) in [(1, Priority::Urgent), (2, Priority::Bulk)] {
+                let sent = content(id, &world.noise(1500));
+                world.push(&sent, priority, 0..20);
+            }
+            let turns = (0..200).position(|_| {
+                match has_gaps {
+                    true => assert_eq!(turns_after_gap(&mut world, 1), []),
+                    false => _ = world.step(),
+                }
+                world.have(1) + world.have(2) == 40
+            });
+            assert_eq!(world.drain().len(), 40 * usize::from(has_gaps));
+            turns.unwrap()
+        });
+        assert_eq!(heard, unheard);
+    }
 }
 
 #[test]
-#[should_panic(expected = "open bug: fakes-without-receipts")]
-fn a_run_outlasts_64_pages_with_fakes_whose_receipts_are_missed() {
-    let (saved, shown) = after_unheard_pages_with_fakes(64);
-    assert_eq!(saved, 1);
-    assert_eq!(shown, 1, "open bug: fakes-without-receipts");
+fn a_list_is_saved_between_gaps_though_a_text_before_it_never_fits() {
+    let mut world = World::new(6, 120);
+    for (id, bytes, members) in [(1, 3000, 1), (2, 100, 120)] {
+        let sent = content(id, &world.noise(bytes));
+        world.push(&sent, Priority::Bulk, 0..members);
+    }
+    let saved = Vec::from_iter((0..30).flat_map(|_| turns_after_gap(&mut world, 6)));
+    assert!(saved.iter().all(|it| it.0 == AlertId(2)));
+    assert_eq!((saved.len(), world.have(1)), (120, 1));
+    assert_eq!(world.drain(), [(AlertId(1), 0)]);
+}
+
+#[test]
+fn a_cancelled_alert_is_not_repeated() {
+    for is_before_receipt in [false, true] {
+        let mut world = World::new(7, 1);
+        let sent = content(1, &world.noise(250));
+        world.push(&sent, Priority::Bulk, [0]);
+        world.step();
+        turns_after_gap(&mut world, 0);
+        let last = world.offer(1);
+        if is_before_receipt {
+            world.writer.cancel(sent.id);
+        }
+        assert_eq!(world.save(&last), []);
+        assert_eq!(world.writer.holds(sent.id), !is_before_receipt);
+        world.writer.cancel(sent.id);
+        assert!(world.writer.is_empty());
+        assert_eq!(world.writer.take_unsure(), [0]);
+    }
 }
 
 /// The test chooses the run's salt, where a fellow recipient would try 2⁴⁰ fakes.
@@ -88,10 +170,11 @@ fn a_run_begins_again_after_a_page_with_fakes() {
 }
 
 #[test]
-fn fakes_cost_a_run_of_one_column_nothing() {
+fn fakes_and_gaps_cost_a_run_of_one_column_nothing() {
     let mut world = World::new(4, 2);
     world.push(&content(1, "short"), Priority::Bulk, 0..2);
     let column = world.offer(1);
     world.writer.handle_fakes();
+    tell_of_gap(&mut world);
     assert_eq!(world.save(&column).len(), 2);
 }

@@ -150,6 +150,7 @@ impl Life {
             }
             (24..40, _) => world.writer.fill(world.turn(self.lanes), &mut world.rng),
             (40, _) => world.writer.handle_fakes(),
+            (41..50, _) => world.writer.handle_gap(world.pages.len() as u64),
             _ => {}
         }
     }

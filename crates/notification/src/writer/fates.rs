@@ -2,16 +2,17 @@
 //!
 //! A piece counts only if a page has it after the piece that it follows. A lost column and one whose fate
 //! is unknown are alike: the run goes on from its last piece that counts, under a new salt.
+//! A run saves its recipients only if every page that it spans had a receipt, and none had fakes.
 
 use std::collections::BTreeSet;
 
 use rand::CryptoRng;
 
-use super::job::{BatchId, Piece};
+use super::job::{BatchId, Cargo, Piece};
 use super::{Column, ColumnId, Turn, Writer};
 use crate::pair::Day;
 use crate::stream::seal::Cursor;
-use crate::{AlertId, LOOKBACK_PAGES};
+use crate::{AlertId, LOOKBACK_PAGES, Priority, Role};
 
 /// Of the offers that have no receipt, so many of the oldest are kept, and as many of the newest.
 const KEPT_OFFERS: usize = 4;
@@ -96,6 +97,26 @@ impl Writer {
         let begun = offered.chain(saved).filter(|it| !it.is_last());
         let begun = BTreeSet::from_iter(begun.map(|it| it.batch));
         begun.into_iter().rev().for_each(|it| self.requeue(it));
+        self.tidy();
+    }
+
+    /// Call it before settling `page`, if the receipt of the one before was missed. That may have had fakes.
+    ///
+    /// A run that they could hide goes on, or an agent that is often away would never finish one. But it
+    /// saves nobody, and is [repeated](Role::Repeat). A repeat gains nothing by going on.
+    pub fn handle_gap(&mut self, page: u64) {
+        // A reader lets a run wait for its rest only once, so fakes also hide it by pushing out an early copy.
+        let offered = self.offered.iter().flat_map(|it| &it.column.pieces);
+        let copied = offered.filter(|it| it.cursor.as_ref().is_some_and(Cursor::has_rest));
+        let saved = (self.batches.values()).filter_map(|it| Some(&it.saved.as_ref()?.0));
+        let exposed = BTreeSet::from_iter(copied.chain(saved).map(|it| it.batch));
+        for id in exposed {
+            match self.batches.get_mut(&id) {
+                Some(_) if id.0.0 == Role::Repeat => self.give_way(id, page),
+                Some(batch) => batch.spans_gap = true,
+                None => {}
+            }
+        }
         self.tidy();
     }
 
@@ -217,8 +238,13 @@ impl Writer {
             before.map_or(page, |it| it.1),
         );
         if is_next && piece.is_last() && !job.is_void {
-            saved.extend(batch.tokens().map(|token| (job.id, token)));
-            self.batches.remove(&piece.batch);
+            if batch.spans_gap {
+                self.doubt(&piece);
+                self.repeat(piece.batch);
+            } else {
+                saved.extend(batch.tokens().map(|token| (job.id, token)));
+                self.batches.remove(&piece.batch);
+            }
             let columns = piece.sent_bytes.div_ceil(self.layout.payload_bytes());
             self.job_mut(piece.batch.0).handle_saved(columns, page);
             return;
@@ -227,6 +253,31 @@ impl Writer {
         if let Some(batch) = self.batches.get_mut(&piece.batch).filter(|_| is_next) {
             batch.saved = Some((piece, first_page));
         }
+    }
+
+    /// Ends the batch, and queues its recipients behind every other alert.
+    fn repeat(&mut self, id: BatchId) {
+        let job = &self.jobs[&id.0];
+        // Keys and marks take one column, and so span no gap.
+        if let Some(batch) = self.batches.remove(&id)
+            && let Cargo::Alert(alert) = job.cargo.clone()
+            && !job.is_cancelled
+        {
+            let again = self.job(&alert, Role::Repeat, Priority::Bulk);
+            again.queue.extend(batch.recipients);
+        }
+    }
+
+    /// A repeat may never fit between two gaps. So its job begins again behind the others, in shorter runs.
+    fn give_way(&mut self, id: BatchId, page: u64) {
+        let sent_bytes = (self.batches[&id].saved.as_ref()).map_or(0, |it| it.0.sent_bytes);
+        let columns = sent_bytes / self.layout.payload_bytes() / 2;
+        self.requeue(id);
+        let job = self.job_mut(id.0);
+        let (alert, cargo, queue) = (job.id, job.cargo.clone(), std::mem::take(&mut job.queue));
+        let last = self.new_job(alert, cargo, Role::Repeat, Priority::Bulk);
+        last.queue = queue;
+        last.handle_given_up(columns, page);
     }
 
     /// A page may have the piece, now or later, and it saves nobody.

@@ -27,7 +27,7 @@ pub(super) struct Job {
     pub cargo: Cargo,
     /// Those who are in no batch.
     pub queue: VecDeque<Recipient>,
-    /// Once a run has been too slow for the look-back, about the columns that the job gets in half of that.
+    /// Once a run has outlasted the look-back or the time between two gaps, about the columns that the job gets in half of that.
     most_columns: usize,
     /// The page in which its last run was saved or given up.
     last_page: u64,
@@ -36,6 +36,7 @@ pub(super) struct Job {
     pub is_void: bool,
 }
 
+#[derive(Clone)]
 pub(super) enum Cargo {
     Alert(Alert),
     /// With the position of the first member.
@@ -64,6 +65,8 @@ pub(super) struct Batch {
     pub columns: usize,
     /// The last of the pieces that pages have in order, and the page of the first.
     pub saved: Option<(Piece, u64)>,
+    /// A page whose receipt was missed may hide its run.
+    pub spans_gap: bool,
     /// Those that the salts of its columns have had.
     pub nonces: Vec<Nonce>,
 }
@@ -140,6 +143,7 @@ impl Job {
             recipients,
             columns,
             saved: None,
+            spans_gap: false,
             nonces: Vec::new(),
         }
     }

@@ -8,6 +8,7 @@ use lantern_simulation::{Agent, Contest, Mishaps};
 use super::*;
 
 const MEMBERS: u32 = 70;
+const MOST_TURNS: usize = 3000;
 
 fn mishaps(rng: &mut StdRng) -> Mishaps {
     // Half of them are absent from a run, so that none hides what another does.
@@ -79,9 +80,13 @@ fn play(
     }
     while !contest.agents.iter().all(Agent::is_done) {
         assert!(
-            contest.rounds.len() < 3000 * cycle as usize,
+            contest.rounds.len() < MOST_TURNS * cycle as usize,
             "it does not finish"
         );
+        // A run that spans a skipped receipt must save nobody, and on far turns nearly every run does.
+        if contest.rounds.len() >= MOST_TURNS && contest.agents.iter().all(Agent::has_shown_all) {
+            contest.mishaps.skipped_receipt = 0.0;
+        }
         contest.run(ROUND_MS);
     }
     contest.run(20 * ROUND_MS);
@@ -151,8 +156,7 @@ fn pages_taken(mishaps: Mishaps) -> usize {
             contest.now_ms,
         );
     }
-    let is_shown = |agent: &Agent| agent.fates.keys().all(|it| agent.shown(it).0.is_some());
-    while !contest.agents.iter().all(is_shown) {
+    while !contest.agents.iter().all(Agent::has_shown_all) {
         contest.run(ROUND_MS);
     }
     contest.rounds.iter().flatten().count()

@@ -51,8 +51,8 @@ fn a_replaced_or_moved_column_is_not_saved() {
 }
 
 #[test]
-fn a_run_is_not_saved_across_a_page_with_fakes() {
-    for (has_fakes, saved) in [(false, 1), (true, 0)] {
+fn a_run_is_not_saved_across_a_page_with_fakes_or_with_no_receipt() {
+    for (has_fakes, saved) in [(Some(false), 1), (Some(true), 0), (None, 0)] {
         let mut bench = Bench::new(1);
         let text = String::from_iter((0..200).map(|_| bench.rng.random_range('!'..='z')));
         let alert = bench.send(to("0", &text)).unwrap().alert;
@@ -61,10 +61,11 @@ fn a_run_is_not_saved_across_a_page_with_fakes() {
         bench.receive(receipts);
         let between = bench.publish(Vec::new()).into_iter();
         let second = bench.offer_in([1, 1], |_| true);
-        let heard = between.map(|it| Outcome { has_fakes, ..it });
+        let heard = between.filter_map(|it| has_fakes.map(|has_fakes| Outcome { has_fakes, ..it }));
         let receipts = heard.chain(bench.publish(second)).collect();
         bench.receive(receipts);
         assert_eq!(bench.worker().alert(alert).unwrap().saved, saved);
+        assert_eq!(bench.phones_with(&text), 1);
         bench.drain();
         assert_eq!(bench.worker().alert(alert).unwrap().saved, 1);
     }
