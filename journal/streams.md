@@ -82,8 +82,8 @@ A second model read the argument against the code. The proof held, with the salt
 | The reader's shortcut along a long run skipped a start. So such a fake also worked before a run, even one of a single column | The shortcut gives way to a start |
 | Records were in the list's order, and each recipient sees her place. Two members could tell whether the one between them was left out | Each run is shuffled |
 
-Pages whose receipts the agent misses stay open to the first two. We tried sealing the next column again after each gap in the receipts. An agent with a gap before each of its turns then never finished a run.
-That is the open bug `fakes-without-receipts`, whose test shows the first. We also weighed beginning again only after gaps that could hold 64 fakes. That leaves the second, which needs one fake.
+Pages whose receipts the agent misses stayed open to the first two. We tried sealing the next column again after each gap in the receipts. An agent with a gap before each of its turns then never finished a run.
+[Finishing the run and then repeating it](bugs/fakes-without-receipts.md) closed that. We also weighed beginning again only after gaps that could hold 64 fakes. That leaves the second, which needs one fake.
 And gaps add up over a run, so an honest agent that is often away could start a long text for ever.
 
 An organizer who puts a false record in every cell costs a phone 0.1 ms a page with one column, 1.6 ms with 4 and 81 ms with 28, natively. That grows with the square, since each column is tried against each name that is kept.

@@ -115,6 +115,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N84: on a rota one late offer halved her lanes for good](rota-thin-link.md)
 - [N75: scheduled alerts passed the outbox's bound](scheduled-past-bound.md)
 - [K10: alerts that were shown and never called saved](shown-never-saved.md)
+- [A lying leader could hide a run that then counted as saved](fakes-without-receipts.md)
 - [K20: with a committee, alerts are tried seldom after a long outage (closed)](slow-after-outage.md)
 - [K25: a backlog took far longer than its bytes need](slow-backlog.md)
 - [After a sleep, a healthy rota was called stalled until her next turn](stalled-after-waking.md)

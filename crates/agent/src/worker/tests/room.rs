@@ -299,26 +299,30 @@ fn a_restore_that_is_reviewed_before_the_device_is_listed_goes_on_all_her_lanes(
 
 #[test]
 fn a_long_text_ends_although_her_turns_are_far_apart() {
-    let mut bench = Bench::new(600);
-    let settings = bench.local.directory.settings.clone();
-    (bench.phones).retain(|_, it| settings.bucket_of(&it.key.public()).0 == 0);
-    let ids = Vec::from_iter(bench.phones.keys().cloned());
-    let text = noise(&mut bench, 4000);
-    let draft = Draft {
-        to: Audience::People(ids.clone()),
-        ..to_all(&text)
-    };
-    let id = bench.sent(urgent(draft));
-    // Its text takes six turns, and the whole of it twelve.
-    for _ in 0..30 {
-        bench.round(|_| true);
-        for _ in 0..29 {
-            bench.publish(vec![Vec::new(); 4]);
+    for hears_between in [true, false] {
+        let mut bench = Bench::new(600);
+        let settings = bench.local.directory.settings.clone();
+        (bench.phones).retain(|_, it| settings.bucket_of(&it.key.public()).0 == 0);
+        let ids = Vec::from_iter(bench.phones.keys().cloned());
+        let text = noise(&mut bench, 4000);
+        let draft = Draft {
+            to: Audience::People(ids.clone()),
+            ..to_all(&text)
+        };
+        let id = bench.sent(urgent(draft));
+        // Its text takes six turns, and the whole of it twelve.
+        for _ in 0..30 {
+            bench.round(|_| true);
+            for _ in 0..29 {
+                let receipts = bench.publish(vec![Vec::new(); 4]);
+                if hears_between {
+                    bench.receive(receipts);
+                }
+            }
         }
+        assert_eq!(is_saved(&mut bench, id), hears_between);
+        assert_eq!(bench.phones_with(&text), ids.len());
     }
-    let is_saved = is_saved(&mut bench, id);
-    assert!(is_saved);
-    assert_eq!(bench.phones_with(&text), ids.len());
 }
 
 /// How many signed columns are offered after a minute in which the worker did not run.
