@@ -19,8 +19,6 @@ pub const RULES: &[Rule] = &[Rule::Published, Rule::Sizes, Rule::Timing];
 
 const FEWEST_TRIALS: usize = 25;
 const KEYED_ROSTER: usize = 50_000;
-/// Every so many trials both clusters suffer the same fault for one trial.
-const FAULT_EVERY: usize = 20;
 
 /// A name, whether the workloads differ in load, and the workloads.
 type Pairing = (&'static str, bool, [Workload; 2]);
@@ -144,7 +142,7 @@ fn compare(
     for trial in 0..trials * pairings.len() {
         let index = trial % pairings.len();
         let start_ms = next_trial_ms(twins.each_ref());
-        let faulty = trial % FAULT_EVERY == FAULT_EVERY - 1 && setting != Setting::Leaky;
+        let faulty = (trial + 1).is_multiple_of(fault_every(options)) && setting != Setting::Leaky;
         let fault = faulty.then(|| fault(&mut rng, options.relays));
         let (coin, workloads) = (usize::from(rng.random::<bool>()), pairings[index].2);
         let play =
@@ -177,6 +175,16 @@ fn compare(
         failures,
         ..Record::default()
     })
+}
+
+/// Every so many trials both clusters suffer the same fault for one trial, and more often if trials are
+/// long and few. It is prime, so that each pairing has its turn.
+fn fault_every(options: &Options) -> usize {
+    if options.trial_round_ms < 2_000 {
+        19
+    } else {
+        5
+    }
 }
 
 /// A fault, and its end.
