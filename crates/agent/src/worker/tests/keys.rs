@@ -100,11 +100,13 @@ const WITHOUT_KEYS: usize = 3 * 4 * 9;
 
 #[test]
 fn everyone_and_a_standing_group_see_an_alert_in_one_round_and_are_saved_by_their_own_records() {
-    let mut bench = with_keys();
+    let mut bench = with_groups();
+    let of_notices = bench.status().columns_saved;
+    bench.settle_keys();
     assert!(bench.phones.values().all(|it| it.inbox.is_empty()));
     assert_eq!(bench.worker().outbox.counts.queued, 0);
     assert!(bench.status().audience_keys.keys_saved >= PEOPLE as u64);
-    assert_eq!(bench.status().columns_saved, 0);
+    assert_eq!(bench.status().columns_saved, of_notices);
     let alert = bench.send(to_all("all")).unwrap().alert;
     bench.round(|_| true);
     assert_eq!(bench.phones_with("all"), PEOPLE);

@@ -86,6 +86,7 @@ impl AgentClient {
 
     fn call(&self, method: Method, path: &str, body: &Value) -> Result<(StatusCode, Value)> {
         crate::http::ask_agent(&self.http, &self.folder, (method, path), body)
+            .with_context(|| format!("asking agent {} for {path}", self.organizer))
     }
 
     pub fn status(&self) -> Result<Value> {
