@@ -111,7 +111,9 @@ mod tests {
         for (entry, roster) in city.organizers.iter_mut().zip(rosters()) {
             entry.lanes = roster.div_ceil(2611).max(2) as u16;
         }
-        Fit::default().move_to_current_format(&mut city).unwrap();
+        Fit::default()
+            .move_to_current_format(&[], &mut city)
+            .unwrap();
         for (entry, roster) in city.organizers.iter().zip(rosters()) {
             let right = sizing::lanes(&city.settings, roster);
             assert!(

@@ -125,8 +125,8 @@ pub enum Remark {
     RepairWithout(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
-    /// Lanes were sized for rosters that had to be estimated.
-    EstimatedLanes,
+    /// Lanes were sized for rosters that had to be estimated. Of these, only the least size was known.
+    EstimatedLanes(Vec<OrganizerId>),
     /// An earlier release listed them with no roster size, so their channels follow their lanes.
     EstimatedRosters(Vec<OrganizerId>),
     /// A recovery has left the pace or the layout as it is, though the version to go back to had another.

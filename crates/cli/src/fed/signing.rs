@@ -97,11 +97,19 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              --back-to {back_to} --list-again {id}.",
             terminal::plain(name)
         ),
-        Remark::EstimatedLanes => println!(
-            "The directory lists no roster sizes, so these lanes are estimates. To make an organizer's exact, she stops her \
+        Remark::EstimatedLanes(unsure) => {
+            println!(
+                "The directory lists no roster sizes, so these lanes are estimates. To make an organizer's exact, she stops her \
              agent, runs `lantern org request --name NAME --roster N` and starts it again, and you pass that file to \
              `lantern fed resize-organizer ID`."
-        ),
+            );
+            if !unsure.is_empty() {
+                println!(
+                    "Do that for organizers {}. They had the most lanes that anyone could, so their rosters may be several times larger or smaller than estimated.",
+                    ids(unsure)
+                );
+            }
+        }
         Remark::EstimatedRosters(organizers) => println!(
             "Organizers {} were listed with no roster size, so their channels were estimated from their lanes. \
              To give one hers exactly, pass a new request of hers to `lantern fed resize-organizer ID`.",

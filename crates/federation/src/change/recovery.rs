@@ -50,7 +50,9 @@ impl Recovery {
             return Err(Error::NoSuchId);
         }
         let mut first = restored.taking_effect(from);
-        self.keep_what_cannot_go_back(&mut first, current, outline)?;
+        let mut past = trusted.effective();
+        past.retain(|it| it.version <= restored.version);
+        self.keep_what_cannot_go_back(&past, &mut first, current, outline)?;
         keep_pace(&mut first, current, outline);
 
         let mut revocations = Vec::new();
@@ -78,6 +80,7 @@ impl Recovery {
     /// Pages have moved on, whoever signed for it: to other replicas, to the rota, and to new records.
     fn keep_what_cannot_go_back(
         &self,
+        past: &[&Directory],
         next: &mut Directory,
         current: &Directory,
         outline: &mut Outline,
@@ -120,7 +123,7 @@ impl Recovery {
             committee::leave(next);
         }
         match next.settings.record_format < current.settings.record_format {
-            true => Fit::default().move_to_current_format(next),
+            true => Fit::default().move_to_current_format(past, next).map(drop),
             false => Ok(()),
         }
     }

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use lantern_protocol::sizing::MIN_COLUMNS;
 use lantern_protocol::{
-    Budget, Directory, PaceFor, RecordFormat, RelayEntry, RelayId, Settings, sizing,
+    Budget, Directory, OrganizerId, PaceFor, RecordFormat, RelayEntry, RelayId, Settings, sizing,
 };
 
 use super::organizers::replaced_in;
@@ -138,15 +138,23 @@ impl Fit {
         if directory.settings.record_format >= sizing::FORMAT {
             return Err(Error::Upgraded);
         }
-        self.move_to_current_format(directory)?;
+        let past = outline
+            .effective()
+            .filter(|it| it.activation <= outline.from);
+        let unsure = self.move_to_current_format(&Vec::from_iter(past), directory)?;
         outline.remarks.extend(assumed_members(&directory.settings));
-        outline.remarks.push(Remark::EstimatedLanes);
+        outline.remarks.push(Remark::EstimatedLanes(unsure));
         Ok(())
     }
 
     /// Columns that have the current shape already keep their width, pace and budget. Lanes are sized again.
-    pub(crate) fn move_to_current_format(&self, directory: &mut Directory) -> Result<(), Error> {
-        let rosters = crate::lanes::estimated_rosters(directory);
+    /// Returns the organizers whose lanes may be far from right.
+    pub(crate) fn move_to_current_format(
+        &self,
+        past: &[&Directory],
+        directory: &mut Directory,
+    ) -> Result<Vec<OrganizerId>, Error> {
+        let estimates = crate::lanes::estimated_rosters(past, directory);
         keeping_proportions(directory, |settings, relays| {
             let is_reshaped = settings.record_format < RecordFormat::Bundled;
             if is_reshaped {
@@ -159,11 +167,13 @@ impl Fit {
             }
             Ok(())
         })?;
-        let all = rosters.iter().copied().map(u64::from).sum();
-        for (entry, roster) in directory.organizers.iter_mut().zip(rosters) {
-            entry.lanes = sizing::lanes_among(&directory.settings, roster, all);
+        let all = estimates.iter().map(|it| u64::from(it.roster)).sum();
+        let mut unsure = Vec::new();
+        for (entry, estimate) in directory.organizers.iter_mut().zip(estimates) {
+            entry.lanes = sizing::lanes_among(&directory.settings, estimate.roster, all);
+            unsure.extend(estimate.is_open.then_some(entry.id));
         }
-        Ok(())
+        Ok(unsure)
     }
 }
 
