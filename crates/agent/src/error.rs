@@ -33,7 +33,9 @@ pub enum Error {
     Departures(Vec<Departure>),
     #[error("only the agent's own passphrase allows that")]
     Forbidden,
-    #[error("log in first")]
+    #[error(
+        "this was cut short, because its login ended or the agent's token changed; see how much was done, and try again"
+    )]
     LoggedOut,
     #[error("that file cannot be restored: {0}")]
     BadBackup(&'static str),

@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request, header};
 
+use super::token::ENDPOINT_BYTES;
 use super::{ENDPOINT_FILE, Endpoint, Problem, RELEASE};
 
 /// Long enough to copy the largest store.
@@ -17,6 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 pub struct Client {
     http: ureq::Agent,
     endpoint: Endpoint,
+    /// The agent writes each new token over the old one there.
+    announcement: File,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,8 +59,10 @@ impl Client {
             .proxy(None)
             .http_status_as_error(false)
             .timeout_global(Some(timeout));
+        let announcement = file.ok_or(ClientError::NotRunning(dir.into()))?;
         Ok(Self {
-            endpoint: serde_json::from_reader(file.ok_or(ClientError::NotRunning(dir.into()))?)?,
+            endpoint: serde_json::from_reader(&announcement)?,
+            announcement,
             http: config.build().into(),
         })
     }
@@ -119,13 +125,39 @@ impl Client {
         if release != RELEASE {
             return Err(ClientError::OtherRelease(release.into()));
         }
+        // The token changes when a deputy is removed. Whoever can read the new one goes on with it.
+        let cut_short = crate::Error::LoggedOut.to_string();
+        let did_nothing = |it: &Problem| method == Method::GET || it.error != cut_short;
+        loop {
+            let token = self.token();
+            match self.send(&method, path, &body, &token) {
+                Err(ClientError::Problem(it))
+                    if it.status == 401 && did_nothing(&it) && self.token() != token => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Never that of a later run on another port, since any program may have taken the old one.
+    fn token(&self) -> String {
+        let mut bytes = [0; ENDPOINT_BYTES];
+        let read = self.announcement.read_exact_at(&mut bytes, 0).ok();
+        let now = read.and_then(|()| serde_json::from_slice::<Endpoint>(&bytes).ok());
+        (now.filter(|it| it.url == self.endpoint.url))
+            .map_or_else(|| self.endpoint.token.clone(), |it| it.token)
+    }
+
+    fn send(
+        &self,
+        method: &Method,
+        path: &str,
+        body: &[u8],
+        token: &str,
+    ) -> Result<impl Read + use<>, ClientError> {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}/v1/{path}", self.endpoint.url))
-            .header(
-                header::AUTHORIZATION,
-                format!("Bearer {}", self.endpoint.token),
-            )
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
             .header(header::CONTENT_TYPE, "application/json");
         let response = self
             .http

@@ -24,7 +24,7 @@ use crate::Agent;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub const ENDPOINT_FILE: &str = "endpoint.json";
 /// The file is padded to one length, so that it can be overwritten in place.
-const ENDPOINT_BYTES: usize = 256;
+pub const ENDPOINT_BYTES: usize = 256;
 /// A token ends only by changing.
 const NO_END: Duration = Duration::from_secs(u32::MAX as u64);
 

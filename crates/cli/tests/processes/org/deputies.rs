@@ -42,6 +42,18 @@ impl World {
         wait("the agent", || Client::open(&self.path("first")).ok())
     }
 
+    /// That of someone who has the token of this moment, and cannot read the agent's folder later.
+    fn client_with_a_copy(&self) -> Client {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("endpoint.json");
+        std::fs::copy(self.path("first/endpoint.json"), &path).unwrap();
+        let copy = std::fs::File::open(path).unwrap();
+        copy.lock().unwrap();
+        let client = Client::open(folder.path()).unwrap();
+        status(&client);
+        client
+    }
+
     fn boot(&self) -> Child {
         let agent = self.spawn(
             "org --dir first run --locked --key-delay 0 --listen 127.0.0.1:0",
@@ -71,7 +83,7 @@ fn a_deputy_unlocks_with_no_more_than_her_rights_and_her_removal_ends_with_a_new
     let agent = world.boot();
     assert_fails(world.with_passphrases("unlock --as Bo", GIVEN, ""), "wrong");
     printed(world.unlock_as("Bo"));
-    let hers = world.client();
+    let hers = world.client_with_a_copy();
     world.org("send --to ana hers");
     world.shows("ana", &["hers"]);
     assert!(world.org("sent --json").contains(r#""sent_by":"Bo""#));
@@ -86,7 +98,7 @@ fn a_deputy_unlocks_with_no_more_than_her_rights_and_her_removal_ends_with_a_new
     assert_eq!(refusal(hers.get("status", &())), 401);
     assert!(world.org("deputies").contains("by deputy Bo"));
 
-    let kept = world.client();
+    let kept = world.client_with_a_copy();
     assert!(
         world
             .org("deputies --remove bo")
@@ -121,6 +133,28 @@ fn a_deputy_unlocks_with_no_more_than_her_rights_and_her_removal_ends_with_a_new
     world.org("send --all --yes afterwards");
     world.shows("ana", &["hers", "meanwhile", "afterwards"]);
     [agent, phone].into_iter().for_each(kill);
+}
+
+#[test]
+fn the_owners_backups_go_on_while_deputies_are_removed() {
+    let (world, names) = (World::new(), ["Bo", "Cy", "Di"]);
+    let (agent, client) = world.start("first", &[]);
+    names.iter().for_each(|name| world.add_deputy(name));
+    let back_up = || {
+        let mut backup = client.download("backup?ticket=1")?;
+        std::io::copy(&mut backup, &mut std::io::sink()).unwrap();
+        client.post::<Value>("backup/1/saved", &())
+    };
+    let outcome = std::thread::scope(|scope| {
+        let remove = |name| world.org(&format!("deputies --remove {name}"));
+        let removals = scope.spawn(move || names.map(remove));
+        while !removals.is_finished() {
+            back_up()?;
+        }
+        back_up()
+    });
+    kill(agent);
+    outcome.unwrap();
 }
 
 #[test]
