@@ -49,7 +49,7 @@ pub(crate) fn refusing(refusal: &Refusal, is_uplink_limited: bool) -> Response {
         Refusal::Pruned { first } => {
             json!({ "error": "that page has been pruned", "first": first })
         }
-        Refusal::LaterFormat => error("that version needs a newer release"),
+        Refusal::LaterFormat => error("that needs a newer release"),
         Refusal::CatchingUp => error("this relay is catching up"),
         Refusal::Overloaded => error("this relay is full"),
     };

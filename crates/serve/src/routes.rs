@@ -9,6 +9,7 @@ use hyper::body::Incoming;
 use hyper::{Method, Request};
 use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
 use lantern_feed::{Class, Network, Pages, Refusal};
+use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Bucket, RecordFormat, feed};
 use serde_json::json;
 use tokio::time::timeout;
@@ -76,6 +77,9 @@ async fn route(
         (&Method::GET, ["v1", "buckets", bucket, rest @ ..])
             if let Some(ask) = Ask::parse(rest, query)? =>
         {
+            if matches!(ask, Ask::Feed(_)) {
+                check_readable(shared, query)?;
+            }
             return whole_pages(shared, number(bucket)?, ask).await;
         }
         (&Method::GET, ["v1", "buckets", bucket, "subscription"]) => {
@@ -114,6 +118,18 @@ async fn route(
         _ => return Err(Refusal::NotFound("no such route")),
     };
     Ok(Answer::Response(response, Class::Newest))
+}
+
+/// A phone would take pages of a later format for altered ones, and accuse every relay in turn.
+fn check_readable(shared: &Shared, query: &str) -> Result<(), Refusal> {
+    // Every phone gives `newest`, and those that read format 3 at most give no format.
+    let unsaid = parameter(query, "newest")?.map(|_| RecordFormat::Bundled as u64);
+    let directories = shared.cache.source.directories();
+    let in_force = directories.at_time(now_ms()).settings.record_format;
+    match parameter(query, "format")?.or(unsaid) {
+        Some(readable) if readable < in_force as u64 => Err(Refusal::LaterFormat),
+        _ => Ok(()),
+    }
 }
 
 async fn whole_pages(shared: &Shared, bucket: Bucket, ask: Ask) -> Result<Answer, Refusal> {

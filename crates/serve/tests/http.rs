@@ -114,6 +114,20 @@ fn a_run_of_pages_is_whole_and_bounded() {
 }
 
 #[test]
+fn a_phone_that_cannot_read_the_pages_is_told_so_and_gets_no_feed() {
+    let fixture = with_pages(2);
+    for (query, status) in [
+        ("newest=1&from=0", 426),
+        ("format=3", 426),
+        ("newest=1&from=0&format=4", 200),
+        ("from=0", 200),
+    ] {
+        let answer = head(&mut ask(&fixture, &format!("/v1/buckets/3/feed?{query}")));
+        assert!(answer.contains(&format!(" {status} ")), "{query}: {answer}");
+    }
+}
+
+#[test]
 fn bad_requests_get_a_status_that_no_cache_keeps() {
     let fixture = with_pages(200);
     fixture.pages.first.store(10, SeqCst);

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::task::{Poll, ready};
 
 use lantern_protocol::feed::{self, Signal};
-use lantern_protocol::{CertifiedPage, Header, Settings, page};
+use lantern_protocol::{CertifiedPage, Header, Settings, page, sizing};
 
 use crate::buffered::BufferedConnection;
 use crate::chain::{Cursor, VerifiedPage};
@@ -63,7 +63,10 @@ impl Feed {
     ) -> Self {
         let (way, path) = match polls {
             true => (Way::AskedHead, "head".to_owned()),
-            false => (Way::Pushed, format!("feed?{asked}")),
+            false => (
+                Way::Pushed,
+                format!("feed?{asked}&format={}", sizing::FORMAT as u8),
+            ),
         };
         Self {
             source,
