@@ -1,4 +1,4 @@
-//! A damaged backup, by today's code, by 0.4.0, or by 0.2.0, which wrote no hash.
+//! A damaged backup, by today's code, by 0.5.0, by 0.4.0, or by 0.2.0, which wrote no hash.
 //!
 //! A restore refuses it and leaves nothing, or gives all that it held. To reach the database, an input
 //! may also be given the right plain hash.
@@ -19,7 +19,7 @@ const UNHASHED_BYTES: usize = 32 + 32 + 16;
 
 static BACKUPS: LazyLock<Vec<(Folder, Lock, Listing)>> = LazyLock::new(|| {
     let mut backups = Vec::new();
-    for version in ["0.2.0", "0.4.0"] {
+    for version in ["0.2.0", "0.4.0", "0.5.0"] {
         let release = released(version);
         let (ana, mut todays) = (release.path().join("ana"), Vec::new());
         let (lock, old) = (lock_of(&ana), std::fs::read(ana.with_extension("backup")));

@@ -29,6 +29,7 @@ fn edit(mut json: Vec<u8>, data: &[u8]) -> Vec<u8> {
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = SignedDirectory::parse(Bytes::copy_from_slice(data));
+    let _ = SignedDirectory::parse_for_phone(Bytes::copy_from_slice(data));
     let rebuild = |changes: &[u8]| Changes::apply(changes, &FEDERATION.directory);
     if let Ok(rebuilt) = rebuild(&edit(CHANGES.clone(), data)) {
         assert_eq!(rebuilt.bytes(), rebuild(&CHANGES).unwrap().bytes());

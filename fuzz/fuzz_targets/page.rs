@@ -6,10 +6,15 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use lantern_fuzz::{FEDERATION, Splice, splice};
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Hash, Header, Page, PageNumber, RelayId, Round, Shard,
+    Bucket, Certificate, CertifiedPage, Hash, Header, Page, PageNumber, Places, RelayId, Round,
+    Shard,
 };
 
-static GENUINE: LazyLock<CertifiedPage> = LazyLock::new(|| {
+/// As earlier releases made them, and as today's does.
+static GENUINE: LazyLock<[CertifiedPage; 2]> =
+    LazyLock::new(|| [None, Some(Places::new(1, [false]))].map(genuine));
+
+fn genuine(places: Option<Places>) -> CertifiedPage {
     let directory = &FEDERATION.directory;
     let column_bytes = directory.settings.column_bytes;
     let page = Page {
@@ -22,7 +27,7 @@ static GENUINE: LazyLock<CertifiedPage> = LazyLock::new(|| {
         },
         column_bytes,
         body: vec![7; column_bytes.into()].into(),
-        places: None,
+        places,
     };
     let head = page.head(directory);
     let mut signers = directory.replicas(Shard(0)).to_vec();
@@ -38,13 +43,15 @@ static GENUINE: LazyLock<CertifiedPage> = LazyLock::new(|| {
     let certified = CertifiedPage { page, certificate };
     certified.verify(directory).unwrap();
     certified
-});
+}
 
 libfuzzer_sys::fuzz_target!(|edit: Splice| {
-    for data in [splice(&GENUINE.encode(), &edit), edit.2] {
+    let [old, placed] = GENUINE.each_ref().map(|it| splice(&it.encode(), &edit));
+    for data in [old, placed, edit.2] {
         if let Ok(page) = CertifiedPage::decode(Bytes::copy_from_slice(&data)) {
             assert_eq!(page.encode(), data, "a page has one encoding");
-            assert!(page.verify(&FEDERATION.directory).is_err() || page.page == GENUINE.page);
+            let is_genuine = GENUINE.iter().any(|it| it.page == page.page);
+            assert!(page.verify(&FEDERATION.directory).is_err() || is_genuine);
         }
     }
 });

@@ -1,4 +1,4 @@
-//! A phone's damaged folder, in today's format and those of 0.3.0 and 0.4.0.
+//! A phone's damaged folder, in today's format and those of 0.3.0 to 0.5.0.
 //!
 //! The phone refuses it, or has all that it held, or has a part and says that it is damaged. While
 //! one of its two copies is sound, it has all.
@@ -11,7 +11,7 @@ use lantern_phone::{Phone, Status};
 
 static PHONES: LazyLock<Vec<(Folder, Phone)>> = LazyLock::new(|| {
     let mut phones = Vec::new();
-    for version in ["0.3.0", "0.4.0"] {
+    for version in ["0.3.0", "0.4.0", "0.5.0"] {
         let release = released(version);
         let path = release.path().join("current");
         let (old, mut phone) = (Folder::read(&path), Phone::open(&path).unwrap());

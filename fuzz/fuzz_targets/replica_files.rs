@@ -6,17 +6,9 @@
 
 use std::fs;
 
+use lantern_fuzz::log::{FRAME_HEAD_BYTES, HEADER_BYTES, frame};
 use lantern_fuzz::{FEDERATION, Splice, founded, splice, start_replica};
-use lantern_protocol::{Directories, PageNumber, Shard};
-
-const HEADER_BYTES: usize = 8;
-const FRAME_HEAD_BYTES: usize = 12;
-
-fn frame(body: &[u8]) -> Vec<u8> {
-    let length = (body.len() as u32).to_le_bytes();
-    let checks = [crc32fast::hash(&length), crc32fast::hash(body)].map(u32::to_le_bytes);
-    [&length, checks.as_flattened(), body].concat()
-}
+use lantern_protocol::{Bucket, Directories, PageNumber, Shard};
 
 /// Page 0's pointer follows the header, and points just past itself.
 fn segment(record: &[u8]) -> Vec<u8> {
@@ -40,6 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Splice, Vec<Vec<u8>>, &[u8])| {
         fs::write(dir.join("log"), splice(&log, &edit)).unwrap();
         if let Ok(replica) = start_replica(&folder) {
             let _ = replica.archive().receipt(PageNumber(0));
+            let _ = replica.archive().page(Bucket(0), PageNumber(0));
         }
         return;
     }

@@ -2,6 +2,7 @@
 
 pub mod agent;
 pub mod folder;
+pub mod log;
 
 use std::sync::{Arc, LazyLock};
 
