@@ -152,6 +152,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## Backups, restores and handovers
 
+- [A backup said "log in first" when a deputy was removed](backup-says-log-in.md)
 - [An alert waits while a backup copies the store](backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](backup-left-behind.md)
 - [A running agent makes no backup while its disk is full or read-only](backup-needs-room.md)
@@ -365,6 +366,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A successor who reviewed under 0.4.0 sent what the old device had cancelled](handover-across-upgrade.md)
 - [On a rota that 0.4.0 founded, a new organizer took most of the turns](newcomer-takes-old-lanes.md)
 - [K5: an older store's opt-out was tried in four spellings](old-opt-out-spellings.md)
+- [A phone left on 0.5.0 said that every relay served an altered page](old-phone-accuses-relays.md)
 - [A look with the new program damaged a phone that 0.4.0 was running](phone-migrated-under-a-run.md)
 - [One flipped bit in an old store lost a person at the upgrade](row-marked-as-text.md)
 - [An upgraded phone with short runs never ended its search](search-never-ends.md)
@@ -373,6 +375,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After a handover on one computer, the upgrade stopped the agent that started second](successor-shares-witness.md)
 - [The upgrade erased a `Group` value, and showed a member the organizer's own groups](upgrade-changes-group.md)
 - [The upgrade erased a real column, and scheduled alerts went to the wrong people](upgrade-erases-column.md)
+- [`fed upgrade` misjudged lanes](upgrade-misjudges-lanes.md)
 - [The upgrade refused a damaged store that 0.4.0 rebuilds](upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](upgrade-orphans-backup.md)
 - [After the upgrade, only a phone that held half an alert read the day again](upgrade-reads-again.md)
