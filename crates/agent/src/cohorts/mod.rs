@@ -147,7 +147,7 @@ impl Cohorts {
         }
     }
 
-    /// Whatever was handed to the packers has been forgotten.
+    /// Whatever was handed to the writers has been forgotten.
     pub fn handle_reset(&mut self) {
         let undelivered = self.cohorts.iter().filter(|(_, it)| !it.is_delivered());
         self.unscheduled = undelivered.map(|(number, _)| *number).collect();

@@ -16,7 +16,7 @@ use crate::roster::rows;
 use crate::roster::{Roster, TooSoon};
 use crate::store::{SealedRows, Store, unless_damaged};
 
-/// The most recipients that go to a packer at once. Each costs ten times the memory there.
+/// The most recipients that go to a writer at once. Each costs ten times the memory there.
 const BATCH_RECIPIENTS: usize = 64;
 /// For fewer in a channel, a template and fields take no fewer columns than whole texts.
 pub const LEAST_MERGED: usize = 3;

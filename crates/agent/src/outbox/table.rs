@@ -46,7 +46,7 @@ pub struct Outbox {
     /// Rows read or changed since the last flush.
     cache: HashMap<u32, Stored>,
     changed: BTreeSet<u32>,
-    /// By alert and number, the texts under way that several share. A packer sends a text once for all clones of one
+    /// By alert and number, the texts under way that several share. A writer sends a text once for all clones of one
     /// encoding. `None` for a merged text that is better sent whole.
     pub(super) encoded: HashMap<u32, BTreeMap<usize, Option<Alert>>>,
     pub open: Open,

@@ -76,7 +76,7 @@ pub fn run(options: &Options, folder: &Path) -> Result<Record> {
     testbed.stop()
 }
 
-/// Lists with enough members in one bucket for bundles, and texts that leave their heads little room.
+/// Lists with enough members in one bucket for runs of several columns.
 fn write_lists(organizer: &mut Organizer) {
     for _ in 0..2 {
         if organizer.backlog() < BACKLOG {
