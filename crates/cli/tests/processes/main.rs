@@ -6,7 +6,6 @@
 mod budget;
 mod checker;
 mod console;
-mod demo;
 mod federation;
 mod member;
 mod org;

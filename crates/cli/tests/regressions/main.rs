@@ -1,7 +1,6 @@
 //! Each bug that was found on real processes, played again on real processes.
 //!
-//! They are too slow for `cargo test --workspace` on two cores, so `.ci/run` gives them a step of their own:
-//! `cargo test -p lantern --features regressions --test regressions`.
+//! `cargo test-all -p lantern --test regressions` runs them.
 //!
 //! A bug that is still open has its test too, marked `#[should_panic(expected = "open bug: NAME")]`. Only the
 //! assertion about the bug itself says those words, so the test fails if its set-up does, and once the bug is gone.

@@ -228,6 +228,7 @@ fn two_rows_with_ditto_marks_in_any_columns_are_never_one() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_are_they_beside_cells_that_have_a_comma() {
     assert_two_rows_are_never_one(&["x", "\"", "\"Li, Bo\""], 4);
 }

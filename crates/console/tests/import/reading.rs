@@ -229,6 +229,7 @@ fn a_stray_quotation_mark_never_swallows_a_row() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn two_stray_marks_anywhere_lose_nobody_unannounced() {
     for seed in 0..10_000 {
         let mut rng = StdRng::seed_from_u64(seed);

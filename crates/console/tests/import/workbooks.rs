@@ -145,6 +145,7 @@ fn a_zip_bomb_is_refused_whatever_size_it_claims() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn what_would_fill_the_memory_is_refused() {
     let cases = [
         (

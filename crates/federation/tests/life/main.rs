@@ -31,11 +31,13 @@ fn live(seed: u64, has_paces: bool) -> Result<(), (String, Vec<String>)> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_order_of_commands_makes_things_worse_unasked() {
     live_many(false);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_does_any_while_paces_and_layouts_change() {
     live_many(true);
 }

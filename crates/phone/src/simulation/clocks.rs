@@ -226,6 +226,7 @@ fn nor_does_one_that_is_slow_by_just_as_much_as_they_lag() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn relays_that_lag_while_the_others_are_down_never_make_a_right_clock_wrong() {
     let dozing = Reads::Light(Light::dozing(Duration::from_secs(20)));
     for (seed, reads) in (0..2).flat_map(|seed| {

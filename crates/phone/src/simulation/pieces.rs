@@ -244,6 +244,7 @@ fn live(history: &History, seed: u64, ways: &[Reads], longest_s: u64) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
     for seed in seeds(6) {
         live(
@@ -256,6 +257,7 @@ fn whole_reads_show_what_one_reading_in_order_does_wherever_they_stop() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_do_they_in_an_old_format() {
     for seed in seeds(6) {
         live(&History::old(seed), seed, &[Reads::Stream, Reads::Poll], 20);
@@ -263,6 +265,7 @@ fn so_do_they_in_an_old_format() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_any_mixture_of_ways_to_read() {
     let every = Duration::from_secs(20);
     let ways = [Reads::Stream, Reads::Doze { every }, Reads::Poll];
@@ -284,6 +287,7 @@ fn so_does_a_burst() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_does_a_subscriber_in_each_case() {
     let every = Duration::from_secs(20);
     let ways = [Reads::Stream, Reads::Doze { every }, Reads::Poll];

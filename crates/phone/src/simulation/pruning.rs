@@ -31,6 +31,7 @@ fn away_until(back: usize, reads: Reads, detour_ms: u64) -> (Trial, [AlertId; 2]
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_phone_that_returns_as_its_last_pages_are_pruned_shows_all_that_relays_still_hold() {
     let dozing = Light::dozing(Duration::from_secs(20));
     for reads in [

@@ -327,6 +327,7 @@ fn relays_see_the_same_of_a_whole_reader_whether_or_not_anything_is_for_her() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn relays_see_the_same_of_a_phone_whether_or_not_she_has_blocked_the_organizer() {
     let lights = [Light::default(), Light::dozing(Duration::from_secs(20))].map(Reads::Light);
     let ways = [Reads::Stream, Reads::Poll, DOZE, lights[0], lights[1]];

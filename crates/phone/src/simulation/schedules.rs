@@ -171,6 +171,7 @@ impl Schedule {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn every_alert_is_shown_once_and_in_time_under_any_schedule() {
     let mut longest_ms = 0;
     let seeds: Vec<u64> = super::seeds(60).collect();
@@ -205,6 +206,7 @@ static SUBSCRIBERS_WAITS_MS: LazyLock<Vec<u64>> = LazyLock::new(|| {
 });
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_subscriber_shows_every_alert_once_and_under_nine_schedules_in_ten_none_is_late() {
     let late = SUBSCRIBERS_WAITS_MS.iter().filter(|ms| **ms > PROMISED_MS);
     assert!(10 * late.count() <= SUBSCRIBERS_WAITS_MS.len());
@@ -212,6 +214,7 @@ fn a_subscriber_shows_every_alert_once_and_under_nine_schedules_in_ten_none_is_l
 
 #[test]
 #[should_panic(expected = "open bug: two-faulty-partners")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_subscriber_is_in_time_under_any_schedule() {
     let wait_ms = *SUBSCRIBERS_WAITS_MS.iter().max().unwrap();
     assert!(

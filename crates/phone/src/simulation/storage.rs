@@ -355,6 +355,7 @@ fn after_a_crash_pages_are_reported_from_the_restart_on_even_if_the_time_is_misj
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_deleted_alert_is_left_in_the_files_of_an_inbox_that_has_many_pages() {
     // Whether SQLite leaves a copy behind depends on the rows' exact lengths.
     assert!((1..100).any(deletes_moved_alerts));

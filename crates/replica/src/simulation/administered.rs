@@ -107,6 +107,7 @@ fn a_disk_from_the_days_of_one_replica_certifies_nothing_while_it_is_cut_off() -
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_last_other_copies_stay_until_a_lone_replica_has_read_its_own_back() -> Outcome {
     let mut world = started(3);
     world.publish(1_500, 2_000_000)?;

@@ -87,6 +87,7 @@ fn nor_does_one_followers_pause_link_it_again() -> Outcome {
 
 /// Among three, the shard would really stall.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_that_was_paused_or_cut_off_for_any_time_does_not_link_it_again() -> Outcome {
     for (seed, away_ms) in (1..).zip([2_000, 2_900, 3_100, 4_000, 6_000, 40_000]) {
         for shard in [(6, &[][..]), (6, &[5]), (5, &[]), (5, &[4])] {
@@ -99,6 +100,7 @@ fn a_replica_that_was_paused_or_cut_off_for_any_time_does_not_link_it_again() ->
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_does_a_follower_that_is_cut_from_the_leader_alone() {
     assert_each_passes(few_seeds(), |seed| {
         let fault = |world: &mut World, _| super::stars::cut(world, 0, 1);
@@ -129,6 +131,7 @@ fn replace_twice(replicas: u8, seed: u64, gap_ms: u64) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn with_two_down_a_successor_that_is_still_copying_can_be_replaced() -> Outcome {
     assert_each_passes(few_seeds(), |seed| {
         replace_twice([5, 6][seed as usize % 2], seed, seed * 331 % 10_000)
@@ -156,6 +159,7 @@ fn late_successors_link_although_no_replica_that_stays_is_up() {
 /// Two of the first three were replaced one after the other, and return with their old logs. Some or all of the
 /// present three have lost their disks, and the rest are off.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn empty_disks_do_not_go_on_from_a_majority_that_was_replaced() {
     assert_each_passes(1..8, |wiped| {
         let mut world = running_among(3, wiped);
@@ -204,6 +208,7 @@ fn empty_disks_do_not_go_on_from_a_relay_that_was_replaced() -> Outcome {
 
 /// Each long flush starts the wait afresh, which must not put it off for ever.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn replicas_with_slow_disks_take_a_replaced_relay_back() {
     assert_each_passes(few_seeds(), |seed| {
         let replicas = [3, 5, 6][seed as usize % 3];
@@ -236,6 +241,7 @@ fn version_of_pages(world: &World, replicas: u8) -> Option<u32> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_plan_that_would_stop_a_shard_waits_for_its_majority() {
     assert_each_passes(0..12, |seed| {
         let replicas = [3, 4, 5, 6][seed as usize % 4];

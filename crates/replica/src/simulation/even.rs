@@ -10,6 +10,7 @@ use crate::Role;
 use crate::planted::{BUG, Bug};
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_fault_schedules_of_six_lose_nothing_and_end_healthy() {
     for clocks in [Clocks::Minority, Clocks::Any] {
         assert_each_passes(seeds(), |seed| faults::run_among(6, seed, clocks).map(drop));
@@ -23,11 +24,13 @@ fn entries_that_a_snapshot_has_just_replaced_are_no_sign_of_a_lie() -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn four_connected_replicas_publish_while_the_rest_stay_faulty() {
     assert_each_passes(seeds(), |seed| outlast_a_minority_of(6, seed));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_fault_schedules_of_four_lose_nothing_and_end_healthy() {
     for clocks in [Clocks::Minority, Clocks::Any] {
         assert_each_passes(seeds(), |seed| faults::run_among(4, seed, clocks).map(drop));
@@ -35,6 +38,7 @@ fn random_fault_schedules_of_four_lose_nothing_and_end_healthy() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_fault_schedules_of_two_lose_nothing_and_end_healthy() {
     for clocks in [Clocks::Minority, Clocks::Any] {
         assert_each_passes(seeds(), |seed| faults::run_among(2, seed, clocks).map(drop));
@@ -48,6 +52,7 @@ fn two_get_certificates_back_from_the_relay_that_was_replaced() -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn three_of_four_publish_while_the_other_stays_faulty() {
     assert_each_passes(seeds(), |seed| outlast_a_minority_of(4, seed));
 }

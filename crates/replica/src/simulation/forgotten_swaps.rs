@@ -45,6 +45,7 @@ fn forget_a_swap(damages: [Damage; 2], directory_after_ms: u64, seed: u64) -> Ou
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn old_disks_and_a_replaced_relay_wait_for_its_successor() -> Outcome {
     for first in [Restore, Rollback] {
         for second in [Wipe, Restore, Rollback] {
@@ -106,6 +107,7 @@ fn forget_a_successor(count: usize, hiding: usize, off: &[usize]) -> Result<Worl
 
 /// A third replica knew of the swap. It says so, or the others wait for it.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn among_four_and_six_no_successor_is_forgotten() -> Outcome {
     for (count, knowers) in [(4, &[2][..]), (6, &[2, 3, 4])] {
         for hiding in 0..HIDINGS.len() {
@@ -152,6 +154,7 @@ fn two_bad_disks_of_three_are_a_majority_and_can_forget_a_successor() -> Outcome
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn any_two_old_disks_lose_nothing_whoever_is_off_when_replaced_relays_return() {
     let lose_two = |count: usize, seed: u64| {
         let dead = 1 + seed as usize / 2 % 2;

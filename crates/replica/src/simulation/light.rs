@@ -20,6 +20,7 @@ fn lay_out(directory: &mut Directory, page_rounds: u16, channels: u16) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn fault_schedules_with_large_rounds_lose_nothing_and_end_healthy() {
     let seeds = seeds();
     assert_each_passes(
@@ -38,6 +39,7 @@ fn fault_schedules_with_large_rounds_lose_nothing_and_end_healthy() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_city_s_rounds_take_little_memory_and_are_seldom_written_to_the_log_again() -> Outcome {
     let mut world = World::founded_with(1, 2, None, |it| lay_out(it, 2, CITY_CHANNELS));
     world.compact_every = 32;
@@ -55,6 +57,7 @@ fn a_city_s_rounds_take_little_memory_and_are_seldom_written_to_the_log_again() 
 
 /// Each of four followers gives 4% of its gigabit.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_wiped_disk_fetches_a_city_s_pages_from_all_followers_at_once_and_costs_no_page() -> Outcome {
     const PAGES: u64 = 150;
     let mut world = World::founded_with(1, 6, None, |it| {

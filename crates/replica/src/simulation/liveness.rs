@@ -86,6 +86,7 @@ pub fn outlast_a_minority_of(replicas: usize, seed: u64) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_connected_majority_publishes_while_the_rest_stay_faulty() {
     super::assert_each_passes(super::seeds(), outlast_a_minority);
 }
@@ -128,11 +129,13 @@ fn replace_among(replicas: usize, seed: u64, drops_replaced: bool) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn pages_go_on_when_a_relay_is_replaced_during_reboots() {
     super::assert_each_passes(super::seeds(), |seed| replace_during_reboots(seed, false));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn pages_go_on_when_a_relay_is_replaced_during_reboots_and_loses_its_links() {
     super::assert_each_passes(super::seeds(), |seed| replace_during_reboots(seed, true));
     // In these a signer has a leader again before it misses the replaced relay.
@@ -142,6 +145,7 @@ fn pages_go_on_when_a_relay_is_replaced_during_reboots_and_loses_its_links() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_they_do_among_two_and_four() {
     super::assert_each_passes(super::seeds(), |seed| {
         replace_among([2, 4][seed as usize % 2], seed, seed / 2 % 2 == 0)
@@ -158,6 +162,7 @@ fn a_leader_that_cannot_send_to_the_next_two_hands_over_to_another() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn every_replica_gets_its_turn_and_the_one_that_publishes_stays() {
     for able in 1..5 {
         let mut world = running(1);
@@ -313,6 +318,7 @@ fn a_shard_whose_clocks_were_all_ahead_waits_until_that_time_comes() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_first_replica_leads_within_a_minute_of_a_schedules_last_fault() {
     for seed in super::QUICK_SEEDS {
         let world = faults::run(seed, Clocks::Minority).unwrap();
@@ -330,6 +336,7 @@ fn a_first_replica_that_was_passed_over_leads_within_a_minute_of_being_mended() 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn one_that_is_still_unable_costs_a_round_or_two_for_its_trial() {
     super::assert_each_passes(0..8, |seed| {
         let mut world = running(seed);

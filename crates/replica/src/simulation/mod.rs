@@ -61,17 +61,20 @@ fn outcome(seed: u64, clocks: Clocks, bug: Option<Bug>) -> Result<u64, Violation
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_fault_schedules_lose_nothing_and_end_healthy() {
     assert_all_pass(Clocks::Minority, None);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn schedules_with_any_clocks_wrong_lose_nothing_and_end_healthy() {
     assert_all_pass(Clocks::Any, None);
 }
 
 /// Confirmations could mask a broken recovery gate, and no replica lies in these schedules.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_fault_schedules_lose_nothing_without_confirmations() {
     assert_all_pass(Clocks::Minority, Some(Bug::SignsAtOnce));
 }

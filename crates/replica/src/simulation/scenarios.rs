@@ -368,6 +368,7 @@ fn a_leader_refuses_rounds_that_are_stale_far_ahead_or_too_many() {
 /// Altered messages may do any damage to the log, since replication trusts its peers, but they must
 /// never stop a process.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn mutated_messages_never_panic() {
     for seed in super::seeds()
         .take_while(|seed| std::env::var_os("LANTERN_SIM_SEEDS").is_some() || *seed < 16)
@@ -392,6 +393,7 @@ fn mutated_messages_never_panic() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_says_how_many_pages_it_lacks_for_as_long_as_it_lacks_any() -> Outcome {
     let mut world = running(8);
     world.publish(300, 301 * ROUND_MS)?;

@@ -93,11 +93,13 @@ fn wander(seed: u64, revokes: bool) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_lose_nothing_on_any_way_through_the_sizes() {
     assert_each_passes(seeds(), |seed| wander(seed, false));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_if_laptops_are_revoked_on_the_way() {
     assert_each_passes(seeds(), |seed| wander(seed, true));
 }

@@ -33,6 +33,7 @@ fn stay_current(
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn replicas_stay_current_when_all_syncs_are_slow() {
     assert_each_passes(0..10, |seed| {
         let replicas = 2 + seed as usize % 5;
@@ -46,6 +47,7 @@ fn replicas_stay_current_when_all_syncs_are_slow() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn four_of_six_publish_and_stay_current_with_slow_disks_among_them() {
     const SYNC_MS: u64 = 1_200;
     assert_each_passes(0..3, |case| {
@@ -59,6 +61,7 @@ fn four_of_six_publish_and_stay_current_with_slow_disks_among_them() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn one_that_is_cut_off_says_so_as_soon_as_with_a_fast_disk() {
     assert_each_passes(0..12, |seed| {
         let mut world = running_among(6, seed);
@@ -98,6 +101,7 @@ fn a_leader_whose_disk_hangs_costs_a_few_rounds_and_says_so() -> Outcome {
 
 /// Most crashes then come in the middle of a write, with messages waiting for it.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn fault_schedules_on_slow_disks_lose_nothing_and_end_healthy() {
     assert_each_passes(seeds(), |seed| {
         let mut world = World::new(seed, [6, 4, 3, 2, 5][seed as usize % 5], None);

@@ -35,6 +35,7 @@ fn bare_majority(replicas: u8, others: &[usize], seed: u64) -> World {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn four_of_six_keep_their_pace_while_two_followers_are_cut_apart() {
     assert_each_passes(seeds(), |seed| {
         let mut world = bare_majority(6, &[2], seed);
@@ -48,6 +49,7 @@ fn four_of_six_keep_their_pace_while_two_followers_are_cut_apart() {
 
 /// The leader reaches a bare majority, of which replica 1 reaches nobody else.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_whose_followers_cannot_sign_gives_way_to_a_connected_majority() {
     assert_each_passes(seeds(), |seed| {
         let count = [5, 6][seed as usize % 2];
@@ -62,6 +64,7 @@ fn a_leader_whose_followers_cannot_sign_gives_way_to_a_connected_majority() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_connected_majority_publishes_whatever_else_is_cut() {
     assert_each_passes(seeds(), |seed| {
         let count = [5, 6][seed as usize % 2];
@@ -74,6 +77,7 @@ fn a_connected_majority_publishes_whatever_else_is_cut() {
 
 /// Meanwhile its leader offers the lead to followers that cannot be elected.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_bare_majority_that_could_not_sign_goes_on_once_its_cuts_heal() {
     assert_each_passes(seeds(), |seed| {
         let mut world = bare_majority([5, 6][seed as usize % 2], &[2, 3], seed);
@@ -88,6 +92,7 @@ fn a_bare_majority_that_could_not_sign_goes_on_once_its_cuts_heal() {
 
 /// Twice the leader reaches only two, of which replica 1 reaches nobody else. The second time, the other is the first leader.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_stuck_leader_gives_way_to_one_that_it_passed_over_earlier() {
     assert_each_passes(0..4, |seed| {
         let mut world = running_among(5, seed);

@@ -37,6 +37,7 @@ fn keeps_publishing(world: &mut World, mut fault: impl FnMut(&mut World) -> u64)
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_first_replica_whose_links_keep_flapping_costs_few_rounds() -> Outcome {
     let rhythms_ms = [
         (200..2_000, 100..1_000),
@@ -58,6 +59,7 @@ fn a_first_replica_whose_links_keep_flapping_costs_few_rounds() -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn two_wrong_clocks_of_five_cost_few_rounds() -> Outcome {
     for errors_ms in [
         [DAY_MS, DAY_MS],

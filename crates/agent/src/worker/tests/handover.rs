@@ -256,6 +256,7 @@ fn judge_all(order: &[Event], more: usize) -> usize {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn in_every_short_order_of_a_handover_an_alert_goes_once_and_can_be_corrected() {
     let length = std::env::var("LANTERN_ORDER_LENGTH").map_or(4, |it| it.parse().unwrap());
     std::thread::scope(|scope| {

@@ -81,6 +81,7 @@ fn history(town: &mut Town, rng: &mut StdRng) -> Vec<(u64, Act)> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_subscriber_shows_what_one_whole_reading_in_order_does() {
     for seed in seeds(4) {
         let rng = &mut StdRng::seed_from_u64(seed);

@@ -59,6 +59,7 @@ fn assert_in_time(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Tria
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn the_front_and_any_other_replica_may_fall_silent() {
     for world in [with_pages(1, 20), with_pages(25, 20)] {
         for (seed, fault) in seeds(2).flat_map(|seed| SILENCES.map(|it| (seed, it))) {
@@ -200,6 +201,7 @@ fn a_majority_is_asked_directly_while_no_front_has_partners() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn without_a_majority_a_phone_says_so_asks_for_nothing_less_and_is_back_in_time() {
     let world = with_pages(1, 100);
     for (seed, fault) in seeds(4).flat_map(|seed| [Fault::Dead, Fault::Paused].map(|it| (seed, it)))
@@ -237,6 +239,7 @@ fn a_majoritys_words_keep_a_phone_from_dialling_while_its_shard_is_stalled() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn random_faults_restarts_and_clocks_lose_nothing() {
     let worlds = [with_pages(1, 100), with_pages(5, 100), paces::changing()];
     let faults = [&SILENCES[..], &LIES].concat();
@@ -279,6 +282,7 @@ fn random_faults_restarts_and_clocks_lose_nothing() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
     let faults = [
         &LIES[..],

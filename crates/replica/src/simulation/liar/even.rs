@@ -153,6 +153,7 @@ fn equivocate(replicas: u8, seed: u64) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_split_of_six_forks_whatever_is_cut_or_restarted() {
     assert_each_passes(seeds(), |seed| equivocate(6, seed));
     let forks = |seed| matches!(equivocate(5, seed), Err(Violation::Fork(_)));
@@ -160,6 +161,7 @@ fn no_split_of_six_forks_whatever_is_cut_or_restarted() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_does_any_split_of_four_or_two() {
     assert_each_passes(seeds(), |seed| equivocate(4, seed));
     assert_each_passes(seeds(), |seed| equivocate(2, seed));
@@ -169,6 +171,7 @@ fn nor_does_any_split_of_four_or_two() {
 
 /// Some are told of a page under the old version, and the others of one under the new.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_step_from_an_even_size_makes_a_second_majority() {
     const STEPS: [(usize, usize); 6] = [(2, 3), (2, 4), (4, 2), (4, 3), (4, 6), (6, 4)];
     assert_each_passes(seeds(), |seed| {
@@ -201,12 +204,14 @@ fn no_step_from_an_even_size_makes_a_second_majority() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn three_of_four_that_were_told_different_pages_go_on_by_themselves() {
     let splits: [&[&[usize]]; 3] = [&[&[1], &[2], &[3]], &[&[1, 2], &[3]], &[&[1], &[2, 3]]];
     assert_each_passes(seeds(), |seed| go_on_after(4, &splits, seed));
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_that_were_told_different_pages_go_on_by_themselves() {
     let splits: [&[&[usize]]; 5] = [
         &[&[1], &[2], &[3], &[4], &[5]],
@@ -297,6 +302,7 @@ fn split_and_leave(seed: u64) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_go_on_after_splits_in_entries_of_any_kind() {
     assert_each_passes(seeds(), split_and_leave);
 }
@@ -356,6 +362,7 @@ impl Liar {
 
 #[test]
 #[should_panic(expected = "open bug: stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_go_on_after_three_of_them_have_each_signed_another_page() {
     let mut liar = Liar::among(6, 1);
     (1..4).try_for_each(|victim| liar.trap(victim)).unwrap();
@@ -378,6 +385,7 @@ fn three_of_four_go_on_after_one_of_them_has_signed_another_page() {
 /// A page that names other replicas is pledged before it is confirmed, so nobody takes it back.
 #[test]
 #[should_panic(expected = "open bug: stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_go_on_after_a_split_in_the_first_page_that_names_a_successor() {
     let mut liar = Liar::among(6, 1);
     liar.denounce(0);

@@ -229,6 +229,7 @@ fn equivocate(seed: u64) -> Result<bool, Violation> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn no_split_forks_while_most_witnesses_answer_and_a_repair_survives_crashes() {
     let run = |bug| {
         let run = |seed| {
@@ -275,6 +276,7 @@ fn among_three_a_liar_and_a_partition_fork_a_shard_and_a_repair_ends_it() -> Out
 
 #[test]
 #[should_panic(expected = "open bug: stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_that_were_each_told_another_page_go_on_by_themselves() {
     let mut liar = Liar::new();
     (1..5).for_each(|follower| liar.branch(&[follower]).unwrap());

@@ -51,6 +51,7 @@ fn heckle(liar: &mut Liar, lie: fn(&mut Liar) -> Outcome, for_ms: u64) -> Result
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
     let more: [fn(&mut Liar) -> Outcome; 4] = [
         |liar| liar.forge_starts([(0, liar.world.now_ms)]),
@@ -74,6 +75,7 @@ fn pages_go_on_while_a_follower_keeps_unseating_leaders() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement() {
     let cut_off = |replicas, within_ms, seed: u64| {
         let mut liar = Liar::among(replicas, seed);

@@ -239,6 +239,7 @@ fn goes_on(seed: u64, damage: Damage) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn two_go_on_whatever_is_cut_or_restarted_around_revocations() {
     let damages = [Damage::Wipe, Damage::Restore, Damage::Rollback];
     assert_each_passes(seeds(), |seed| {
@@ -273,6 +274,7 @@ fn rounds_with_one_holder_left_are_taken_while_a_shard_changes_to_an_even_size()
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_majority_goes_on_whatever_is_cut_or_restarted_around_revocations() {
     assert_each_passes(seeds(), |seed| {
         goes_on(seed, [Damage::Wipe, Damage::Restore][seed as usize / 2 % 2])
@@ -286,6 +288,7 @@ fn a_certificate_stands_in_for_a_second_holder_that_was_rolled_back() -> Outcome
 
 /// The round's only second holder in reach may have forgotten it unawares.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_rollback_around_a_revocation_loses_no_round_and_stops_no_majority() {
     assert_each_passes(seeds(), |seed| goes_on(seed, Damage::Rollback));
     // A leader that does not know of the commit, and six replicas.

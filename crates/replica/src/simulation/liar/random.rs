@@ -153,21 +153,25 @@ fn run(replicas: u8, seed: u64) -> Result<bool, Violation> {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
     assert_little_harm(5);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_of_six_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
     assert_little_harm(6);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_of_four_that_were_told_random_lies_lose_nothing_and_seldom_need_a_repair() {
     assert_little_harm(4);
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn shards_of_two_that_were_told_random_lies_lose_nothing() {
     crate::simulation::assert_each_passes(seeds(), |seed| run(2, seed).map(drop));
 }

@@ -83,6 +83,7 @@ fn the_group_does_not_go_back_to_an_older_directory() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_false_snapshot_neither_breaks_the_chain_nor_empties_the_archive() {
     for replicas in SIZES {
         let lies: [fn(&mut Chain); 8] = [
@@ -150,6 +151,7 @@ fn starts_can_be_neither_used_up_nor_crowded_out() -> Outcome {
 /// The liar fills the logs, so the round that ends the wait must pass every limit on their length.
 /// The flaws stand for followers that do not hear each other's reports.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn pages_that_hide_a_directory_are_not_certified_until_a_page_names_it() -> Outcome {
     SIZES.into_iter().try_for_each(|replicas| {
         hide_a_directory(replicas, &[])?;
@@ -172,6 +174,7 @@ fn hide_a_directory(replicas: u8, flaws: &[Flaw]) -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() -> Outcome {
     for replicas in [5, 6] {
         let (mut world, up) = (running_among(replicas, 1), usize::from(replicas) - 2);
@@ -188,6 +191,7 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
 
 /// Each lie is told 1,000 times in 20 s, and fits the log as it then is.
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_leader_cannot_make_its_followers_sync_empty_entries_without_end() {
     for replicas in SIZES {
         let lies: [fn(&mut Liar) -> Outcome; 7] = [

@@ -49,6 +49,7 @@ fn held_rounds_published(replicas: u8, flaws: &[Flaw], early: usize) -> u64 {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn rounds_that_were_held_past_a_revocation_are_not_published() {
     for replicas in SIZES {
         let as_released = [Flaw::KeepsIdleLeader, Flaw::TakesHeldRounds];
@@ -179,6 +180,7 @@ fn a_replica_that_was_passed_over_and_stood_in_vain_follows_again() -> Outcome {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_that_was_passed_over_can_force_an_election_only_twice_a_minute() {
     for replicas in SIZES {
         let mut liar = Liar::among(replicas, 1);

@@ -237,6 +237,7 @@ fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&m
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_removal_that_fails_anywhere_is_either_not_made_or_finished() {
     with_each_failure(
         |it| it.remove_deputy("Bo"),

@@ -1,4 +1,6 @@
 //! `lantern demo`, used as its own output says to.
+//!
+//! This is a program of its own so that a plain `cargo test` sends an alert through real processes.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -44,12 +46,15 @@ fn shell(line: &str) -> String {
 
 fn processes_in(scratch: &Path) -> usize {
     let scratch = scratch.to_str().unwrap();
-    let all = shell("ps -A -ww -o args");
-    all.lines().filter(|line| line.contains(scratch)).count()
+    std::fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|process| std::fs::read(process.ok()?.path().join("cmdline")).ok())
+        .filter(|line| String::from_utf8_lossy(line).contains(scratch))
+        .count()
 }
 
 fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
-    crate::support::within(TIMEOUT, || condition().then_some(())).expect(what);
+    lantern_cluster::within(TIMEOUT, || condition().then_some(())).expect(what);
 }
 
 #[test]
@@ -64,7 +69,7 @@ fn so_does_it_at_the_light_pace() {
 }
 
 fn play(options: &[&str]) -> Vec<String> {
-    let scratch = crate::support::folder();
+    let scratch = tempfile::tempdir().unwrap();
     let mut demo = start(scratch.path(), options);
     let lines = read_until(&mut demo, "member inbox");
     let count = |text| lines.iter().filter(|line| line.contains(text)).count();
@@ -88,7 +93,7 @@ fn play(options: &[&str]) -> Vec<String> {
 
 #[test]
 fn killing_the_demo_kills_its_relays() {
-    let scratch = crate::support::folder();
+    let scratch = tempfile::tempdir().unwrap();
     let mut demo = start(scratch.path(), &[]);
     read_until(&mut demo, "Enrolling");
     assert!(processes_in(scratch.path()) >= 7);
