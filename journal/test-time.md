@@ -38,3 +38,25 @@ A quiet machine was not timed. The suite still takes 1,490 s of processor time, 
 
 The replica's simulation spends over half of its time on Ed25519, which is optimized already. Remembering verified signatures would take that away, but only by a hook in the product's own verification.
 The rest of the real-process tests' time is rounds on the wall clock.
+
+## A quick set for two cores
+
+For 0.5.0 the README's `cargo test --workspace` took 42 minutes on two cores with its build. The target was 20, with no test dropped.
+
+The first guess was that moving slow tests would do. It would not: after 11 minutes the cold build had not linked one test program, and was stopped.
+The agent's library alone took 173 s at level 1, and a crate with unit tests is compiled twice.
+
+| Option | Result |
+| --- | --- |
+| Level 1 without debug lines and with `lto = "off"` | The replica took 28 s for 38, and the federation 19 for 26. Dependencies hardly changed. A quarter is too little |
+| Level 0 for the large crates in `dev` | Not tried. Clusters on a real clock need level 1, and every simulation in CI would be slower |
+| **Level 0 for them in `test`, while CI keeps `dev`** | The agent took 32 s for 173, the testbed 19 for 101 and the phone 13 for 56 |
+| No level 3 for the protocol and `prio` | Not tried. Both are still in use, and take only 24 s and 3 s to build |
+
+Each test outside the slow programs was then timed alone in that build. About 90 that took over 5 s of processor time went behind the feature `slow`, 68 of them the replica's.
+So did the programs of real processes, of the city and of the rounds. The demo's three tests stay, so the quick set still sends an alert through real processes at both paces.
+A plain `#[ignore]` would have needed no feature, but four tests are ignored for other reasons, and CI would have had to name them.
+
+On two cores of an AMD EPYC, one run each, the cold build took 9 min 19 s and the quick tests 6 min 18 s.
+CI lists the same tests as before, and runs them from one build with the profile that it had.
+The price is that CI does not run the quick set unoptimized, so it would miss a test that fails only there.

@@ -1,6 +1,6 @@
 //! Random lives of a shard whose clocks run ahead and whose pages are made void, with or without an upgrade.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone eras` plays those lives. Every alert in a page that
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone eras` plays those lives. Every alert in a page that
 //! stands must be shown, and the phone must keep no key of a day that it has passed.
 
 use ed25519_dalek::SigningKey;

@@ -1,6 +1,6 @@
 //! Random lives of a shared phone, against a model of its organizer's roster.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone lives` plays those lives. Everyone has one name.
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone lives` plays those lives. Everyone has one name.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! The real reader and keeper against simulated replicas, on a simulated clock.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone schedules` runs those fault schedules.
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone schedules` runs those fault schedules.
 
 mod channels;
 mod clocks;

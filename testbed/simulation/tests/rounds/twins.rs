@@ -1,7 +1,7 @@
 //! The claim of docs/privacy.md, by twin runs. They differ only in what organizers send to a bucket
 //! where they have none of the adversary's members, and a seeded search picks her schedule.
 //!
-//! `LANTERN_SEEDS=0..100 cargo test -p lantern-simulation twins -- --nocapture` searches for longer.
+//! `LANTERN_SEEDS=0..100 cargo test-all -p lantern-simulation twins -- --nocapture` searches for longer.
 
 use lantern_protocol::{Bucket, Round};
 use lantern_simulation::Puppet;

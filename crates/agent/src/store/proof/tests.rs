@@ -155,7 +155,7 @@ fn start(dir: &Path) -> Result<(Contents, bool), Error> {
     })
 }
 
-/// `LANTERN_HARMS=3000 cargo test -p lantern-agent any_harm -- --nocapture` prints the counts.
+/// `LANTERN_HARMS=3000 cargo test-all -p lantern-agent any_harm -- --nocapture` prints the counts.
 #[test]
 fn any_harm_to_pages_leaves_the_store_exact_or_asking_for_a_review() {
     let trials = std::env::var("LANTERN_HARMS").map_or(30, |it| it.parse().unwrap());

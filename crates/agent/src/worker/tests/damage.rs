@@ -90,7 +90,7 @@ fn the_one_file_holds_every_accepted_alert_at_any_moment() {
     assert_eq!(bench.texts("0").len(), 20);
 }
 
-/// `LANTERN_FLIPS=3000 cargo test -p lantern-agent any_flipped -- --nocapture` prints the fractions.
+/// `LANTERN_FLIPS=3000 cargo test-all -p lantern-agent any_flipped -- --nocapture` prints the fractions.
 #[test]
 fn any_flipped_bit_in_the_file_loses_nothing() {
     let mut bench = Bench::new(200);

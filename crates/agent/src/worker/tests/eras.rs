@@ -1,6 +1,6 @@
 //! A repair never takes keys back, whatever false clocks had either side erase.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-agent --lib eras` plays those random lives.
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-agent --lib eras` plays those random lives.
 
 use lantern_notification::RATCHET_MS;
 use lantern_protocol::{Bucket, RecordFormat, Repair, Shard};

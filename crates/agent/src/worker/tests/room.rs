@@ -244,6 +244,7 @@ fn edits_that_change_no_text_hold_nothing_up() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn edits_that_change_a_text_hold_up_no_other_alert_and_the_last_is_sent() {
     let (mut bench, saved) = saved_despite(|bench, round| {
         (1..48).for_each(|id| set(bench, id, &[("Flat", &format!("F{round}"))]));

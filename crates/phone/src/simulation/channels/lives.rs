@@ -1,6 +1,6 @@
 //! Random lives of a shared phone that comes to follow 25 organizers, through changes of layout and pace.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone channels::lives` plays others.
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone channels::lives` plays others.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

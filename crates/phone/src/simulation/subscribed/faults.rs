@@ -1,6 +1,6 @@
 //! Replicas that fail or lie, against the promised 10 s.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-phone subscribed::faults` runs more of them.
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone subscribed::faults` runs more of them.
 
 use lantern_subscription::frames::SILENT_WITHIN_MS;
 use rand::RngExt;

@@ -7,7 +7,7 @@ use crate::{AlertDecision, Decisions};
 
 const PAGE: usize = 4096;
 
-/// `LANTERN_HARMS=600 cargo test -p lantern-agent whichever_pages -- --nocapture` prints the counts.
+/// `LANTERN_HARMS=600 cargo test-all -p lantern-agent whichever_pages -- --nocapture` prints the counts.
 #[test]
 fn whichever_pages_are_stale_nothing_undone_is_sent_unasked_and_she_can_go_on() {
     let mut bench = Bench::new(60);

@@ -1,6 +1,6 @@
 //! Random lives of an organizer and a colleague, against a [model](model) of who may see which text.
 //!
-//! `LANTERN_SEEDS=A..B cargo test -p lantern-agent --lib life` plays those lives. A failure gives its
+//! `LANTERN_SEEDS=A..B cargo test-all -p lantern-agent --lib life` plays those lives. A failure gives its
 //! seed and its story. A seed fixes the choices, but not the agent's own keys and salts.
 
 mod alerts;
