@@ -44,7 +44,7 @@ pub fn role(world: &World, relay: &str) -> serde_json::Value {
 
 fn give_it_the_shard(world: &World, in_s: u64) {
     world.ok(&format!("fed rebalance --offline --in {in_s} --yes"));
-    world.ok("fed publish --yes");
+    world.publish("--yes");
     world.wait_for("the newcomer's copy", || role(world, "r3").is_string());
 }
 
