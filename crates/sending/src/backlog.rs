@@ -124,6 +124,20 @@ impl Backlog {
         }
     }
 
+    pub fn retain(&mut self, stays: impl Fn(&Notification) -> bool) {
+        if let Self::Showing { others: all, .. } | Self::Following(all) = self {
+            all.retain(stays);
+        }
+    }
+
+    pub fn cohorts(&self) -> impl Iterator<Item = &CohortKey> {
+        let cohorts = match self {
+            Self::Showing { cohorts, .. } => cohorts.as_deref(),
+            _ => None,
+        };
+        cohorts.into_iter().flat_map(|it| &it.keys).map(|it| &it.0)
+    }
+
     /// Gives the writer at least one of its records, or drops it.
     pub fn feed<S: Source>(
         &mut self,

@@ -5,7 +5,7 @@
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::{AlertId, ColumnId, Mark, Priority, Role, Turn, Writer};
+use lantern_notification::{AlertId, CohortKey, ColumnId, Mark, Priority, Role, Turn, Writer};
 use lantern_protocol::Round;
 use rand::CryptoRng;
 
@@ -109,6 +109,27 @@ impl Queue {
         for place in Vec::from_iter(self.places_of(id)) {
             self.remove(id, place);
         }
+    }
+
+    pub fn withdraw(&mut self, id: AlertId, is_gone: impl Fn(u32) -> bool) {
+        (self.writer).withdraw(id, |it| is_gone(Notification::from(it).person));
+        self.totals.take();
+        for place in Vec::from_iter(self.places_of(id)) {
+            let job = self.jobs.get_mut(&place).expect("each place has a job");
+            job.backlog.retain(|it| !is_gone(it.person));
+            if job.backlog.records() == 0 {
+                self.remove(id, place);
+            }
+        }
+        if !self.holds(id) {
+            self.unpublished.remove(&id);
+        }
+    }
+
+    /// The keys of the cohorts whose records of the alert are not saved yet.
+    pub fn cohorts(&self, id: AlertId) -> impl Iterator<Item = &CohortKey> {
+        let waiting = self.places_of(id).map(|it| &self.jobs[&it].backlog);
+        (waiting.flat_map(Backlog::cohorts)).chain(self.writer.cohorts(id))
     }
 
     /// Whether anything of the alert is queued or out.

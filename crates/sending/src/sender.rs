@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{AlertId, Era, Layout, Mark, Priority, Role, Spacing, Turn, Writer};
+use lantern_notification::{
+    AlertId, CohortKey, Era, Layout, Mark, Priority, Role, Spacing, Turn, Writer,
+};
 use lantern_protocol::{Directories, PublicKey, Round, Shard, SignedDirectory};
 use rand::{CryptoRng, RngExt};
 
@@ -189,6 +191,24 @@ impl Sender {
             it.writer.abandon(alert);
             it.cancel(alert);
         });
+    }
+
+    /// The same for some people's own records only. The alert goes on for the rest, and keeps its place.
+    /// If one of its [cohorts](Self::cohorts) has such a person, abandon it instead.
+    pub fn withdraw(
+        &mut self,
+        alert: AlertId,
+        channels: &BTreeSet<Channel>,
+        is_gone: impl Fn(u32) -> bool,
+        now_ms: u64,
+    ) {
+        let channels = channels.iter().copied();
+        self.change(channels, now_ms, |it| it.withdraw(alert, &is_gone));
+    }
+
+    /// The keys of the cohorts in the channel whose records of the alert are not saved yet.
+    pub fn cohorts(&self, alert: AlertId, channel: Channel) -> impl Iterator<Item = &CohortKey> {
+        self.queue(channel).cohorts(alert)
     }
 
     /// Empties the handoff, so that [`Self::unanswered`] is final. Make a new sender after this.

@@ -3,6 +3,7 @@
 //! A cohort is used only if all of it gets the text, since each member can open its record. Cohorts of
 //! different groups may overlap: a phone shows an alert once, however many records bring it.
 
+use lantern_notification::CohortKey;
 use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
@@ -20,9 +21,7 @@ impl Cohorts {
         people: &mut RoaringBitmap,
         now_ms: u64,
     ) -> Vec<(&Cohort, Vec<u32>)> {
-        let all = (channel, 0, 0)..=(channel, Label::MAX, u32::MAX);
-        let all = self.index.range(all).map(|(.., it)| &self.cohorts[it]);
-        let mut usable = Vec::from_iter(all.filter(|it| {
+        let mut usable = Vec::from_iter(self.in_channel(channel).filter(|it| {
             it.is_delivered()
                 && now_ms < it.made_ms + LIFETIME_MS
                 && it.members.iter().all(|member| people.contains(*member))
@@ -45,5 +44,15 @@ impl Cohorts {
             }
         }
         chosen
+    }
+
+    /// `false` once its cohort is retired, or has moved on to another day's key.
+    pub fn has_key(&self, channel: Channel, key: &CohortKey) -> bool {
+        self.in_channel(channel).any(|it| it.key == *key)
+    }
+
+    fn in_channel(&self, channel: Channel) -> impl Iterator<Item = &Cohort> {
+        let all = (channel, 0, 0)..=(channel, Label::MAX, u32::MAX);
+        self.index.range(all).map(|(.., it)| &self.cohorts[it])
     }
 }

@@ -1,7 +1,7 @@
 //! An accepted alert's life: started, saved for each recipient, expired or cancelled.
 
 use lantern_notification::AlertId;
-use lantern_sending::{Channel, Notification};
+use lantern_sending::Notification;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -304,15 +304,16 @@ impl Worker {
     }
 
     pub(super) fn resume(&mut self, number: u32, alert: Stored) -> Result<(), Error> {
-        self.resume_in(number, alert, |_| true)
+        let all = alert.unsaved().clone();
+        self.resume_for(number, alert, &all)
     }
 
-    /// Drops those who have no phone, and queues the rest in the channels that the sender `lacks`.
-    pub(super) fn resume_in(
+    /// Drops those who have no phone, and queues the rest of those whom the sender `lacks`.
+    pub(super) fn resume_for(
         &mut self,
         number: u32,
         mut alert: Stored,
-        lacks: impl Fn(&Channel) -> bool,
+        lacks: &RoaringBitmap,
     ) -> Result<(), Error> {
         let gone = self.roster.unreachable(alert.unsaved());
         if !gone.is_empty() {
@@ -326,7 +327,7 @@ impl Worker {
             (true, _) => self.end_unaddressed(number, &alert)?,
             (_, true) => self.end(number, State::Saved)?,
             _ if self.dispatch.paused => {}
-            _ => self.enqueue_in(number, &alert, lacks)?,
+            _ => self.enqueue_for(number, alert, lacks)?,
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Giving an alert to the sender.
 
-use lantern_sending::Channel;
+use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -10,17 +10,21 @@ const LONG_MAILING: u64 = 1_000;
 const LENGTH_CLASS_BYTES: usize = 16;
 
 impl Worker {
-    pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        self.enqueue_in(number, alert, |_| true)
-    }
-
-    /// In those of its channels that the sender `lacks`.
-    pub(super) fn enqueue_in(
+    /// For those of `people` for whom it is unsaved. The sender must not have it for them.
+    pub(super) fn enqueue_for(
         &mut self,
         number: u32,
-        alert: &Stored,
-        lacks: impl Fn(&Channel) -> bool,
+        mut alert: Stored,
+        people: &RoaringBitmap,
     ) -> Result<(), Error> {
+        alert.progress(|it| it.unsaved &= people);
+        match alert.unsaved().is_empty() {
+            true => Ok(()),
+            false => self.enqueue(number, &alert),
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms)
             || self.dispatch.held_back.get(&number) == Some(&alert.id)
         {
@@ -32,7 +36,7 @@ impl Worker {
             .flat_map(|it| it.values())
             .flat_map(|it| &it.members);
         (self.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
-        for (channel, texts) in channels.into_iter().filter(|it| lacks(&it.0)) {
+        for (channel, texts) in channels {
             (self.dispatch.sender).enqueue(
                 (alert.id, alert.priority()),
                 channel,

@@ -15,8 +15,7 @@ use crate::store::unless_damaged;
 use crate::{Error, Person, State};
 
 impl Worker {
-    /// What is unsaved for these goes to a new phone, or is dropped if there is none. A run that has
-    /// an old phone's record must never end, so those phones' channels start again.
+    /// What is unsaved for these goes to a new phone, or is dropped if there is none.
     pub(super) fn follow_phones(&mut self, changes: &Changes) -> Result<(), Error> {
         let lost = &changes.lost_phone;
         if lost.is_empty() {
@@ -35,14 +34,15 @@ impl Worker {
             let now = due.iter().filter_map(|it| self.roster.channel(it));
             let channels = BTreeSet::from_iter(now.chain(before));
             if !due.is_empty() || !channels.is_empty() {
-                self.abandon(number, &alert, &channels);
-                outdated.push((number, channels));
+                let lacking = self.abandon_retired_cohorts(&alert, &channels) | due;
+                self.withdraw(number, &alert, &channels, &(lost | &lacking));
+                outdated.push((number, lacking));
             }
         }
         self.doubt_offers_of(&outdated.iter().map(|it| it.0).collect())?;
-        for (number, channels) in outdated {
+        for (number, lacking) in outdated {
             if let Some(alert) = self.queued(number)? {
-                self.resume_in(number, alert, |it| channels.contains(it))?;
+                self.resume_for(number, alert, &lacking)?;
             }
         }
         Ok(())
@@ -72,7 +72,7 @@ impl Worker {
         !self.dispatch.stale_texts.is_empty() && !self.is_applying()
     }
 
-    /// Starts an alert again in each channel for which a text has been made that is now wrong.
+    /// Starts an alert again for those for whom a text has been made that is now wrong.
     pub(super) fn remake_stale_texts(&mut self) -> Result<(), Error> {
         if !self.has_stale_texts() {
             return Ok(());
@@ -83,32 +83,55 @@ impl Worker {
             let Some(alert) = self.queued(number)?.filter(|_| !self.dispatch.paused) else {
                 continue;
             };
-            let (people, sender) = (people & alert.unsaved(), &self.dispatch.sender);
-            let was_read = |(channel, people): &(Channel, Vec<u32>)| {
-                let unread = sender.unread(alert.id, *channel).map(|it| it.person);
-                !RoaringBitmap::from_iter(people).is_subset(&unread.collect())
-            };
-            let channels = self
-                .roster
-                .channels_of(&people)
-                .into_iter()
-                .filter(was_read);
-            let channels = BTreeSet::from_iter(channels.map(|it| it.0));
-            if channels.is_empty() {
+            let (mut stale, mut channels) = (RoaringBitmap::new(), BTreeSet::new());
+            for (channel, people) in self.roster.channels_of(&(people & alert.unsaved())) {
+                let unread = self.dispatch.sender.unread(alert.id, channel);
+                let unread = RoaringBitmap::from_iter(unread.map(|it| it.person));
+                let read = RoaringBitmap::from_iter(people) - unread;
+                channels.extend((!read.is_empty()).then_some(channel));
+                stale |= read;
+            }
+            if stale.is_empty() {
                 continue;
             }
-            self.abandon(number, &alert, &channels);
-            self.enqueue_in(number, &alert, |it| channels.contains(it))?;
+            self.withdraw(number, &alert, &channels, &stale);
+            self.enqueue_for(number, alert, &stale)?;
             outdated.insert(number);
         }
         self.doubt_offers_of(&outdated)
     }
 
-    fn abandon(&mut self, number: u32, alert: &Stored, channels: &BTreeSet<Channel>) {
-        (self.dispatch.sender).abandon(alert.id, channels, self.clock.wall_ms());
-        let stays = |it: &u32| (self.roster.channel(*it)).is_some_and(|it| !channels.contains(&it));
-        let held = self.outbox.held.remove(&number).unwrap_or_default();
-        let held = RoaringBitmap::from_iter(held.into_iter().filter(stays));
+    /// A lost phone may have a retired cohort's key. So the alert is given up wherever such a record is still to
+    /// go, to be divided among the cohorts that are left. Returns those who await it there.
+    fn abandon_retired_cohorts(
+        &mut self,
+        alert: &Stored,
+        channels: &BTreeSet<Channel>,
+    ) -> RoaringBitmap {
+        let (sender, cohorts) = (&mut self.dispatch.sender, &self.keys.cohorts);
+        let has_retired =
+            |at: &Channel| (sender.cohorts(alert.id, *at)).any(|key| !cohorts.has_key(*at, key));
+        let channels = BTreeSet::from_iter(channels.iter().copied().filter(has_retired));
+        if channels.is_empty() {
+            return RoaringBitmap::new();
+        }
+        sender.abandon(alert.id, &channels, self.clock.wall_ms());
+        let is_there =
+            |it: &u32| (self.roster.channel(*it)).is_some_and(|it| channels.contains(&it));
+        alert.unsaved().iter().filter(is_there).collect()
+    }
+
+    /// Takes it from the sender for these people, who were queued in these channels.
+    fn withdraw(
+        &mut self,
+        number: u32,
+        alert: &Stored,
+        channels: &BTreeSet<Channel>,
+        people: &RoaringBitmap,
+    ) {
+        let (is_gone, now_ms) = (|it| people.contains(it), self.clock.wall_ms());
+        (self.dispatch.sender).withdraw(alert.id, channels, is_gone, now_ms);
+        let held = self.outbox.held.remove(&number).unwrap_or_default() - people;
         (self.outbox.held).extend((!held.is_empty()).then_some((number, held)));
     }
 

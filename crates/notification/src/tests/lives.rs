@@ -30,6 +30,7 @@ struct Life {
     saved: BTreeSet<(AlertId, u64)>,
     /// Cancelled, or forgotten in a restart.
     ended: BTreeSet<AlertId>,
+    withdrawn: BTreeSet<(AlertId, u64)>,
     /// Those of whom the writer has said that they may have been shown it.
     unsure: BTreeSet<(AlertId, u64)>,
     receipts: VecDeque<Receipt>,
@@ -62,6 +63,7 @@ impl Life {
             sent: BTreeMap::new(),
             saved: BTreeSet::new(),
             ended: BTreeSet::new(),
+            withdrawn: BTreeSet::new(),
             unsure: BTreeSet::new(),
             receipts: VecDeque::new(),
             offered: Vec::new(),
@@ -151,6 +153,11 @@ impl Life {
             (24..40, _) => world.writer.fill(world.turn(self.lanes), &mut world.rng),
             (40, _) => world.writer.handle_fakes(),
             (41..50, _) => world.writer.handle_gap(world.pages.len() as u64),
+            (50..62, Some(id)) => {
+                let gone = token(id, world.rng.random_range(0..MEMBERS as u64));
+                world.writer.withdraw(id, |it| it == gone);
+                self.withdrawn.insert(notification(gone));
+            }
             _ => {}
         }
     }
@@ -240,6 +247,7 @@ impl Life {
             };
             assert!(members.iter().all(|it| it.has(id)), "saved and not shown");
             assert!(self.saved.insert(notification(token)), "saved twice");
+            assert!(!self.withdrawn.contains(&notification(token)));
         }
     }
 
@@ -255,6 +263,7 @@ impl Life {
         assert!(
             self.sent
                 .keys()
+                .filter(|it| !self.withdrawn.contains(it))
                 .all(|it| self.saved.contains(it) || self.ended.contains(&it.0))
         );
         for (member, it) in (0..).zip(&self.world.members) {

@@ -11,7 +11,7 @@ use super::ColumnId;
 use crate::pair::{Day, DayKey, Ratchet};
 use crate::stream::column::{Digest, Nonce};
 use crate::stream::seal::Cursor;
-use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, Shape};
+use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, MAX_RECORDS, Shape};
 use crate::symmetric::hash;
 use crate::{
     Alert, AlertId, COHORT_MEMBERS, CohortKey, LOOKBACK_PAGES, Layout, Mark, Priority, Role,
@@ -31,6 +31,8 @@ pub(super) struct Job {
     most_columns: usize,
     /// The page in which its last run was saved or given up.
     last_page: u64,
+    /// Once a run has been [stopped](super::withdraw), the most recipients of the next.
+    most_records: Option<usize>,
     pub is_cancelled: bool,
     /// Its columns save nobody.
     pub is_void: bool,
@@ -96,6 +98,7 @@ impl Job {
             queue: VecDeque::new(),
             most_columns: MAX_COLUMNS,
             last_page: 0,
+            most_records: None,
             is_cancelled: false,
             is_void: false,
         }
@@ -115,11 +118,20 @@ impl Job {
         (self.most_columns, self.last_page) = (most_columns.max(1), page);
     }
 
+    /// One change alone is not worth a second copy of the text.
+    pub fn handle_stopped(&mut self, records: usize) {
+        self.most_records = Some(
+            self.most_records
+                .map_or(MAX_RECORDS, |_| records.div_ceil(3)),
+        );
+    }
+
     /// Each run repeats the text, so they grow again once whatever held the job up has passed.
     pub fn handle_saved(&mut self, columns: usize, page: u64) {
         let pages = page.saturating_sub(std::mem::replace(&mut self.last_page, page));
         let at_this_rate = columns as u64 * LOOKBACK_PAGES / 2 / pages.max(1);
         self.most_columns = self.most_columns.max(at_this_rate as usize);
+        self.most_records = self.most_records.map(|it| MAX_RECORDS.min(2 * it));
     }
 
     /// Takes as many from the queue as fit a run. Each sees her place in it, which must not tell her who else is there.
@@ -129,9 +141,8 @@ impl Job {
             pseudonyms += if it.is_cohort() { COHORT_MEMBERS } else { 1 };
             pseudonyms <= MAX_PSEUDONYMS
         };
-        let all = self
-            .cargo
-            .shape(self.queue.iter().take_while(is_provable).count());
+        let next = (self.queue.iter()).take(self.most_records.unwrap_or(usize::MAX));
+        let all = self.cargo.shape(next.take_while(is_provable).count());
         let count = all.most_records(columns, layout).max(1);
         let mut recipients = Vec::from_iter(self.queue.drain(..count));
         if matches!(self.cargo, Cargo::Alert(_)) {

@@ -3,6 +3,7 @@
 mod fates;
 mod job;
 mod plan;
+mod withdraw;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

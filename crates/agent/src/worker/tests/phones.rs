@@ -122,7 +122,6 @@ fn changes_of_phones_in_one_channel_hold_an_alert_up_in_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: opt-outs-restart-a-channel")]
 fn changes_of_phones_do_not_keep_an_alert_from_all_of_their_channel() {
     let mut bench = Bench::new(200);
     let channel = (bench.phones.iter()).filter(|it| bench.channel_of(it.1) == 0);
@@ -134,7 +133,73 @@ fn changes_of_phones_do_not_keep_an_alert_from_all_of_their_channel() {
         bench.worker().opt_out(ids(&[id]), true).unwrap();
     }
     let has_arrived = channel.iter().any(|id| bench.texts(id) == [&text]);
-    assert!(has_arrived, "open bug: opt-outs-restart-a-channel");
+    assert!(has_arrived);
+}
+
+#[test]
+fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets_it() {
+    let ways: [fn(&mut Bench, &str); 4] = [
+        |it, id| it.worker().opt_out(ids(&[id]), true).unwrap(),
+        |it, id| it.worker().remove(ids(&[id])).unwrap(),
+        |it, id| _ = it.worker().cut_off(ids(&[id]), None).unwrap(),
+        |it, id| _ = it.enrol(id, &format!("new {id}")),
+    ];
+    for (has_keys, stride) in [(false, 1), (false, 37), (true, 1), (true, 37)] {
+        let mut bench = Bench::new(400);
+        if has_keys {
+            bench.options.key_delay = Some(Duration::ZERO);
+            bench.restart();
+            bench.settle_keys();
+        }
+        let all = (0..400).map(|it| it.to_string());
+        let mut staying = Vec::from_iter(all.filter(|id| bench.channel_of(&bench.phones[id]) == 0));
+        let text = Alphanumeric.sample_string(&mut bench.rng, 1500);
+        let (alert, mut lost) = (bench.sent(to_all(&text)), Vec::new());
+        for round in 0..50 {
+            let pages = bench.offer(|_| true);
+            let receipts = bench.publish(pages);
+            let id = staying.remove(round * (stride - 1) % staying.len());
+            lost.push((bench.texts(&id).len(), id.clone()));
+            ways[round % 4](&mut bench, &id);
+            bench.receive(receipts);
+        }
+        let have = staying.iter().filter(|id| !bench.texts(id).is_empty());
+        let (have, all) = (have.count(), staying.len());
+        assert!(2 * have > all, "{has_keys}, {stride}: {have} of {all}");
+        bench.drain();
+        assert_eq!(bench.alert(alert).state, crate::State::Saved);
+        assert!(staying.iter().all(|id| !bench.texts(id).is_empty()));
+        for (had, id) in lost {
+            assert_eq!(bench.texts(&id).len(), had);
+            let new = bench.phones.get(&format!("new {id}"));
+            assert!(had > 0 || new.is_none_or(|it| it.inbox.len() == 1));
+        }
+    }
+}
+
+#[test]
+fn new_names_do_not_keep_a_merged_alert_from_the_rest_of_their_channel() {
+    let mut bench = Bench::new(200);
+    let channel = (bench.phones.iter()).filter(|it| bench.channel_of(it.1) == 0);
+    let channel = Vec::from_iter(channel.map(|it| it.0.clone()));
+    channel.iter().for_each(|id| bench.put(id, "Old", &[]));
+    bench.drain();
+    let text = Alphanumeric.sample_string(&mut bench.rng, 1500);
+    bench.sent(Draft {
+        merge: true,
+        to: Audience::People(channel.clone()),
+        ..to_all(&format!("{{{{name}}}} {text}"))
+    });
+    let mut renamed = Vec::new();
+    for id in &channel[..16] {
+        bench.round(|_| true);
+        renamed.extend(bench.texts(id).is_empty().then_some(id));
+        bench.put(id, "New", &[]);
+    }
+    assert!(bench.phones_with(&format!("Old {text}")) > 0);
+    bench.drain();
+    assert!(channel.iter().all(|id| bench.texts(id).len() == 1));
+    assert!((renamed.iter()).all(|id| bench.texts(id) == [format!("New {text}")]));
 }
 
 #[test]

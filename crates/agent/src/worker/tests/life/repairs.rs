@@ -3,7 +3,7 @@
 use lantern_protocol::Repair;
 
 use super::*;
-use crate::AlertId;
+use crate::{AlertId, State};
 
 /// For each phone, how much of its inbox came by pages that are void.
 #[derive(Default)]
@@ -50,6 +50,15 @@ impl Life {
         self.bench.work();
     }
 
+    /// A repair, which a restored store follows again, can put a correction in its original's place.
+    fn note_replacements(&mut self) {
+        for alert in self.model.alerts.values_mut() {
+            if self.bench.alert(alert.id).state == State::Replaced {
+                alert.phase = Phase::Stopped;
+            }
+        }
+    }
+
     fn judge_counts(&mut self, void: &Void) {
         for alert in Vec::from_iter(self.model.alerts.values().map(|it| it.id)) {
             let is_true = self.bench.alert(alert).saved <= void.holders(&self.bench, alert);
@@ -61,9 +70,11 @@ impl Life {
 #[test]
 fn so_it_does_through_repairs_and_nothing_void_counts_as_saved() {
     for seed in seeds("0..8") {
+        println!("seed {seed}");
         let mut void = Void::default();
         let mut life = Life::play_with(seed, |life| {
             life.chance(0.08).then(|| life.repair(&mut void));
+            life.note_replacements();
             life.judge_counts(&void);
         });
         life.judge_counts(&void);
