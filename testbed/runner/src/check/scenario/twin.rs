@@ -1,5 +1,6 @@
 //! One of two twin clusters: its workloads, and what is seen of each trial.
 
+use std::ops::Range;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -175,7 +176,7 @@ impl Twin {
                 let id = id.context("refused")?;
                 Ok(Sent { organizer, id, due })
             };
-            let alerts: Vec<Sent> = senders.map(send).collect::<Result<_>>()?;
+            let alerts = at_once(senders, send)?;
             sleep_until_ms(end_ms - round_ms / 2);
             Ok(Played {
                 progress: quieten(&self.agents, &alerts)?,
@@ -203,17 +204,26 @@ impl Twin {
 
 /// Notes how far each agent has got, and cancels what is unsent, which would blur the next trial.
 fn quieten(agents: &[AgentClient], alerts: &[Sent]) -> Result<Vec<Progress>> {
-    let each = |organizer: usize| {
+    at_once(0..agents.len(), |organizer| {
         let progress = agents[organizer].progress()?;
         let mut hers = alerts.iter().filter(|it| it.organizer == organizer);
         hers.try_for_each(|it| agents[organizer].cancel(&it.id))?;
         Ok(progress)
-    };
+    })
+}
+
+/// In turn, the last organizer on a slow disk would miss her trial.
+fn at_once<T: Send>(
+    organizers: Range<usize>,
+    each: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let each = &each;
     thread::scope(|scope| {
-        let all = Vec::from_iter((0..agents.len()).map(|it| scope.spawn(move || each(it))));
-        (all.into_iter()
-            .map(|it| it.join().expect("a twin does not panic")))
-        .collect()
+        let all = Vec::from_iter(organizers.map(|it| scope.spawn(move || each(it))));
+        let joined = all.into_iter().map(|it| it.join());
+        joined
+            .map(|it| it.expect("a twin does not panic"))
+            .collect()
     })
 }
 
