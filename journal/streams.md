@@ -91,5 +91,20 @@ An organizer who puts a false record in every cell costs a phone 0.1 ms a page w
 ## What it did to `lantern check`
 
 At the whole pace, on seed 2302183707, promises 1, 2, 3 and 5 held, every control was caught and no twins were told apart. But it exited with 1, because too few alerts "got out in their trial": 0 of 900 in `collusion`, 0 of 25 huge ones and 3 of 75 merged ones.
-That rule guards against comparing two silences. It asks whether anyone was saved, and a run saves nobody until it ends, which for those loads is probably after the trial. So those three comparisons prove nothing as they stand.
-A rule as strict needs the agent to count an alert's saved columns.
+That rule guards against comparing two silences. It asks whether anyone was saved, and a run saves nobody until it ends, which for those loads is probably after the trial. So those three comparisons proved nothing.
+
+The agent's status now gives the round of its latest saved column of an alert. Each agent has one alert in a trial, and the next trial waits for its cancel, so that round says whose the column was.
+A count for each alert would have needed a stored field, or memory for every letter of a mailing.
+
+| | Before | Now |
+| --- | --- | --- |
+| A merged or huge alert | Someone is saved, at any time. With the packer that took its first few columns | A column in one of the trial's rounds |
+| Any other alert | Someone, or a cohort, is saved, at any time | The same, and a column in one of the trial's rounds |
+| New audience keys | Nothing: 0 of 0 passed | A key is saved by the trial's last half round |
+| A silent agent | Nothing | No column of an alert in the trial's rounds, in any trial |
+
+The same seed then had 894 of 900 in `collusion`. The new rule failed the surge on slow disks, with 7 of 24, where the old one had passed. The checker sent and cancelled in turn, so on slow disks the later organizers' columns came after the trial.
+It now does both at once.
+
+At the light pace `control-disks` was missed, on two seeds of two. Its 12 s of lies were three pages, in which no list was saved whole. The only saved alerts were to live phones, which had shown them before the power went.
+So nothing that was saved was lost. The 18 pages that were replaced break promise 2, which this control does not test. It now waits until an alert to a member without a phone is accepted and saved on the lying disks.

@@ -21,6 +21,8 @@ With a third of four columns every 6 s, a text of 1,500 bytes to 40 members of a
 The limit is now 45 s, or the floor's time for her longest waiting alert in its fullest bucket, plus one page, if that is more. Nothing that the cluster publishes or withholds moves it.
 `new-budget`, and `new-budget,kill-agents`, held every promise under it, once each. The seeds above were not run again, and nobody else has checked this limit.
 
+That was still looser than 45 s, since one long list excused everything. So the 45 s hold again while an alert to one person waits, and at all times for saving a column of some alert.
+
 It does not fail a pace that is wrongly stuck at the floor, which the old limit did only when an alert was long enough.
 `a_surge_lifts_every_shard_and_is_counted_once_although_a_relay_on_duty_dies` tests that on real processes.
 
