@@ -129,6 +129,18 @@ impl Twin {
         Ok(())
     }
 
+    /// A slow disk takes half a trial to accept an alert, and a budget's floor often has no page in the other
+    /// half. Such trials go on until it is sure to have one.
+    fn trial_ms(&self) -> u64 {
+        let (options, budget) = (
+            &self.testbed.options,
+            self.testbed.directory().settings.budget,
+        );
+        let budget = budget.filter(|_| self.setting == Setting::Hindered);
+        let more_rounds = budget.map_or(0, |it| u64::from(it.floor_rounds) - 1);
+        options.trial_ms() + more_rounds * options.trial_round_ms
+    }
+
     /// The view is taken on the clock, however long the agents take to answer.
     pub fn trial(
         &mut self,
@@ -155,7 +167,7 @@ impl Twin {
         };
         let text = format!("{greeting}{}", MARKER.repeat(8));
         let round_ms = self.testbed.options.trial_round_ms;
-        let end_ms = start_ms + self.testbed.options.trial_ms();
+        let end_ms = start_ms + self.trial_ms();
         let organize = || {
             sleep_until_ms(start_ms + rounds * round_ms);
             let new_keys = (workload == Workload::NewKeys).then_some(1);
