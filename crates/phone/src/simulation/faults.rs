@@ -48,6 +48,8 @@ pub enum Fault {
     BlamesPartners,
     /// Has every page, and no link over which it could be a front or a partner.
     HasNoPartners,
+    /// The same, but only its links with some relays are cut. There is a bit for each id.
+    IsCutFrom(u8),
     /// Says that every page names this version, which has another layout.
     NamesVersion(u32),
     /// The same, but only of pages that are fetched.

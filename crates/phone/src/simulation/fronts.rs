@@ -84,14 +84,18 @@ impl Replicas {
 
     fn hears(&self, front: RelayId, partner: RelayId, at_ms: u64) -> bool {
         use Fault::*;
+        let is_cut = |one, other: RelayId| matches!(self.fault(one, at_ms), Some(IsCutFrom(ids)) if ids >> other.0 & 1 == 1);
         front == partner
-            || !(matches!(
-                self.fault(partner, at_ms),
-                Some(Dead | Paused | Frozen | Cuts | HasNoPartners)
-            ) || matches!(
-                self.fault(front, at_ms),
-                Some(BlamesPartners | HasNoPartners)
-            ))
+            || !(is_cut(front, partner)
+                || is_cut(partner, front)
+                || matches!(
+                    self.fault(partner, at_ms),
+                    Some(Dead | Paused | Frozen | Cuts | HasNoPartners)
+                )
+                || matches!(
+                    self.fault(front, at_ms),
+                    Some(BlamesPartners | HasNoPartners)
+                ))
     }
 
     fn in_force(&self) -> Vec<RelayId> {

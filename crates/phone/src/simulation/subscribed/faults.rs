@@ -3,8 +3,9 @@
 //! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone subscribed::faults` runs more of them.
 
 use lantern_subscription::frames::SILENT_WITHIN_MS;
-use rand::RngExt;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::Reads;
@@ -197,6 +198,32 @@ fn a_majority_is_asked_directly_while_no_front_has_partners() {
                 "it goes back to a front"
             );
         }
+    }
+}
+
+/// Each link between replicas is cut by the toss of a coin.
+fn among_cut_links(world: &World, seed: u64) -> Trial {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let cuts = |id| (RelayId(id), Fault::IsCutFrom(rng.random_range(0..1 << id)));
+    suffering(world, seed, &Vec::from_iter((0..6).map(cuts)))
+}
+
+#[test]
+fn links_that_are_cut_between_replicas_lose_no_alert() {
+    let world = with_pages(1, 20);
+    seeds(16).for_each(|seed| among_cut_links(&world, seed).assert_has_all_once(&world));
+}
+
+#[test]
+#[should_panic(expected = "open bug: many-cut-links")]
+fn links_that_are_cut_between_replicas_make_no_page_late() {
+    let world = with_pages(1, 20);
+    for seed in 0..16 {
+        let wait_ms = among_cut_links(&world, seed).longest_wait_ms(&world, 0..u64::MAX);
+        assert!(
+            wait_ms <= PROMISED_MS,
+            "open bug: many-cut-links, {wait_ms} ms"
+        );
     }
 }
 
