@@ -98,13 +98,14 @@ A count for each alert would have needed a stored field, or memory for every let
 
 | | Before | Now |
 | --- | --- | --- |
-| A merged or huge alert | Someone is saved, at any time. With the packer that took its first few columns | A column in one of the trial's rounds |
+| A merged or huge alert, or a surge on slow disks | Someone is saved, at any time. With the packer that took its first few columns | A column in one of the trial's rounds |
 | Any other alert | Someone, or a cohort, is saved, at any time | The same, and a column in one of the trial's rounds |
 | New audience keys | Nothing: 0 of 0 passed | A key is saved by the trial's last half round |
 | A silent agent | Nothing | No column of an alert in the trial's rounds, in any trial |
 
 The same seed then had 894 of 900 in `collusion`. The new rule failed the surge on slow disks, with 7 of 24, where the old one had passed. The checker sent and cancelled in turn, so on slow disks the later organizers' columns came after the trial.
-It now does both at once.
+It now does both at once, which gave 44 of 75. Slow disks leave a surge's run half a trial, so that is judged by its columns too.
+Under a budget, half the alerts on slow disks found no page in their trial, since the floor has one in three rounds. Those trials now take six rounds.
 
 At the light pace `control-disks` was missed, on two seeds of two. Its 12 s of lies were three pages, in which no list was saved whole. The only saved alerts were to live phones, which had shown them before the power went.
 So nothing that was saved was lost. The 18 pages that were replaced break promise 2, which this control does not test. It now waits until an alert to a member without a phone is accepted and saved on the lying disks.

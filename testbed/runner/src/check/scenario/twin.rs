@@ -181,7 +181,8 @@ impl Twin {
                 let agent = &self.agents[organizer];
                 let due = match (self.setting, workload) {
                     (Setting::KeyedRoster(_), _) => Due::Cohort(agent.progress()?.cohort_records),
-                    (_, Workload::Merged | Workload::Huge) => Due::NothingMore,
+                    (_, Workload::Merged | Workload::Huge)
+                    | (Setting::Hindered, Workload::Surge) => Due::NothingMore,
                     _ => Due::Member,
                 };
                 let id = agent.send(&start_ms.to_string(), members, &text)?;
