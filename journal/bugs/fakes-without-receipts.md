@@ -29,5 +29,13 @@ The links are unchanged, so no relay sees a difference. Nothing new is stored: a
 **Cost.** After a gap, the runs that were half sent go twice, in room that only audience keys would have used, and are called saved that much later.
 A text that never fits between two gaps is shown, but repeats until it expires or is cancelled, and is never called saved. If a liar did hide a run, its repeat waits behind her other alerts, even if it is urgent.
 
+These are single runs on 4 cores of a crowded machine, with every answer right.
+
+| Load | Before | After |
+| --- | --- | --- |
+| `lantern check skipped-receipts --seed 1`, with a gap every 19 rounds: median and p99 until saved | 13 s, 50 s | 8 s, 115 s, in a test build |
+| The same with seed 2, at the light pace | Not run | 26 s, 178 s. One agent saved nothing for 27 s, where the check allows 45 |
+| `SLICE=32 benches/targets.sh PROGRAM peak-silent`: p99 until shown | Its phones were not ready, and it was stopped | 11.6 s |
+
 **Tests.** `tests/leaders.rs` in `notification` plays both attacks and the early copy, and sees each hide the run. It plants the result of the search of 2⁴⁰ hashes.
 With a gap before every turn, two long texts are shown in the same turn as with none. The agent's `a_run_is_not_saved_across_a_page_with_fakes_or_with_no_receipt` covers the noticing of gaps.
