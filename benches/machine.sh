@@ -16,8 +16,8 @@ set -euo pipefail
 
 lantern=$1 load=$2 records=$3 start=$4 duration=$5 index=$6 agent_machines=$7 phone_machines=$8
 device=${DEVICE:-} scratch=$(mktemp -d)
-# Agents in one process queue for its signers, and a process may have only 20,000 open files.
-agents_in_a_process=50 phones_in_a_process=7500
+# Agents in one process queue for its signers. A process may have only 20,000 open files, and a phone in trouble opens several.
+agents_in_a_process=50 phones_in_a_process=2500
 
 clean_up() {
     jobs -pr | xargs -r kill || true

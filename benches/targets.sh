@@ -60,6 +60,7 @@ rows=(
     "peak-wiped      | $surge --kill-relays 0 --wipe --faults-at 1 --restart-after 1 | $peak --lossy --past ${PAST:-3600} --patience 300"
     "peak-agent      | $surge $lone_sender --kill-agent --faults-at 8 --restart-after 6 | $peak --lossy"
     "machines-city   | citywide $city --probes-over 48 --kill ${DEAD:-$(((relays + 9) / 10))} --silent --faults-at 3 --restart-after 35 | $peak --full-uplinks"
+    "machines-restart | citywide $city --probes-over 48 --kill $relays --silent --faults-at 3 --restart-after 10 | $peak --full-uplinks"
     "machines-country | everyone $country --probes-over 48 | $peak --drops"
     "groups          | $groups |"
     "lists           | citywide --probes 100 | --cold"

@@ -74,15 +74,18 @@ impl Times {
         }
     }
 
-    /// Whether `ready` came true within `timeout`, and before any agreed start.
+    /// Whether `ready` came true before the agreed start, or within `timeout` if there is none.
     pub(super) fn await_ready(self, timeout: Duration, mut ready: impl FnMut() -> bool) -> bool {
-        let to_start = |start_ms: u64| Duration::from_millis(start_ms.saturating_sub(unix_ms()));
-        let limit = timeout.min(self.start_unix_ms().map_or(timeout, to_start));
+        let limit = self.ms_to_start().map_or(timeout, Duration::from_millis);
         let is_ready = lantern_cluster::within(limit, || ready().then_some(())).is_some();
         if !is_ready {
             tracing::warn!("going on although not everyone is ready");
         }
         is_ready
+    }
+
+    pub(super) fn ms_to_start(self) -> Option<u64> {
+        Some(self.start_unix_ms()?.saturating_sub(unix_ms()))
     }
 
     fn start_unix_ms(self) -> Option<u64> {
