@@ -68,8 +68,9 @@ impl Watch {
         !self.witnesses.is_empty()
     }
 
-    /// Takes the answers, and keeps a majority asked.
-    pub fn run(&mut self, reading: &mut Reading, has_feed: bool) {
+    /// Takes the answers, and keeps a majority asked. Returns those that turned the phone away, and whether each said why.
+    pub fn run(&mut self, reading: &mut Reading, has_feed: bool) -> Vec<(Source, bool)> {
+        let mut full = Vec::new();
         for mut witness in std::mem::take(&mut self.witnesses) {
             match witness.listen(reading) {
                 Ok(())
@@ -92,6 +93,7 @@ impl Watch {
                     if is_turned_away && says_full(&witness.connection, &trouble) {
                         let until_ms = reading.now_ms() + reading.rng.random_range(FULL_MS);
                         self.full_until_ms.insert(witness.source, until_ms);
+                        full.push((witness.source, matches!(trouble, Trouble::Busy(_))));
                     }
                     reading
                         .connections
@@ -128,6 +130,7 @@ impl Watch {
                 heeded_ms: 0,
             });
         }
+        full
     }
 
     /// Whether a replica says that it has page `top`.

@@ -12,6 +12,8 @@ pub enum Fault {
     /// Its machine takes connections, and nothing more comes.
     Frozen,
     Busy,
+    /// Out of connections, and says so. Those that it had are gone.
+    Full,
     /// Gets no page after the fault begins, and does not say so.
     Stale,
     /// The same, but it sends no ticks and says so when asked.

@@ -202,7 +202,7 @@ impl Front {
         let mut wake_ms = changes.filter(|ms| *ms > now_ms).min().unwrap_or(u64::MAX);
         match replicas.fault(self.relay, now_ms) {
             Some(Fault::Paused | Fault::Frozen) => return wake_ms,
-            Some(Fault::Dead | Fault::Cuts) => {
+            Some(Fault::Dead | Fault::Cuts | Fault::Full) => {
                 out.push_back((now_ms, Part::Fails(ErrorKind::ConnectionReset)))
             }
             _ => {}

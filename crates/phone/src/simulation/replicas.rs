@@ -67,6 +67,7 @@ impl Replicas {
                 return [(at_ms, Part::Overhead(1)), (at_ms, Part::Silence)].into();
             }
             Some(Fault::Busy) => Err(Trouble::Busy(Duration::from_secs(1))),
+            Some(Fault::Full) => Err(Trouble::Busy(Duration::from_secs(5))),
             _ => {
                 (self.answer).push_back((at_ms, Part::Overhead(RESPONSE_HEAD_BYTES)));
                 self.get(relay, path)
@@ -204,7 +205,7 @@ impl Replicas {
     fn push(&mut self, relay: RelayId, at_ms: u64, bytes: Bytes, whole: fn(Bytes) -> Part) {
         let at = self.rng.random_range(0..bytes.len().max(1));
         match self.fault(relay, at_ms) {
-            Some(Fault::Dead | Fault::Busy) => self
+            Some(Fault::Dead | Fault::Busy | Fault::Full) => self
                 .answer
                 .push_back((at_ms, Part::Fails(io::ErrorKind::ConnectionReset))),
             Some(Fault::Cuts) if self.rng.random_bool(0.5) => {

@@ -7,7 +7,8 @@ use lantern_protocol::SignedDirectory;
 use lantern_subscription::frames::{self, Reply};
 use rand::RngExt;
 
-use super::line::{Line, LineId};
+use super::crowding::Crowding;
+use super::line::{Line, LineId, Lines};
 use super::parts::Parts;
 use super::relays::{Claim, Claimant, Relays};
 use super::subscription::Subscription;
@@ -171,6 +172,10 @@ impl Subscriber {
         !self.versions.is_idle()
     }
 
+    pub(super) fn lines(&mut self) -> &mut Lines {
+        &mut self.relays.lines
+    }
+
     pub fn has_line(&self) -> bool {
         self.relays
             .lines
@@ -329,8 +334,10 @@ impl Subscriber {
             )?;
             if reading.newest().is_none_or(|it| it.number < header.number) {
                 is_late = !time.saw(reading, &header);
-                (self.subscriptions.iter_mut().filter(|_| !is_late))
-                    .for_each(Subscription::saw_timely_page);
+                if !is_late {
+                    (self.subscriptions.iter_mut()).for_each(Subscription::saw_timely_page);
+                    self.relays.lines.crowding = Crowding::new();
+                }
             }
             progress.batch.count(&page);
             progress.add(reading, source, page)?;

@@ -1,6 +1,7 @@
 //! Phones that subscribe, at the light pace.
 
 mod costs;
+mod crowds;
 mod faults;
 mod history;
 mod late;
