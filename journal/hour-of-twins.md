@@ -8,7 +8,7 @@ Twin clusters of 48 relays are 96 relay processes and 4,512 links, all through t
 | Ten cores | It started within a minute, and took 7 to 8 cores without faults, and 8 to 9 with them |
 | Longer rounds | Not tried. Heartbeats go every 200 ms whatever the round, and eight pairings of 25 trials would no longer fit an hour |
 
-The clusters now start in turn. In 24 trials on ten cores, the checker held at most 15,800 open files and grew by about 4 MB a trial, from 0.9 GB. The folder grew by 2 to 3 MB a second, from 3 GB. The relays took 5.8 GB.
+The clusters now start in turn. In 32 trials on ten cores, with kills, pauses and a cut, the checker held at most 16,000 open files and grew by about 4 MB a trial, from 0.9 GB. The folder grew by 2 to 3 MB a second, from 3 GB. The relays took 5.8 GB.
 
 A fault came in every twentieth trial, and there are eight pairings. So faults struck only two of those, and never a surge, which is the case that matters most. An hour had eleven.
 They now come in every fifth long trial, or every nineteenth short one.
