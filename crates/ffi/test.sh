@@ -6,7 +6,7 @@ built="${CARGO_TARGET_DIR:-$PWD/target}/debug"
 bindings="$built/bindings"
 
 # With the whole workspace, dependencies have the features that `.ci/run` tested them with.
-cargo build --locked --workspace --exclude lantern-fuzz --features slow,lantern-ffi/bindgen \
+cargo build --locked --workspace --features slow,lantern-ffi/bindgen \
     --lib --bins --example bindgen
 "$built/examples/bindgen" generate --language python --no-format --out-dir "$bindings" \
     "$built/liblantern_ffi.so"
