@@ -261,8 +261,12 @@ async fn so_is_a_detour_whose_go_between_falls_silent() {
     let (mesh, _) = Mesh::start();
     let agent = mesh.agent_linked_to(&[]);
     let (direct, _off) = mesh.switched_path(0, false).await;
-    let (to_second, switch) = mesh.switched_path(2, true).await;
-    keep(&agent, to_second, Traffic::Agent);
+    // Dialled once. A link that is kept would be replaced too, at times first, and so end the detour.
+    let ((address, key), switch) = mesh.switched_path(2, true).await;
+    let mut to_second = agent.connect(&address, key).await.unwrap();
+    agent.routes.add(&mut to_second);
+    to_second.carry(Traffic::Agent);
+    tokio::spawn(read(to_second, mpsc::unbounded_channel().0));
     let mut made = keep(&agent, direct, Traffic::Agent);
     let mut first = made.recv().await.unwrap();
     keep(&agent, mesh.relay(1), Traffic::Agent);
