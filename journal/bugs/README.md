@@ -198,6 +198,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](false-no-longer-enrolled.md)
 - [A returning phone said that a correction's original was missing, and then showed it](false-original-missing.md)
 - [Two people of one name on one phone counted as one reader](namesakes-share-corrections.md)
+- [With two tabs, the app could lose hold of a notification](notification-forgotten.md)
 - [New: a repair left a phone past the log's end, or on a dead branch](phone-after-repair.md)
 - [New: a phone that was away while its shard moved kept asking the old replica](phone-away-after-move.md)
 - [N102: a returning phone said `REVOKED` of a listed organizer](phone-false-revoked.md)
