@@ -81,3 +81,21 @@ With committees those had taken up to 6.2 and 3.9 s, and 4.4 s after an outage o
 
 - **Short messages did not overtake a long one that had begun.** With `send_fairness(false)` quinn finishes a stream whatever the others' priority. The test passed only because parity went first, and held the long message back. It failed once parity was gone, and the setting is now quinn's default.
 - We expected one trip to make the controller matter less. It matters more, since entries grew from 25 KB to 1.1 MB.
+
+## The figures of release 0.6.0
+
+| What | Figure | Method |
+| --- | --- | --- |
+| A relay's 2,120 links at the light pace | 0.15 core and 120 MiB | The `traffic` benchmark, the worst of three runs on an AMD EPYC |
+| An agent's 120 | 0.007 core and 8 MiB | The same |
+| The slowest entry of 1.1 MB; offers' p99 | 0.46 s; 0.14 s | The same |
+| What a backlog leaves a TCP flow on 10 Mbit/s | 47 to 80% | `benches/sharing.sh`, one run |
+| IP bytes that a one-packet message adds; its acknowledgement | 70; 58 | The tests in `crates/link/src/session` |
+| The slowest alert at the light pace on 1 Mbit/s with 3% loss; after waking; after an outage | 3.3 s; 4.8 s; 8.5 s | `LOSS_PERCENT=3 benches/thin-link.sh`, one run |
+| The same on 10 Mbit/s: a new address; half of UDP lost; a shrunken MTU | 3.2 s; 3.2 s; 8.1 s | The same |
+
+```sh
+cargo build --release
+cargo bench -p lantern-link --bench traffic --no-run     # prints PATH
+target/release/lantern-testbed lossy -- PATH             # 40 to 80 ms, 1% loss, 1,500-byte packets
+```
