@@ -44,3 +44,8 @@ This is `slow-start-in-a-mailing`. Its test counts calls to the disk before the 
 | SQLite's integrity check, and the comparison of the two copies | Doing them in slices, after sending has begun |
 | No alert is trusted until its whole table adds up to the tally, or a lost write could bring back a cancelled one | A sum for each range of numbers, which changes the format |
 | Counts, deadlines and each channel's queue are made from the rows. The most pressing alert may be the last | A stored index of open alerts, with each one's priority, people and deadline |
+
+## How a preview estimates its time
+
+The agent adds up the bytes that go before the alert's end in each channel, and takes the longest wait for that many turns. It follows every change of pace or layout that has been announced.
+When her channels change, an unfinished alert starts again, and the estimate errs on the high side. Only an express alert that is sent now cannot be passed by a later one.
