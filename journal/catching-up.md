@@ -18,3 +18,5 @@ So the link is the limit, and not the code. Six shards at 700 Mbit/s need 35 s f
 **What the measurement found.** Its first form published five rounds a second, and the wiped replica never came back, with the old code or the new. The log keeps about four large rounds, so its base moved with each page.
 A snapshot must be borne out by its last page, and was stale by the time that had been fetched. A slow link would do the same at 4 s a page. A leader now keeps four times as much while a peer in touch is behind.
 The test is `a_wiped_disk_rejoins_although_a_snapshot_takes_longer_than_a_page`.
+
+To measure one shard's rate, with files in memory and no network, run `cargo test-all -p lantern-replica --test threads -- --ignored --nocapture`.

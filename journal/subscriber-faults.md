@@ -30,3 +30,14 @@ A front gets 3.3 s of silence, where a feed of whole pages gets 1 s. An honest o
 
 Whole reads learn the time from certified pages. A subscriber cannot: she must refuse an old key before she has any page, or a front could hand her one that was seized. Fetching a whole page for it costs 110 kB, a third of the day's slack at 4 s and all of it at 12 s.
 The median of four dates lets two liars move the clock. So she waits for three dates that agree, which is one more than may be faulty.
+
+## What a subscriber reads in a day
+
+These figures are from `cargo test -p lantern-phone subscribed::costs -- --nocapture`. It simulates the relays and the network, with real frames and assumed sizes for TLS handshakes.
+
+| One or two organizers, 543 channels | TCP payload, both ways |
+| --- | --- |
+| A day with pages every 4 s | 10.31 MB |
+| The same, waking every 30 s | 10.22 MB |
+| A day with pages every 12 s | 3.49 MB |
+| Eight hours' backlog, which takes 5.4 s on 10 Mbit/s with round trips of 100 ms | 3.3 MB |
