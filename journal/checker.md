@@ -149,3 +149,9 @@ genuine columns, and `directory` edits valid JSON and signs it again. `replica_f
 
 It was written from the docs, and verified pages and alerts from a running mesh at the first try, so it found no gap in them. The model that wrote it
 had read the Rust of the earlier record and page formats, but not of the present ones.
+
+## Rules of the check in release 0.6.0
+
+- Members without a phone process are read by the phone's library at the end. A notification counts as saved when its agent reports the whole alert saved, which is exact for alerts to one member.
+- Each fault is aimed at a live phone's shard, between an offer and its receipt. One on several replicas takes as many as may be down. Every cluster passes midnight, when secrets change.
+- In twin clusters a relay is killed, paused or cut off in one trial of 19, or in one of 5 if rounds take 2 s or more. They run last, since noise hides leaks.
