@@ -109,3 +109,34 @@ Under a budget, half the alerts on slow disks found no page in their trial, sinc
 
 At the light pace `control-disks` was missed, on two seeds of two. Its 12 s of lies were three pages, in which no list was saved whole. The only saved alerts were to live phones, which had shown them before the power went.
 So nothing that was saved was lost. The 18 pages that were replaced break promise 2, which this control does not test. It now waits until an alert to a member without a phone is accepted and saved on the lying disks.
+
+## Why it is secure
+
+A model wrote this argument, and another reviewed it against the code. No cryptographer has read it, and it is not machine-checked. SHA-2 counts as a random oracle, and AES as an ideal cipher.
+
+**Only the device key's holder can make a reader show anything,** even against someone with every day key and all relays.
+
+- The proof is the batch Schnorr protocol of Gennaro, Leigh, Sundaram and Yerazunis. It can be simulated without the key, even where the statement has part of `h` as its salt: pick `h` and `s`, work out `R`, and let the oracle give `h` for it.
+- Two answers to one commitment give the device's secret, and so every pseudonym's, unless the polynomial `Σ cⁱ·bi` takes one value at both. So `q` hashes forge with probability at most `2,048·q / 2¹²⁸`, or by a preimage of `h`. A collision in `h` gives only a second try. So a forgery takes at least 2¹¹⁷ hashes, or a discrete logarithm at 2¹²⁶. No point comes from a column, so only `A` needs a check of its order.
+- The statement has the name, and each record with its salt and cell. Another day key takes that name from that spot with probability 2⁻¹²⁰, so a run cannot be readdressed. It covers the fields and the message, and a rest through 128-bit hashes.
+- `start`, `goes on` and `back` only find things. A replay on the same day verifies again, and has the same alert id.
+- Recipients know the blinds, so a repeated commitment would give them the device key. Its nonce hashes that key, fresh randomness and all that decides the statement, and never outlasts the sealing of one column.
+
+**Without a day key or the name, a column is random bytes,** even to someone with the device key and every column that was offered.
+
+- A salt that is part of `h` hashes a point which only recipients can compute.
+- Pads are independent for each salt and cell, and each masks one record. The name is a pad that is used for nothing else. All other bytes are pseudorandom under the name. A guess at a name, one in 2¹²⁰, tests one column.
+- A column that is sealed again has a nonce that its run has not had, so `back` is fresh. The nonce is masked, so two salts of one run agree with probability about 2⁻⁵⁶, and others with 2⁻⁷².
+- One salt twice for a member would show a fellow recipient another of her alerts. So salts, nonces and filler hash the device key and the column's content with the generator's output. If the generator repeats itself in the middle of a run, only the 16-bit nonce parts two columns.
+- Only the name shows where a run starts or ends.
+
+**Saved means that she can be shown it,** even if the leader works with a fellow recipient and fills the channel as he likes.
+
+- The pad hides the factor, so he cannot make another record whose name he knows. She therefore keeps only the organizer's names and matches by chance, and drops none early.
+- Each page's receipt covers all of the organizer's columns in it, and she begins a run again if one has a fake. So a saved run has only her own columns among it.
+- A run that spans a page whose receipt she missed saves nobody, and goes again. Hiding it even for that long is hard:
+  - `back` covers the whole previous column under a fresh nonce, so it passes over altered copies. To mislead it he must see the next column, try about 2⁴⁰ fakes, and publish one before that column's page, or else guess its nonce too. That would hide the run, and could not change it.
+  - A rest's pieces are fixed by the proof. A phone lets 64 runs wait for one, and remembers the last 1,024 so that replays push none out. He would need 64 of the member's runs that he has withheld that day.
+
+**A liar costs a phone bounded work.** For each column of the default width, a phone keeps at most 7 names for each of its keys, and goes back for at most 15, with 4 proofs each. Only the organizer, or a holder of one of her cohorts' keys, can cause more than chance does.
+A false record in every cell of 4 columns a page makes a phone store 0.4 MB, and in 28 columns 2.9 MB. That goes 128 pages after she stops.
