@@ -14,7 +14,7 @@ use lantern_agent::http::Endpoint;
 use lantern_cluster::{Family, ReservedPort};
 use lantern_phone::{Client, Phone};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Changes, Directories, DirectoryStore, Identity};
+use lantern_protocol::{Changes, Directories, DirectoryStore, Identity, RecordFormat};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -126,6 +126,12 @@ impl Stores {
         serde_json::from_slice(&status.unwrap().stdout).unwrap()
     }
 
+    fn has_sent_scheduled(&self, agent: &str) -> bool {
+        let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
+        let sent = self.run(&format!("org --dir {agent} --json sent"));
+        sent.lines().any(is_saved)
+    }
+
     /// The HTTP status with which the agent's console answers a login.
     fn log_in(&self, agent: &str, name: &str, passphrase: &str) -> String {
         let endpoint = fs::read(self.path(agent).join("endpoint.json")).unwrap();
@@ -220,6 +226,9 @@ fn everything_reads_as_it_did(stores: &Stores, agent: &str) {
     if !stores.has_long_records {
         what_0_3_0_added_is_kept(stores, agent);
     }
+    if stores.path("printed/deputies").exists() {
+        what_0_6_0_added_is_kept(stores, agent);
+    }
     kill(process);
 }
 
@@ -230,6 +239,15 @@ fn what_0_3_0_added_is_kept(stores: &Stores, agent: &str) {
     stores.still_prints("preferences", "member --dir current --json set");
     // A folder that was unpacked has no witness, so a colleague waits for the review.
     assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "409");
+}
+
+fn what_0_6_0_added_is_kept(stores: &Stores, agent: &str) {
+    stores.still_prints("replies", &format!("org --dir {agent} --json replies"));
+    // An unpacked folder may be from before her removal.
+    let deputies = stores.run(&format!("org --dir {agent} --json deputies"));
+    let deputies: Value = serde_json::from_str(&deputies).unwrap();
+    let suspended = json!([{ "name": "Cy", "state": "suspended" }]);
+    assert_eq!(deputies["deputies"], suspended);
 }
 
 fn a_correction_marks_the_old_series(stores: &Stores, agent: &str) {
@@ -270,6 +288,32 @@ fn all_say_that_the_committee_must_go(stores: &Stores) {
     for said in words.chain([health["problems"].to_string(), stores.run("fed show")]) {
         assert!(said.contains("lantern fed set --selection rota"), "{said}");
     }
+}
+
+fn alerts_wait_for_the_upgrade(stores: &Stores, agent: &str, is_on_a_committee: bool) {
+    let problems = stores.status(agent)["problems"].to_string();
+    assert!(problems.contains("long_records") && problems.contains("lantern fed upgrade"));
+    assert!(stores.run("fed show").contains("agents hold"));
+    if !stores.has_long_records {
+        stores.run("fed recover recovery.key --in 2");
+    }
+    assert!(!stores.has_sent_scheduled(agent));
+    // The two steps go in either order, and pages need only this one.
+    let leave_committee = || stores.run("fed set --selection rota --in 2");
+    if is_on_a_committee && agent == "ana" {
+        leave_committee();
+        stores.run("fed publish");
+        stores.wait_for("fed status --relays");
+    }
+    let changes = stores.run("fed upgrade --in 2");
+    assert!(
+        changes.contains("record_format") && !changes.contains("is now"),
+        "{changes}"
+    );
+    if is_on_a_committee && agent != "ana" {
+        leave_committee();
+    }
+    stores.run("fed publish");
 }
 
 fn the_federation_carries_on(mut stores: Stores, agent: &str) {
@@ -316,37 +360,22 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     if !stores.has_long_records {
         assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
     }
-    let is_saved = |line: &str| line.contains(SCHEDULED) && line.contains(r#""state":"saved""#);
-    let saved = || org("--json sent").lines().any(is_saved).then_some(());
+    let saved = || stores.has_sent_scheduled(agent).then_some(());
+    let is_old = directories.latest().settings.record_format != RecordFormat::Revised;
+    if !is_old {
+        within(TIMEOUT, saved).expect(SCHEDULED);
+    }
     org("accept --file unaccepted.reply");
     let again = format!("org --dir {agent} send --json --all --kind vote --key vote");
     let again = command(&stores.root, &again).arg("Vote on Friday").output();
     assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
-    // Until the upgrade, agents take alerts and hold them.
     org("send --all Held");
-    let problems = stores.status(agent)["problems"].to_string();
-    assert!(problems.contains("long_records") && problems.contains("lantern fed upgrade"));
-    assert!(stores.run("fed show").contains("agents hold"));
-    if !stores.has_long_records {
+    if is_old {
+        alerts_wait_for_the_upgrade(&stores, agent, is_on_a_committee);
+    } else {
         stores.run("fed recover recovery.key --in 2");
-    }
-    assert!(!org("--json sent").lines().any(is_saved));
-    // The two steps go in either order, and pages need only this one.
-    let leave_committee = || stores.run("fed set --selection rota --in 2");
-    if is_on_a_committee && agent == "ana" {
-        leave_committee();
         stores.run("fed publish");
-        stores.wait_for("fed status --relays");
     }
-    let changes = stores.run("fed upgrade --in 2");
-    assert!(
-        changes.contains("record_format") && !changes.contains("is now"),
-        "{changes}"
-    );
-    if is_on_a_committee && agent != "ana" {
-        leave_committee();
-    }
-    stores.run("fed publish");
     stores.run("org --dir ben send --wait --all Blocked");
     within(TIMEOUT, saved).expect(SCHEDULED);
     let has_queue = || org("--json sent").contains(r#""state":"queued""#);
@@ -360,8 +389,11 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         true => &[],
         false => &["Fire on the stairs", "Motion 1", "Motion 2", "Motion 3"],
     };
-    // The scheduled alert starts only at the upgrade, when the late phone is in its audience.
-    let new = ["Held", SCHEDULED, "Upgraded"];
+    // If the scheduled alert waits for an upgrade, the late phone is by then in its audience.
+    let (new, missed) = match is_old {
+        true => (["Held", SCHEDULED, "Upgraded"], 0),
+        false => ([SCHEDULED, "Held", "Upgraded"], 1),
+    };
     for (phone, own) in [
         ("current", "Flat 3B: bailiffs at six"),
         ("asleep", "Flat 4C: bailiffs at six"),
@@ -370,7 +402,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         let old = ["Vote on Friday", "Vote on Saturday", own];
         assert_eq!(stores.texts(phone), [first, &old, &new].concat(), "{phone}");
     }
-    assert_eq!(stores.texts("unaccepted"), new);
+    assert_eq!(stores.texts("unaccepted"), new[missed..]);
     a_correction_marks_the_old_series(&stores, agent);
     if !stores.has_long_records {
         let invite = command(&stores.root, &format!("org --dir {agent} invite opted-out")).output();
@@ -435,6 +467,18 @@ fn a_federation_that_crashed_on_0_5_0_carries_on() {
 #[test]
 fn an_organizer_carries_on_from_a_backup_by_0_5_0() {
     let stores = Stores::of("0.5.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_6_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.6.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_6_0() {
+    let stores = Stores::of("0.6.0");
     stores.run("org --dir spare restore ana.backup");
     the_federation_carries_on(stores, "spare");
 }
