@@ -139,10 +139,11 @@ fn compare(
     };
     let mut comparisons: Vec<Comparison> = pairings.iter().map(comparison).collect();
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let fault_every = fault_every(options.trial_round_ms, pairings.len());
     for trial in 0..trials * pairings.len() {
         let index = trial % pairings.len();
         let start_ms = next_trial_ms(twins.each_ref());
-        let faulty = (trial + 1).is_multiple_of(fault_every(options)) && setting != Setting::Leaky;
+        let faulty = (trial + 1).is_multiple_of(fault_every) && setting != Setting::Leaky;
         let fault = faulty.then(|| fault(&mut rng, options.relays));
         let (coin, workloads) = (usize::from(rng.random::<bool>()), pairings[index].2);
         let play =
@@ -178,12 +179,12 @@ fn compare(
 }
 
 /// Every so many trials both clusters suffer the same fault for one trial, and more often if trials are
-/// long and few. It is prime, so that each pairing has its turn.
-fn fault_every(options: &Options) -> usize {
-    if options.trial_round_ms < 2_000 {
-        19
-    } else {
-        5
+/// long and few. It is a prime other than the number of pairings, so that each pairing has its turn.
+fn fault_every(round_ms: u64, pairings: usize) -> usize {
+    match (round_ms, pairings) {
+        (..2_000, _) => 19,
+        (_, 5) => 3,
+        _ => 5,
     }
 }
 
@@ -200,5 +201,23 @@ fn fault(rng: &mut ChaCha8Rng, relays: u16) -> [Action; 2] {
         0 => [Action::Kill(side.clone()), Action::Start(side)],
         1 => [Action::Pause(side.clone()), Action::Resume(side)],
         _ => [Action::Cut(cut.clone()), Action::Heal(cut)],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn faults_strike_every_pairing() {
+        for round_ms in [500, 4_000] {
+            for pairings in 1..=PAIRINGS.len() {
+                let every = fault_every(round_ms, pairings);
+                let struck = BTreeSet::from_iter((1..=pairings).map(|it| it * every % pairings));
+                assert_eq!(struck.len(), pairings, "rounds of {round_ms} ms");
+            }
+        }
     }
 }
