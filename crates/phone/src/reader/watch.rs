@@ -68,9 +68,8 @@ impl Watch {
         !self.witnesses.is_empty()
     }
 
-    /// Takes the answers, and keeps a majority asked. Returns those that turned the phone away, and whether each said why.
-    pub fn run(&mut self, reading: &mut Reading, has_feed: bool) -> Vec<(Source, bool)> {
-        let mut full = Vec::new();
+    /// Takes the answers, and keeps a majority asked.
+    pub fn run(&mut self, reading: &mut Reading, has_feed: bool) {
         for mut witness in std::mem::take(&mut self.witnesses) {
             match witness.listen(reading) {
                 Ok(())
@@ -93,7 +92,6 @@ impl Watch {
                     if is_turned_away && says_full(&witness.connection, &trouble) {
                         let until_ms = reading.now_ms() + reading.rng.random_range(FULL_MS);
                         self.full_until_ms.insert(witness.source, until_ms);
-                        full.push((witness.source, matches!(trouble, Trouble::Busy(_))));
                     }
                     reading
                         .connections
@@ -130,7 +128,6 @@ impl Watch {
                 heeded_ms: 0,
             });
         }
-        full
     }
 
     /// Whether a replica says that it has page `top`.

@@ -9,12 +9,11 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{MAX_SHARINGS, Reply, Request, SharingNumber};
 use lantern_subscription::wire::Frame;
 
-use super::crowding::Crowding;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::batch::Batch;
-use crate::reader::connections::{says_full, timed_out};
+use crate::reader::connections::timed_out;
 use crate::reader::reading::Reading;
 use crate::transport::{self, Source};
 
@@ -60,7 +59,6 @@ pub(super) struct Line {
 
 pub(super) struct Lines {
     pub open: BTreeMap<LineId, Line>,
-    pub crowding: Crowding,
     dials: u64,
     failures: Backoff,
 }
@@ -132,7 +130,6 @@ impl Lines {
     pub fn new() -> Self {
         Self {
             open: BTreeMap::new(),
-            crowding: Crowding::new(),
             dials: 0,
             failures: FAILURES,
         }
@@ -157,7 +154,7 @@ impl Lines {
     pub fn prepare(&mut self, reading: &mut Reading, relay: RelayId) -> Option<LineId> {
         let now_ms = reading.now_ms();
         let Some((id, _)) = self.with_room(relay) else {
-            if reading.clock.has_come(self.failures.at_ms) && !self.crowding.is_waiting(reading) {
+            if reading.clock.has_come(self.failures.at_ms) {
                 self.dial(reading, relay);
             }
             return None;
@@ -211,21 +208,10 @@ impl Lines {
     /// Hangs up, and rests the replica.
     pub fn fail(&mut self, reading: &mut Reading, id: LineId, trouble: Trouble) {
         if let Some(line) = self.open.remove(&id) {
-            if line.keys.is_empty() && says_full(&line.connection, &trouble) {
-                let said_so = matches!(trouble, Trouble::Busy(_));
-                self.turned_away(reading, id.source(), said_so);
-            }
             self.failures.note_try(reading);
             reading.connections.note_end(id.source(), &line.connection);
             reading.blame(id.source(), trouble);
         }
-    }
-
-    /// For a replica that seems to be out of connections.
-    pub fn turned_away(&mut self, reading: &mut Reading, source: Source, said_so: bool) {
-        let mut lines = self.open.iter();
-        let has_line = lines.any(|(id, line)| id.source() == source && !line.keys.is_empty());
-        (self.crowding).turned_away(reading, source, said_so || has_line);
     }
 
     /// Sends what the pass has asked, and closes the lines that nothing needs.

@@ -6,7 +6,6 @@
 //! | [`vigil`] | Whether a late page exists |
 //! | [`subscription`] | When two slots are shared afresh |
 //! | [`doubts`] | Among whom |
-//! | [`crowding`] | When to leave full replicas alone |
 //! | [`asking`] | What each of them is sent. Nothing else knows a slot's channel |
 //! | [`attempt`] | Whether a sharing still serves |
 //! | [`line`], [`leg`] | What goes on a connection |
@@ -17,7 +16,6 @@
 
 mod asking;
 mod attempt;
-mod crowding;
 mod doubts;
 mod leg;
 mod line;

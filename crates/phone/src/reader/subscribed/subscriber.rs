@@ -7,8 +7,7 @@ use lantern_protocol::SignedDirectory;
 use lantern_subscription::frames::{self, Reply};
 use rand::RngExt;
 
-use super::crowding::Crowding;
-use super::line::{Line, LineId, Lines};
+use super::line::{Line, LineId};
 use super::parts::Parts;
 use super::relays::{Claim, Claimant, Relays};
 use super::subscription::Subscription;
@@ -172,10 +171,6 @@ impl Subscriber {
         !self.versions.is_idle()
     }
 
-    pub(super) fn lines(&mut self) -> &mut Lines {
-        &mut self.relays.lines
-    }
-
     pub fn has_line(&self) -> bool {
         self.relays
             .lines
@@ -334,10 +329,8 @@ impl Subscriber {
             )?;
             if reading.newest().is_none_or(|it| it.number < header.number) {
                 is_late = !time.saw(reading, &header);
-                if !is_late {
-                    (self.subscriptions.iter_mut()).for_each(Subscription::saw_timely_page);
-                    self.relays.lines.crowding = Crowding::new();
-                }
+                (self.subscriptions.iter_mut().filter(|_| !is_late))
+                    .for_each(Subscription::saw_timely_page);
             }
             progress.batch.count(&page);
             progress.add(reading, source, page)?;

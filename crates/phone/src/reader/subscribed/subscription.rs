@@ -125,10 +125,6 @@ impl Subscription {
     /// `may_share` is false while something is on its way that could make a sharing useless.
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, may_share: bool) {
         let is_idle = !self.is_wanted();
-        let is_crowded = relays.lines.crowding.is_waiting(reading);
-        if is_crowded && let [older @ .., _] = &mut self.attempts[..] {
-            older.iter_mut().for_each(|it| it.is_over = true);
-        }
         let mut spent = self.attempts.iter().filter(|it| it.is_spent).count();
         for attempt in &mut self.attempts {
             if self.is_behind {
@@ -143,9 +139,6 @@ impl Subscription {
             }
         }
         self.sweep(relays);
-        if is_crowded && !self.attempts.is_empty() {
-            return;
-        }
         if !is_idle
             || self
                 .ahead_ms

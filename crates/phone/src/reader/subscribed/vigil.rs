@@ -50,17 +50,10 @@ impl Vigil {
         let is_late = reading
             .clock
             .has_come(subscriber.vouched.put_off(reading, top, late_ms));
-        if subscriber.lines().crowding.is_waiting(reading) {
-            self.watch = Watch::new();
-            return subscriber.note_witness(None);
-        }
         // A phone with no line is dialling the replicas anyway.
-        if is_late && (subscriber.has_line() || self.watch.is_on()) {
-            for (source, said_so) in self.watch.run(reading, subscriber.has_line()) {
-                subscriber.lines().turned_away(reading, source, said_so);
-            }
-        } else {
-            self.watch.end(reading);
+        match is_late && (subscriber.has_line() || self.watch.is_on()) {
+            true => self.watch.run(reading, subscriber.has_line()),
+            false => self.watch.end(reading),
         }
         subscriber.note_witness(self.watch.is_ahead(reading, top).then_some(top));
         if !is_late && !progress.is_contradicted() {
