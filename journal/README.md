@@ -10,6 +10,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Defaults for a federation that is not a city](founding-defaults.md)
 - [The light pace against its targets](light-pace-targets.md)
 - [More organizers, and twenty million members](scale.md)
+- [A city and a country on separate machines](separate-machines.md)
 - [One step from 0.5.0 to 0.6.0](step-to-0.6.0.md)
 - [Proving that a release's files still open](stored-formats.md)
 
@@ -182,6 +183,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Checking from outside](checker.md)
 - [Checking release 0.4.0 against its promises](checking-0.4.0.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
+- [The last check of 0.6.0](checking-0.6.0.md)
+- [Release 0.6.0 against its targets](targets-0.6.0.md)
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)
 - [Checking the rota](checking-the-rota.md)

@@ -86,5 +86,5 @@ The drop's figures are computed. An idle agent asks 2.7 times a second, and a re
 1. Do the waits and the 10 s hold with 48 relays, 300,000 live phones and five relays silent? That is `machines-city`.
 2. Do 2,000 agents and 120 relays keep every round, and are offers still late when agents have cores to spare? That is `machines-country`.
 
-The first was tried on 12 network namespaces with no delay: 8 shaped relays, one of them silent, 300 agents and 16,000 phones. The p99 was 11.0 s, and no round was lost.
+[Both have been answered](separate-machines.md). Before that, the first was tried on 12 network namespaces with no delay: 8 shaped relays, one of them silent, 300 agents and 16,000 phones. The p99 was 11.0 s, and no round was lost.
 New phones made five handshakes each, and needed 42 s to connect where they had been given 30. Probably for that reason, the longest from saved to shown was 9.9 s.

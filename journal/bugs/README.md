@@ -250,6 +250,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## Serving pages
 
+- [After all relays restart, phones' tries can keep them overloaded](restart-storm.md)
 - [After K12: pages lag when all phones start at once after a reboot](all-phones-restart.md)
 - [A relay's `date` header stayed in the future after its clock was put right](date-stands-still.md)
 - [K27: dozing phones were late, and a client that redials was never greedy](dozing-phones-late.md)

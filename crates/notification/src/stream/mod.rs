@@ -1,6 +1,6 @@
 //! Record format 4: a channel is a stream of *runs*, each with one alert's records, text and proof.
 //!
-//! docs/notifications.md specifies the bytes, and has the security argument.
+//! docs/notifications.md specifies the bytes, and journal/streams.md has the security argument.
 
 pub(crate) mod column;
 mod find;
