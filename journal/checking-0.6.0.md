@@ -116,3 +116,54 @@ Three of 108 alerts that were saved while a phone still used 0.5.0's light reads
 
 `cargo test-all --workspace --test processes stored` passed its 16 tests. A crashed federation and an organizer's backup from each of 0.1.0 to 0.6.0 open and carry on.
 eb7bce3a made 0.6.0's archive. It adds pages of both paces, a subscriber that crashed in the middle of a text, a member who joined through the relays, and a deputy.
+
+## `lantern check` on fresh seeds
+
+A model that wrote none of the checker's rules made each run once, on eb7bce3a, with stores in memory. Two runs at a time shared 13 cores, which were full for minutes during the last two.
+
+| Options | Seed | Saved and shown; timed on live phones | Verdict |
+| --- | --- | --- | --- |
+| `--pace-for light --jobs 5` | 3154879011 | 45,616; 6,052 | All six promises held, and every control was caught |
+| `--jobs 6` | 3128147967 | 97,518; 12,715 | The same |
+| `--epsilon 32 --jobs 4` | 1588084689 | 60,293; 7,172 | **Failed promise 4 on one page, by the checker's fault.** All else held, and every control was caught |
+| `--lossy --pace-for light --jobs 5` | 1765400094 | 42,434; 5,430 | **Incomplete.** The 14 scenarios that ran held or, if controls, were caught |
+
+**The page.** In `other-pace-and-back`, one shard's page had 1,050 bytes and the others' had 1,254, in the only round of directory 2. A budget allows that.
+A change of pace signs two directories, a notice and the change, and the checker asked only the second whether it had a budget. Directory 2 has one. Until `announce` in the checker asks each, a run with a budget can fail there falsely. The run was not repeated.
+
+**Not run on the lossy network:** the three `privacy` scenarios, `collusion` and their two controls. They and `liars` were kept from starting, for lack of time, so that run exited with 1 and has no verdict on promises 4 and 6.
+Its clusters took ten minutes or more after their last fault to drain and be read. `liars` then held by itself, with seed 796199794.
+
+## The hour of twins
+
+`lantern check --relays 48 --minutes 60 --trial-round-ms 4000 privacy-twins` **held promises 4 and 6** in its one run, on eb7bce3a with seed 3236770483.
+Two clusters of 48 relays shared ten cores, with a roster of 600,000. Of the 224 trials, 44 killed, paused or cut off a relay in both. In every pairing the routine sizes were the same.
+
+| Pairing | Got out in their trial | Guessed, of 27 |
+| --- | --- | --- |
+| A surge against silence | 84 of 84 | 15 |
+| A huge alert against silence | 28 of 28 | 13 |
+| Merged texts against silence | 84 of 84 | 16 |
+| One alert against none | 27 of 28 | 17 |
+| Another time | 54 of 56 | 19 |
+| Another bucket | 55 of 56 | 14 |
+| Another organizer | 56 of 56 | 11 |
+| New audience keys against silence | 28 of 28 | 14 |
+
+That is 119 of 216, which a coin matches once in 13 times. A pairing fails at 23 of 27, so the hour rules out only strong leaks. It ran at the whole pace, with rounds of 4 s, and did not cross midnight.
+
+## Fuzzing
+
+All 27 targets were built on 482cb149 with debug assertions and no sanitizer, and run with `-len_control=0` until each had had 600 s of processor time. **None crashed or hung**, in 334 million inputs.
+`relay_links` mostly waits, so its time came from eleven processes. The app's messages between its own halves and the contents of an agent's sealed rows have no target.
+
+## A second reading of the replaced rules
+
+| Change | Is it as strict? | Can it fail? |
+| --- | --- | --- |
+| An alert "got out" if it has a column in its own trial, and a silent agent may have none | Stricter, except that merged texts, an unkeyed huge alert and a surge on slow disks need no longer save anyone | Yes. With alerts cancelled and added from outside (seed 2188417637), one pairing had 0 of 25, and another failed for 3 columns in silence |
+| Organizers send at once, and hindered trials under a budget take six rounds | The same trials and thresholds | As above. `control-leaky` was caught in all three runs |
+| Faults strike every 19th trial, or every 5th with long rounds | Stricter. But a budget leaves five pairings, so long rounds always struck the same one. That is mended | |
+| `control-disks` waits for a saved alert | The judge is unchanged | It was caught in all four runs |
+| Under a budget, lists get the time that the floor needs | More patient than 0.5.0 in that one case, as promises.md says. A column is still due every 45 s | Yes. With alerts cancelled from outside (seed 686413943), promise 5 failed |
+| The seeded test of far turns stops skipping receipts once all is shown | Weaker, and only cycles of 15 and 30 rounds need it. Those of 2 and 5 have the earlier rule again | |
