@@ -116,8 +116,9 @@ impl Testbed {
             let store = DirectoryStore::new(self.disk(Node::Relay(relay)).join("directories"));
             directories.iter().try_for_each(|one| store.save(one))?;
         }
-        let newest = directories.latest();
-        (self.record.budgeted).extend(newest.settings.budget.is_some().then_some(newest.version));
+        // One change can sign several versions.
+        let budgeted = (directories.iter()).filter(|it| it.settings.budget.is_some());
+        self.record.budgeted = budgeted.map(|it| it.version).collect();
         self.history.set(directories);
         // `publish` waits for relays that are paused or cut off, and the script must not.
         let mut publish = self.command("fed --dir . publish --yes");
