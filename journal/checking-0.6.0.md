@@ -129,7 +129,7 @@ A model that wrote none of the checker's rules made each run once, on eb7bce3a, 
 | `--lossy --pace-for light --jobs 5` | 1765400094 | 42,434; 5,430 | **Incomplete.** The 14 scenarios that ran held or, if controls, were caught |
 
 **The page.** In `other-pace-and-back`, one shard's page had 1,050 bytes and the others' had 1,254, in the only round of directory 2. A budget allows that.
-A change of pace signs two directories, a notice and the change, and the checker asked only the second whether it had a budget. Directory 2 has one. Until `announce` in the checker asks each, a run with a budget can fail there falsely. The run was not repeated.
+A change of pace signs two directories, a notice and the change, and the checker asked only the second whether it had a budget. Directory 2 has one. The checker now asks each. The whole run was not repeated.
 
 **Not run on the lossy network:** the three `privacy` scenarios, `collusion` and their two controls. They and `liars` were kept from starting, for lack of time, so that run exited with 1 and has no verdict on promises 4 and 6.
 Its clusters took ten minutes or more after their last fault to drain and be read. `liars` then held by itself, with seed 796199794.
