@@ -25,7 +25,7 @@ The first working version, 2589a9d, was run once on its own workload, with `--pa
 | A lone alert; also through a rolling restart | 48 | 38; 41 on a slice † | Met |
 | Standing groups | 48 | | **Not measured.** Handing out its audience keys outlasted each run. A model gives 37 |
 | One sender's list | 105 | 92 on a slice † | Met |
-| Lists with rosters that overlap | 80 | 77 on a slice † | Met |
+| Lists with rosters that overlap | 80 | 77 on a slice † | Met only there. The whole city timed out after 458 s, while the host took back 46% of the cores |
 | One sender's list there | 120 | 106 on a slice † | Met |
 
 | At the light pace | Target | Measured | |
