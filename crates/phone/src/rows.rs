@@ -1,4 +1,10 @@
 //! A phone's state as rows, each with a checksum, and a manifest that says which rows there are.
+//!
+//! A row whose shape has changed has a new key. Rows of format 4 are converted as they are read, for
+//! both shells alike, and the next write drops those whose keys are no longer in use.
+
+pub(crate) mod consent;
+pub(crate) mod reading;
 
 use std::collections::BTreeMap;
 
@@ -11,8 +17,10 @@ use zeroize::Zeroizing;
 use crate::error::Error;
 use crate::keeper::{Alert, Announcements, Fork, Inbox, Member, Preferences, Record, State};
 
-/// Both shells store it with the rows, and must migrate them when it changes.
-pub(crate) const FORMAT: u32 = 4;
+/// Both shells store it with the rows, so that an older release refuses them.
+pub(crate) const FORMAT: u32 = 5;
+/// The oldest that [`Rows::state`] reads, which is the first that browsers stored.
+pub(crate) const OLDEST_FORMAT: u32 = 4;
 
 /// A kind of row, and a number among those of that kind.
 pub(crate) type Key = (i64, i64);
@@ -21,7 +29,6 @@ pub(crate) type Value = Zeroizing<Vec<u8>>;
 pub(crate) const MANIFEST: Key = (0, 0);
 /// The member and her preferences. Nothing can stand in for a lost key, or a lost proxy.
 pub(crate) const MEMBER: Key = (1, 1);
-const RECORD: Key = (2, 0);
 pub(crate) const DELETED: Key = (20, 0);
 pub(crate) const DIRECTORY: i64 = 4;
 pub(crate) const ALERT: i64 = 21;
@@ -29,13 +36,6 @@ const FORK: i64 = 6;
 const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
 const OPENED: Key = (8, 0);
-const TOLD: Key = (9, 0);
-const UNSEARCHED: Key = (10, 0);
-pub(crate) const ERASURE: Key = (11, 2);
-const NEEDED_FORMAT: Key = (11, 1);
-const STUCK_RUNS: Key = (11, 3);
-/// Without it, she has agreed to the whole pace alone.
-pub(crate) const CONSENT: Key = (12, 0);
 const WATCHED: Key = (12, 1);
 const ABSENCES: Key = (12, 2);
 const POSTBAG: Key = (13, 0);
@@ -75,12 +75,11 @@ impl Rows {
         };
         let mut rows = Self::of_parts(&parts);
         rows.0.extend([
-            (CONSENT, encode(&state.consent)),
             (WATCHED, encode(&state.watched)),
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
-            (STUCK_RUNS, encode(&state.record.stuck_runs)),
         ]);
+        consent::write(state, &mut rows);
         rows.seal(generation);
         rows
     }
@@ -91,14 +90,9 @@ impl Rows {
         let opened = BTreeMap::from_iter(enrolments.map(|it| (it.number, it.contact.opened())));
         let mut rows = BTreeMap::from([
             (MEMBER, encode(&(parts.member, parts.preferences))),
-            (RECORD, encode(parts.record)),
             (DELETED, encode(&parts.inbox.deleted)),
             (ANNOUNCEMENTS, encode(parts.announcements)),
             (OPENED, encode(&opened)),
-            (TOLD, encode(&parts.record.told_before)),
-            (UNSEARCHED, encode(&parts.record.unsearched)),
-            (ERASURE, encode(&parts.record.erasure)),
-            (NEEDED_FORMAT, encode(&parts.record.needed_format)),
         ]);
         for (version, stored) in (1..).zip(&parts.directories) {
             rows.insert((DIRECTORY, version), stored.to_vec().into());
@@ -113,7 +107,13 @@ impl Rows {
                 .zip(parts.forks)
                 .map(|(number, fork)| ((FORK, number), encode(fork))),
         );
-        Self(rows)
+        let mut rows = Self(rows);
+        reading::write(parts.record, &mut rows);
+        rows
+    }
+
+    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.0.insert(key, encode(value));
     }
 
     /// Writes the manifest that makes these rows whole.
@@ -127,17 +127,11 @@ impl Rows {
         let stored = (1..).map_while(|version| self.0.get(&(DIRECTORY, version)));
         let directories = Directories::restore(stored, self.is_whole()).or(Err(Error::Damaged))?;
         let (member, preferences) = self.get(MEMBER).ok_or(Error::Damaged)?;
-        let mut state = State::new(directories, member, self.get(RECORD).unwrap_or_default());
+        let mut state = State::new(directories, member, Record::default());
         state.preferences = preferences;
-        state.consent = self.get(CONSENT).unwrap_or_default();
         state.watched = self.get(WATCHED).unwrap_or_default();
         state.postbag = self.get(POSTBAG).unwrap_or_default();
         state.absences = self.get(ABSENCES).unwrap_or_default();
-        state.record.told_before = self.get(TOLD).unwrap_or_default();
-        state.record.unsearched = self.get(UNSEARCHED).flatten();
-        state.record.erasure = self.get(ERASURE).unwrap_or_default();
-        state.record.needed_format = self.get(NEEDED_FORMAT).unwrap_or_default();
-        state.record.stuck_runs = self.get(STUCK_RUNS).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {
@@ -150,6 +144,8 @@ impl Rows {
             enrolment.contact.restore_opened(opened);
         }
         state.member.shown = state.inbox.identities().collect();
+        reading::read(self, &mut state);
+        consent::read(self, &mut state);
         Ok(state)
     }
 

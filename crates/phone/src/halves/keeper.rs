@@ -18,13 +18,9 @@ use crate::keeper::{
 use crate::options::Reads;
 use crate::postbag::{Attempt, Posting};
 use crate::report::Report;
-use crate::rows::{FORMAT, Key, Rows};
+use crate::rows::{FORMAT, Key, OLDEST_FORMAT, Rows};
 use crate::verdict::Verdict;
 
-const _: () = assert!(
-    FORMAT == 4,
-    "browsers hold rows of format 4, so `KeeperHalf::open` must migrate them"
-);
 /// A page is closed without warning, so every run ends like a crash, and is read again from here.
 const CHECKPOINT_PAGES: u64 = 32;
 /// About 20 s of a backlog. More is dropped, and read again.
@@ -77,7 +73,7 @@ impl KeeperHalf {
         clocks: Clocks,
     ) -> Result<Self, Error> {
         let rows = Rows(rows.into_iter().map(|(key, it)| (key, it.into())).collect());
-        if format != FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&format) {
             return Err(Error::UnknownFormat(format));
         }
         let mut state = rows.state()?;

@@ -7,7 +7,8 @@ use lantern_subscription::SLOTS;
 use serde::Serialize;
 
 use super::event::Event;
-use super::state::{Gap, State, shard_of};
+use super::record::Gap;
+use super::state::{State, shard_of};
 use crate::clock::Moment;
 use crate::consent::{self, Choice, Way};
 use crate::error::Error;

@@ -10,7 +10,8 @@ use lantern_protocol::{CertifiedPage, PageNumber};
 
 use super::event::{Event, Fork};
 use super::member::{Found, Pass};
-use super::state::{Gap, Run, State};
+use super::record::{Gap, Run};
+use super::state::State;
 use super::window::Preview;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::clock::Moment;

@@ -199,6 +199,8 @@ fn migrate(connection: &mut Connection) -> Result<(), Error> {
         M::up_with_hook(table::SCHEMA, format_1::migrate),
         M::up_with_hook("", format_2::migrate),
         M::up_with_hook("", format_3::migrate),
+        // `Rows::state` reads the rows of format 4.
+        M::up(""),
     ];
     (Migrations::new(steps).to_latest(connection)).map_err(|error| match error {
         rusqlite_migration::Error::RusqliteError { err, .. } => err.into(),

@@ -10,7 +10,8 @@ use rusqlite_migration::HookResult;
 
 use super::table;
 use crate::keeper::Deleted;
-use crate::rows::{ALERT, DELETED, ERASURE, Key, Rows, encode};
+use crate::rows::reading::ERASURE;
+use crate::rows::{ALERT, DELETED, Key, Rows, encode};
 
 const OLD_DELETED: Key = (3, 0);
 const OLD_ERASURE: Key = (11, 0);

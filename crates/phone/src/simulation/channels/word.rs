@@ -224,7 +224,7 @@ fn joining_is_her_word_for_what_she_is_told_and_a_lost_row_is_not() {
     );
     assert_eq!(bytes(&joined), 3 * bytes(&it.state));
     let mut rows = Rows::of(&joined, 0);
-    rows.0.remove(&crate::rows::CONSENT);
+    rows.0.remove(&crate::rows::consent::CONSENT);
     it.state = rows.state().unwrap();
     assert_eq!(it.standing(), (Some(PaceFor::Light), Some(WholePace)));
 }

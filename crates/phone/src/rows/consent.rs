@@ -1,0 +1,16 @@
+//! The row of what the member has agreed to.
+
+use super::{Key, Rows};
+use crate::keeper::State;
+
+/// Without it, she has agreed to the whole pace alone.
+pub(crate) const CONSENT: Key = (12, 0);
+
+pub(super) fn write(state: &State, rows: &mut Rows) {
+    rows.put(CONSENT, &state.consent);
+}
+
+/// The rest of `state` has been read.
+pub(super) fn read(rows: &Rows, state: &mut State) {
+    state.consent = rows.get(CONSENT).unwrap_or_default();
+}
