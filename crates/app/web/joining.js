@@ -2,9 +2,9 @@
 
 import { ask } from "./connection.js";
 import { $, act, complain, make } from "./dom.js";
-import { choicesAt, terms } from "./pace.js";
+import { choicesAt, terms, when } from "./pace.js";
 import { askToPersist } from "./settings.js";
-import { own, personOf, time, words } from "./words.js";
+import { own, personOf, words } from "./words.js";
 
 const [section, title, pasted] = [$("section", "offer"), $("h2", "offer-title"), $("textarea", "pasted")];
 
@@ -44,8 +44,10 @@ async function join(text, sameAs) {
  * @param {NonNullable<typeof invitation>} asked @param {Pace | null | undefined} pace */
 function reading(asked, pace) {
   if (!pace) return [];
-  const title = pace.has_begun ? "" : `${words.fromThen(time(pace.from_ms))} `;
-  if (!pace.light || (!pace.has_begun && asked.offer?.pace.now.light))
+  const title = when(pace);
+  // One choice holds for every light pace, so only the first has it.
+  const { now, next, earlier } = asked.offer?.pace ?? {};
+  if (pace !== [now, next, earlier].find((it) => it?.light))
     return choicesAt(pace).map((it) => make("p", {}, title + terms(pace, it)));
   /** @param {Choice} choice */
   const option = (choice) => {
@@ -80,6 +82,7 @@ export function showOffer() {
     ...lines.map((it) => make("p", {}, it)),
     ...reading(invitation, offer?.pace.now),
     ...reading(invitation, offer?.pace.next),
+    ...reading(invitation, offer?.pace.earlier),
     make("p", {}, candidates.length > 0 && words.whoIsIt),
   );
   const byHand = make("input", { type: "checkbox", checked: invitation.byHand ?? offer?.byHand });

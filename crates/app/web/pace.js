@@ -14,7 +14,16 @@ export function terms({ light, whole_bytes_a_day }, choice) {
 }
 
 /** @param {Pace} pace */
-export const change = (pace) => (pace.has_begun ? words.paceChanged : words.paceChanges)(time(pace.from_ms));
+export function change(pace) {
+  if (pace.has_ended) return words.paceEnded;
+  return (pace.has_begun ? words.paceChanged : words.paceChanges)(time(pace.from_ms));
+}
+
+/** What goes before the terms of a pace that is not in force. @param {Pace} pace */
+export function when(pace) {
+  if (pace.has_ended) return `${words.forEarlier} `;
+  return pace.has_begun ? "" : `${words.fromThen(time(pace.from_ms))} `;
+}
 
 /** @param {Choice} choice */
 async function agree(choice) {
@@ -40,19 +49,19 @@ function showQuestion(pace) {
   fill($("div", "question-answers"), choices.map(answer));
 }
 
-/** @param {Pace | null | undefined} pace */
-function agreed(pace) {
+/** @param {Pace | null | undefined} pace
+ * @param {Pace | null | undefined} answered The light pace whose terms an answer would agree to. */
+function agreed(pace, answered) {
   if (!pace?.choice) return [];
   /** @param {Choice} choice */
   const other = (choice) => {
-    const [label, text] = [words.choices[choice], terms(pace, choice)];
+    const [label, text] = [words.choices[choice], terms(answered ?? pace, choice)];
     const work = async () => (await confirmed(words.readingTitle, text, label)) && agree(choice);
-    return button(encodeURIComponent(`change-${text}`), label, words.readingTitle, work);
+    return button(encodeURIComponent(`change-${pace.from_ms}-${text}`), label, words.readingTitle, work);
   };
   const others = choicesAt(pace).filter((it) => it !== pace.choice);
-  const from = pace.has_begun ? "" : `${words.fromThen(time(pace.from_ms))} `;
   return [
-    make("p", {}, from + terms(pace, pace.choice)),
+    make("p", {}, when(pace) + terms(pace, pace.choice)),
     make("div", { className: "row" }, ...others.map(other)),
   ];
 }
@@ -60,5 +69,8 @@ function agreed(pace) {
 /** @param {PaceStatus | undefined} status */
 export function showPace(status) {
   showQuestion(status?.question);
-  fill($("div", "reading"), [status?.now, status?.next].flatMap(agreed));
+  const paces = [status?.now, status?.next, status?.earlier];
+  const answered = [status?.question, ...paces].find((it) => it?.light);
+  const parts = paces.flatMap((it) => agreed(it, answered));
+  fill($("div", "reading"), parts);
 }

@@ -56,6 +56,7 @@ type Choice = "whole_pace" | "light_reads" | "whole_reads";
 interface Pace {
   from_ms: number;
   has_begun: boolean;
+  has_ended: boolean;
   choice: Choice | null;
   whole_bytes_a_day: number;
   light: { bytes_a_day: number; colluders: number; replicas: number; relays: number } | null;
@@ -65,6 +66,7 @@ interface PaceStatus {
   now: Pace;
   next: Pace | null;
   question: Pace | null;
+  earlier: Pace | null;
 }
 
 interface Preferences {

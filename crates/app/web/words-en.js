@@ -67,6 +67,8 @@ export const en = {
   /** @type {One} */
   paceChanged: (time) =>
     `The way that alerts reach you changed on ${time}. Since then, they wait at the relays until you choose.`,
+  paceEnded: "Some earlier alerts wait at the relays until you choose how to get them.",
+  forEarlier: "For alerts from before the last change:",
   undecided: "No alerts until you answer",
   undecidedText: "Choose below. The relays keep alerts only for a limited time.",
   readingTitle: "How you get alerts",

@@ -56,6 +56,8 @@ export const es = {
     `La forma en que le llegan las alertas cambia el ${time}. Desde entonces esperarán en los servidores hasta que usted elija.`,
   paceChanged: (time) =>
     `La forma en que le llegan las alertas cambió el ${time}. Desde entonces esperan en los servidores hasta que usted elija.`,
+  paceEnded: "Algunas alertas anteriores esperan en los servidores hasta que usted elija cómo recibirlas.",
+  forEarlier: "Para las alertas anteriores al último cambio:",
   undecided: "Sin alertas hasta que responda",
   undecidedText: "Elija más abajo. Los servidores guardan las alertas solo por un tiempo limitado.",
   readingTitle: "Cómo recibe las alertas",

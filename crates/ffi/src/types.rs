@@ -75,6 +75,7 @@ pub struct Pace {
     pub choice: Option<Choice>,
     pub whole_bytes_a_day: u64,
     pub light: Option<LightTerms>,
+    pub behind_cache: bool,
 }
 
 #[uniffi::remote(Record)]
@@ -82,6 +83,7 @@ pub struct PaceStatus {
     pub now: Pace,
     pub next: Option<Pace>,
     pub question: Option<Pace>,
+    pub earlier: Option<Pace>,
 }
 
 #[uniffi::remote(Enum)]

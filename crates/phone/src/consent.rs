@@ -1,7 +1,10 @@
 //! What the member has agreed to. A phone never starts to trust a majority, or to read many times
 //! more data, without her word.
 
+pub(crate) mod release_0_6;
+
 use lantern_protocol::{Directories, Directory, PaceFor, Round, Shard, SignedDirectory};
+use lantern_subscription::ReadingTerms;
 use serde::{Deserialize, Serialize};
 
 /// How a phone gets a page.
@@ -23,7 +26,7 @@ pub enum Choice {
     WholeReads,
 }
 
-/// Her word holds for the changes of pace that she could know of when she gave it.
+/// Her word holds for the terms that she was shown, until the pace changes again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Consent {
     light: Option<AtLight>,
@@ -33,6 +36,8 @@ pub(crate) struct Consent {
     pub wants_light: bool,
     /// She reads its pages whole all the same.
     forgoes_light: bool,
+    /// Her last run read from a cache and nothing else, and a cache answers no subscription.
+    pub behind_cache: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,26 +45,21 @@ struct AtLight {
     way: Way,
     /// It holds for a light pace that began by this round.
     began: Round,
-    known: Known,
-}
-
-/// The last version at the light pace that she knew of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Known {
-    activation: Round,
-    page_rounds: u64,
+    /// The fewest colluders and the most data.
+    terms: ReadingTerms,
     shard: Shard,
-    colluders: usize,
+    /// The version that was in force as she answered. The pages from before it are only so many, and
+    /// her answer is for their data too.
+    answered_under: u32,
 }
 
-impl AtLight {
-    /// A later version may at most halve the time between pages, and must take as many colluders.
-    fn covers(self, version: &Directory) -> bool {
-        let known = self.known;
-        version.activation <= known.activation
-            || (known.page_rounds <= 2 * version.settings.page_rounds()
-                && (self.way == Way::Whole || known.colluders <= version.colluders(known.shard)))
-    }
+/// What she had before her as she answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Shown<'a> {
+    /// The version whose pace she was told of. It may have ended, or be void.
+    pub about: &'a Directory,
+    pub in_force: &'a Directory,
+    pub shard: Shard,
 }
 
 impl Consent {
@@ -68,29 +68,48 @@ impl Consent {
         light: Some(AtLight {
             way: Way::Subscription,
             began: Round(u64::MAX),
-            known: Known {
-                activation: Round(u64::MAX),
-                page_rounds: 0,
-                shard: Shard(0),
+            terms: ReadingTerms {
                 colluders: 0,
+                bytes_a_day: u64::MAX,
             },
+            shard: Shard(0),
+            answered_under: 0,
         }),
         whole: Some(Round(u64::MAX)),
         wants_light: false,
         forgoes_light: true,
+        behind_cache: false,
     };
 
-    /// Joining a federation is her word for its pace, and for any change that it has announced.
-    pub fn on_joining(directories: &Directories, shard: Shard) -> Self {
-        (Self::default().with(Choice::LightReads, directories, shard)).unwrap_or_default()
+    /// Joining is her word for what a new phone's status tells her: the pace in force, the next one,
+    /// and light pages from before them.
+    pub fn on_joining(directories: &Directories, shard: Shard, now_ms: u64) -> Self {
+        let in_force = directories.at_time(now_ms);
+        let last_light = (directories.current_and_coming(0))
+            .rfind(|it| it.version <= in_force.version && it.layout.is_some());
+        let told = [last_light, next_change(directories, shard, now_ms)];
+        let light = told.into_iter().flatten().filter(|it| it.layout.is_some());
+        light.fold(Self::default(), |consent, about| {
+            let shown = Shown {
+                about,
+                in_force,
+                shard,
+            };
+            consent.with(Choice::LightReads, directories, shown)
+        })
     }
 
-    /// How she reads the pages that name `version`. `None` until she has said.
+    /// How she reads the pages that name `version`, as far as their pace and their data go. `None` until
+    /// she has said. Who may get shares for them is for [`Consent::trusts`].
     pub fn way(self, directories: &Directories, version: &Directory) -> Option<Way> {
-        let began = || start(directories, version, |it| it.settings.pace_for);
+        let began = || pace_start(directories, version);
         match (version.settings.pace_for, self.light) {
-            (PaceFor::Light, light) => {
-                (light.filter(|it| it.covers(version) && began() <= it.began)).map(|it| it.way)
+            (PaceFor::Light, None) => None,
+            (PaceFor::Light, Some(light)) => {
+                let offered = ReadingTerms::of(version, version, light.shard)?;
+                let is_covered = version.version < light.answered_under
+                    || (light.terms.cover(offered.trusting_nobody()) && began() <= light.began);
+                (is_covered && (light.way == Way::Whole || !self.behind_cache)).then_some(light.way)
             }
             (PaceFor::Whole, _) if self.wants_light && !self.forgoes_light => None,
             (PaceFor::Whole, Some(light)) if light.way == Way::Subscription => {
@@ -101,52 +120,117 @@ impl Consent {
         }
     }
 
-    /// `None` if the federation has never offered that, nor announced it.
-    pub fn with(mut self, choice: Choice, directories: &Directories, shard: Shard) -> Option<Self> {
+    /// Whether her question may be shared among the replicas of `holders`, for whichever pages.
+    pub fn trusts(self, holders: &Directory) -> bool {
+        self.subscribed().is_some_and(|it| {
+            it.terms.cover(ReadingTerms {
+                colluders: holders.colluders(it.shard),
+                ..it.terms
+            })
+        })
+    }
+
+    /// Both together: how she reads those pages while `in_force` is.
+    pub fn way_among(
+        self,
+        directories: &Directories,
+        version: &Directory,
+        in_force: &Directory,
+    ) -> Option<Way> {
+        (self.way(directories, version))
+            .filter(|way| *way == Way::Whole || self.trusts(holders(version, in_force)))
+    }
+
+    /// With her answer. A choice for the light pace, where none was shown, changes only her way.
+    pub fn with(mut self, choice: Choice, directories: &Directories, shown: Shown) -> Self {
         self.forgoes_light |= choice != Choice::LightReads;
-        // A version that was withdrawn does not count.
-        let last = |pace_for| {
-            (directories.current_and_coming(0)).rfind(|it| it.settings.pace_for == pace_for)
-        };
-        let began =
-            |version: &SignedDirectory| start(directories, version, |it| it.settings.pace_for);
-        let whole = self.whole.max(last(PaceFor::Whole).map(began));
+        let offered = ReadingTerms::of(
+            shown.about,
+            holders(shown.about, shown.in_force),
+            shown.shard,
+        );
+        // One who has read whole until now is not asked about a return that is already announced.
+        if choice == Choice::WholePace || self.subscribed().is_none() {
+            let last = (directories.current_and_coming(0)).rfind(|it| it.layout.is_none());
+            let asked = offered.is_none().then_some(shown.about);
+            for version in last.map(|it| &**it).into_iter().chain(asked) {
+                self.whole = self.whole.max(Some(pace_start(directories, version)));
+            }
+        }
         let way = match choice {
-            Choice::WholePace => return whole.map(|_| Self { whole, ..self }),
+            Choice::WholePace => return self,
             Choice::LightReads => Way::Subscription,
             Choice::WholeReads => Way::Whole,
         };
-        let Some(last) = last(PaceFor::Light) else {
-            let light = self.light.map(|it| AtLight { way, ..it });
-            return (way == Way::Whole || light.is_some()).then_some(Self { light, ..self });
+        let began = pace_start(directories, shown.about);
+        self.light = match offered {
+            None => self.light.map(|it| AtLight { way, ..it }),
+            Some(offered) => Some(AtLight {
+                way,
+                began: self.light.map_or(began, |it| it.began.max(began)),
+                terms: self.terms_with(way, offered, directories, shown),
+                shard: shown.shard,
+                answered_under: (self.light.map_or(0, |it| it.answered_under))
+                    .max(shown.in_force.version),
+            }),
         };
-        let known = Known {
-            activation: last.activation,
-            page_rounds: last.settings.page_rounds(),
-            shard,
-            colluders: last.colluders(shard),
-        };
-        let light = Some(AtLight {
-            way,
-            began: (self.light).map_or(began(last), |it| it.began.max(began(last))),
-            known: (self
-                .light
-                .map(|it| it.known)
-                .filter(|it| it.activation > known.activation))
-            .unwrap_or(known),
-        });
-        Some(
-            match self.light.is_some_and(|it| it.way == Way::Subscription) {
-                true => Self { light, ..self },
-                // One who has read whole until now is not asked about a return that is already announced.
-                false => Self {
-                    light,
-                    whole,
-                    ..self
-                },
-            },
-        )
+        self
     }
+
+    /// Her earlier word stands for those versions, in force or announced, that it covered. The rest of
+    /// it lapses, so one who once bore with weak terms is asked before they come back.
+    fn terms_with(
+        mut self,
+        way: Way,
+        mut terms: ReadingTerms,
+        directories: &Directories,
+        Shown {
+            in_force, shard, ..
+        }: Shown,
+    ) -> ReadingTerms {
+        self.behind_cache = false;
+        let since_ms = in_force.settings.round_start_ms(in_force.activation);
+        for version in directories.current_and_coming(since_ms) {
+            if let Some(agreed) = self.way_among(directories, version, in_force)
+                && let Some(kept) = ReadingTerms::of(version, version, shard)
+                && let Some(earlier) = self.light
+            {
+                let bytes_a_day = kept.bytes_a_day.min(earlier.terms.bytes_a_day);
+                terms.bytes_a_day = terms.bytes_a_day.max(bytes_a_day);
+                if agreed == Way::Subscription {
+                    terms.colluders = terms.colluders.min(kept.colluders);
+                }
+            }
+        }
+        match way {
+            Way::Subscription => terms,
+            Way::Whole => terms.trusting_nobody(),
+        }
+    }
+
+    fn subscribed(self) -> Option<AtLight> {
+        self.light.filter(|it| it.way == Way::Subscription)
+    }
+}
+
+/// The version whose replicas get the shares for pages that name `version`. A backlog's go to today's.
+pub(crate) fn holders<'a>(version: &'a Directory, in_force: &'a Directory) -> &'a Directory {
+    std::cmp::max_by_key(version, in_force, |it| it.version)
+}
+
+/// The first announced version with another pace, or other terms.
+pub(crate) fn next_change(
+    directories: &Directories,
+    shard: Shard,
+    now_ms: u64,
+) -> Option<&SignedDirectory> {
+    let terms = |it| ReadingTerms::of(it, it, shard);
+    let now = terms(directories.at_time(now_ms));
+    (directories.current_and_coming(now_ms)).find(|it| terms(it) != now)
+}
+
+fn pace_start(directories: &Directories, version: &Directory) -> Round {
+    start(directories, version, |it| it.settings.pace_for)
 }
 
 /// The round since which that setting has been as it is in `version`.

@@ -174,10 +174,15 @@ impl Phone {
         self.change(|state| state.set_watched(organizer, watched))
     }
 
+    /// What reading will trust and cost once she follows that organizer too.
+    pub fn pace_with(&self, organizer: OrganizerId) -> crate::PaceStatus {
+        self.state.pace_status(Some(organizer), Moment::now())
+    }
+
     /// Gives the member's word for a way of reading, at a pace that is in force or announced. A run
     /// follows it within a few seconds.
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.change(|state| state.agree(choice))
+        self.change(|state| state.answer(choice, Moment::now()))
     }
 
     /// Erases these alerts and those that they correct, or none if one is not in the inbox. Returns

@@ -53,7 +53,7 @@ impl SimulatedPhone {
 
     /// For its next run.
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.state.agree(choice)
+        self.state.answer(choice, self.state.record.created)
     }
 
     pub fn directories(&self) -> &Directories {

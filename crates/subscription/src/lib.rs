@@ -7,6 +7,7 @@
 mod field;
 pub mod frames;
 pub mod partner_frames;
+mod reading_terms;
 mod sealing;
 mod share;
 mod sharing;
@@ -15,6 +16,7 @@ mod table;
 pub mod wire;
 
 pub use lantern_protocol::answer::{SLOTS, answer_bytes};
+pub use reading_terms::ReadingTerms;
 pub use sealing::{KEY_LIFE_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms};
 pub use share::Share;
 pub use sharing::{Columns, Sharing, shares};

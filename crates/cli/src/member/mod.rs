@@ -130,6 +130,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             if whole_reads {
                 phone.agree(Choice::WholeReads)?;
             }
+            pace::tell(&phone.pace_with(invitation.organizer()));
             way.choose(&mut phone)?;
             let joined = phone.join_as(&invitation, who)?;
             let posted = way_back::post(&mut phone, [joined.reply.to_string()])[0];

@@ -24,6 +24,22 @@ impl From<Way> for Choice {
     }
 }
 
+/// Tells one who is joining what that agrees to, and how to refuse. The default pace needs no telling.
+pub fn tell(status: &PaceStatus) {
+    let others = [status.next, status.earlier, status.question]
+        .into_iter()
+        .flatten();
+    let mut paces = others.chain([status.now]);
+    if paces.clone().count() > 1 || status.now.light.is_some() {
+        all(status).iter().for_each(|it| eprintln!("{it}"));
+    }
+    if paces.any(|it| it.choice == Some(Choice::LightReads)) {
+        eprintln!(
+            "To refuse light reads, run `lantern member agree whole-reads` before `lantern member run`."
+        );
+    }
+}
+
 /// With any question that is still open.
 pub fn all(status: &PaceStatus) -> Vec<String> {
     let mut lines = agreed(status);
@@ -41,7 +57,13 @@ pub fn agreed(status: &PaceStatus) -> Vec<String> {
     });
     let paces = [("This phone reads".into(), &status.now)]
         .into_iter()
-        .chain(later);
+        .chain(later)
+        .chain((status.earlier.iter()).map(|it| {
+            (
+                "Of any pages from before the last change of pace, it reads".into(),
+                it,
+            )
+        }));
     let describe = |(start, pace): (String, &Pace)| {
         Some(match pace.choice? {
             Choice::LightReads => format!(
@@ -58,7 +80,7 @@ pub fn agreed(status: &PaceStatus) -> Vec<String> {
 pub fn question(pace: &Pace) -> String {
     let from = time(pace.from_ms);
     let news = match pace.has_begun {
-        true if pace.has_ended => "UNDECIDED: pages from before the last change of pace are still unread. Until you answer, this phone is sure to get only the alerts that are sent while it is running and online. The others wait at the relays.".into(),
+        true if pace.has_ended => "UNDECIDED: some earlier pages need your word on how to read them. Their alerts wait at the relays until you answer. Later ones come as usual.".into(),
         true if pace.from_ms == 0 => "UNDECIDED: this phone needs your word on how to read. Alerts wait at the relays until you answer.".into(),
         true => format!(
             "UNDECIDED: the way that this phone must read changed at {from}. Alerts since then wait at the relays until you answer."
@@ -66,6 +88,12 @@ pub fn question(pace: &Pace) -> String {
         false => format!(
             "PLEASE ANSWER: the way that this phone must read changes at {from}. From then on, alerts wait at the relays until you do."
         ),
+    };
+    let news = match pace.behind_cache {
+        true => {
+            news + " A cache cannot serve light reads. Run without `--cache`, or agree to whole reads."
+        }
+        false => news,
     };
     let answer = |way, what| format!("\n  `lantern member agree {way}` reads {what}");
     match light(pace) {

@@ -241,9 +241,6 @@ pub fn joined(
             &json!({ "reply": reply, "repeat": repeat, "unblocked": unblocked, "posting": posted, "pace": pace }),
         );
     }
-    if pace.now.light.is_some() || pace.next.or(pace.question).is_some() {
-        pace::all(pace).iter().for_each(|it| eprintln!("{it}"));
-    }
     if *unblocked {
         eprintln!("You had blocked this organizer. She is now unblocked.");
     }

@@ -274,7 +274,8 @@ impl KeeperHalf {
 
     /// As [`crate::Phone::agree`].
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.change(|state| state.agree(choice))
+        let now = self.time.now();
+        self.change(|state| state.answer(choice, now))
     }
 
     pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Directory, OrganizerId, PaceFor, SignedDirectory, costs};
-use lantern_subscription::SLOTS;
+use lantern_protocol::{Directory, OrganizerId, PaceFor, Shard, SignedDirectory, costs};
+use lantern_subscription::{ReadingTerms, SLOTS};
 use serde::Serialize;
 
 use super::event::Event;
 use super::record::Gap;
 use super::state::{State, shard_of};
 use crate::clock::Moment;
-use crate::consent::{self, Choice, Way};
+use crate::consent::{self, Choice, Shown, Way};
 use crate::error::Error;
 use crate::report::Choices;
 
@@ -23,6 +23,8 @@ pub struct PaceStatus {
     /// One that the phone has yet to read at, and that she has not agreed to. Put it before her,
     /// and give her answer to `agree`.
     pub question: Option<Pace>,
+    /// At the whole pace, an earlier light one whose pages the phone may still get by light reads.
+    pub earlier: Option<Pace>,
 }
 
 /// One of the federation's paces, as it bears on this phone.
@@ -39,6 +41,8 @@ pub struct Pace {
     pub whole_bytes_a_day: u64,
     /// `None` at the whole pace.
     pub light: Option<LightTerms>,
+    /// This is the light pace, and the last run read from a cache, which cannot serve light reads.
+    pub behind_cache: bool,
 }
 
 /// What light reads cost and trust.
@@ -63,15 +67,19 @@ impl PaceStatus {
 impl State {
     /// With `joining`, as it will be once she follows that organizer too.
     pub fn pace_status(&self, joining: Option<OrganizerId>, now: Moment) -> PaceStatus {
-        let now_ms = self.time_ms(now);
-        let in_force = self.directories.at_time(now_ms);
-        let mut coming = self.directories.current_and_coming(now_ms);
-        let next = coming.find(|it| self.terms(it) != self.terms(in_force));
+        let next = consent::next_change(&self.directories, self.her_shard(), self.time_ms(now));
+        let in_force = self.version_at(now);
+        let earlier = (self.unread(now)).filter(|it| {
+            in_force.layout.is_none()
+                && it.version < in_force.version
+                && self.way(it, now) == Some(Way::Subscription)
+        });
         let pace = |version| self.pace(version, joining, now);
         PaceStatus {
             now: pace(in_force),
             next: next.map(pace),
             question: self.question(now).map(pace),
+            earlier: earlier.last().map(pace),
         }
     }
 
@@ -91,21 +99,36 @@ impl State {
 
     /// The pace in force comes first, since new alerts wait for that answer alone.
     fn question(&self, now: Moment) -> Option<&SignedDirectory> {
-        let in_force = self.directories.at_time(self.time_ms(now));
-        let is_open = self.consent.way(&self.directories, in_force).is_none();
+        let in_force = self.version_at(now);
+        let is_open = self.way(in_force, now).is_none();
         is_open.then_some(in_force).or_else(|| self.unanswered(now))
     }
 
     fn unanswered(&self, now: Moment) -> Option<&SignedDirectory> {
+        self.unread(now).find(|it| self.way(it, now).is_none())
+    }
+
+    /// The versions that pages which the phone has yet to read may name, oldest first.
+    fn unread(&self, now: Moment) -> impl Iterator<Item = &SignedDirectory> {
         let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
-        let mut unread = self.directories.current_and_coming(read_ms);
-        unread.find(|it| self.consent.way(&self.directories, it).is_none())
+        self.directories.current_and_coming(read_ms)
+    }
+
+    fn version_at(&self, now: Moment) -> &SignedDirectory {
+        self.directories.at_time(self.time_ms(now))
+    }
+
+    fn way(&self, version: &Directory, now: Moment) -> Option<Way> {
+        (self.consent).way_among(&self.directories, version, self.version_at(now))
+    }
+
+    fn her_shard(&self) -> Shard {
+        shard_of(&self.member, &self.directories)
     }
 
     /// All that her word is about.
-    fn terms(&self, version: &Directory) -> Option<(u16, usize)> {
-        let colluders = || version.colluders(shard_of(&self.member, &self.directories));
-        version.settings.page_rounds.map(|it| (it, colluders()))
+    fn terms(&self, version: &Directory) -> Option<ReadingTerms> {
+        ReadingTerms::of(version, version, self.her_shard())
     }
 
     fn pace_begins_ms(&self, version: &SignedDirectory) -> u64 {
@@ -127,29 +150,41 @@ impl State {
             (PaceFor::Light, Way::Subscription) => Choice::LightReads,
             (PaceFor::Light, Way::Whole) => Choice::WholeReads,
         };
+        let holders = consent::holders(version, self.version_at(now));
         Pace {
             from_ms,
             has_begun: from_ms <= self.time_ms(now),
-            has_ended: from_ms < self.pace_begins_ms(self.directories.at_time(self.time_ms(now))),
-            choice: self.consent.way(&self.directories, version).map(choice),
+            has_ended: from_ms < self.pace_begins_ms(self.version_at(now)),
+            choice: self.way(version, now).map(choice),
             whole_bytes_a_day: costs::whole_bytes_a_day(settings) as u64,
             light: shard.map(|shard| LightTerms {
                 bytes_a_day: costs::phone_bytes_a_day(settings) as u64
                     * subscriptions.max(1) as u64,
-                colluders: version.colluders(shard) as u32,
-                replicas: version.replicas(shard).len() as u32,
-                relays: version.relays.len() as u32,
+                colluders: holders.colluders(shard) as u32,
+                replicas: holders.replicas(shard).len() as u32,
+                relays: holders.relays.len() as u32,
             }),
+            behind_cache: self.consent.behind_cache && shard.is_some(),
         }
     }
 
-    pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.consent = (self.consent.with(
-            choice,
-            &self.directories,
-            shard_of(&self.member, &self.directories),
-        ))
-        .ok_or(Error::NoSuchPace)?;
+    /// Her answer is for one pace that [`State::pace_status`] shows, and for no change that lies behind it.
+    pub fn answer(&mut self, choice: Choice, now: Moment) -> Result<(), Error> {
+        let (directories, in_force, shard) =
+            (&self.directories, self.version_at(now), self.her_shard());
+        let next = consent::next_change(directories, shard, self.time_ms(now));
+        let shown = [self.question(now), Some(in_force), next];
+        let others = directories.current_and_coming(0).rev();
+        let about = (shown.into_iter().flatten().chain(others))
+            .find(|it| it.layout.is_none() == (choice == Choice::WholePace))
+            .or((choice == Choice::WholeReads).then_some(in_force))
+            .ok_or(Error::NoSuchPace)?;
+        let shown = Shown {
+            about,
+            in_force,
+            shard,
+        };
+        self.consent = self.consent.with(choice, directories, shown);
         Ok(())
     }
 
@@ -170,9 +205,10 @@ impl State {
         let mut unread = directories.current_and_coming(self.progress.as_of_ms.unwrap_or(0));
         let lacks_slot =
             (self.member.followed(directories.latest())).any(|it| !told.followed.contains(&it));
-        let differs = |version: &_| {
+        let differs = |version: &Directory| {
             let way = self.consent.way(directories, version);
             way != told.consent.way(directories, version)
+                || self.consent.trusts(version) != told.consent.trusts(version)
                 || (lacks_slot && way == Some(Way::Subscription))
         };
         if (lacks_slot || told.consent != self.consent)

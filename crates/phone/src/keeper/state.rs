@@ -57,8 +57,9 @@ pub(super) fn shard_of(member: &Member, directories: &Directories) -> Shard {
 
 impl State {
     pub fn new(directories: Directories, member: Member, record: Record) -> Self {
+        let shard = shard_of(&member, &directories);
         Self {
-            consent: Consent::on_joining(&directories, shard_of(&member, &directories)),
+            consent: Consent::on_joining(&directories, shard, record.created.wall_ms),
             directories,
             member,
             preferences: Preferences::default(),

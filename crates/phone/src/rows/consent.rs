@@ -1,10 +1,12 @@
 //! The row of what the member has agreed to.
 
 use super::{Key, Rows};
+use crate::consent::release_0_6::Old;
 use crate::keeper::State;
 
 /// Without it, she has agreed to the whole pace alone.
-pub(crate) const CONSENT: Key = (12, 0);
+pub(crate) const CONSENT: Key = (12, 3);
+pub(crate) const OLD_CONSENT: Key = (12, 0);
 
 pub(super) fn write(state: &State, rows: &mut Rows) {
     rows.put(CONSENT, &state.consent);
@@ -12,5 +14,11 @@ pub(super) fn write(state: &State, rows: &mut Rows) {
 
 /// The rest of `state` has been read.
 pub(super) fn read(rows: &Rows, state: &mut State) {
-    state.consent = rows.get(CONSENT).unwrap_or_default();
+    let old = || {
+        Some(
+            rows.get::<Old>(OLD_CONSENT)?
+                .convert(&state.directories, &state.record),
+        )
+    };
+    state.consent = rows.get(CONSENT).or_else(old).unwrap_or_default();
 }

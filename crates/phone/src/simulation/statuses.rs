@@ -154,7 +154,7 @@ fn read_on_after_shrinking(counts: &[usize]) {
     for version in world.directories.iter().take(counts.len()) {
         trial.state.directories.add(version.clone()).unwrap();
     }
-    trial.state.agree(crate::Choice::LightReads).unwrap();
+    (trial.state.answer(crate::Choice::LightReads, at(alone_ms))).unwrap();
     trial.run(&world, alone_ms..world.now_ms(), 0);
     assert_eq!(trial.shown_ids(), [alert]);
 }

@@ -1,6 +1,6 @@
 //! Which pages may be read whole, and verifying those.
 
-use lantern_protocol::{CertifiedPage, page};
+use lantern_protocol::{CertifiedPage, SignedDirectory, page};
 
 use super::Reading;
 use crate::buffered::BufferedConnection;
@@ -18,15 +18,20 @@ impl Reading {
         }
     }
 
+    /// The latest version that the clock or a page shows to have begun.
+    pub fn in_force(&self) -> &SignedDirectory {
+        let by_clock = self.directories.at_time(self.federation_ms());
+        let by_pages = self.directories.at(self.connections.reached);
+        std::cmp::max_by_key(by_clock, by_pages, |it| it.version)
+    }
+
     /// How the pages that name this version are read. `None` if they wait for the member's word.
     pub fn way(&self, version: u32) -> Option<Way> {
-        let way = self
-            .setup
-            .choices
-            .consent
-            .way(&self.directories, self.directories.version(version)?);
-        // A cache answers no subscription, and she has chosen to read from nothing else.
-        way.filter(|way| *way == Way::Whole || !self.setup.cached)
+        let (consent, version) = (
+            self.setup.choices.consent,
+            self.directories.version(version)?,
+        );
+        consent.way_among(&self.directories, version, self.in_force())
     }
 
     fn admit(&self, version: u32) -> Result<(), Trouble> {

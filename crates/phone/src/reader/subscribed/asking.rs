@@ -102,6 +102,9 @@ impl Asking {
         keys: &[SignedKey],
         rng: &mut StdRng,
     ) -> Option<Sealed> {
+        if !reading.setup.choices.consent.trusts(&self.directory) {
+            return None;
+        }
         let latest_ms = reading.federation_ms() + KEY_LIFE_MS + LEAST_LIFE_MS;
         let key = keys
             .iter()

@@ -67,10 +67,16 @@ impl Relays {
     /// The version whose replicas are given shares, whatever pages those are for.
     pub fn directory<'a>(&self, reading: &'a Reading) -> &'a SignedDirectory {
         let directories = &reading.directories;
-        let by_clock = directories.at_time(reading.federation_ms()).version;
-        let by_pages = directories.at(reading.connections.reached).version;
-        let version = by_clock.max(by_pages).max(self.in_force);
+        let version = reading.in_force().version.max(self.in_force);
         directories.version(version).unwrap_or(directories.latest())
+    }
+
+    /// How many shares a sharing among them has. `None` if none may be made, as when fewer of them
+    /// could collude than the member has agreed to.
+    pub fn shares(&self, reading: &Reading) -> Option<usize> {
+        let holders = self.directory(reading);
+        lantern_subscription::shares(holders, reading.setup.shard)
+            .filter(|_| reading.setup.choices.consent.trusts(holders))
     }
 
     /// In the phone's order, for the subscription with this index.

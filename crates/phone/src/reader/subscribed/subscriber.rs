@@ -294,7 +294,9 @@ impl Subscriber {
         for (index, source, part) in std::mem::take(&mut self.relays.parts) {
             let (header, head) = (part.header, part.head);
             // A later version may keep the layout, and change the pace by more than she has agreed to.
-            if reading.way(header.directory) != Some(Way::Subscription) {
+            let (consent, directories) = (reading.setup.choices.consent, &reading.directories);
+            let named = directories.version(header.directory);
+            if named.and_then(|it| consent.way(directories, it)) != Some(Way::Subscription) {
                 let hint = Hint {
                     version: header.directory,
                     source,

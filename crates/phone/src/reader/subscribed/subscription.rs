@@ -5,7 +5,6 @@
 
 use lantern_protocol::{LayoutId, RelayId, SignedDirectory};
 use lantern_subscription::frames::{Reply, SharingNumber};
-use lantern_subscription::shares;
 
 use super::asking::{Asking, Lack};
 use super::attempt::{Attempt, Purpose};
@@ -156,7 +155,7 @@ impl Subscription {
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        let shares = shares(relays.directory(reading), reading.setup.shard)?;
+        let shares = relays.shares(reading)?;
         relays
             .doubts
             .plan(&replicas, shares, trying, reading.now_ms())
@@ -296,7 +295,8 @@ impl Subscription {
 
     fn has_stranded_front(&self, reading: &Reading, relays: &Relays) -> bool {
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        shares(relays.directory(reading), reading.setup.shard)
+        relays
+            .shares(reading)
             .is_some_and(|shares| relays.doubts.stranded(&replicas, shares, reading.now_ms()) > 0)
     }
 }

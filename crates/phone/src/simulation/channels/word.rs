@@ -36,6 +36,10 @@ impl Asked {
         (self.state.add_directories(&self.town.world.directories)).unwrap();
     }
 
+    fn agree(&mut self, choice: Choice) -> Result<(), Error> {
+        self.state.answer(choice, at(self.town.world.now_ms()))
+    }
+
     /// Whether she is asked about the light pace or the whole, and how she reads now.
     fn standing(&self) -> (Option<PaceFor>, Option<Choice>) {
         let stored = Rows::of(&self.state, 0).state().unwrap();
@@ -119,7 +123,7 @@ fn a_light_reader_reads_no_whole_page_without_her_word_and_loses_nothing() {
 fn a_subscriber_is_asked_again_when_fewer_would_have_to_collude() {
     for (choice, asks) in [(LightReads, true), (WholeReads, false)] {
         let mut it = Asked::new(PaceFor::Light);
-        it.state.agree(choice).unwrap();
+        it.agree(choice).unwrap();
         it.announce(5, |it| {
             it.settings.replicas = 4;
             it.shards[0].truncate(4);
@@ -134,7 +138,7 @@ fn a_subscriber_is_asked_again_when_fewer_would_have_to_collude() {
 fn a_new_light_reader_is_not_asked_about_whole_pages_from_before_its_time() {
     let mut it = Asked::new(PaceFor::Whole);
     it.announce(0, lay_out(2));
-    it.state.agree(LightReads).unwrap();
+    it.agree(LightReads).unwrap();
     let now = at(it.town.world.now_ms());
     it.state.record.created = now;
     it.state.begin_run(Reads::Light(Light::default()), now);
@@ -145,12 +149,12 @@ fn a_new_light_reader_is_not_asked_about_whole_pages_from_before_its_time() {
 fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
     for (choice, asks_on_return) in [(LightReads, Some(PaceFor::Whole)), (WholeReads, None)] {
         let mut it = Asked::new(PaceFor::Whole);
-        assert!(matches!(it.state.agree(LightReads), Err(Error::NoSuchPace)));
+        assert!(matches!(it.agree(LightReads), Err(Error::NoSuchPace)));
         for _ in 0..2 {
             it.announce(0, lay_out(2));
-            it.state.agree(WholePace).unwrap();
+            it.agree(WholePace).unwrap();
             assert_eq!(it.standing(), (Some(PaceFor::Light), None));
-            it.state.agree(choice).unwrap();
+            it.agree(choice).unwrap();
             it.announce(0, |it| {
                 it.organizers[0].roster = Some(100);
                 lay_out(2)(it);
@@ -158,7 +162,7 @@ fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
             assert_eq!(it.standing(), (None, Some(choice)));
             it.announce(5, Directory::pace_for_whole);
             assert_eq!(it.standing(), (asks_on_return, Some(choice)));
-            it.state.agree(WholePace).unwrap();
+            it.agree(WholePace).unwrap();
             assert_eq!(it.standing(), (None, Some(choice)));
         }
     }
@@ -168,7 +172,7 @@ fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
 fn so_do_pages_that_come_over_twice_as_often_as_she_agreed_to() {
     let mut it = Asked::new(PaceFor::Whole);
     it.announce(0, lay_out(6));
-    it.state.agree(LightReads).unwrap();
+    it.agree(LightReads).unwrap();
     it.announce(0, lay_out(3));
     assert_eq!(it.standing(), (None, Some(LightReads)));
     it.announce(5, lay_out(2));
@@ -179,7 +183,7 @@ fn so_do_pages_that_come_over_twice_as_often_as_she_agreed_to() {
             .pace
             .is_undecided()
     );
-    it.state.agree(LightReads).unwrap();
+    it.agree(LightReads).unwrap();
     assert_eq!(it.standing(), (None, Some(LightReads)));
 }
 
@@ -190,7 +194,7 @@ fn a_plan_that_is_withdrawn_needs_no_answer_and_one_that_is_signed_again_no_seco
     it.announce(0, Directory::pace_for_whole);
     assert_eq!(it.standing(), (None, Some(WholePace)));
     it.announce(100, lay_out(2));
-    it.state.agree(LightReads).unwrap();
+    it.agree(LightReads).unwrap();
     it.announce(0, Directory::pace_for_whole);
     it.announce(80, lay_out(2));
     assert_eq!(it.standing(), (None, Some(WholePace)));

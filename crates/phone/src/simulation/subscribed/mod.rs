@@ -1,5 +1,6 @@
 //! Phones that subscribe, at the light pace.
 
+mod consent;
 mod costs;
 mod crowds;
 mod faults;
