@@ -22,7 +22,7 @@ function accept(codes) {
 
 /** @param {Question} it */
 async function cutOff(it) {
-  const text = "The phone that answered first gets no more of their alerts. Then invite them again.";
+  const text = "The phone that was enrolled gets no more of their alerts. Then invite them again.";
   if (!(await confirmed(`Cut off the phone of ${names([it])}?`, text, "Cut off"))) return;
   const ids = [asSeen({ uid: it.uid, version: it.phone_version })];
   await post("cut-offs", { ids, others: "keep" }).finally(show);
@@ -30,7 +30,7 @@ async function cutOff(it) {
 
 /** @param {Question} it */
 function question(it) {
-  const [who, mayAccept] = [it.name || it.id, ["new_phone", "old_slip"].includes(it.kind)];
+  const [who, mayAccept] = [it.name || it.id, ["new_phone", "old_slip", "two_phones"].includes(it.kind)];
   /** @param {string} code */
   const answer = (code) =>
     make(

@@ -1,5 +1,7 @@
 //! Opening what comes from the drops, and showing the organizer what came of it.
 
+mod hold;
+
 use std::time::Duration;
 
 use lantern_notification::{MemberCode, Reply, ReplyKey};
@@ -9,10 +11,11 @@ use tokio::sync::mpsc::WeakSender;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{Agent, aside, job, slices};
-use crate::links::drops::{Fetched, Marks};
+use crate::links::drops::{Fetch, Fetched, Marks};
 use crate::roster::person::check_limit;
 use crate::worker::{Job, Worker};
 use crate::{Error, Movement, Question};
+use hold::Hold;
 
 const LISTED_QUESTIONS: usize = 500;
 const CODE_SLICE: usize = 50;
@@ -53,14 +56,16 @@ impl Collector {
     /// Ends when the agent stops.
     pub async fn run(self, mut fetched: Fetched, mut marks: Marks) -> Option<()> {
         let (mut saved, mut waiting) = (marks.clone(), marks.clone());
+        let mut hold = Hold::default();
         let mut clock = interval(SAVING_GAP);
         clock.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
                 next = fetched.recv() => {
-                    let (relay, batch) = next?;
-                    marks.0.insert(relay, batch.mark);
-                    self.take(batch).await?;
+                    self.receive(next?, &mut hold).await?;
+                    if fetched.is_empty() {
+                        self.release(&mut hold, &mut marks).await?;
+                    }
                 }
                 _ = clock.tick() => {
                     let due = std::mem::replace(&mut waiting, marks.clone());
@@ -72,11 +77,32 @@ impl Collector {
         }
     }
 
-    async fn take(&self, batch: Batch) -> Option<()> {
-        let keys = self.insist(|it| it.reply_keys()).await?;
-        let codes = aside(move || Ok(open(&batch, &keys))).await.ok()?;
-        for slice in slices(codes, CODE_SLICE) {
+    /// A leave does not wait. It is given again later, in case its reply does.
+    async fn receive(&self, mut fetch: Fetch, hold: &mut Hold) -> Option<()> {
+        let mut codes = Vec::new();
+        if !fetch.batch.replies.is_empty() {
+            let keys = self.insist(|it| it.reply_keys()).await?;
+            (codes, fetch) = aside(move || Ok((open(&fetch.batch, &keys), fetch)))
+                .await
+                .ok()?;
+        }
+        let leaves = codes.iter().filter(|it| matches!(it, MemberCode::Leave(_)));
+        for slice in slices(leaves.cloned().collect(), CODE_SLICE) {
             self.insist(move |it| it.take_posted(&slice)).await?;
+        }
+        hold.handle_fetch(&fetch, codes);
+        Some(())
+    }
+
+    async fn release(&self, hold: &mut Hold, marks: &mut Marks) -> Option<()> {
+        while let Some(released) = hold.poll_released() {
+            for slice in slices(released.rivals, CODE_SLICE) {
+                self.insist(move |it| it.hold_rivals(&slice)).await?;
+            }
+            for slice in slices(released.codes, CODE_SLICE) {
+                self.insist(move |it| it.take_posted(&slice)).await?;
+            }
+            marks.0.insert(released.relay, released.mark);
         }
         Some(())
     }

@@ -1,7 +1,8 @@
 //! Fetching every relay's drop on a clock. Nothing here has a key, or waits for what has one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
+use std::sync::Arc;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
@@ -14,6 +15,7 @@ use lantern_protocol::reply_drop::{Batch, CAPACITY, KEPT_DAYS, PATH};
 use lantern_protocol::{Hash, PublicKey, RelayEntry, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_rustls::TlsConnector;
@@ -26,6 +28,8 @@ const FETCH_LIMIT: Duration = Duration::from_secs(120);
 /// A relay may give a whole drop at once, and then one more reply in each such time. That is twice
 /// what an honest one can take in.
 const REPLY_GAP: Duration = Duration::from_secs(KEPT_DAYS * 86_400 / 2 / CAPACITY as u64);
+/// A relay gives at least this many replies at once, if it has them.
+const FEWEST_REPLIES: usize = 6;
 
 /// How far each relay's drop has been read.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -35,14 +39,26 @@ impl Row for Marks {
     const TABLE: Table = Table::DropMarks;
 }
 
-pub type Fetched = UnboundedReceiver<(RelayId, Batch)>;
+/// A relay's answer, even one with no reply in it.
+pub struct Fetch {
+    pub relay: RelayId,
+    pub batch: Batch,
+    pub began: Instant,
+    pub ended: Instant,
+    pub relays: Relays,
+}
+
+pub type Fetched = UnboundedReceiver<Fetch>;
+/// All that phones post to.
+type Relays = Arc<BTreeSet<RelayId>>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Drops {
     device: PublicKey,
     proxy: Option<Proxy>,
     first_marks: Marks,
-    fetched: UnboundedSender<(RelayId, Batch)>,
+    fetched: UnboundedSender<Fetch>,
+    relays: watch::Sender<Relays>,
     version: u32,
     /// By relay and address. Dropping a set ends its task.
     fetchers: BTreeMap<(RelayId, String), JoinSet<()>>,
@@ -50,6 +66,7 @@ pub struct Drops {
 
 struct Fetcher {
     relay: RelayEntry,
+    relays: watch::Receiver<Relays>,
     proxy: Option<Proxy>,
     mark: u64,
     connection: Option<(SendRequest<String>, JoinSet<hyper::Result<()>>)>,
@@ -68,6 +85,7 @@ impl Drops {
                 proxy,
                 first_marks,
                 fetched,
+                relays: watch::Sender::default(),
                 version: 0,
                 fetchers,
             },
@@ -81,12 +99,15 @@ impl Drops {
         }
         // About one request a second. A relay closes a connection that is idle for a minute.
         let period = Duration::from_secs(directory.relays.len().clamp(5, 45) as u64);
+        let relays = directory.working_relays().map(|it| it.id).collect();
+        self.relays.send_replace(Arc::new(relays));
         let mut old = std::mem::take(&mut self.fetchers);
         for relay in &directory.relays {
             let key = (relay.id, relay.public_address.clone());
             let task = old.remove(&key).unwrap_or_else(|| {
                 let fetcher = Fetcher {
                     relay: relay.clone(),
+                    relays: self.relays.subscribe(),
                     proxy: self.proxy.clone(),
                     mark: self.first_marks.0.get(&relay.id).copied().unwrap_or(0),
                     connection: None,
@@ -107,13 +128,15 @@ fn first_fetch(device: &PublicKey, relay: &RelayEntry, period: Duration) -> Inst
     Instant::now() + Duration::from_millis(wait_ms)
 }
 
+impl Fetch {
+    /// Whether the relay has now given all that it held when the fetch began.
+    pub fn has_reached_the_end(&self) -> bool {
+        self.batch.replies.len() < FEWEST_REPLIES
+    }
+}
+
 impl Fetcher {
-    async fn run(
-        mut self,
-        first: Instant,
-        period: Duration,
-        fetched: UnboundedSender<(RelayId, Batch)>,
-    ) {
+    async fn run(mut self, first: Instant, period: Duration, fetched: UnboundedSender<Fetch>) {
         let mut ration = Ration(Instant::now());
         let mut clock = interval_at(first, period);
         clock.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -122,15 +145,21 @@ impl Fetcher {
             if !ration.allows(now) {
                 continue;
             }
+            let began = Instant::now();
             match timeout(FETCH_LIMIT, self.fetch())
                 .await
                 .unwrap_or_else(|late| Err(late.into()))
             {
-                Ok(batch) if batch.replies.is_empty() => {}
                 Ok(batch) => {
                     ration.spend(batch.replies.len(), now);
                     self.mark = batch.mark;
-                    _ = fetched.send((self.relay.id, batch));
+                    _ = fetched.send(Fetch {
+                        relay: self.relay.id,
+                        batch,
+                        began,
+                        ended: Instant::now(),
+                        relays: self.relays.borrow().clone(),
+                    });
                 }
                 Err(error) => tracing::debug!(relay = %self.relay.id, %error, "no drop"),
             }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use lantern_notification::Reply;
 use serde::{Deserialize, Serialize};
 
-use super::cut_offs::CutOffs;
+use super::cut_offs::{ANY_PHONE, CutOffs};
 use super::index::Roster;
 use super::person::Identified;
 use super::rows::Record;
@@ -35,6 +35,7 @@ pub enum Doubt {
     NewPhone,
     OldSlip,
     CutOffPhone,
+    TwoPhones,
 }
 
 /// Under a person's number.
@@ -54,7 +55,10 @@ impl Doubt {
     fn text(self) -> &'static str {
         match self {
             Self::AnsweredTwice => {
-                "This slip was answered twice, and the first phone was enrolled. Ask whether their own phone says that it is enrolled. If so, dismiss this. If not, cut off the first phone, undo any opt-out that it made, and invite them again."
+                "This slip was answered twice, and one phone was enrolled. Ask whether their own phone says that it is enrolled. If so, dismiss this. If not, cut off the enrolled phone, undo any opt-out that it made, and invite them again."
+            }
+            Self::TwoPhones => {
+                "More than one phone has answered this slip, so none is enrolled. Accept the code that their own phone shows, or hand over a new invitation."
             }
             Self::NewPhone => {
                 "A new phone has answered. The old one gets the alerts until you accept the new one's code, so check that their own phone shows it."
@@ -99,6 +103,13 @@ impl HeldReplies {
         self.replies.push((reply.clone(), false));
     }
 
+    /// Whether another phone has answered its slip, or may have and found no room here.
+    pub fn has_rival_of(&self, reply: &Reply) -> bool {
+        let all = self.replies.iter().map(|it| &it.0);
+        let mut answers = all.filter(|it| it.invitation_id() == reply.invitation_id());
+        answers.clone().count() >= MOST_HELD || answers.any(|it| it.member() != reply.member())
+    }
+
     /// Forgets the reply that was accepted, and those whose slip was withdrawn.
     pub fn tidy(&mut self, record: &Record) {
         self.replies
@@ -120,6 +131,9 @@ impl HeldReplies {
         let doubt = |reply: &Reply| match is_open(reply, record) {
             true if cut_offs.bars(number, reply.member()) => Some(Doubt::CutOffPhone),
             true if record.pair.is_some() => Some(Doubt::NewPhone),
+            true if self.has_rival_of(reply) && !cut_offs.bars(number, &ANY_PHONE) => {
+                Some(Doubt::TwoPhones)
+            }
             true => Some(Doubt::OldSlip),
             false => (is_second(reply, record) && self.first_stands(record))
                 .then_some(Doubt::AnsweredTwice),

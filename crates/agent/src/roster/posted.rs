@@ -1,7 +1,8 @@
 //! Codes that come by hand or from the drop, in any order and any number of times.
 //!
 //! Whoever has seen a slip can answer it from afar. So the drop only ever gives a phone to someone who
-//! has none, on a slip that nothing has put in doubt. Any other answer is held for the organizer.
+//! has none, on a slip that no other phone has answered and nothing has put in doubt. Any other answer
+//! is held for the organizer.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -102,6 +103,18 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Holds a true answer to a slip that is still open. Any other takes its turn.
+    pub fn hold_rival(&mut self, reply: &Reply, desk: &Desk) -> Result<(), Error> {
+        let Some(number) = self.roster.invitee(reply.invitation_id()) else {
+            return Ok(());
+        };
+        let record = self.record(number)?.clone();
+        if (record.invitation.as_ref()).is_some_and(|it| it.accept(reply, &desk.device).is_ok()) {
+            self.held(number)?.add(reply, &record);
+        }
+        Ok(())
+    }
+
     /// Returns whether the reply was held.
     pub fn dismiss(&mut self, reply: &Reply) -> Result<bool, Error> {
         match self.slip_owner(reply) {
@@ -118,8 +131,10 @@ impl Edit<'_> {
         match (record.invitation.as_ref()).filter(|it| it.id() == reply.invitation_id()) {
             Some(secret) if secret.accept(reply, &desk.device).is_err() => return Ok(()),
             Some(_) => {
+                let is_alone = !self.held(number)?.has_rival_of(reply);
                 let cut_offs = self.cut_offs()?;
-                let is_first = record.pair.is_none() && !cut_offs.bars(number, &ANY_PHONE);
+                let is_first =
+                    is_alone && record.pair.is_none() && !cut_offs.bars(number, &ANY_PHONE);
                 if (is_first || record.is_on(reply.member()))
                     && !cut_offs.bars(number, reply.member())
                 {

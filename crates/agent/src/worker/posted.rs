@@ -27,6 +27,13 @@ impl Worker {
         self.edit(|edit| codes.iter().try_for_each(|it| edit.take_posted(it, &desk)))
     }
 
+    /// Stores these answers, so that [`Self::take_posted`] enrols no other phone on their slips.
+    pub fn hold_rivals(&mut self, replies: &[Reply]) -> Result<(), Error> {
+        self.check_takes_posted()?;
+        let desk = self.desk();
+        self.edit(|edit| replies.iter().try_for_each(|it| edit.hold_rival(it, &desk)))
+    }
+
     /// It is refused whenever codes are, so that the next start does not show whether any were waiting.
     pub fn save_drop_marks(&mut self, marks: &Marks) -> Result<(), Error> {
         self.check_takes_posted()?;

@@ -80,6 +80,25 @@ fn many_answers_to_one_slip_are_one_bounded_question_and_hide_no_later_one() {
 }
 
 #[test]
+fn a_slip_with_two_answers_enrols_no_phone_by_itself_even_once_one_is_dismissed() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let codes = [1, 2].map(|phone| bench.codes(&slip, phone)[0].clone());
+    let MemberCode::Reply(rival) = codes[1].clone() else {
+        panic!("a phone's first code is its reply");
+    };
+    let rivals = [rival];
+    bench.worker().hold_rivals(&rivals).unwrap();
+    assert_eq!(bench.post(&codes), [(Doubt::TwoPhones, 2)]);
+    bench.worker().dismiss_replies(&rivals).unwrap();
+    assert_eq!(bench.post(&codes), [(Doubt::TwoPhones, 1)]);
+    assert!(bench.worker().roster.enrolled().is_empty());
+    bench.accept(&Code::from(codes[0].clone()).to_string());
+    assert_eq!(bench.post(&codes), []);
+    assert_eq!(bench.worker().person("ana").unwrap().stage, Stage::Enrolled);
+}
+
+#[test]
 fn a_phone_that_was_cut_off_cannot_come_back_through_the_drop() {
     let mut bench = Bench::new(0);
     let slips = ["ana", "bo"].map(|id| bench.slip(id));

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use lantern_agent::http::Client;
 use lantern_agent::{Concern, Doubt, Happened, KeyRequest, Question, Replies};
+use lantern_notification::MemberCode;
 use lantern_phone::{Phone, PostingState};
-use lantern_protocol::OrganizerId;
 use lantern_protocol::reply_drop::{Batch, PATH, SEALED_BYTES};
+use lantern_protocol::{OrganizerId, fresh};
 use serde_json::{Value, json};
 
 use super::world::{World, healthy, status, wait};
@@ -133,6 +134,49 @@ fn a_second_answer_and_a_new_phone_wait_for_the_organizer() {
     );
     assert!(!is_warned());
     [agent, old_phone].into_iter().for_each(kill);
+}
+
+/// Each relay has the later answer to one slip and lacks the owner's, so no order of fetching is right.
+#[test]
+fn of_two_answers_that_wait_in_the_drops_neither_is_enrolled_until_she_chooses() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let relays = &world.cluster.federation().directory.relays;
+    let slips = Vec::from_iter(
+        relays
+            .iter()
+            .map(|it| world.slip(&format!("flat{}", it.id.0))),
+    );
+    let device = status(&client).device;
+    kill(agent);
+    let mut owners = Vec::new();
+    for (odd, slip) in relays.iter().zip(&slips) {
+        for is_owner in [true, false] {
+            let join = "member join --by-hand --federation federation/directories --dir";
+            let code = world.run(join, &[&format!("{}-{is_owner}", odd.id.0), slip]);
+            let reply = MemberCode::Reply(code.parse().unwrap());
+            for relay in relays.iter().filter(|it| (it.id != odd.id) == is_owner) {
+                let sealed = reply.seal(&device, &mut fresh::rng()).unwrap();
+                let mut drop = lantern_phone::Client::new(relay, Duration::from_secs(30));
+                drop.post(PATH, &sealed).unwrap();
+            }
+            owners.extend(is_owner.then_some(code));
+        }
+    }
+
+    let (agent, client) = world.start("first", &[]);
+    wait("a question for each slip", || {
+        let Replies { questions, recent } = replies(&client);
+        assert_eq!(recent, [], "the agent chose between two phones");
+        let both = questions.iter().filter(|it| it.codes.len() == 2);
+        (both.count() == slips.len()).then_some(())
+    });
+    for code in &owners {
+        let said = world.run("org accept --dir first", &[code]);
+        assert!(said.starts_with("Enrolled"), "{said}");
+    }
+    assert_eq!(status(&client).enrolled, slips.len() as u64);
+    kill(agent);
 }
 
 #[test]
