@@ -4,6 +4,7 @@
 
 mod alerts;
 mod from_0_5;
+mod from_0_6;
 mod people;
 mod roles;
 mod rows;
@@ -20,7 +21,7 @@ use super::vault::{self, Vault};
 use crate::error::Error;
 use rows::{ALERTS, PEOPLE, rewrite};
 
-pub(super) const LATEST: u32 = 12;
+pub(super) const LATEST: u32 = 13;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -41,6 +42,7 @@ pub fn format(db: &Connection) -> Result<u32, Error> {
         (5, false) if db.table_exists(None, "open_alerts")? => Ok(1),
         (6 | 10, false) => Ok(2),
         (4 | 7, false) => Ok(5),
+        (13, false) if !db.table_exists(None, "spare_tags")? => Ok(5),
         (known @ 1..=LATEST, _) => Ok(known),
         (later, _) => Err(Error::UnknownFormat(later)),
     }
@@ -52,7 +54,7 @@ fn stated_format(db: &Connection) -> rusqlite::Result<u32> {
 
 pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
     let stated = stated_format(db)?;
-    if (1..LATEST).contains(&stated) && format(db)? != stated {
+    if (1..=LATEST).contains(&stated) && format(db)? != stated {
         db.pragma_update(None, "user_version", format(db)?)?;
     }
     apply_through(db, vault, LATEST)
@@ -76,6 +78,7 @@ pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Re
         M::up_with_hook("", hook(to_format_10)),
         M::up_with_hook("", hook(to_format_11)),
         M::up_with_hook("", hook(from_0_5::convert)),
+        M::up_with_hook("", hook(from_0_6::convert)),
     ];
     let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
@@ -180,12 +183,12 @@ mod tests {
     #[test]
     fn a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps() {
         let converted = |stated| converted(5, stated).unwrap();
-        assert_eq!([4, 7].map(converted), [converted(5); 2]);
+        assert_eq!([4, 7, 13].map(converted), [converted(5); 3]);
     }
 
     #[test]
     fn one_that_cannot_be_put_right_is_refused() {
-        for (real, stated) in [(1, 3), (2, 3), (5, 1), (5, 13)] {
+        for (real, stated) in [(1, 3), (2, 3), (5, 1), (5, 21)] {
             assert!(converted(real, stated).is_err(), "{real} as {stated}");
         }
     }

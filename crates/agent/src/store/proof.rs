@@ -269,12 +269,17 @@ impl Store {
     }
 }
 
-fn sum(terms: impl Iterator<Item = u64>) -> u64 {
+pub(super) fn sum(terms: impl Iterator<Item = u64>) -> u64 {
     terms.fold(0, u64::wrapping_add)
 }
 
 /// Those that add up to `expected`, from either copy or from both. If none do, those of all rows.
-fn find_terms(db: &Connection, vault: &Vault, table: u8, expected: u64) -> rusqlite::Result<Terms> {
+pub(super) fn find_terms(
+    db: &Connection,
+    vault: &Vault,
+    table: u8,
+    expected: u64,
+) -> rusqlite::Result<Terms> {
     let as_they_are = |copy: &str| -> rusqlite::Result<Terms> {
         let mut terms = Vec::new();
         spares::visit(db, copy, table, |place, sealed| {

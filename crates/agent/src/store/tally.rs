@@ -35,7 +35,10 @@ pub(super) struct Tally {
 impl Tally {
     /// The newest of the file's two and `known`. It is lost if the header tells of a later one.
     pub fn read(db: &Connection, vault: &Vault, known: &Self) -> rusqlite::Result<Self> {
-        let copies = spares::copies(db, PLACE)?;
+        let copies = match spares::exist(db)? {
+            true => spares::copies(db, PLACE)?,
+            false => [spares::copy(db, spares::ROW_TABLES[0], PLACE)?, None],
+        };
         let all = copies.iter().flatten().filter_map(|it| open(vault, it));
         let newest = all.chain([known.clone()]).max_by_key(|it| it.commits);
         let mut tally = newest.unwrap_or_default();
