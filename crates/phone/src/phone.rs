@@ -236,7 +236,11 @@ impl Phone {
         let sockets = Sockets::new(&events, 0, control).with_cache(options.cache.as_deref())?;
         let lock = self.store.as_ref().map(Store::lock_for_run).transpose()?;
         self.tidy()?;
-        if let Some(store) = self.store.as_ref().filter(|_| !self.state.has_lookback()) {
+        if let Some(store) = self
+            .store
+            .as_ref()
+            .filter(|_| self.state.lookback_held_to().is_none())
+        {
             self.state.window = store.lookback(&self.state).unwrap_or_default();
         }
         if let Some(store) = &self.store {
@@ -246,6 +250,7 @@ impl Phone {
         let start = self.update(true, |state| {
             (bookmark.get()).for_each(|it| state.announcements.heard(it));
             control.set_proxy(proxy(&state.preferences)?);
+            state.consent.behind_cache = options.cache.is_some();
             let start = state.begin_run(options.reads, Moment::now());
             state.set_zone(Zone::SYSTEM);
             Ok(start)
@@ -344,7 +349,11 @@ impl Phone {
     }
 
     fn end_run(&mut self, posted: Vec<Attempt>) -> Result<(), Error> {
-        if let Some(store) = self.store.as_ref().filter(|_| self.state.has_lookback()) {
+        if let Some(store) = self
+            .store
+            .as_ref()
+            .filter(|_| self.state.lookback_held_to().is_some())
+        {
             store.save_lookback(&self.state.window);
         }
         self.update(true, |state| {

@@ -21,8 +21,10 @@ pub(crate) struct Start {
     pub cursor: Option<Cursor>,
     /// The pages that whole reads fetch again after an upgrade, as far as the cursor has passed them.
     pub unsearched: Option<Range<u64>>,
-    /// Whether the keeper has the pages before the cursor, in which a record's text may lie.
-    pub has_lookback: bool,
+    /// How far the keeper has the pages before the cursor, in which a record's text may lie.
+    pub held_to: Option<PageNumber>,
+    /// The page at the cursor is the phone's first, unless it is later than this.
+    pub since_ms: Option<u64>,
     /// Whether it takes over from another reader of the same run.
     pub takes_over: bool,
     /// Whether it must start well before the cursor, which would show how far the keeper had got.
@@ -53,8 +55,9 @@ pub(crate) struct Choices {
 
 /// What the reader tells the keeper, in order.
 pub(crate) enum Report {
-    /// Where a new phone starts, or one whose branch of a fork was given up.
-    Placed(PageNumber),
+    /// Where a new phone starts, or one whose branch of a fork was given up, and the time from which it must read.
+    /// It comes again if that page proves to be too late.
+    Placed(PageNumber, u64),
     /// The time, as certified pages bear it out.
     Time {
         federation_ms: u64,
@@ -74,6 +77,8 @@ pub(crate) enum Report {
     SearchEnded,
     /// Pages from the cursor on that are past the federation's retention, and the time of the next.
     Pruned(Range<u64>, u64),
+    /// The pages from the cursor up to this one wait for the member's word. The last names this version.
+    Declined(Cursor, u32),
     /// A certified page that does not extend the cursor.
     Contradiction(VerifiedPage),
     /// For the first time in this run, the cursor has reached a source's newest page, and it is recent.

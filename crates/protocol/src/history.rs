@@ -6,6 +6,7 @@
 //! version that the page names decides.
 
 mod changes;
+mod retention;
 
 use std::sync::{Arc, OnceLock};
 

@@ -7,7 +7,7 @@ use lantern_protocol::{PageNumber, SignedDirectory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::VerifiedPage;
+use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
 use crate::keeper::State;
 use crate::report::Report;
@@ -15,7 +15,7 @@ use crate::report::Report;
 /// A [`Report`] with one page at most.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Sent {
-    Placed(PageNumber),
+    Placed(PageNumber, u64),
     Time(u64),
     Dated(u64),
     Page(Bytes),
@@ -24,6 +24,7 @@ pub(super) enum Sent {
     SearchSkipped(Range<u64>),
     SearchEnded,
     Pruned(Range<u64>, u64),
+    Declined(Cursor, u32),
     Contradiction(Bytes),
     Level,
     Dropped,
@@ -41,7 +42,8 @@ impl Sent {
             Report::Pages(pages) => return each(pages, Self::Page),
             Report::Preview(pages) => return each(pages, Self::Preview),
             Report::Left(..) => return Vec::new(),
-            Report::Placed(first) => Self::Placed(first),
+            Report::Placed(first, since_ms) => Self::Placed(first, since_ms),
+            Report::Declined(until, version) => Self::Declined(until, version),
             Report::Time { federation_ms } => Self::Time(federation_ms),
             Report::Dated { source_ms } => Self::Dated(source_ms),
             Report::Searched(page) => Self::Searched(page.encoded()),
@@ -62,7 +64,8 @@ impl Sent {
             VerifiedPage::decode_own(&state.directories, state.bucket(), &mut &bytes[..])
         };
         Ok(match self {
-            Self::Placed(first) => Report::Placed(first),
+            Self::Placed(first, since_ms) => Report::Placed(first, since_ms),
+            Self::Declined(until, version) => Report::Declined(until, version),
             Self::Time(federation_ms) => Report::Time { federation_ms },
             Self::Dated(source_ms) => Report::Dated { source_ms },
             Self::Page(bytes) => Report::Pages(vec![page(bytes)?]),

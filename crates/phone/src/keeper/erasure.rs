@@ -76,7 +76,7 @@ impl State {
     }
 
     pub(crate) fn erase_keys_before(&mut self, era: Era, time_ms: u64) {
-        if self.record.overflow.is_some() {
+        if self.record.overflow.is_some() || self.has_declined() {
             return;
         }
         for enrolment in &self.member.enrolments {

@@ -10,6 +10,7 @@ mod event;
 mod inbox;
 mod member;
 mod order;
+mod owed;
 mod pace;
 mod people;
 mod posting;

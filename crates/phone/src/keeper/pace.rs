@@ -32,8 +32,7 @@ pub struct PaceStatus {
 pub struct Pace {
     pub from_ms: u64,
     pub has_begun: bool,
-    /// Another has taken its place, so only pages of the backlog are at this pace. Until she answers,
-    /// the later part of the backlog waits too, and only new pages are sure to be read.
+    /// Another has taken its place, so only pages of the backlog are at this pace. Later ones do not wait for her answer.
     pub has_ended: bool,
     /// `None` while she is undecided.
     pub choice: Option<Choice>,
@@ -111,14 +110,14 @@ impl State {
     /// The versions that pages which the phone has yet to read may name, oldest first.
     fn unread(&self, now: Moment) -> impl Iterator<Item = &SignedDirectory> {
         let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
-        self.directories.current_and_coming(read_ms)
+        (self.declined_versions()).chain(self.directories.current_and_coming(read_ms))
     }
 
     fn version_at(&self, now: Moment) -> &SignedDirectory {
         self.directories.at_time(self.time_ms(now))
     }
 
-    fn way(&self, version: &Directory, now: Moment) -> Option<Way> {
+    pub(super) fn way(&self, version: &Directory, now: Moment) -> Option<Way> {
         (self.consent).way_among(&self.directories, version, self.version_at(now))
     }
 
@@ -154,7 +153,8 @@ impl State {
         Pace {
             from_ms,
             has_begun: from_ms <= self.time_ms(now),
-            has_ended: from_ms < self.pace_begins_ms(self.version_at(now)),
+            has_ended: version.version < self.version_at(now).version
+                && from_ms != self.pace_begins_ms(self.version_at(now)),
             choice: self.way(version, now).map(choice),
             whole_bytes_a_day: costs::whole_bytes_a_day(settings) as u64,
             light: shard.map(|shard| LightTerms {
@@ -202,7 +202,7 @@ impl State {
     /// its reports are dropped from here on, and [`State::go_back`] has another begin at the cursor.
     pub fn heed_choices(&mut self) {
         let (directories, told) = (&self.directories, &self.run.choices);
-        let mut unread = directories.current_and_coming(self.progress.as_of_ms.unwrap_or(0));
+        let planned = directories.current_and_coming(self.progress.as_of_ms.unwrap_or(0));
         let lacks_slot =
             (self.member.followed(directories.latest())).any(|it| !told.followed.contains(&it));
         let differs = |version: &Directory| {
@@ -213,7 +213,9 @@ impl State {
         };
         if (lacks_slot || told.consent != self.consent)
             && !self.is_between_readers()
-            && unread.any(|it| differs(it))
+            && planned
+                .chain(self.declined_versions())
+                .any(|it| differs(it))
         {
             // In a backlog the keeper lags by as much as it has found.
             self.run.hides_place |= lacks_slot && !self.run.level && self.run.newest_ms.is_some();

@@ -7,6 +7,7 @@ use lantern_protocol::{OrganizerId, PageNumber};
 use serde::{Deserialize, Serialize};
 
 use super::erasure::Erasure;
+use super::owed::Owed;
 use super::unsearched::Unsearched;
 use super::window::Preview;
 use crate::chain::Cursor;
@@ -96,6 +97,9 @@ pub(crate) struct Record {
     /// And how many runs have lately ended with pages ahead of a cursor that had not moved.
     #[serde(skip)]
     pub stuck_runs: u8,
+    /// And this.
+    #[serde(skip)]
+    pub owed: Owed,
 }
 
 /// The part of the state that changes with every page.

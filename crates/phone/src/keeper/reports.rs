@@ -6,10 +6,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{CertifiedPage, PageNumber};
 
 use super::event::{Event, Fork};
 use super::member::{Found, Pass};
+use super::owed::Owed;
 use super::record::{Gap, Run};
 use super::state::State;
 use super::window::Preview;
@@ -51,6 +53,7 @@ impl State {
             self.progress.as_of_ms = None;
             self.checkpoint();
         }
+        self.go_back_for_owed(now);
         self.start(now)
     }
 
@@ -61,6 +64,7 @@ impl State {
         self.run.preview = Preview::default();
         self.member.forget_ahead();
         self.run.choices = self.choices();
+        self.go_back_for_owed(now);
         Some(self.start(now))
     }
 
@@ -73,7 +77,8 @@ impl State {
             bucket: self.bucket(),
             cursor: self.progress.cursor,
             unsearched: self.pages_to_search(),
-            has_lookback: self.has_lookback(),
+            held_to: self.lookback_held_to(),
+            since_ms: self.record.owed.since_ms,
             choices: self.run.choices.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
@@ -91,6 +96,16 @@ impl State {
     pub fn has_lookback(&self) -> bool {
         let newest = self.window.newest().map(|page| Cursor::after(page.link()));
         newest.is_some() && newest == self.progress.cursor
+    }
+
+    /// Where the window ends, if that is in the look-back. Short runs may each read only a part of that.
+    pub fn lookback_held_to(&self) -> Option<PageNumber> {
+        let (cursor, end) = (
+            self.progress.cursor?.next,
+            self.window.newest()?.header().number.next(),
+        );
+        let is_part = end < cursor && end.0 + LOOKBACK_PAGES > cursor.0;
+        (is_part || self.has_lookback()).then_some(end)
     }
 
     /// Replicas see a run end, so the next may start there.
@@ -148,7 +163,11 @@ impl State {
                 unread.for_each(|it| self.preview(&it, now, events));
             }
             _ if self.is_between_readers() => {}
-            Report::Placed(first) => {
+            Report::Placed(first, since_ms) => {
+                self.record.owed = Owed {
+                    since_ms: Some(since_ms),
+                    declined: None,
+                };
                 self.progress.cursor = Some(Cursor::starting_at(first));
                 (self.progress.as_of_ms, self.progress.last_page) = (None, None);
                 self.forget_pages_from(first);
@@ -177,7 +196,14 @@ impl State {
             }
             Report::SearchSkipped(pages) => self.skip_in_search(pages),
             Report::SearchEnded => self.finish_search(events),
+            Report::Declined(until, version) => {
+                self.decline(until, version);
+                self.run.heard = now;
+                self.heed_choices();
+            }
             Report::Pruned(pages, next_ms) => {
+                self.give_up_declined(events);
+                self.record.owed.since_ms = None;
                 self.member.people.note_missed(next_ms);
                 self.skip(pages, events)
             }
@@ -250,6 +276,7 @@ impl State {
     fn forget_pages_from(&mut self, first: PageNumber) {
         self.forks.retain(|fork| fork.page < first);
         self.absences.forget_from(first);
+        (self.record.owed.declined).take_if(|it| first <= it.from.next);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);
         (self.window, self.run.preview) = Default::default();
@@ -298,6 +325,7 @@ impl State {
         self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()));
         self.run.has_moved = true;
+        self.review_owed(&page, now, events);
         if (self.run.preview.newest()).is_some_and(|newest| newest <= number.0) {
             self.run.preview = Preview::default();
             self.member.forget_ahead();
@@ -308,7 +336,10 @@ impl State {
         self.run.told_until.take_if(|(end, began)| {
             number >= *end || (level && page.time_ms() + now.since(*began).unwrap_or(0) > time_ms)
         });
-        if self.run.told_until.is_none() && number >= self.record.told_before {
+        if self.run.told_until.is_none()
+            && number >= self.record.told_before
+            && !self.has_declined()
+        {
             self.record.told_before = number.next();
             events.push(Event::Page(page));
         }

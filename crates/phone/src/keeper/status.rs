@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_notification::Era;
-use lantern_protocol::{Bucket, OrganizerId, PageNumber, sizing};
+use lantern_protocol::{Bucket, OrganizerId, PageNumber, SignedDirectory, sizing};
 use serde::Serialize;
 
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
@@ -116,18 +116,19 @@ impl State {
         let ids: BTreeSet<_> = ids
             .chain(self.member.left.iter().map(|it| it.organizer))
             .collect();
+        let declined = self.record.owed.declined.as_ref().map(|it| it.from.next);
         Status {
             federation: self.directories.at_time(self.time_ms(now)).name.clone(),
             directory_version: latest.version,
             bucket: self.bucket(),
-            next_page: self.record.overflow.or(self.next_page()),
+            next_page: declined.or(self.record.overflow).or(self.next_page()),
             as_of_ms: self.as_of_ms(),
             cut_off: self.current_for_ms(now) == 0,
             too_old: self.is_too_old(),
             pace: self.pace_status(None, now),
             clock_ahead_ms: self.clock_ahead_ms(now),
             pruned_pages: self.record.pruned_pages,
-            overflowed: self.must_read_again(),
+            overflowed: self.has_overflowed(),
             forked_pages: self.forks.iter().map(|fork| fork.page).collect(),
             repairs: self.record.repairs,
             damaged: self.record.damaged,
@@ -147,10 +148,10 @@ impl State {
         let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
-        if self.is_too_old() {
+        if self.is_too_old() || self.has_declined() {
             return 0;
         }
-        let gap_ms = self.directories.at_time(reached_ms).settings.page_gap_ms();
+        let gap_ms = self.version_of_page_at(reached_ms).settings.page_gap_ms();
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
         let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
         let promised_ms = self.promised_for_ms(reached_ms, now).unwrap_or(u64::MAX);
@@ -160,11 +161,17 @@ impl State {
             .min(self.decided_for_ms(now))
     }
 
+    /// The plan stands in only where the page is not at hand.
+    fn version_of_page_at(&self, page_ms: u64) -> &SignedDirectory {
+        let page = self.window.newest().filter(|it| it.time_ms() == page_ms);
+        page.map_or(self.directories.at_time(page_ms), |it| it.directory())
+    }
+
     /// Until the page after the one of `page_ms` may be late. That leaves no room for a clock that is
     /// a little fast, so it takes a time that pages have borne out, and a phone that reads without long pauses.
     fn promised_for_ms(&self, page_ms: u64, now: Moment) -> Option<u64> {
         let now_ms = self.known_time_ms(now)?.min(self.time_ms(now));
-        let directory = self.directories.at_time(page_ms);
+        let directory = self.version_of_page_at(page_ms);
         let settings = &directory.settings;
         let next = settings.round_at(page_ms + settings.page_gap_ms());
         let late_ms =
@@ -225,6 +232,9 @@ impl State {
     }
 
     pub(super) fn as_of_ms(&self) -> Option<u64> {
+        if let Some(declined) = &self.record.owed.declined {
+            return declined.as_of_ms;
+        }
         let running_ms = self.run_status.map(|it| it.as_of_ms);
         running_ms.or(self.progress.as_of_ms)
     }

@@ -124,6 +124,11 @@ impl State {
 
     /// Whether an alert may lie in pages that the cursor has passed.
     pub(super) fn must_read_again(&self) -> bool {
+        self.has_overflowed() || self.has_declined()
+    }
+
+    /// The same, of pages that a run reads without asking the member.
+    pub(super) fn has_overflowed(&self) -> bool {
         self.record.overflow.is_some() || self.awaits_search()
     }
 }

@@ -19,11 +19,10 @@ pub(super) struct Birth {
 }
 
 impl Birth {
-    /// Starts a new phone early enough to see everything since it was set up. Where its clocks leave
-    /// that in doubt, the first day of its keys decides. An interval has at most one page.
-    pub fn first_page(&self, reading: &Reading, newest: &Header) -> PageNumber {
-        let settings = &reading.directories.at(newest.round).settings;
-        let newest_ms = settings.round_start_ms(newest.round);
+    /// A time early enough for a new phone to see everything since it was set up. Where its clocks leave
+    /// that in doubt, the first day of its keys decides.
+    pub fn since_ms(&self, reading: &Reading, newest: &Header) -> u64 {
+        let newest_ms = reading.time_ms(newest);
         // Nothing tells a clock that was always slow from one that stood still with the other.
         let slow_ms =
             (reading.timetable.federation_ms(reading.now_ms())).saturating_sub(reading.now_ms());
@@ -32,13 +31,7 @@ impl Birth {
         let age_ms =
             (self.keys_age_ms(reading, newest_ms, slow_ms)).clamp(*self.age_ms.start(), oldest_ms);
         let back_ms = age_ms + (reading.now_ms() - reading.setup.began_ms);
-        let versions = (reading.directories).current_and_coming(newest_ms.saturating_sub(back_ms));
-        let page_rounds = versions
-            .map(|it| it.settings.page_rounds())
-            .min()
-            .unwrap_or(1);
-        let pages = back_ms.div_ceil(page_rounds * u64::from(settings.round_ms));
-        PageNumber(newest.number.0.saturating_sub(pages + 1))
+        newest_ms.saturating_sub(back_ms)
     }
 
     /// The first day of the keys is by the organizer's clock. If that was fast, they open earlier days too.
@@ -56,4 +49,13 @@ impl Birth {
             false => keys_ms,
         }
     }
+}
+
+/// The page before the one of `since_ms`, if pages have come as `later` did. They may have come faster,
+/// whatever the directory planned, so only the page itself can bear this out.
+pub(super) fn count_back(reading: &Reading, later: &Header, since_ms: u64) -> PageNumber {
+    let settings = &reading.named_by(later).settings;
+    let back_ms = reading.time_ms(later).saturating_sub(since_ms);
+    let pages = back_ms.div_ceil(settings.page_rounds() * u64::from(settings.round_ms));
+    PageNumber(later.number.0.saturating_sub(pages + 1))
 }

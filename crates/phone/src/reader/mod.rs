@@ -9,6 +9,7 @@
 //! | [`scheduler`] | The loop, and which source is asked for which pages |
 //! | [`progress`] | The cursor, and the pages that came ahead of it |
 //! | [`whole`], [`subscribed`], [`pull`] | The sources: feeds, subscriptions, and runs of pages from one relay |
+//! | [`survey`] | Headers that show where a pace or a retention ended |
 //! | [`time`] | What time it is in the federation |
 //! | [`reading`] | What all of them are given: the directory, the relays and the coins |
 
@@ -28,6 +29,7 @@ mod scheduler;
 mod search;
 mod signals;
 mod subscribed;
+mod survey;
 mod time;
 mod vouched;
 mod watch;

@@ -1,7 +1,7 @@
 //! Which version of the directory a page names, and so how it is read, before the phone has it.
 //!
-//! Verified pages and the clock give a guess, and a relay that is asked in the wrong way corrects it.
-//! Its word is never more than a hint: a page counts only once it is verified under the version that it names.
+//! This decides only which way is tried first. Verified pages and the directory's plan give a guess, and a
+//! relay that is asked in the wrong way corrects it. A page is read or skipped only under the version that it is certified to name.
 
 use std::collections::BTreeMap;
 
@@ -83,10 +83,11 @@ impl Paces {
             }
             (Some((_, version)), _) => version,
             (None, _) => (progress.passed()).unwrap_or_else(|| {
-                reading
-                    .directories
-                    .at_time(progress.began_ms(&reading.directories))
-                    .version
+                let directories = &reading.directories;
+                let planned = directories.at_time(progress.began_ms(directories)).version;
+                // Only a way that is tried can be corrected.
+                let readable = (1..=planned).rfind(|it| reading.way(*it).is_some());
+                readable.unwrap_or(planned)
             }),
         }
     }
@@ -100,15 +101,23 @@ impl Paces {
         hint: Hint,
     ) -> Option<Source> {
         self.hints.retain(|page, _| *page >= progress.next());
-        self.oldest = self.oldest.min(hint.version);
+        self.hint_backlog(hint);
         let earlier = self.hints.insert(page, hint)?;
         (layout(reading, earlier.version) != layout(reading, hint.version))
             .then_some(earlier.source)
     }
 
+    /// For a hint about some page that the phone lacks. Returns whether it is older than any was thought to be.
+    pub fn hint_backlog(&mut self, hint: Hint) -> bool {
+        let is_older = hint.version < self.oldest;
+        self.oldest = self.oldest.min(hint.version);
+        is_older
+    }
+
     /// Whether some page from the cursor up to the newest may be one that is not read whole.
     pub fn is_mixed(&self, reading: &Reading, progress: &Progress) -> bool {
-        (progress.passed().unwrap_or(self.oldest)..=self.of_newest(reading))
+        let newest = self.of_newest(reading);
+        (progress.passed().unwrap_or(self.oldest).min(newest)..=newest)
             .any(|version| reading.way(version) != Some(Way::Whole))
     }
 }
@@ -117,16 +126,14 @@ pub(super) fn layout(reading: &Reading, version: u32) -> Option<LayoutId> {
     reading.directories.version(version)?.layout_id()
 }
 
-/// A hint that a page waits for the member's word is never put to the test, so it must fit the pages around it.
+/// A hint that a page waits for the member's word holds that page up, so it must fit the pages around it.
 pub(super) fn may_name(reading: &Reading, progress: &Progress, page: u64, version: u32) -> bool {
-    let directories = &reading.directories;
     let before = progress
         .before(page)
         .map(|it| it.directory)
         .or(progress.passed());
     reading.way(version).is_some()
-        || ((directories.version(version))
-            .is_some_and(|it| directories.at(it.activation).version == version)
+        || (reading.directories.version(version).is_some()
             && before <= Some(version)
             && progress
                 .from(page)

@@ -7,7 +7,8 @@ use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{Directories, Header, PageNumber, Round};
 
 use super::batch::Batch;
-use super::birth::Birth;
+use super::birth::{Birth, count_back};
+use super::edge::Proof;
 use super::pull::Sink;
 use super::reading::Reading;
 use super::repairs::Setback;
@@ -27,6 +28,12 @@ pub(super) struct Progress {
     /// Earlier pages are read only to hide where the keeper stood.
     needed_from: u64,
     birth: Birth,
+    /// No earlier page is for this phone.
+    since_ms: u64,
+    /// The page at the cursor is its first, and has yet to show that it is no later than that.
+    is_first_in_doubt: bool,
+    /// The oldest page that a source says it holds, if other pages must show whether that can be true.
+    claimed_edge: Option<u64>,
     /// Until the phone is level, its backlog is read from the cursor.
     is_oldest_first: bool,
     /// Of the last page that came.
@@ -36,18 +43,22 @@ pub(super) struct Progress {
     pub batch: Batch,
     /// A certified page did not extend the cursor. Until one does, pages are read only in order.
     is_contradicted: bool,
-    /// The version that the page before the cursor names.
+    /// No page from the cursor on names an older version, as a verified one has shown.
     passed: Option<u32>,
+    /// Of the pages that the cursor has moved across.
+    count: u64,
 }
 
 impl Progress {
     pub fn new(start: &Start) -> Self {
         let cursor = start.cursor.map(|cursor| match cursor.previous {
-            Some(_) if !start.has_lookback => with_lookback(cursor),
+            Some(_) if start.held_to != Some(cursor.next) => {
+                (start.held_to).map_or(with_lookback(cursor), Cursor::starting_at)
+            }
             _ => cursor,
         });
         Self {
-            cursor: cursor.map(|it| match start.goes_back {
+            cursor: cursor.map(|it| match start.goes_back && start.since_ms.is_none() {
                 true => Cursor::well_before(it.next),
                 false => it,
             }),
@@ -59,12 +70,16 @@ impl Progress {
                 aged_ms: start.aged_ms,
                 first_day_ms: start.first_day_ms,
             },
+            since_ms: start.since_ms.unwrap_or(0),
+            is_first_in_doubt: start.since_ms.is_some(),
+            claimed_edge: None,
             source: None,
             is_oldest_first: start.oldest_first,
             pages: BTreeMap::new(),
             batch: Batch::default(),
             is_contradicted: false,
             passed: None,
+            count: 0,
         }
     }
 
@@ -85,10 +100,66 @@ impl Progress {
         let Some(newest) = reading.newest().filter(|_| !self.is_placed()) else {
             return false;
         };
-        let first = self.birth.first_page(reading, &newest);
-        self.cursor = Some(Cursor::starting_at(first));
-        reading.report(Report::Placed(first));
+        self.since_ms = self.birth.since_ms(reading, &newest);
+        self.begin_at(reading, count_back(reading, &newest, self.since_ms));
+        self.is_first_in_doubt = true;
         true
+    }
+
+    /// Takes a new phone further back if `page`, the one at its cursor, is too late to be its first.
+    pub fn begins_earlier(&mut self, reading: &Reading, page: &Header) -> bool {
+        self.is_first_in_doubt &= page.number.0 > 0 && reading.time_ms(page) > self.since_ms;
+        if self.is_first_in_doubt {
+            self.begin_at(reading, count_back(reading, page, self.since_ms));
+        }
+        self.is_first_in_doubt
+    }
+
+    fn begin_at(&mut self, reading: &Reading, first: PageNumber) {
+        self.cursor = Some(Cursor::starting_at(first));
+        (self.anchor, self.needed_from) = (None, 0);
+        reading.report(Report::Placed(first, self.since_ms));
+    }
+
+    /// Gives up the pages before `oldest`, which have been shown to be past a retention.
+    pub fn skip_pruned(&mut self, reading: &Reading, oldest: &Header) {
+        if self.next() >= oldest.number.0 {
+            return;
+        }
+        let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;
+        (self.cursor, self.passed) = (
+            Some(Cursor::starting_at(oldest.number)),
+            Some(oldest.directory),
+        );
+        self.is_first_in_doubt = false;
+        match reading.time_ms(oldest) {
+            _ if missed.is_empty() => {}
+            next_ms if next_ms <= self.since_ms => self.begin_at(reading, oldest.number),
+            next_ms => reading.report(Report::Pruned(missed, next_ms)),
+        }
+    }
+
+    /// Goes past the pages up to `last`, which have been shown to wait for the member's word.
+    pub fn skip_declined(&mut self, reading: &Reading, last: &Header) {
+        let until = Cursor {
+            round: last.round.next(),
+            ..Cursor::starting_at(last.number.next())
+        };
+        (self.cursor, self.passed) = (Some(until), Some(last.directory));
+        match reading.time_ms(last) {
+            _ if self.anchor.is_some_and(|it| it.next >= until.next) => {}
+            last_ms if last_ms < self.since_ms => self.begin_at(reading, until.next),
+            _ => reading.report(Report::Declined(until, last.directory)),
+        }
+    }
+
+    pub fn has_claimed_edge(&self) -> bool {
+        self.claimed_edge.is_some()
+    }
+
+    pub fn take_claimed_edge(&mut self) -> Option<(u64, Source)> {
+        let page = self.claimed_edge.take()?;
+        Some((page, self.pages.get(&page).map(|it| it.0).or(self.source)?))
     }
 
     /// Goes back as the keeper does.
@@ -113,6 +184,7 @@ impl Progress {
             }
         };
         (self.cursor, self.needed_from) = (self.anchor.map(with_lookback), 0);
+        (self.since_ms, self.is_first_in_doubt, self.claimed_edge) = Default::default();
         (self.pages, self.batch, self.is_contradicted, self.passed) = Default::default();
     }
 
@@ -140,10 +212,11 @@ impl Progress {
         self.first_round_ms(directories).or(self.birth.first_day_ms)
     }
 
-    /// About when the page at the run's first cursor was published.
+    /// About when the page before the run's first cursor was published.
     pub fn began_ms(&self, directories: &Directories) -> u64 {
-        self.first_round_ms(directories)
-            .unwrap_or(self.birth.created_ms)
+        let since_ms = Some(self.since_ms).filter(|ms| *ms > 0);
+        let last_ms = self.first_round_ms(directories).map(|ms| ms - 1);
+        last_ms.or(since_ms).unwrap_or(self.birth.created_ms)
     }
 
     pub fn source(&self) -> Option<Source> {
@@ -152,6 +225,10 @@ impl Progress {
 
     pub fn is_contradicted(&self) -> bool {
         self.is_contradicted
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
     }
 
     pub fn passed(&self) -> Option<u32> {
@@ -216,6 +293,7 @@ impl Progress {
         match extended {
             Ok(()) => {
                 (self.cursor, self.passed) = (Some(cursor), Some(page.header().directory));
+                self.count += 1;
                 if page.header().number.0 >= self.needed_from {
                     reading.report(Report::Pages(vec![page]));
                 }
@@ -248,16 +326,10 @@ impl Sink for Progress {
     }
 
     fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
-        reading.check_pruned_before(oldest)?;
-        let missed = self.next().max(self.anchor.map_or(0, |it| it.next.0))..oldest.number.0;
-        if self.next() < missed.end {
-            self.cursor = Some(Cursor::starting_at(oldest.number));
-        }
-        if !missed.is_empty() {
-            reading.report(Report::Pruned(
-                missed,
-                reading.settings().round_start_ms(oldest.round),
-            ));
+        match reading.prove_pruned_before(oldest, []) {
+            Proof::Holds => self.skip_pruned(reading, oldest),
+            Proof::Needs(_) => self.claimed_edge = Some(oldest.number.0),
+            Proof::Fails => return Err(reading.withheld()),
         }
         Ok(())
     }
@@ -270,7 +342,10 @@ impl Sink for Progress {
     ) -> Result<(), Trouble> {
         let number = page.header().number.0;
         self.source = Some(source);
-        if self.cursor.is_some() && number == self.next() {
+        if self.cursor.is_some()
+            && number == self.next()
+            && !self.begins_earlier(reading, page.header())
+        {
             self.pages.remove(&number);
             return self.pass(reading, page);
         } else if number < self.next() || self.is_contradicted {

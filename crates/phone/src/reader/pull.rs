@@ -30,6 +30,9 @@ const FIRST_RUN_PAGES: u64 = SPAN_PAGES;
 
 /// What the pages are pulled for.
 pub(super) trait Sink {
+    /// Otherwise a page is broken off unless the member reads its pace whole.
+    const TAKES_ANY_PACE: bool = false;
+
     fn batch(&mut self) -> &mut Batch;
     /// What it lacks from `first` on, if a source that holds nothing earlier was right to refuse it.
     fn edge(&self, first: u64) -> Option<Range<u64>>;
@@ -46,6 +49,7 @@ pub(super) trait Sink {
 #[derive(Default)]
 pub(super) struct Pull {
     open: Option<Open>,
+    awaited: u64,
     progress_ms: u64,
     /// How long the last page took.
     page_ms: u64,
@@ -67,7 +71,6 @@ enum Asked {
     Head,
     Pages {
         all: Range<u64>,
-        next: u64,
         /// They are the oldest that the source says it holds.
         is_edge: bool,
     },
@@ -102,16 +105,9 @@ impl Pull {
         (self.open.as_ref()).is_none_or(|open| matches!(open.asked, Asked::Nothing))
     }
 
-    /// The page that it waits for.
-    pub fn next_page(&self) -> Option<u64> {
-        match self.open.as_ref()?.asked {
-            Asked::Pages {
-                next,
-                is_edge: false,
-                ..
-            } => Some(next),
-            _ => None,
-        }
+    /// The page that it waits for, or did when it failed.
+    pub fn awaited(&self) -> u64 {
+        self.awaited
     }
 
     pub fn hang_up(&mut self) {
@@ -238,27 +234,24 @@ impl Pull {
         all: Range<u64>,
         is_edge: bool,
     ) {
-        let (next, path) = (
-            all.start,
-            reading.pages_path(all.start, all.end - all.start),
-        );
-        self.progress_ms = reading.now_ms();
+        let path = reading.pages_path(all.start, all.end - all.start);
+        (self.awaited, self.progress_ms) = (all.start, reading.now_ms());
         self.open = Some(Open {
             source,
             connection: reading.get_on(kept, source, &path),
-            asked: Asked::Pages { all, next, is_edge },
+            asked: Asked::Pages { all, is_edge },
         });
     }
 
-    async fn take(
+    async fn take<S: Sink>(
         &mut self,
         open: &mut Open,
         reading: &mut Reading,
-        backlog: &mut impl Sink,
+        backlog: &mut S,
     ) -> Result<(), Trouble> {
         loop {
-            let now_ms = reading.now_ms();
-            let Asked::Pages { all, next, is_edge } = &mut open.asked else {
+            let (now_ms, next) = (reading.now_ms(), self.awaited);
+            let Asked::Pages { all, is_edge } = &mut open.asked else {
                 return Ok(());
             };
             if !backlog.batch().has_room(reading) {
@@ -266,27 +259,30 @@ impl Pull {
             }
             let page = match open.connection.page(now_ms)? {
                 Poll::Pending => {
-                    reading.admit_begun(&open.connection)?;
+                    if !S::TAKES_ANY_PACE {
+                        reading.admit_begun(&open.connection)?;
+                    }
                     return self.check_time(open, reading);
                 }
-                Poll::Ready(Some(page))
-                    if page.page.header.number.0 == *next && *next < all.end =>
-                {
+                Poll::Ready(Some(page)) if page.page.header.number.0 == next && next < all.end => {
                     page
                 }
                 Poll::Ready(Some(_)) => return Err(Trouble::WrongPage),
-                Poll::Ready(None) if *next == all.start => return Err(Trouble::Malformed),
+                Poll::Ready(None) if next == all.start => return Err(Trouble::Malformed),
                 Poll::Ready(None) => {
-                    self.run_pages = Some((*next - all.start) << u32::from(*next == all.end));
+                    self.run_pages = Some((next - all.start) << u32::from(next == all.end));
                     open.asked = Asked::Nothing;
                     return Ok(());
                 }
             };
-            let page = reading.verify(open.source, page).await?;
-            if *is_edge && *next == all.start {
+            let page = match S::TAKES_ANY_PACE {
+                true => reading.verify_at_any_pace(open.source, page).await?,
+                false => reading.verify(open.source, page).await?,
+            };
+            if *is_edge && next == all.start {
                 backlog.skip_to(reading, page.header())?;
             }
-            *next += 1;
+            self.awaited += 1;
             self.note_page(now_ms);
             backlog.batch().count_frame();
             backlog.add(reading, open.source, page)?;
@@ -313,7 +309,7 @@ impl Pull {
 /// The pages to ask of a source that has answered 410 and then sent this head.
 fn edge(reading: &Reading, backlog: &impl Sink, head: &[u8]) -> Result<Range<u64>, Trouble> {
     let first = reading.edge.first_to_ask(Head::parse(head)?);
-    let pages = backlog.edge(first).ok_or(Trouble::Withheld)?;
+    let pages = backlog.edge(first).ok_or_else(|| reading.withheld())?;
     Ok(run_from(reading, pages))
 }
 

@@ -9,6 +9,7 @@ use lantern_protocol::Header;
 
 use super::backoff::Backoff;
 use super::batch::Batch;
+use super::edge::Proof;
 use super::progress::Progress;
 use super::pull::{Pull, Sink};
 use super::reading::Reading;
@@ -132,7 +133,9 @@ impl Sink for Pages {
     }
 
     fn skip_to(&mut self, reading: &mut Reading, oldest: &Header) -> Result<(), Trouble> {
-        reading.check_pruned_before(oldest)?;
+        if reading.prove_pruned_before(oldest, []) != Proof::Holds {
+            return Err(Trouble::Withheld);
+        }
         let left = self.left();
         let pruned = left.start..left.end.min(oldest.number.0);
         if !pruned.is_empty() {

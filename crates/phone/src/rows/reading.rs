@@ -9,6 +9,7 @@ const UNSEARCHED: Key = (10, 0);
 const NEEDED_FORMAT: Key = (11, 1);
 pub(crate) const ERASURE: Key = (11, 2);
 const STUCK_RUNS: Key = (11, 3);
+pub(crate) const OWED: Key = (11, 4);
 
 pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(RECORD, record);
@@ -17,6 +18,7 @@ pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(NEEDED_FORMAT, &record.needed_format);
     rows.put(ERASURE, &record.erasure);
     rows.put(STUCK_RUNS, &record.stuck_runs);
+    rows.put(OWED, &record.owed);
 }
 
 /// All of `state` but her consent has been read.
@@ -30,4 +32,8 @@ pub(super) fn read(rows: &Rows, state: &mut State) {
         ..rows.get(RECORD).unwrap_or_default()
     };
     state.progress = state.record.checkpoint.clone();
+    match rows.get(OWED) {
+        Some(owed) => state.record.owed = owed,
+        None => state.doubt_first_page(),
+    }
 }

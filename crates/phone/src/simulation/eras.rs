@@ -90,7 +90,10 @@ impl Life {
         member.add_contact(ORGANIZER, world.pair.clone());
         self.phone = State::new(world.directories.clone(), member, Record::new(None, now));
         self.phone.begin_run(Reads::Stream, now);
-        self.apply(Report::Placed(PageNumber(self.world.pages.len() as u64)));
+        self.apply(Report::Placed(
+            PageNumber(self.world.pages.len() as u64),
+            self.world.now_ms(),
+        ));
         self.owed.clear();
     }
 

@@ -17,6 +17,7 @@ mod lives;
 mod network;
 mod people;
 mod pieces;
+mod plans;
 mod pool;
 mod proxies;
 mod pruning;
@@ -166,6 +167,7 @@ impl Trial {
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
+        self.state.consent.behind_cache = self.link.cache.is_some();
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
         let mut reader = self.reader(start, &wires, true_ms);
@@ -264,6 +266,7 @@ impl Trial {
         let replicas = Replicas {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
+            published_ms: world.published_ms.clone(),
             identities: world.local.relays.clone(),
             later_file: self.later_file.clone(),
             periods: self.periods.clone(),

@@ -110,7 +110,7 @@ fn in_an_old_format_a_first_page_from_the_future_erases_nothing() {
     let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
     void.round.0 += 3 * DAY;
     void.publish(2);
-    for report in [Report::Placed(PageNumber(5)), pages(&void, 5..7)] {
+    for report in [Report::Placed(PageNumber(5), u64::MAX), pages(&void, 5..7)] {
         state.apply(report, at(void.now_ms()), events).unwrap();
     }
     repair(&mut repaired, 2);
@@ -126,7 +126,7 @@ fn in_an_old_format_an_invitation_from_the_future_erases_no_other_ones_keys() {
     void.round.0 += 3 * DAY;
     void.publish(4);
     (state.member).forget_before(Era::EARLY, void.now_ms());
-    for report in [Report::Placed(PageNumber(5)), pages(&void, 5..7)] {
+    for report in [Report::Placed(PageNumber(5), u64::MAX), pages(&void, 5..7)] {
         state.apply(report, at(void.now_ms()), events).unwrap();
     }
     state.member = true_member;

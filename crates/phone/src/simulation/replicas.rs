@@ -1,6 +1,6 @@
 //! What relays answer about a [`World`], each as well or as badly as it is told. Times are true ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -22,6 +22,8 @@ const RESPONSE_HEAD_BYTES: usize = 150;
 pub struct Replicas {
     pub pages: Vec<Published>,
     pub directories: Directories,
+    /// As in [`super::World`].
+    pub published_ms: BTreeMap<u32, u64>,
     pub identities: Vec<Identity>,
     /// Served in place of version 2, as by relays of a later release.
     pub later_file: Option<bytes::Bytes>,
@@ -125,9 +127,13 @@ impl Replicas {
     }
 
     pub fn latest_version(&self) -> u32 {
-        self.directories
-            .at_time(self.at_ms + self.notice_ms)
-            .version
+        let announced = self.directories.at_time(self.at_ms + self.notice_ms);
+        let is_known = |version: &u32| match self.published_ms.get(version) {
+            Some(published_ms) => *published_ms <= self.at_ms,
+            None => *version <= announced.version,
+        };
+        let mut versions = 1..=self.directories.latest().version;
+        versions.rfind(is_known).unwrap()
     }
 
     fn is_replica(&self, relay: RelayId) -> bool {

@@ -1,6 +1,6 @@
 //! A phone with a backlog that only ever runs for a few seconds.
 
-use lantern_protocol::PageNumber;
+use lantern_protocol::{OrganizerId, PageNumber};
 
 use super::Trial;
 use super::world::{ORDINARY, SHARD, World};
@@ -73,4 +73,36 @@ fn it_gives_up_only_what_was_pruned_and_blames_nobody() {
         assert_eq!(trial.state.record.pruned_pages, trial.first_held);
         assert!((trial.events.iter()).all(|(_, it)| !matches!(it, Event::Switched { .. })));
     }
+}
+
+/// How far runs of 10 s on 64 kbit/s get a reader of five organizers, who has missed 700 light pages.
+fn light_pages_passed(runs: usize, has_lookback: bool) -> u64 {
+    let mut world = World::light(1, &[3; 5], |_| {});
+    (1..5).for_each(|id| world.follow(OrganizerId(id)));
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    trial.read_on(&mut world, 200);
+    if !has_lookback {
+        trial.crash();
+    }
+    world.publish(700);
+    trial.link.bytes_per_s = Some(8000);
+    for _ in 0..runs {
+        let from_ms = world.now_ms();
+        world.publish(3);
+        trial.run(&world, from_ms..from_ms + 10_000, 0);
+        trial.state.end_run();
+    }
+    trial.state.next_page().unwrap().0 - 200
+}
+
+#[test]
+fn short_runs_get_on_with_a_backlog_that_takes_several_subscriptions() {
+    let passed = light_pages_passed(8, true);
+    assert!(passed >= 60, "{passed}");
+}
+
+#[test]
+fn so_they_do_if_no_run_is_long_enough_for_the_pages_before_the_cursor() {
+    let passed = light_pages_passed(14, false);
+    assert!(passed >= 60, "{passed}");
 }

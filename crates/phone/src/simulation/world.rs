@@ -1,6 +1,6 @@
 //! One bucket's true history: certified pages that hold real alerts for one member.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,8 +10,9 @@ use lantern_notification::{
     self as notification, AlertId, Content, Era, Kind, Layout, MemberKey, Pair, Priority, Writer,
 };
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, ChannelKey, Directories, Directory, Hash, Header, Identity,
-    OrganizerId, PaceFor, Page, PageNumber, Places, RecordFormat, Round, Settings, Shard,
+    Bucket, CHANNEL_MEMBERS, Certificate, CertifiedPage, ChannelKey, Directories, Directory, Hash,
+    Header, Identity, OrganizerId, PaceFor, Page, PageNumber, Places, RecordFormat, Round,
+    Settings, Shard, SignedDirectory,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
@@ -35,6 +36,8 @@ pub struct World {
     /// Version 1 alone, which is all that a new phone has.
     pub first_directory: Directories,
     pub directories: Directories,
+    /// When relays get each version that was [planned](Self::plan).
+    pub published_ms: BTreeMap<u32, u64>,
     pub member: Member,
     pub pair: Pair,
     pub writer: Writer,
@@ -61,6 +64,19 @@ pub struct Sent {
 pub fn pace_for_light(settings: &mut Settings) {
     settings.set_columns(RecordFormat::Revised, 204);
     (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
+}
+
+pub fn lay_out(channels: u32) -> impl FnOnce(&mut Directory) {
+    move |directory| {
+        directory.organizers[0].roster = Some(channels * CHANNEL_MEMBERS);
+        directory.lay_out(2, CHANNEL_MEMBERS).unwrap();
+    }
+}
+
+pub fn to_whole(directory: &mut Directory) {
+    (directory.layout, directory.settings.page_rounds) = (None, None);
+    directory.settings.pace_for = PaceFor::Whole;
+    directory.settings.pace = 4;
 }
 
 impl World {
@@ -125,6 +141,7 @@ impl World {
             round: settings.round_at(BEGINS_MS),
             first_directory: directories.clone(),
             directories,
+            published_ms: BTreeMap::new(),
             rng,
             local,
             member,
@@ -275,7 +292,30 @@ impl World {
 
     /// Issues the next directory, in force from the next page.
     pub fn amend(&mut self, change: impl FnOnce(&mut Directory)) {
-        let mut next = self.directories.latest().successor(self.round);
+        self.sign(self.round, change);
+    }
+
+    /// Signs the next directory, to begin in so many rounds. No page names it before [`Self::publish_plans`].
+    pub fn plan(&mut self, in_rounds: u64, change: impl FnOnce(&mut Directory)) {
+        self.sign(Round(self.round.0 + in_rounds), change);
+        (self.published_ms).insert(self.directories.latest().version, u64::MAX);
+    }
+
+    pub fn publish_plans(&mut self) {
+        let now_ms = self.now_ms();
+        (self.published_ms.values_mut()).for_each(|ms| *ms = now_ms.min(*ms));
+    }
+
+    /// The version that the next page names.
+    pub fn in_force(&self) -> &SignedDirectory {
+        let is_published = |version| self.published_ms.get(&version) <= Some(&self.now_ms());
+        let mut versions = self.directories.iter();
+        (versions.rfind(|it| it.activation <= self.round && is_published(it.version)))
+            .unwrap_or(&self.local.directory)
+    }
+
+    fn sign(&mut self, activation: Round, change: impl FnOnce(&mut Directory)) {
+        let mut next = self.directories.latest().successor(activation);
         change(&mut next);
         let signed = next.sign(&self.local.federation).unwrap();
         let era = self.era();
@@ -302,7 +342,7 @@ impl World {
 
     /// One page, whose opener changes its columns. At the light pace one that she makes zeros is absent.
     pub fn publish_altered(&mut self, alter: impl FnOnce(&mut [u8])) {
-        let directory = self.directories.at(self.round).clone();
+        let directory = self.in_force().clone();
         let mut body = self.columns(&directory).to_vec();
         alter(&mut body);
         let columns = body.chunks(directory.settings.column_bytes.into());

@@ -16,7 +16,6 @@ use crate::log::Entry;
 use crate::membership::{Change, majority};
 use crate::position::Position;
 use crate::proposal::Proposal;
-use crate::retention::kept_pages;
 
 /// How far each other follower has acknowledged the log, and in which term.
 #[derive(Default)]
@@ -117,7 +116,7 @@ impl Applying<'_> {
         // Rivals for the first page have only version 1 in common.
         let before = directories.version(group.chain.directory.max(u32::from(number == 0)));
         let before = before.unwrap_or(&directory).clone();
-        let kept = kept_pages(directories, &directory, proposal.round);
+        let kept = directories.kept_pages(&directory, proposal.round);
         let Some(committed) = group.chain.publish(proposal, &directory, shard, kept) else {
             return;
         };

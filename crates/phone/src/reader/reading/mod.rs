@@ -9,12 +9,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use lantern_protocol::{Bucket, Directories, Header, Settings, Shard};
+use lantern_protocol::{Bucket, Directories, Header, Settings, Shard, SignedDirectory};
 use rand::Rng;
 
 use super::clock::Clock;
 use super::connections::Connections;
-use super::edge::Edge;
+use super::edge::{Edge, Proof};
 use super::order::{Listed, Order};
 use super::repairs::Repairs;
 use super::time::timetable::{Schedule, Timetable};
@@ -178,13 +178,22 @@ impl Reading {
     /// Those in force. The latest version may only be announced.
     pub fn settings(&self) -> &Settings {
         match self.newest() {
-            Some(page) => &self.directories.at(page.round).settings,
+            Some(page) => &self.named_by(&page).settings,
             None => &self.directories.at_time(self.federation_ms()).settings,
         }
     }
 
+    /// For a page that has been verified.
+    pub fn named_by(&self, page: &Header) -> &SignedDirectory {
+        (self.directories.version(page.directory)).expect("it was verified under that version")
+    }
+
+    pub fn time_ms(&self, page: &Header) -> u64 {
+        self.named_by(page).settings.round_start_ms(page.round)
+    }
+
     pub fn schedule(&self, page: &Header) -> Schedule {
-        Schedule::of(self.directories.at(page.round), self.setup.shard, page)
+        Schedule::of(self.named_by(page), self.setup.shard, page)
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -219,14 +228,19 @@ impl Reading {
 
     /// A source's word is not enough to skip pages: its oldest page must be certified, and so old
     /// that a signed retention has let everything before it go.
-    pub fn check_pruned_before(&self, oldest: &Header) -> Result<(), Trouble> {
-        let newest = self.newest().ok_or(Trouble::Withheld)?.round;
-        match self
-            .edge
-            .may_be_pruned_before(&self.directories, oldest.round, newest)
-        {
-            true => Ok(()),
-            false => Err(Trouble::Withheld),
-        }
+    pub fn prove_pruned_before(
+        &self,
+        oldest: &Header,
+        later: impl IntoIterator<Item = Header>,
+    ) -> Proof {
+        let mut later = Vec::from_iter(later.into_iter().chain(self.newest()));
+        later.sort_by_key(|it| it.number);
+        self.edge.prove(&self.directories, oldest, &later)
+    }
+
+    /// For a word on pruning that no page bears out. A phone that reads no new pages cannot tell that it is false.
+    pub fn withheld(&self) -> Trouble {
+        self.newest()
+            .map_or(Trouble::Status(410), |_| Trouble::Withheld)
     }
 }

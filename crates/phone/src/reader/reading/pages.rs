@@ -55,9 +55,19 @@ impl Reading {
         }
     }
 
+    /// For a page that is to be read.
+    pub async fn verify(
+        &mut self,
+        source: Source,
+        page: CertifiedPage,
+    ) -> Result<VerifiedPage, Trouble> {
+        let page = self.verify_at_any_pace(source, page).await?;
+        self.admit(page.header().directory).map(|()| page)
+    }
+
     /// Fetches any directories that the page needs. The page is kept meanwhile,
     /// because all phones get here together and the uplinks have no room to repeat it.
-    pub async fn verify(
+    pub async fn verify_at_any_pace(
         &mut self,
         source: Source,
         page: CertifiedPage,
@@ -65,7 +75,6 @@ impl Reading {
         self.fetch_directories(source, page.page.header.directory)
             .await?;
         self.heed_repair()?;
-        self.admit(page.page.header.directory)?;
         self.setup
             .pool
             .page(&self.directories, self.setup.bucket, page)

@@ -5,6 +5,8 @@ use std::ops::Range;
 use lantern_protocol::feed::RECENT_PAGES;
 use rand::RngExt;
 
+use crate::consent::Way;
+use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::paces::Hint;
 use crate::reader::progress::Progress;
@@ -46,14 +48,14 @@ impl Fed {
         }
     }
 
-    /// Takes what has come. Returns the version of a new page that is not to be read whole.
+    /// Takes what has come. Returns the versions of a feed's page and of a pulled one that are not to be read whole.
     pub async fn listen(
         &mut self,
         reading: &mut Reading,
         progress: &mut Progress,
         time: &mut ByPages,
-    ) -> Option<Hint> {
-        let mut other_pace = None;
+    ) -> (Option<Hint>, Option<Hint>) {
+        let (mut other_pace, mut pulled) = (None, None);
         for news in self.whole.listen(reading, progress, time).await {
             match news {
                 News::Answered { at_ms } => self.pull.note_progress(at_ms),
@@ -63,12 +65,18 @@ impl Fed {
         }
         self.release(reading, progress);
         for pull in std::iter::once(&mut self.pull).chain(self.cursor_pull.as_deref_mut()) {
-            if let Err((source, trouble)) = pull.read(reading, progress).await {
-                reading.blame(source, trouble);
+            match pull.read(reading, progress).await {
+                Ok(()) => {}
+                Err((source, Trouble::NeedsDirectory(version)))
+                    if reading.way(version) != Some(Way::Whole) =>
+                {
+                    pulled = Some(Hint { version, source })
+                }
+                Err((source, trouble)) => reading.blame(source, trouble),
             }
         }
         self.release(reading, progress);
-        other_pace
+        (other_pace, pulled)
     }
 
     /// Moves the cursor as far as it can go.
@@ -84,6 +92,12 @@ impl Fed {
             self.pull.hang_up();
             self.cursor_pull = None;
         }
+    }
+
+    /// While another part asks for the backlog.
+    pub fn stand_by(&mut self) {
+        self.pull.hang_up();
+        self.cursor_pull = None;
     }
 
     pub fn ask(&mut self, reading: &mut Reading, progress: &mut Progress) {

@@ -5,22 +5,26 @@
 
 use std::ops::Range;
 
-use lantern_protocol::feed::RECENT_PAGES;
+use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 
+use super::skips::{Skips, Step, Teller};
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::paces::{Hint, Paces, may_name};
 use crate::reader::progress::Progress;
-use crate::reader::pull::{Pull, Sink};
+use crate::reader::pull::Pull;
 use crate::reader::reading::Reading;
-use crate::reader::subscribed::{Claim, Claimant, Subscriber, URGENT_PAGES};
+use crate::reader::subscribed::{Claim, Subscriber, URGENT_PAGES};
 use crate::reader::time::by_dates::ByDates;
 use crate::transport::{Head, Source};
 
 /// How far past the cursor pages are asked for: 340 kB, which fills 10 Mbit/s over 270 ms.
 const WINDOW_PAGES: u64 = 6 * MAX_FETCH_PAGES;
+/// The same at first, after runs that were too short to move the cursor. It grows with the pages that pass.
+/// A page counts only once every subscription has brought it, so none may run far ahead.
+const FIRST_WINDOW_PAGES: u64 = 8;
 /// While the cursor gets no further, for pages that do not extend it or may not be skipped.
 const RETRIES: Backoff = Backoff::new(6, 2000, 120_000);
 
@@ -31,8 +35,9 @@ pub(super) struct Mixed {
     /// Those that came while all pages were read whole wait here.
     claims: Vec<Claim>,
     pull: Pull,
-    /// The first page that is said to be kept, until that page has shown whether it can be true.
-    edge: Option<(u64, Claimant)>,
+    skips: Box<Skips>,
+    /// The page whose header they need.
+    surveys: Option<u64>,
     retries: Backoff,
     /// Where the cursor stood at the last of those.
     stuck_at: u64,
@@ -46,7 +51,8 @@ impl Mixed {
             time: ByDates::new(reading),
             claims: Vec::new(),
             pull: Pull::default(),
-            edge: None,
+            skips: Box::default(),
+            surveys: None,
             retries: RETRIES,
             stuck_at: 0,
         }
@@ -56,23 +62,13 @@ impl Mixed {
     pub async fn listen(&mut self, reading: &mut Reading, progress: &mut Progress) {
         self.claims
             .extend(self.subscriber.listen(reading, progress, &self.time));
-        let pulled = self.pull.next_page();
         match self.pull.read(reading, progress).await {
             Ok(()) => {}
             Err((source, Trouble::NeedsDirectory(version)))
                 if reading.directories.version(version).is_some() =>
             {
-                let gaps = progress.gaps();
-                let lacking = gaps
-                    .iter()
-                    .find(|gap| Some(gap.end) > pulled)
-                    .map(|gap| gap.start);
-                let page = lacking.unwrap_or(progress.next()).max(pulled.unwrap_or(0));
-                self.heed(
-                    reading,
-                    progress,
-                    Claim::Page(page, Hint { version, source }),
-                );
+                let claim = Claim::Page(self.pull.awaited(), Hint { version, source });
+                self.heed(reading, progress, claim);
             }
             Err((source, trouble)) => {
                 self.note_failure(reading, progress);
@@ -82,18 +78,51 @@ impl Mixed {
         for claim in std::mem::take(&mut self.claims) {
             self.heed(reading, progress, claim);
         }
-        self.edge.take_if(|(first, _)| *first <= progress.next());
-        if let Some((first, claimant)) = self.edge
-            && let Some(oldest) = progress.from(first).filter(|it| it.number.0 == first)
+        if !self.skips.survey.is_idle()
+            && let Err((source, trouble)) = Box::pin(self.skips.survey.listen(reading)).await
         {
-            self.edge = None;
-            if let Err(trouble) = progress.skip_to(reading, &oldest) {
-                self.subscriber.distrust(reading, claimant, trouble);
-                self.note_failure(reading, progress);
-            }
+            self.note_failure(reading, progress);
+            reading.blame(source, trouble);
         }
-        if let Err((source, trouble)) = progress.release(reading) {
-            self.subscriber.leave(reading, source, trouble);
+        self.surveys = self.move_cursor(reading, progress);
+    }
+
+    /// Whether the backlog takes more than whole reads.
+    pub fn is_needed(&self, reading: &Reading, progress: &Progress) -> bool {
+        self.paces.is_mixed(reading, progress)
+            || self.skips.edge.is_some()
+            || progress.has_claimed_edge()
+    }
+
+    /// As far as it can go. Returns a page whose header may take it further.
+    fn move_cursor(&mut self, reading: &mut Reading, progress: &mut Progress) -> Option<u64> {
+        loop {
+            if let Err((source, trouble)) = progress.release(reading) {
+                self.subscriber.leave(reading, source, trouble);
+            }
+            match self.skips.step(reading, progress, &self.paces) {
+                Step::Again => continue,
+                Step::Survey(page) => return Some(page),
+                Step::Rest => {}
+                Step::Readable(hint) => {
+                    if let Some(liar) =
+                        self.paces
+                            .hint_page(reading, progress, progress.next(), hint)
+                    {
+                        self.subscriber.leave(reading, liar, Trouble::WrongPage);
+                    }
+                }
+                Step::Withheld(teller) => {
+                    let trouble = reading.withheld();
+                    match teller {
+                        Teller::Asked(source) => reading.blame(source, trouble),
+                        Teller::Subscribed(it) => self.subscriber.distrust(reading, it, trouble),
+                    }
+                    self.pull.hang_up();
+                    self.note_failure(reading, progress);
+                }
+            }
+            return None;
         }
     }
 
@@ -102,8 +131,9 @@ impl Mixed {
             (liars.iter()).for_each(|it| self.subscriber.leave(reading, *it, Trouble::WrongPage));
         };
         match claim {
+            // An honest front may lag, or have met two changes in a row.
             Claim::Newest(hint) if !self.paces.hint_newest(reading, hint) => {
-                leave(reading, &[hint.source])
+                self.subscriber.leave(reading, hint.source, Trouble::Stale)
             }
             Claim::Page(page, hint) if !may_name(reading, progress, page, hint.version) => {
                 leave(reading, &[hint.source])
@@ -115,15 +145,18 @@ impl Mixed {
             }
             Claim::Pruned(first, claimant) if first >= progress.top() => {
                 self.subscriber
-                    .distrust(reading, claimant, Trouble::Withheld);
+                    .distrust(reading, claimant, reading.withheld());
                 self.note_failure(reading, progress);
             }
-            Claim::Pruned(first, claimant) if self.edge.is_none_or(|(edge, _)| edge < first) => {
-                if self.edge.is_some() {
+            Claim::Pruned(first, claimant)
+                if self.skips.edge.is_none_or(|(edge, _)| edge < first) =>
+            {
+                if self.skips.edge.is_some() {
                     reading.edge.widen();
                 }
                 let next = progress.top();
-                self.edge = Some((reading.edge.first_to_ask(Head { first, next }), claimant));
+                let first = reading.edge.first_to_ask(Head { first, next });
+                self.skips.edge = Some((first, Teller::Subscribed(claimant)));
             }
             _ => {}
         }
@@ -136,6 +169,7 @@ impl Mixed {
             return self.ask(reading, progress);
         }
         self.pull.hang_up();
+        self.skips.survey.hang_up();
         self.claims
             .extend(self.subscriber.listen(reading, progress, &self.time));
         self.subscriber.ask(reading, &mut self.time);
@@ -143,6 +177,7 @@ impl Mixed {
 
     pub fn hang_up(&mut self) {
         self.subscriber.hang_up();
+        self.skips.survey.hang_up();
         self.pull.hang_up();
     }
 
@@ -155,6 +190,13 @@ impl Mixed {
     pub fn ask(&mut self, reading: &mut Reading, progress: &mut Progress) {
         if progress.next() > self.stuck_at {
             self.retries.reset();
+        }
+        match self.surveys {
+            Some(page) if reading.clock.has_come(self.retries.at_ms) => {
+                self.skips.survey.ask(reading, page)
+            }
+            Some(_) => {}
+            None => self.skips.survey.hang_up(),
         }
         let (recent, oldest) = self.lacking(reading, progress);
         if oldest.is_empty() {
@@ -186,16 +228,18 @@ impl Mixed {
             // Pages that came during a contradiction were not held, and no later one may come to show that.
             gaps.push(top..newest.number.next().0);
         }
-        let first = self.edge.map_or(progress.next(), |(first, _)| first);
-        let recent_pages = if progress.is_oldest_first() {
-            URGENT_PAGES
-        } else {
-            RECENT_PAGES
+        let first = self.skips.edge.map_or(progress.next(), |(first, _)| first);
+        let full = (first + WINDOW_PAGES) / MAX_FETCH_PAGES * MAX_FETCH_PAGES;
+        let (recent_pages, end) = match progress.is_oldest_first() {
+            true => (
+                SPAN_PAGES,
+                full.min(first + FIRST_WINDOW_PAGES.max(progress.count())),
+            ),
+            false => (RECENT_PAGES, full),
         };
-        let [recent, urgent] =
-            [recent_pages, URGENT_PAGES].map(|pages| top.saturating_sub(pages).max(first));
+        let [recent, urgent] = [recent_pages, recent_pages.min(URGENT_PAGES)]
+            .map(|pages| top.saturating_sub(pages).max(first));
         let recent = [cut(&gaps, recent..urgent), cut(&gaps, urgent..top)].concat();
-        let end = (first + WINDOW_PAGES) / MAX_FETCH_PAGES * MAX_FETCH_PAGES;
         (recent.into_iter().rev().collect(), cut(&gaps, first..end))
     }
 

@@ -5,12 +5,14 @@
 //! | New ones | Feeds or subscriptions, as their pace and the member's word have it | [`Live`] |
 //! | A backlog that is all read whole | Feeds, and a replica | [`fed`] |
 //! | Any other backlog | Subscriptions, and a replica | [`mixed`] |
+//! | Pruned ones, and those that wait for the member's word | Nowhere | [`skips`] |
 //! | Those that an earlier release has read | A replica, once the phone has all others | [`Search`] |
 //!
 //! A pass takes what has come, and then asks. Passes follow each other until one has done neither.
 
 mod fed;
 mod mixed;
+mod skips;
 
 use std::io;
 use std::rc::Rc;
@@ -172,12 +174,14 @@ impl Scheduler {
             time,
             ..
         } = self;
-        if let Some(hint) = fed.listen(reading, progress, time).await
-            && !mixed.paces.hint_newest(reading, hint)
-        {
-            reading.blame(hint.source, Trouble::Stale);
+        let (fed_hint, pulled) = fed.listen(reading, progress, time).await;
+        let fed_hint = fed_hint.filter(|it| !mixed.paces.hint_newest(reading, *it));
+        for hint in fed_hint.into_iter().chain(pulled) {
+            if !mixed.paces.hint_backlog(hint) {
+                reading.blame(hint.source, Trouble::Stale);
+            }
         }
-        let is_mixed = mixed.paces.is_mixed(reading, progress);
+        let is_mixed = mixed.is_needed(reading, progress);
         if is_mixed {
             Box::pin(mixed.listen(reading, progress)).await;
             if reading.way(mixed.paces.of_newest(reading)) != Some(Way::Whole) {
@@ -238,8 +242,9 @@ impl Scheduler {
                     false => progress.is_oldest_first().then_some(1 + SPAN_PAGES),
                 };
                 fed.whole.ask(reading, progress, time, only_newest);
-                if !is_mixed {
-                    fed.ask(reading, progress);
+                match is_mixed {
+                    true => fed.stand_by(),
+                    false => fed.ask(reading, progress),
                 }
                 mixed.stand_by(reading, progress, is_mixed);
             }

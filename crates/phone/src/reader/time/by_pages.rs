@@ -114,7 +114,7 @@ impl ByPages {
     /// A stalled shard and a full link both look like a fast clock. A page that is newer than the
     /// replicas' newest was rules out the one, and its coming just after a head the other.
     fn bears_out_the_clock(&self, reading: &Reading, page: &Header) -> bool {
-        let gap_ms = reading.directories.at(page.round).settings.page_gap_ms();
+        let gap_ms = reading.named_by(page).settings.page_gap_ms();
         let is_fresh = self.announced.is_some_and(|(next, at_ms)| {
             page.number.next().0 >= next && reading.now_ms() <= at_ms + FRESH_MS + gap_ms
         });

@@ -1,24 +1,12 @@
 //! Changes of pace and of layout, and the member's word.
 
-use lantern_protocol::{CHANNEL_MEMBERS, Directory, PaceFor, RecordFormat, Round};
+use lantern_protocol::{RecordFormat, Round};
 
 use super::*;
 use crate::consent::{Choice, Consent};
 use crate::simulation::at;
+use crate::simulation::world::{lay_out, to_whole};
 use crate::{AlertId, Light, Reads};
-
-fn lay_out(channels: u32) -> impl FnOnce(&mut Directory) {
-    move |directory| {
-        directory.organizers[0].roster = Some(channels * CHANNEL_MEMBERS);
-        directory.lay_out(2, CHANNEL_MEMBERS).unwrap();
-    }
-}
-
-fn to_whole(directory: &mut Directory) {
-    (directory.layout, directory.settings.page_rounds) = (None, None);
-    directory.settings.pace_for = PaceFor::Whole;
-    directory.settings.pace = 4;
-}
 
 fn at_the_whole_pace(pages: usize) -> World {
     let mut world = World::new(1, |settings| {
@@ -149,12 +137,11 @@ fn a_subscriber_with_whole_pages_unread_is_never_current_and_gets_all_once_she_a
 }
 
 #[test]
-#[should_panic(expected = "open bug: declined-backlog")]
 fn she_need_not_answer_for_alerts_that_were_saved_at_the_light_pace() {
     let (_, trial, later) = declined_the_whole_pace();
     let shown = trial.shown_ids();
     let lacking = later.iter().filter(|it| !shown.contains(it)).count();
-    assert_eq!(lacking, 0, "open bug: declined-backlog");
+    assert_eq!(lacking, 0);
 }
 
 #[test]
