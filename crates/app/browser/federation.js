@@ -51,6 +51,11 @@ export async function startFederation(variables = {}) {
     (await promisify(execFile)(LANTERN, args, { cwd: root, env })).stdout.trim();
   /** @param {string[]} args */
   const org = (...args) => lantern("org", ...args, "--dir", "organizer");
+  /** Returns once all that is signed is in force. */
+  async function publish() {
+    await lantern("fed", "publish", "--dir", ".");
+    await until("the change", async () => !(await lantern("fed", "show", "--dir", ".")).includes("Planned"));
+  }
   /** @type {{relays: {id: number, public_address: string, web_address: string}[]}} */
   const { relays } = JSON.parse(await lantern("fed", "show", "--json", "--dir", "."));
   return {
@@ -59,6 +64,9 @@ export async function startFederation(variables = {}) {
     relays,
     lantern,
     org,
+    publish,
+    /** @param {string[]} args */
+    start: (...args) => spawn(LANTERN, args, { cwd: root, env, stdio: "ignore" }),
     consoleUrl: JSON.parse(readFileSync(join(organizer, "endpoint.json"), "utf8")).url,
     /** Returns the alert's id once it is saved. @param {string} to @param {string} text @param {string[]} more */
     send: async (to, text, ...more) =>
@@ -69,11 +77,7 @@ export async function startFederation(variables = {}) {
     async setWebAddresses(addresses, ...more) {
       const flags = addresses.flatMap((it, index) => ["--web-address", `${relays[index].id}=${it}`]);
       await lantern("fed", "set", ...flags, ...more, "--in", "3", "--dir", ".");
-      await lantern("fed", "publish", "--dir", ".");
-      await until(
-        "the new addresses",
-        async () => !(await lantern("fed", "show", "--dir", ".")).includes("Planned"),
-      );
+      await publish();
     },
     /** The id of the agent's process. */
     async agent() {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{
-    AlertId, Attempt, Choice, Clocks, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
+    Attempt, Choice, Clocks, EntryId, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
     RowChanges, Trouble, Who,
 };
 use lantern_protocol::{Directories, OrganizerId, reply_drop};
@@ -64,6 +64,7 @@ pub struct Joining {
 enum Change {
     Block {
         organizer: OrganizerId,
+        enrolment: Option<u32>,
         blocked: bool,
     },
     Watch {
@@ -87,7 +88,7 @@ enum Change {
         same_as: u32,
     },
     Delete {
-        ids: Vec<AlertId>,
+        ids: Vec<EntryId>,
     },
     Prefer {
         muted: Vec<Kind>,
@@ -215,18 +216,38 @@ impl Keeper {
         self.phone.as_ref().is_some_and(KeeperHalf::is_by_hand)
     }
 
-    /// A phone that knows the organizer asks nobody, so that joining shows nowhere.
+    /// What is asked never depends on the organizer. She has yet to say whether she carries her code, so a
+    /// phone asks no relay, and leaves that to its reader. One that carries its codes asks nobody.
     pub fn consider(&self, text: &str) -> Result<Joining, JsError> {
         let invitation: Invitation = text.parse().map_err(Error::Invitation).map_err(fault)?;
         let directories = self.phone.as_ref().map(|it| it.directories().clone());
-        let lookup = Lookup::if_needed(&invitation, directories.as_ref(), |it| {
-            it.web_address.is_some()
-        });
+        let federation = invitation.federation();
+        let lookup = match &directories {
+            None => Lookup::new(federation, None, |it| it.web_address.is_some()),
+            Some(known) => Lookup::new(federation, Some(known), |_| false),
+        };
         Ok(Joining {
-            lookup: lookup.map_err(fault)?,
+            lookup: Some(lookup.map_err(fault)?).filter(|_| !self.is_by_hand()),
             invitation,
             directories,
         })
+    }
+
+    /// Gives `joining` the versions that have come, once no question is left. Returns whether to wait,
+    /// because they lack the organizer and the reader is still catching up.
+    #[wasm_bindgen(js_name = awaitsOrganizer)]
+    pub fn awaits_organizer(&self, joining: &mut Joining) -> Result<bool, JsError> {
+        if let Some(lookup) = joining.lookup.take() {
+            joining.directories = Some(lookup.finish().map_err(fault)?);
+        }
+        let Some((phone, found)) = self.phone.as_ref().zip(joining.directories.as_mut()) else {
+            return Ok(false);
+        };
+        if phone.directories().latest().version > found.latest().version {
+            found.clone_from(phone.directories());
+        }
+        let id = joining.invitation.organizer();
+        Ok(!phone.has_verdict() && found.iter().all(|it| it.organizer(id).is_none()))
     }
 
     /// Those of whom to ask "Is this Ana, or someone else?"
@@ -236,6 +257,12 @@ impl Keeper {
             .as_ref()
             .map(|it| it.candidates(&joining.invitation));
         json!(candidates.unwrap_or_default()).to_string()
+    }
+
+    /// Those whose block ends if the invitation is theirs.
+    pub fn blockers(&self, joining: &Joining) -> String {
+        let blockers = (self.phone.as_ref()).map(|it| it.blockers(&joining.invitation));
+        json!(blockers.unwrap_or_default()).to_string()
     }
 
     /// What reading will trust and cost once she has joined.
@@ -275,7 +302,11 @@ impl Keeper {
     pub fn change(&mut self, change: &str) -> Result<(), JsError> {
         let phone = self.phone.as_mut().ok_or_else(|| JsError::new("failed"))?;
         let changed = match serde_json::from_str(change)? {
-            Change::Block { organizer, blocked } => phone.set_blocked(organizer, blocked),
+            Change::Block {
+                organizer,
+                enrolment,
+                blocked,
+            } => phone.set_blocked(organizer, enrolment, blocked),
             Change::Leave {
                 organizer,
                 enrolment,
@@ -350,11 +381,8 @@ impl Joining {
         }
     }
 
-    /// Whose invitation it is, once no question is left.
-    pub fn offer(&mut self) -> Result<String, JsError> {
-        if let Some(lookup) = self.lookup.take() {
-            self.directories = Some(lookup.finish().map_err(fault)?);
-        }
+    /// Whose invitation it is, once the keeper awaits nothing.
+    pub fn offer(&self) -> Result<String, JsError> {
         let id = self.invitation.organizer();
         let versions = self.directories.iter().flat_map(|it| it.iter().rev());
         let mut names = versions.filter_map(|it| Some((&it.name, &it.organizer(id)?.name)));

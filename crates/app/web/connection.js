@@ -48,6 +48,7 @@ export function connect(hear, raise) {
         own.terminate();
         setTimeout(() => worker === own && start(false), restartMs);
       }
+      if (message.is === "waiting") return document.hidden && countSilence();
       if (message.is === "news") raise(message.news).then(() => own.postMessage("raised"));
       else hear(message);
     };
@@ -55,6 +56,22 @@ export function connect(hear, raise) {
     own.onerror = (event) => onMessage({ is: "ended", error: event.message ?? "the keeper did not load" });
     own.postMessage({ steal });
     worker = own;
+  }
+
+  function countSilence() {
+    if (++silentS > PATIENCE_S) start(true);
+  }
+
+  /** A page that the browser keeps for its Back button, or freezes, would keep the lock or its turn for it. */
+  function standDown() {
+    worker?.terminate();
+    [worker, isReady] = [undefined, false];
+  }
+
+  function comeBack() {
+    if (worker) return;
+    start(false);
+    hint({ do: "show" });
   }
 
   /** @param {MessageEvent<FromKeeper & {from?: string}>} message */
@@ -75,8 +92,11 @@ export function connect(hear, raise) {
     waiting.delete(data.id);
     data.error ? asker?.reject(new Error(data.error)) : asker?.resolve(data.value);
   };
-  setInterval(() => isReady && !document.hidden && ++silentS > PATIENCE_S && start(true), 1000);
+  setInterval(() => isReady && !document.hidden && countSilence(), 1000);
   addEventListener("online", () => hint({ do: "changeNetwork" }));
-  start(false);
-  hint({ do: "show" });
+  addEventListener("pagehide", standDown);
+  addEventListener("pageshow", comeBack);
+  document.addEventListener("freeze", standDown);
+  document.addEventListener("resume", comeBack);
+  comeBack();
 }

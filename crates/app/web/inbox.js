@@ -46,7 +46,8 @@ function card(alert) {
     make("span", { className: `mark ${text === words.urgent ? "urgent" : "changed"}` }, text);
   const subject = `${own(organizer_name)}, ${time(alert.sent_ms)}`;
   const remove = async () =>
-    (await confirmed(words.deleteTitle, words.deleteText, words.delete)) && ask({ do: "delete", ids: [id] });
+    (await confirmed(words.deleteTitle, words.deleteText, words.delete)) &&
+    ask({ do: "delete", ids: [{ id, enrolment }] });
   return make(
     "li",
     { className: `card stack${alert.expired || alert.corrected_by ? " past" : ""}` },
@@ -77,7 +78,7 @@ export function showInbox(inbox = shown) {
 
 act($("button", "delete-all"), async () => {
   // One that comes while she is asked stays.
-  const ids = shown.map((it) => it.id);
+  const ids = shown.map(({ id, enrolment }) => ({ id, enrolment }));
   if (await confirmed(words.deleteAllTitle, words.deleteAllText, words.delete))
     await ask({ do: "delete", ids });
 });

@@ -84,6 +84,7 @@ export function showOffer() {
     ...reading(invitation, offer?.pace.next),
     ...reading(invitation, offer?.pace.earlier),
     make("p", {}, candidates.length > 0 && words.whoIsIt),
+    ...(offer?.blockers ?? []).map((it) => make("p", {}, words.joiningUnblocks(personOf(it)))),
   );
   const byHand = make("input", { type: "checkbox", checked: invitation.byHand ?? offer?.byHand });
   byHand.onchange = () => Object.assign(invitation ?? {}, { byHand: byHand.checked });

@@ -176,10 +176,12 @@ class Run {
       const { status, body } = await download(address).catch(() => ({ status: 0, body: new Uint8Array() }));
       joining.answer(status, body);
     }
+    while (this.keeper.awaitsOrganizer(joining)) await new Promise((wake) => setTimeout(wake, BEAT_MS / 10));
     const offer = {
       ...JSON.parse(joining.offer()),
       byHand: this.keeper.isByHand,
       candidates: JSON.parse(this.keeper.candidates(joining)),
+      blockers: JSON.parse(this.keeper.blockers(joining)),
       pace: JSON.parse(this.keeper.pace(joining)),
     };
     this.considered = { text, joining };
@@ -249,7 +251,12 @@ self.onmessage = async ({ data: { steal } }) => {
     const module = await WebAssembly.compile(await (await fetch("core_bg.wasm")).arrayBuffer());
     initSync({ module });
     tellOwn({ is: "ready" });
-    await navigator.locks.request(NAME, { steal }, () => keep(module));
+    // A hidden tab's own timers may run only once a minute.
+    const waiting = setInterval(() => tellOwn({ is: "waiting" }), BEAT_MS);
+    await navigator.locks.request(NAME, { steal }, () => {
+      clearInterval(waiting);
+      return keep(module);
+    });
   } catch (error) {
     const isTakenOver = error instanceof DOMException && error.name === "AbortError";
     end(isTakenOver ? undefined : error);

@@ -45,6 +45,14 @@ function leaveButton({ id, name }, only) {
   return button(`leave-${id}-${only?.number ?? "all"}`, words.leave, whose, leave);
 }
 
+/** @param {Organizer} organizer @param {Enrolment} [only] */
+function blockButton({ id, name, standing }, only) {
+  const whose = only ? `${own(name)}, ${personOf(only)}` : own(name);
+  const blocked = !(only ? only.blocked : standing === "blocked");
+  const block = () => ask({ do: "block", organizer: id, enrolment: only?.number, blocked });
+  return button(`block-${id}-${only?.number ?? "all"}`, blocked ? words.block : words.unblock, whose, block);
+}
+
 /** Lets her change her answer to "Whom is this invitation for?".
  * @param {Organizer} organizer @param {Enrolment} enrolment */
 function identifyButton({ id, enrolments }, enrolment) {
@@ -70,8 +78,6 @@ function identifyButton({ id, enrolments }, enrolment) {
 function card(organizer, postings) {
   const { id, name, standing, superseded, left, watched } = organizer;
   const enrolments = organizer.enrolments.filter((it) => !superseded.includes(it.number));
-  const blocked = standing !== "blocked";
-  const block = () => ask({ do: "block", organizer: id, blocked });
   const watch = async () =>
     (watched || (await confirmed(words.watchTitle(own(name)), words.watchText, words.watch))) &&
     ask({ do: "watch", organizer: id, watched: !watched });
@@ -81,6 +87,7 @@ function card(organizer, postings) {
       "div",
       { className: "stack" },
       make("p", {}, `${personOf(it)}: ${words.states[it.state]}`),
+      it.blocked && standing !== "blocked" && make("p", {}, words.blocked),
       ...organizer.enrolments
         .filter((other) => other.number === it.same_as)
         .map((first) => make("p", { className: "hint" }, words.sameAs(personOf(first)))),
@@ -88,6 +95,7 @@ function card(organizer, postings) {
         "div",
         { className: "row" },
         organizer.enrolments.length > 1 && identifyButton(organizer, it),
+        enrolments.length > 1 && blockButton(organizer, it),
         enrolments.length > 1 && leaveButton(organizer, it),
       ),
     );
@@ -106,9 +114,10 @@ function card(organizer, postings) {
       make(
         "div",
         { className: "row" },
-        button(`block-${id}`, blocked ? words.block : words.unblock, own(name), block),
+        enrolments.length <= 1 && blockButton(organizer),
         leaveButton(organizer),
-        blocked && button(`watch-${id}`, watched ? words.unwatch : words.watch, own(name), watch),
+        standing !== "blocked" &&
+          button(`watch-${id}`, watched ? words.unwatch : words.watch, own(name), watch),
       ),
   );
 }

@@ -28,6 +28,7 @@ interface Enrolment {
   person: string | null;
   /** The first enrolment that is for the same person, unless this is the first. */
   same_as: number | null;
+  blocked: boolean;
   state: "waiting" | "unconfirmed" | "unknown" | "enrolled" | "removed" | "replaced";
 }
 
@@ -117,6 +118,8 @@ interface Offer {
   federation: string;
   organizer: string;
   candidates: Enrolment[];
+  /** Those whose block ends if the invitation is theirs. */
+  blockers: Enrolment[];
   pace: PaceStatus;
 }
 
@@ -137,10 +140,10 @@ type Command =
   | { do: "carry"; by_hand: boolean }
   | { do: "agree"; choice: Choice }
   | { do: "watch"; organizer: number; watched: boolean }
-  | { do: "block"; organizer: number; blocked: boolean }
+  | { do: "block"; organizer: number; enrolment?: number; blocked: boolean }
   | { do: "leave"; organizer: number; enrolment?: number }
   | { do: "identify"; organizer: number; enrolment: number; sameAs: number }
-  | { do: "delete"; ids: string[] }
+  | { do: "delete"; ids: { id: string; enrolment: number }[] }
   | ({ do: "prefer" } & Preferences);
 
 type FromKeeper =
@@ -152,6 +155,7 @@ type FromKeeper =
 
 type ToOwnTab =
   | { is: "ready" }
+  | { is: "waiting" }
   | { is: "ended"; error?: unknown }
   | { is: "news"; news: News[] }
   | { is: "standing"; alerts: Alert[] };

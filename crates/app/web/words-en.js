@@ -99,6 +99,8 @@ export const en = {
   whoIsIt: "This phone has joined that organizer before. Whom is this invitation for?",
   /** @type {One} */
   joinAs: (person) => `Join as ${person}`,
+  /** @type {One} */
+  joiningUnblocks: (person) => `${person} has blocked this organizer. Joining as that person ends the block.`,
   joinAsOther: "Join as someone else",
   notNow: "Not now",
   tryAgain: "Try again",

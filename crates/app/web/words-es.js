@@ -78,6 +78,8 @@ export const es = {
   join: "Unirme",
   whoIsIt: "Este teléfono ya se había unido a esa organización. ¿Para quién es esta invitación?",
   joinAs: (person) => `Unirme como ${person}`,
+  joiningUnblocks: (person) =>
+    `${person} ha bloqueado a esta organización. Inscribirse como esa persona termina el bloqueo.`,
   joinAsOther: "Unirme como otra persona",
   notNow: "Ahora no",
   tryAgain: "Reintentar",

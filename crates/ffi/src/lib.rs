@@ -62,8 +62,8 @@ impl Phone {
         Ok(self.load()?.add_directories(&parse(directories)?)?)
     }
 
-    /// Takes an invitation, and returns the reply code, which `post` or a run sends. It lifts any
-    /// block on her. If there are `candidates`, it is refused without `who`.
+    /// Takes an invitation, and returns the reply code, which `post` or a run sends. It lifts that
+    /// person's block. If there are `candidates`, it is refused without `who`.
     #[uniffi::method(default(who = None))]
     pub fn join(&self, invitation: String, who: Option<Who>) -> Result<String, PhoneError> {
         let invitation = invitation.parse().map_err(phone::Error::Invitation)?;
@@ -113,9 +113,12 @@ impl Phone {
         Ok(self.load()?.is_by_hand())
     }
 
-    /// Erases these alerts and those that they correct, and returns how many went.
-    pub fn delete(&self, ids: Vec<u64>) -> Result<u64, PhoneError> {
-        let ids: Vec<_> = ids.into_iter().map(phone::AlertId).collect();
+    /// Erases these alerts and those that they correct, and returns how many went. Give their `enrolment`,
+    /// or an id that several people on the phone have is refused.
+    #[uniffi::method(default(enrolment = None))]
+    pub fn delete(&self, ids: Vec<u64>, enrolment: Option<u32>) -> Result<u64, PhoneError> {
+        let ids = ids.into_iter().map(phone::AlertId);
+        let ids = Vec::from_iter(ids.map(|id| phone::EntryId { id, enrolment }));
         Ok(self.load()?.delete(&ids)? as u64)
     }
 
@@ -130,6 +133,16 @@ impl Phone {
 
     pub fn set_blocked(&self, organizer: u32, blocked: bool) -> Result<(), PhoneError> {
         Ok(self.load()?.set_blocked(OrganizerId(organizer), blocked)?)
+    }
+
+    /// The same for one of the people who share the phone, whom that enrolment is for.
+    pub fn set_blocked_for(
+        &self,
+        organizer: u32,
+        enrolment: u32,
+        blocked: bool,
+    ) -> Result<(), PhoneError> {
+        Ok((self.load()?).set_blocked_for(OrganizerId(organizer), enrolment, blocked)?)
     }
 
     /// For the organizer herself or a colleague, who wants to be warned when her computer is off.

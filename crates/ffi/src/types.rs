@@ -44,6 +44,7 @@ pub struct EnrolmentStatus {
     pub state: EnrolmentState,
     pub same_as: Option<u32>,
     pub may_be: Option<u32>,
+    pub blocked: bool,
 }
 
 #[uniffi::remote(Enum)]
@@ -171,7 +172,7 @@ pub struct InboxEntry {
     pub lacks_original: bool,
     /// It lacks that, but earlier pages are still to be read. Do not say that it never came.
     pub original_may_follow: bool,
-    /// The phone has other enrolments with the organizer, so say whom this is for.
+    /// The phone has or had enrolments that may be someone else's, so say whom this is for.
     pub shared: bool,
 }
 

@@ -126,11 +126,13 @@ impl Contact {
         let (mut verified, mut given) = (Vec::new(), Vec::new());
         if page.layout.is_stream() {
             let (others, is_in_order) = (window.skip(1), !self.is_ahead);
-            for it in (self.stored.stream).scan(&keys.holders, device, page, others, is_in_order) {
+            let proved =
+                (self.stored.stream).scan(&keys.holders, device, page, others, is_in_order);
+            for (it, published_ms) in proved {
                 if let Some(key) = HeldKey::read(&it.message, it.record, it.day, page.number()) {
                     given.extend((!it.of_cohort).then_some(key));
                 } else if let Some(content) = Content::decode(&it.message, it.fields.as_deref()) {
-                    verified.push(Verified::new(content, it.pseudonym, page.time_ms()));
+                    verified.push(Verified::new(content, it.pseudonym, published_ms));
                 }
             }
         } else {

@@ -43,7 +43,7 @@ impl Verified {
         self.content
     }
 
-    /// The certified time of the page that completed it, which no queue or clock can make earlier.
+    /// The certified time of its last page, which no queue or clock can make earlier.
     pub fn published_ms(&self) -> u64 {
         self.published_ms
     }

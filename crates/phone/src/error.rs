@@ -4,8 +4,9 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lantern_notification::AlertId;
 use lantern_protocol::{DirectoryError, NamingError, OrganizerId, PageError};
+
+use crate::keeper::EntryId;
 
 /// A failure that the member or the app must deal with.
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +37,10 @@ pub enum Error {
     OtherFederation,
     #[error("the link's address did not give the directory of the invitation's federation")]
     NoDirectory,
-    #[error("organizer {0} is not in the federation's directory; ask for a new invitation")]
+    #[error(
+        "organizer {0} is not in the federation's directory as this phone has it; let the phone catch \
+         up, or ask her for the `directories` folder or a new invitation"
+    )]
     UnknownOrganizer(OrganizerId),
     #[error(
         "this phone has others with that organizer; say whether the invitation is for one of them"
@@ -51,7 +55,12 @@ pub enum Error {
     )]
     NoSuchPace,
     #[error("there is no alert {0} in the inbox")]
-    NoSuchAlert(AlertId),
+    NoSuchAlert(EntryId),
+    #[error(
+        "several people on this phone have an alert with that id; name one as {}",
+        Vec::from_iter(.0.iter().map(EntryId::to_string)).join(" or ")
+    )]
+    WhoseAlert(Vec<EntryId>),
     #[error("a cache is given as http://HOST[:PORT][/PATH], or the same with https")]
     BadCache,
     #[error("a cache serves only whole pages, and the member has not agreed to whole reads")]

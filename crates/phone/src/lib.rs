@@ -50,9 +50,9 @@ pub use consent::Choice;
 pub use error::{Error, Trouble};
 pub use halves::{Clocks, KeeperHalf, ReaderHalf, RowChanges};
 pub use keeper::{
-    Alert, EnrolmentState, EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, LightTerms,
-    Member, OrganizerState, OrganizerStatus, Pace, PaceStatus, Preferences, QuietHours, Status,
-    Who, Window,
+    Alert, EnrolmentState, EnrolmentStatus, EntryId, Event, Fork, InboxEntry, Joined, Left,
+    LightTerms, Member, OrganizerState, OrganizerStatus, Pace, PaceStatus, Preferences, QuietHours,
+    Status, Who, Window,
 };
 pub use lantern_notification::{AlertId, Kind};
 pub use lookup::{Lookup, Question};

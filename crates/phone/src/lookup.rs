@@ -4,7 +4,6 @@
 //! asked for later versions. Nobody is believed: version 1 must bear the key in the invitation.
 
 use bytes::Bytes;
-use lantern_notification::Invitation;
 use lantern_protocol::{Directories, PublicKey, RelayEntry, RelayId, SignedDirectory, sizing};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -37,17 +36,16 @@ pub struct Question<'a> {
 }
 
 impl Lookup {
-    /// `None` if the phone knows the organizer already, so that joining her shows nowhere.
-    pub fn if_needed(
-        invitation: &Invitation,
+    /// It is not told the organizer. To ask only about an unknown one would show that she is new, and so who she is.
+    pub fn new(
+        federation: [u8; 32],
         known: Option<&Directories>,
         can_reach: fn(&RelayEntry) -> bool,
-    ) -> Result<Option<Self>, Error> {
-        let federation = PublicKey(invitation.federation());
+    ) -> Result<Self, Error> {
+        let federation = PublicKey(federation);
         match known.map(Directories::latest) {
             Some(it) if it.federation != federation => Err(Error::OtherFederation),
-            Some(it) if it.organizer(invitation.organizer()).is_some() => Ok(None),
-            _ => Ok(Some(Self {
+            _ => Ok(Self {
                 federation,
                 directories: known.cloned(),
                 can_reach,
@@ -55,8 +53,13 @@ impl Lookup {
                 confirmations: 0,
                 needs_file: known.is_none(),
                 is_over: false,
-            })),
+            }),
         }
+    }
+
+    /// Whether relays can stand in for the app's address.
+    pub fn knows_relays(&self) -> bool {
+        self.directories.is_some()
     }
 
     /// `None` once it is time for [`Lookup::finish`].
@@ -77,7 +80,8 @@ impl Lookup {
 
     pub fn answer(&mut self, answer: Result<Bytes, Trouble>, rng: &mut impl Rng) {
         // A folder from an earlier release has no runs. A relay that has a version has its changes.
-        let may_have_file = answer.is_ok() || self.asked.is_empty();
+        let is_silent = matches!(answer, Err(Trouble::Unreachable(_) | Trouble::Status(0)));
+        let may_have_file = answer.is_ok() || (self.asked.is_empty() && !is_silent);
         let outcome = answer.and_then(|answer| self.add(answer));
         self.needs_file = outcome.is_err() && may_have_file && !self.needs_file;
         let (Err(trouble), false) = (outcome, self.needs_file) else {
@@ -114,8 +118,7 @@ impl Lookup {
 #[cfg(test)]
 mod tests {
     use lantern_local_federation::founding::{self, Local};
-    use lantern_notification::InvitationSecret;
-    use lantern_protocol::{OrganizerId, Round, Settings};
+    use lantern_protocol::{Round, Settings};
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
@@ -133,9 +136,8 @@ mod tests {
         mut serve: impl FnMut(&Question<'_>) -> Result<Bytes, Trouble>,
     ) -> (Option<u32>, usize) {
         let (rng, key) = (&mut StdRng::seed_from_u64(0), local.directory.federation.0);
-        let secret = InvitationSecret::generate(OrganizerId(0), key, 0, rng);
-        let lookup = Lookup::if_needed(secret.invitation(), None, |_| true);
-        let (mut lookup, mut questions) = (lookup.unwrap().unwrap(), 0);
+        let lookup = Lookup::new(key, None, |_| true);
+        let (mut lookup, mut questions) = (lookup.unwrap(), 0);
         while let Some(question) = lookup.question() {
             lookup.answer(serve(&question), rng);
             questions += 1;

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use lantern_link::dial::Proxy;
-use lantern_notification::{AlertId, Invitation};
+use lantern_notification::Invitation;
 use lantern_protocol::{Directories, OrganizerId, PageNumber};
 
 use crate::chain::Cursor;
@@ -17,8 +17,8 @@ use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
-    EnrolmentStatus, Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record, State,
-    Status, Who,
+    EnrolmentStatus, EntryId, Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record,
+    State, Status, Who,
 };
 use crate::lookup::Lookup;
 use crate::net::{Control, Courier, EventLoop, Sockets, look_up, post};
@@ -84,7 +84,8 @@ impl Phone {
     }
 
     /// For an invitation that is a link to the app at `app`: the directories with which `phone`, or a new
-    /// one, can take it. A phone that knows the organizer asks nobody, and any other goes through its proxy.
+    /// one, can take it. It asks the same whoever the organizer is, through the phone's proxy.
+    /// A phone whose codes go [by hand](Phone::set_by_hand) asks nobody.
     pub fn look_up(
         phone: Option<&Self>,
         invitation: &Invitation,
@@ -92,11 +93,16 @@ impl Phone {
     ) -> Result<Option<Directories>, Error> {
         let control = Control::default();
         control.set_proxy(phone.map_or(Ok(None), |it| proxy(it.preferences()))?);
-        let lookup = Lookup::if_needed(invitation, phone.map(Self::directories), |_| true)?;
-        lookup.map(|it| look_up(it, app, &control)).transpose()
+        let lookup = Lookup::new(
+            invitation.federation(),
+            phone.map(Self::directories),
+            |_| true,
+        )?;
+        let may_ask = !phone.is_some_and(Self::is_by_hand);
+        may_ask.then(|| look_up(lookup, app, &control)).transpose()
     }
 
-    /// Takes an invitation, and lifts any block on its organizer. The reply waits for [`Phone::post`] or a run. If there
+    /// Takes an invitation, and lifts that person's block on its organizer. The reply waits for [`Phone::post`] or a run. If there
     /// are [`Phone::candidates`], it fails with [`Error::WhoIsIt`]: ask, and call [`Phone::join_as`].
     pub fn join(&mut self, invitation: &Invitation) -> Result<Joined, Error> {
         self.join_as(invitation, None)
@@ -123,7 +129,7 @@ impl Phone {
         enrolment: u32,
         who: Who,
     ) -> Result<(), Error> {
-        self.change(|state| state.member.identify(organizer, enrolment, who))
+        self.change(|state| state.identify(organizer, enrolment, who))
     }
 
     /// Ends one enrolment with the organizer, or all of them, and erases their secrets. The codes
@@ -164,9 +170,19 @@ impl Phone {
         self.state.postbag.is_by_hand()
     }
 
-    /// Alerts from a blocked organizer are skipped for good. She cannot tell.
+    /// For everyone on the phone. What the organizer sends meanwhile is skipped for good, and she cannot tell.
     pub fn set_blocked(&mut self, organizer: OrganizerId, blocked: bool) -> Result<(), Error> {
         self.change(|state| state.set_blocked(organizer, blocked, Moment::now()))
+    }
+
+    /// The same for one person, whom that enrolment is for.
+    pub fn set_blocked_for(
+        &mut self,
+        organizer: OrganizerId,
+        enrolment: u32,
+        blocked: bool,
+    ) -> Result<(), Error> {
+        self.change(|it| it.set_blocked_for(organizer, Some(enrolment), blocked, Moment::now()))
     }
 
     /// For the organizer herself or a colleague, whose app should raise [`Event::Computer`] as a warning.
@@ -185,9 +201,9 @@ impl Phone {
         self.change(|state| state.answer(choice, Moment::now()))
     }
 
-    /// Erases these alerts and those that they correct, or none if one is not in the inbox. Returns
+    /// Erases these entries and what they correct, or none unless each id names exactly one. Returns
     /// how many went.
-    pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {
+    pub fn delete(&mut self, ids: &[impl Copy + Into<EntryId>]) -> Result<usize, Error> {
         self.change(|state| state.delete(ids))
     }
 

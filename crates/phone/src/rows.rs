@@ -32,6 +32,9 @@ pub(crate) const MEMBER: Key = (1, 1);
 pub(crate) const DELETED: Key = (20, 0);
 pub(crate) const DIRECTORY: i64 = 4;
 pub(crate) const ALERT: i64 = 21;
+const UNDATED: Key = (20, 1);
+const COPY: i64 = 22;
+const UNJUDGED: i64 = 23;
 const FORK: i64 = 6;
 const ANNOUNCEMENTS: Key = (7, 0);
 /// What each enrolment has opened. Within the member's row, every alert would make that look like an erasure.
@@ -79,6 +82,9 @@ impl Rows {
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
         ]);
+        rows.put(UNDATED, &state.inbox.undated);
+        rows.put_all(COPY, &state.inbox.copies);
+        rows.put_all(UNJUDGED, &state.unjudged);
         consent::write(state, &mut rows);
         rows.seal(generation);
         rows
@@ -102,18 +108,18 @@ impl Rows {
             let number = i64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
             rows.insert((ALERT, number), encode(held));
         }
-        rows.extend(
-            (0..)
-                .zip(parts.forks)
-                .map(|(number, fork)| ((FORK, number), encode(fork))),
-        );
         let mut rows = Self(rows);
+        rows.put_all(FORK, parts.forks);
         reading::write(parts.record, &mut rows);
         rows
     }
 
     pub fn put(&mut self, key: Key, value: &impl Serialize) {
         self.0.insert(key, encode(value));
+    }
+
+    fn put_all(&mut self, kind: i64, values: &[impl Serialize]) {
+        ((0..).zip(values)).for_each(|(number, value)| self.put((kind, number), value));
     }
 
     /// Writes the manifest that makes these rows whole.
@@ -133,6 +139,9 @@ impl Rows {
         state.postbag = self.get(POSTBAG).unwrap_or_default();
         state.absences = self.get(ABSENCES).unwrap_or_default();
         state.forks = self.all(FORK).collect();
+        state.unjudged = self.all(UNJUDGED).collect();
+        state.inbox.undated = self.get(UNDATED).unwrap_or_default();
+        state.inbox.copies = self.all(COPY).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();
         for (alert, got_ms) in self.all::<(Alert, u64)>(ALERT) {
             state.inbox.add(alert, got_ms);

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
-use lantern_phone::{AlertId, Choice, Error, Member, Phone};
+use lantern_phone::{Choice, EntryId, Error, Member, Phone};
 use lantern_protocol::founding::address::app_of_link;
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
@@ -81,10 +81,10 @@ enum Command {
     Watch { organizer: OrganizerId },
     /// Stop those warnings.
     Unwatch { organizer: OrganizerId },
-    /// Stop showing an organizer's alerts. She cannot tell.
-    Block { organizer: OrganizerId },
+    /// Skip the alerts that an organizer sends from now on. She cannot tell.
+    Block(Blocker),
     /// Show an organizer's alerts again from now on.
-    Unblock { organizer: OrganizerId },
+    Unblock(Blocker),
     /// Leave an organizer, post the code that marks you as opted out, and print it.
     Leave {
         organizer: OrganizerId,
@@ -97,7 +97,7 @@ enum Command {
     /// Erase alerts from this phone, by the ids that `inbox` gives.
     Delete {
         #[arg(required_unless_present = "all")]
-        ids: Vec<AlertId>,
+        ids: Vec<EntryId>,
         #[arg(long, conflicts_with = "ids")]
         all: bool,
     },
@@ -112,6 +112,23 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct Blocker {
+    organizer: OrganizerId,
+    /// Only for this one of the people who share the phone, by the number that `status` gives.
+    #[arg(long, value_name = "N")]
+    enrolment: Option<u32>,
+}
+
+impl Blocker {
+    fn set_blocked(&self, phone: &mut Phone, blocked: bool) -> Result<(), Error> {
+        match self.enrolment {
+            Some(enrolment) => phone.set_blocked_for(self.organizer, enrolment, blocked),
+            None => phone.set_blocked(self.organizer, blocked),
+        }
+    }
+}
+
 pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
     let (out, open) = (&mut io::stdout(), || Phone::open(&dir));
     match command {
@@ -124,8 +141,13 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         } => {
             let text = invitation.join(" ");
             let invitation = text.parse().map_err(Error::Invitation)?;
-            let mut phone =
-                open_to_join(&dir, federation.as_deref(), app_of_link(&text), &invitation)?;
+            let mut phone = open_to_join(
+                &dir,
+                federation.as_deref(),
+                app_of_link(&text),
+                &invitation,
+                &way,
+            )?;
             let who = who.or_ask(&phone.candidates(&invitation), json)?;
             if whole_reads {
                 phone.agree(Choice::WholeReads)?;
@@ -165,8 +187,8 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Watch { organizer } => open()?.set_watched(organizer, true)?,
         Command::Unwatch { organizer } => open()?.set_watched(organizer, false)?,
-        Command::Block { organizer } => open()?.set_blocked(organizer, true)?,
-        Command::Unblock { organizer } => open()?.set_blocked(organizer, false)?,
+        Command::Block(who) => who.set_blocked(&mut open()?, true)?,
+        Command::Unblock(who) => who.set_blocked(&mut open()?, false)?,
         Command::Leave {
             organizer,
             enrolment,
@@ -180,7 +202,13 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Delete { mut ids, all } => {
             let mut phone = open()?;
-            ids.extend(phone.inbox().iter().filter(|_| all).map(|it| it.alert.id));
+            ids.extend(
+                phone
+                    .inbox()
+                    .iter()
+                    .filter(|_| all)
+                    .map(|it| it.alert.entry_id()),
+            );
             let deleted = json!({ "deleted": phone.delete(&ids)? });
             answer(&deleted, json, |it| format!("Deleted: {}.", it["deleted"]))?;
         }
@@ -203,11 +231,14 @@ fn open_to_join(
     federation: Option<&Path>,
     app: Option<String>,
     invitation: &Invitation,
+    way: &WayBack,
 ) -> anyhow::Result<Phone> {
-    let held = match Phone::open(dir) {
+    let mut held = match Phone::open(dir) {
         Err(Error::NoPhone(_)) => None,
         phone => Some(phone?),
     };
+    // A join by hand asks nobody.
+    held.iter_mut().try_for_each(|it| way.choose(it))?;
     let directories = match (federation, app) {
         (Some(folder), _) => Some(DirectoryStore::new(folder).load()?),
         (None, Some(app)) => Phone::look_up(held.as_ref(), invitation, &app)?,

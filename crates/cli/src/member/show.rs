@@ -338,10 +338,11 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(out, "  Organizer {id}: {name}{state}")?;
         for it in &organizer.enrolments {
             let (whom, state) = (for_whom(&it.person), self::state(it.state));
+            let blocked = if it.blocked { " (blocked)" } else { "" };
             let same = it.same_as.map(|it| format!(", same person as {it}"));
             writeln!(
                 out,
-                "    Enrolment {}{whom}: {state}{}",
+                "    Enrolment {}{whom}: {state}{}{blocked}",
                 it.number,
                 same.unwrap_or_default()
             )?;
@@ -620,6 +621,10 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
         }
         person => for_whom(person),
     };
+    let id = match entry.shared {
+        true => alert.entry_id(),
+        false => alert.id.into(),
+    };
     let went_ms = (alert.published_ms).filter(|ms| ms.abs_diff(alert.sent_ms) >= LATE_MS);
     let times = [
         ("went out", went_ms),
@@ -630,8 +635,7 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
     let times: String = times.into_iter().filter_map(said).collect();
     writeln!(
         out,
-        "\n{marks}{kind} {what} from {name} (verified){whom}, sent {sent}{times}, id {}",
-        alert.id
+        "\n{marks}{kind} {what} from {name} (verified){whom}, sent {sent}{times}, id {id}"
     )?;
     if entry.original_may_follow {
         writeln!(

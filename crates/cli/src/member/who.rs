@@ -89,6 +89,7 @@ fn the_question_is_put_until_it_has_an_answer_that_was_offered() {
         state: lantern_phone::EnrolmentState::Removed,
         same_as: None,
         may_be: None,
+        blocked: false,
     }];
     for (typed, who) in [
         ("\nyes\n1\n 2\n", Some(Who::SameAs { enrolment: 2 })),

@@ -58,7 +58,7 @@ struct Tip {
 }
 
 impl Reader {
-    /// Returns what `page` completes. `others` are the pages at hand around it, and are read only if a run needs them.
+    /// Returns what `page` completes, each with the time of its last page. `others` are the pages at hand around it, and are read only if a run needs them.
     pub fn scan<'a>(
         &mut self,
         holders: &[Holder],
@@ -66,8 +66,7 @@ impl Reader {
         page: &'a Columns,
         others: impl Iterator<Item = &'a Columns> + Clone,
         is_in_order: bool,
-    ) -> Vec<Proved> {
-        let mut proved = Vec::new();
+    ) -> Vec<(Proved, u64)> {
         // A page of the backlog may come between two new ones, in which a run has begun and will end.
         let newest = (self.sightings.iter().map(|it| it.page)).fold(page.number(), u64::max);
         (self.sightings).retain(|it| {
@@ -79,7 +78,7 @@ impl Reader {
             (find::sightings(holder, page).into_iter()).for_each(|it| self.note(it));
         }
         if self.sightings.is_empty() && self.waiting.is_empty() {
-            return proved;
+            return Vec::new();
         }
         let pages = LazyCell::new(|| {
             let others = others.filter(|it| it.layout == page.layout);
@@ -89,11 +88,11 @@ impl Reader {
             pages
         });
         let pages = || pages.iter().copied();
-        self.follow(device, page, pages, &mut { usize::MAX }, &mut proved);
+        let mut proved = self.follow(device, page, pages, &mut { usize::MAX });
         if !is_in_order && self.has_part_in(page) {
             let mut retries = MAX_RETRIES;
             for later in pages().rev().filter(|it| it.number() > page.number()) {
-                self.follow(device, later, pages, &mut retries, &mut proved);
+                proved.extend(self.follow(device, later, pages, &mut retries));
             }
         }
         self.sightings.shrink_to_fit();
@@ -142,8 +141,8 @@ impl Reader {
         page: &'a Columns,
         pages: impl Fn() -> I,
         searches: &mut usize,
-        proved: &mut Vec<Proved>,
-    ) {
+    ) -> Vec<(Proved, u64)> {
+        let mut proved = Vec::new();
         let reach = page.number().saturating_sub(LOOKBACK_PAGES)..page.number();
         for (index, column) in page.iter().enumerate() {
             let (salt, payload) = column::split(column);
@@ -183,7 +182,7 @@ impl Reader {
                     None => Run::ending_in(column, before, &name, device, page.layout),
                 };
                 match run {
-                    Ok(run) => self.take(&name, &run, page.number(), proved),
+                    Ok(run) => self.take(&name, &run, page.number(), &mut proved),
                     Err(lacking_columns @ 2..) => {
                         let digest = page.digests()[index];
                         self.tip = Some(Box::new(Tip {
@@ -198,6 +197,7 @@ impl Reader {
             let whole = self.waiting.extract_if(.., |it| it.link.bytes == 0);
             proved.extend(whole.map(|it| it.start));
         }
+        proved.into_iter().map(|it| (it, page.time_ms())).collect()
     }
 
     /// Opens the run for each record of hers that its proof covers.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{AlertId, Invitation, Reply};
+use lantern_notification::{Invitation, Reply};
 use lantern_protocol::{Directories, Hash, OrganizerId};
 use rand::CryptoRng;
 
@@ -12,7 +12,7 @@ use crate::clock::Moment;
 use crate::consent::Choice;
 use crate::error::Error;
 use crate::keeper::{
-    EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Left, Member, PaceStatus,
+    EnrolmentState, EnrolmentStatus, EntryId, Event, InboxEntry, Joined, Left, Member, PaceStatus,
     Preferences, Record, State, Status, Who,
 };
 use crate::options::Reads;
@@ -199,6 +199,11 @@ impl KeeperHalf {
         self.state.member.candidates(invitation)
     }
 
+    /// Those whom the invitation may be for, and who have blocked its organizer. Joining as one ends her block.
+    pub fn blockers(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
+        self.state.member.blockers(invitation)
+    }
+
     pub fn join(
         &mut self,
         invitation: &Invitation,
@@ -221,7 +226,7 @@ impl KeeperHalf {
 
     /// As [`crate::Phone::identify`].
     pub fn identify(&mut self, id: OrganizerId, enrolment: u32, who: Who) -> Result<(), Error> {
-        self.change(|state| state.member.identify(id, enrolment, who))
+        self.change(|state| state.identify(id, enrolment, who))
     }
 
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
@@ -257,9 +262,15 @@ impl KeeperHalf {
         self.state.postbag.is_by_hand()
     }
 
-    pub fn set_blocked(&mut self, id: OrganizerId, blocked: bool) -> Result<(), Error> {
+    /// For the person whom enrolment `only` is for, or for everyone.
+    pub fn set_blocked(
+        &mut self,
+        id: OrganizerId,
+        only: Option<u32>,
+        blocked: bool,
+    ) -> Result<(), Error> {
         let now = self.time.now();
-        self.change(|state| state.set_blocked(id, blocked, now))
+        self.change(|state| state.set_blocked_for(id, only, blocked, now))
     }
 
     /// As [`crate::Phone::set_watched`].
@@ -278,7 +289,7 @@ impl KeeperHalf {
         self.change(|state| state.answer(choice, now))
     }
 
-    pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {
+    pub fn delete(&mut self, ids: &[EntryId]) -> Result<usize, Error> {
         self.change(|state| state.delete(ids))
     }
 

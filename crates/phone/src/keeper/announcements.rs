@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::event::Event;
 use super::inbox::{Alert, Identity};
 use super::state::State;
+use super::time::CLOCK_TOLERANCE_MS;
 use crate::clock::Moment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +71,19 @@ impl State {
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
         if self.inbox.is_outdated(&self.member, &alert) {
             return;
+        } else if self.may_be_blocked(&alert, now) {
+            // If it is, a copy in another page may not be.
+            self.member.shown.remove(&alert.identity());
+            let is_new = !self.unjudged.contains(&alert);
+            return self.unjudged.extend(is_new.then_some(alert));
+        }
+        // Too early a time would have it deleted before she has seen it.
+        let by_clock_ms = Some(self.corrected_clock_ms(now))
+            .filter(|ms| !self.run.has_time || *ms > self.sure_time_ms(now) + CLOCK_TOLERANCE_MS);
+        let got_ms = by_clock_ms.max(alert.published_ms);
+        let got_ms = self.sure_time_ms(now).max(got_ms.unwrap_or(0));
+        if self.inbox.original_of(&self.member, &alert).is_some() {
+            return self.inbox.copies.push((alert, got_ms));
         }
         // Silence is for good, so while these differ it takes both.
         let times_ms = [self.announcing_time_ms(now), self.time_ms(now)];
@@ -94,12 +108,13 @@ impl State {
                 announcements.add(later, false);
             }
         }
-        let got_ms = self.sure_time_ms(now).max(alert.published_ms.unwrap_or(0));
+        self.inbox.undated.extend(by_clock_ms.map(|_| identity));
         self.inbox.add(alert, got_ms);
     }
 
     /// Adds an event for each alert that is due, unless this run has had one.
     pub fn announce(&mut self, now: Moment, events: &mut Vec<Event>) {
+        self.judge_waiting_alerts(now);
         let (inbox, announcements) = (&self.inbox, &mut self.announcements);
         let is_passed = |it: &mut Identity| {
             (inbox.get(it)).is_none_or(|alert| alert.published_ms <= self.progress.as_of_ms)

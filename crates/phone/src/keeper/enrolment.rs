@@ -54,6 +54,8 @@ pub struct EnrolmentStatus {
     /// For one that ended before release 0.6.0: an enrolment that gets alerts, and may be the same
     /// person's. Ask the member, and give her answer to `identify`.
     pub may_be: Option<u32>,
+    /// This person has blocked the organizer.
+    pub blocked: bool,
 }
 
 impl Enrolment {

@@ -4,14 +4,17 @@
 //! as corrected. Each is corrected by all with a higher revision. How an alert stands follows from
 //! what is held, and not from the order in which it came.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use lantern_notification::{AlertId, Kind, Verified};
 use lantern_protocol::{OrganizerId, PageNumber};
 use serde::{Deserialize, Serialize};
 
 use super::enrolment::Enrolment;
+use super::entry_id::EntryId;
 use super::member::Member;
+use super::repeats::Version;
+use crate::error::Error;
 
 /// The enrolment of alerts from before the phone recorded it.
 pub(crate) const NO_ENROLMENT: u32 = 0;
@@ -63,7 +66,7 @@ pub struct InboxEntry {
     pub lacks_original: bool,
     /// It lacks that, but earlier pages are still to be read. Do not say that it never came.
     pub original_may_follow: bool,
-    /// The phone has other enrolments with the organizer, so say whom this is for.
+    /// The phone has or had enrolments that may be someone else's, so say whom this is for.
     pub shared: bool,
 }
 
@@ -73,6 +76,10 @@ pub(crate) struct Inbox {
     alerts: BTreeMap<Identity, (Alert, u64)>,
     /// Each alert under the stem of its own id, and of the one that it corrects.
     mentions: BTreeSet<(u64, Identity)>,
+    /// Those that the same person has under another entry of the roster. Her answer that it is the same may be wrong.
+    pub copies: Vec<(Alert, u64)>,
+    /// Those that came before their run knew the time, and are dated by the phone's clock.
+    pub undated: BTreeSet<Identity>,
     /// So that pages which are read again bring nothing back.
     pub deleted: Vec<(Identity, Deleted)>,
 }
@@ -112,6 +119,14 @@ impl Alert {
             corrects: content.corrects,
             text: content.text,
             page,
+        }
+    }
+
+    /// What names this person's entry, and nobody else's.
+    pub fn entry_id(&self) -> EntryId {
+        EntryId {
+            id: self.id,
+            enrolment: Some(self.enrolment),
         }
     }
 
@@ -167,6 +182,12 @@ impl Inbox {
         self.alerts.insert(alert.identity(), (alert, got_ms));
     }
 
+    pub fn learn_time(&mut self, now_ms: u64) {
+        for identity in std::mem::take(&mut self.undated) {
+            self.alerts.entry(identity).and_modify(|it| it.1 = now_ms);
+        }
+    }
+
     pub fn note_all_got_by(&mut self, time_ms: u64) {
         (self.alerts.values_mut()).for_each(|(_, got_ms)| *got_ms = time_ms.min(*got_ms));
     }
@@ -179,9 +200,36 @@ impl Inbox {
         self.alerts.values()
     }
 
-    pub fn identities(&self) -> impl Iterator<Item = Identity> {
-        let deleted = self.deleted.iter().map(|(identity, _)| identity);
-        self.alerts.keys().chain(deleted).copied()
+    /// All that has come, or that must not any more.
+    pub fn identities(&self) -> impl Iterator<Item = (Identity, Option<Version>)> {
+        let held = self.iter().chain(&self.copies);
+        let deleted = self.deleted.iter().map(|(identity, _)| (*identity, None));
+        deleted.chain(held.map(|(it, _)| (it.identity(), Some(Version::of(it)))))
+    }
+
+    /// The one entry that each id names.
+    pub fn named_by(&self, ids: impl Iterator<Item = EntryId>) -> Result<HashSet<Identity>, Error> {
+        let mut by_id: HashMap<AlertId, Vec<&Alert>> = HashMap::new();
+        (self.iter()).for_each(|(it, _)| by_id.entry(it.id).or_default().push(it));
+        let find = |named: EntryId| {
+            let is_hers = |it: &&&Alert| named.enrolment.is_none_or(|hers| hers == it.enrolment);
+            match &Vec::from_iter(by_id.get(&named.id).into_iter().flatten().filter(is_hers))[..] {
+                [] => Err(Error::NoSuchAlert(named)),
+                [one] => Ok(one.identity()),
+                several => Err(Error::WhoseAlert(
+                    several.iter().map(|it| it.entry_id()).collect(),
+                )),
+            }
+        };
+        ids.map(find).collect()
+    }
+
+    /// The same person's same alert, under another entry of the roster. Only the member has said that
+    /// both are hers, and each entry may have a text of its own, so that must agree too.
+    pub fn original_of(&self, member: &Member, copy: &Alert) -> Option<&Alert> {
+        let hers = member.people.of_same_person(copy.enrolment);
+        let mut held = hers.filter_map(|number| self.get(&(copy.organizer, number, copy.id)));
+        held.find(|it| it.text == copy.text)
     }
 
     /// The notice with a person's name may come after her first alerts.
@@ -201,6 +249,7 @@ impl Inbox {
         while let Some(identity) = picked.pop() {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
                 (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
+                self.undated.remove(&identity);
                 picked.extend(self.corrected(member, &alert).map(Alert::identity));
                 let original = (alert.corrects.into_iter().chain(alert.outranked()))
                     .map(|id| (alert.organizer, alert.enrolment, id));
@@ -208,6 +257,13 @@ impl Inbox {
                 let note = |revision| Deleted { got_ms, revision };
                 self.deleted.extend(to_come.map(|it| (it, note(0))));
                 self.deleted.push((identity, note(alert.revision)));
+            }
+        }
+        for (copy, got_ms) in std::mem::take(&mut self.copies) {
+            let revision = copy.revision;
+            match before == self.alerts.len() || self.original_of(member, &copy).is_some() {
+                true => self.copies.push((copy, got_ms)),
+                false => (self.deleted).push((copy.identity(), Deleted { got_ms, revision })),
             }
         }
         before - self.alerts.len()
@@ -242,7 +298,7 @@ impl Inbox {
             original_sent_ms,
             lacks_original,
             original_may_follow: lacks_original && is_ahead,
-            shared: member.with(alert.organizer).count() > 1,
+            shared: member.people.has_others(alert.organizer, alert.enrolment),
         }
     }
 

@@ -1,12 +1,10 @@
 //! A member's key and enrolments, and the search of verified pages for her alerts.
 
 use std::cell::LazyCell;
-use std::collections::HashSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    AlertId, Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair,
-    RATCHET_MS, Reply,
+    Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair, RATCHET_MS, Reply,
 };
 use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -16,6 +14,7 @@ use super::blocks::Blocks;
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
 use super::inbox::{Alert, NO_ENROLMENT};
 use super::people::{Outlook, People, Who};
+use super::repeats::Shown;
 use super::window::{Devices, Window};
 use crate::chain::{Followed, VerifiedPage};
 use crate::error::Error;
@@ -28,9 +27,9 @@ pub struct Member {
     pub(crate) enrolments: Vec<Enrolment>,
     pub(crate) left: Vec<Left>,
     pub(crate) people: People,
-    /// By organizer, enrolment and id. Rebuilt from the inbox.
+    /// Rebuilt from the inbox.
     #[serde(skip)]
-    pub(crate) shown: HashSet<(OrganizerId, u32, AlertId)>,
+    pub(crate) shown: Shown,
 }
 
 /// What came of taking an invitation.
@@ -40,7 +39,7 @@ pub struct Joined {
     pub reply: Reply,
     /// The phone had taken this invitation before, and the reply is the same.
     pub repeat: bool,
-    /// The organizer was blocked, and no longer is.
+    /// The person who joins had blocked the organizer, and no longer has.
     pub unblocked: bool,
 }
 
@@ -91,7 +90,7 @@ impl Member {
             enrolments: Vec::new(),
             left: Vec::new(),
             people: People::default(),
-            shown: HashSet::new(),
+            shown: Shown::new(),
         }
     }
 
@@ -163,14 +162,30 @@ impl Member {
     /// The people of whom the member must say whether the invitation is for one, each by her latest
     /// enrolment. There are none if the phone knows whom it is for.
     pub fn candidates(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
-        let id = invitation.organizer();
-        let is_known = (invitation.person()).is_some_and(|it| self.people.knows(id, it));
-        if is_known || self.answer_to(invitation).is_some() {
-            return Vec::new();
+        match self.invited(invitation) {
+            Some(_) => Vec::new(),
+            None => self.people_with(invitation.organizer()).collect(),
         }
+    }
+
+    /// Those whom the invitation may be for, and who have blocked its organizer.
+    pub(crate) fn blockers(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
+        let invited = self.invited(invitation);
+        let may_be_hers = |number| invited.is_none_or(|it| self.people.is_same_person(it, number));
+        let people = self.people_with(invitation.organizer());
+        (people.filter(|it| it.blocked && may_be_hers(it.number))).collect()
+    }
+
+    /// An enrolment of the person whom the invitation is for, if the phone knows her.
+    fn invited(&self, invitation: &Invitation) -> Option<u32> {
+        let by_id = || (self.people).with_id(invitation.organizer(), invitation.person()?);
+        self.answer_to(invitation).map(|it| it.0).or_else(by_id)
+    }
+
+    /// Each by her latest enrolment.
+    fn people_with(&self, id: OrganizerId) -> impl Iterator<Item = EnrolmentStatus> {
         let is_latest = |it: &&Enrolment| self.hers(it).all(|hers| hers.number <= it.number);
-        let latest = self.with(id).filter(is_latest);
-        latest.map(|it| self.status_of(it)).collect()
+        self.with(id).filter(is_latest).map(|it| self.status_of(it))
     }
 
     /// Answers the question of [`Member::join`] for an enrolment that is already there.
@@ -191,7 +206,7 @@ impl Member {
     }
 
     /// The enrolment that the invitation has already made, and the reply.
-    fn answer_to(&self, invitation: &Invitation) -> Option<(u32, Reply)> {
+    pub(super) fn answer_to(&self, invitation: &Invitation) -> Option<(u32, Reply)> {
         let hash = hash(invitation);
         self.enrolments.iter().find_map(|it| {
             let (answered, reply) = it.answer.as_deref()?;
@@ -270,6 +285,7 @@ impl Member {
             state: self.people.standing(number, Outlook::default()),
             same_as: first.filter(|it| *it != number),
             may_be: may_be.map(|it| it.number),
+            blocked: enrolment.is_blocked(),
         }
     }
 
@@ -284,15 +300,21 @@ impl Member {
                 || self.people.is_same_person(one.1, other.1))
     }
 
-    /// Changes the blocks of each enrolment with the organizer.
+    /// Changes the blocks of each enrolment with the organizer, or of those for the same person as one.
     pub(super) fn change_blocks(
         &mut self,
         id: OrganizerId,
+        only: Option<u32>,
         change: impl Fn(&mut Blocks),
     ) -> Result<(), Error> {
         self.with(id).next().ok_or(Error::NotJoined(id))?;
-        let enrolments = self.enrolments.iter_mut().filter(|it| it.organizer == id);
-        enrolments.for_each(|it| change(&mut it.blocks));
+        only.map_or(Ok(()), |enrolment| {
+            self.check_held(id, Who::SameAs { enrolment })
+        })?;
+        let is_hers = |number| only.is_none_or(|hers| self.people.is_same_person(hers, number));
+        let enrolments = self.enrolments.iter_mut();
+        (enrolments.filter(|it| it.organizer == id && is_hers(it.number)))
+            .for_each(|it| change(&mut it.blocks));
         Ok(())
     }
 
@@ -346,7 +368,6 @@ impl Member {
             // Ahead of the cursor, her own notice of the restore may be among the pages that are unread.
             let mark_key = enrolment.mark_key.filter(|_| pass == Pass::InOrder);
             marks.extend(mark_key.and_then(|it| Some((organizer, name, it.scan(device, page)?))));
-            let is_hidden = enrolment.blocks.hide(page.time_ms());
             for verified in completed {
                 found.extend(self.hear(index, name, verified.content()));
                 if (self.people).note_era(self.enrolments[index].number, page.era()) {
@@ -357,14 +378,15 @@ impl Member {
                         news,
                     });
                 }
-                let (to, content) = (&self.enrolments[index], verified.content());
-                if content.notice.is_none()
-                    && !is_hidden
-                    && !self.has_shown(to, content.id)
-                    && self.shown.insert((organizer, to.number, content.id))
-                {
-                    let person = self.people.name(to.number);
-                    found.push(Found::Alert(Alert::new(to, person, name, verified, number)));
+                let (to, published_ms) = (&self.enrolments[index], verified.published_ms());
+                if verified.content().notice.is_none() {
+                    // Out of order, the page that completes it need not be its last.
+                    let last = others.clone().find(|it| it.time_ms() == published_ms);
+                    let last = last.map_or(number, |it| it.header().number);
+                    let alert = Alert::new(to, self.people.name(to.number), name, verified, last);
+                    if !to.blocks.hide(self.taken_ms(&alert, directory)) {
+                        found.extend(self.admit(alert).map(Found::Alert));
+                    }
                 }
             }
         }
@@ -387,12 +409,6 @@ impl Member {
                     news,
                 }),
         )
-    }
-
-    /// A repair or a restore sends an alert again, to whichever pair she has by then.
-    fn has_shown(&self, to: &Enrolment, id: AlertId) -> bool {
-        let mut hers = self.people.of_same_entry(to.number).chain([NO_ENROLMENT]);
-        hers.any(|number| self.shown.contains(&(to.organizer, number, id)))
     }
 
     /// Takes what a notification says of how someone stands, under the enrolment at `index`.

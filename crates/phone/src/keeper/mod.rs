@@ -2,9 +2,11 @@
 
 mod absence;
 mod announcements;
+mod blocking;
 mod blocks;
 mod enrolment;
 mod entry;
+mod entry_id;
 mod erasure;
 mod event;
 mod inbox;
@@ -16,6 +18,7 @@ mod people;
 mod posting;
 mod preferences;
 mod record;
+mod repeats;
 mod reports;
 mod state;
 mod status;
@@ -27,6 +30,7 @@ pub(crate) use announcements::{Announcement, Announcements};
 pub(crate) use blocks::Blocks;
 pub use enrolment::{EnrolmentState, EnrolmentStatus};
 pub(crate) use entry::Rank;
+pub use entry_id::EntryId;
 #[cfg(test)]
 pub(crate) use erasure::Erasure;
 pub use event::{Event, Fork};

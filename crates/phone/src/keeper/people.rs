@@ -43,8 +43,10 @@ impl People {
         self.0.push_mut(Entry::new(number, organizer, person))
     }
 
-    pub fn knows(&self, organizer: OrganizerId, id: PersonId) -> bool {
-        (self.0.iter()).any(|it| (it.organizer, it.id) == (organizer, Some(id)))
+    /// The first enrolment for that entry of the organizer's roster.
+    pub fn with_id(&self, organizer: OrganizerId, id: PersonId) -> Option<u32> {
+        let hers = (self.0.iter()).find(|it| (it.organizer, it.id) == (organizer, Some(id)));
+        hers.map(|it| it.number)
     }
 
     /// For an id that came in an invitation.
@@ -152,6 +154,23 @@ impl People {
     pub fn is_same_person(&self, one: u32, other: u32) -> bool {
         let both = self.get(one).zip(self.get(other));
         one == other || both.is_some_and(|(one, other)| one.person == other.person)
+    }
+
+    /// The enrolments that are or were for the same person, this one included.
+    pub fn of_same_person(&self, number: u32) -> impl Iterator<Item = u32> {
+        (self.all(number, |hers, it| hers.person == it.person)).map(|it| it.number)
+    }
+
+    /// Whether an alert for this enrolment could be taken for another's. The member is not asked who is
+    /// who across organizers, so there the same name counts as the same person.
+    pub fn has_others(&self, organizer: OrganizerId, number: u32) -> bool {
+        let Some(hers) = self.get(number) else {
+            return self.0.iter().filter(|it| it.organizer == organizer).count() > 1;
+        };
+        self.0.iter().any(|it| match it.organizer == organizer {
+            true => !it.is_same_entry(hers),
+            false => self.name(it.number) != self.name(number),
+        })
     }
 
     /// The enrolments that are for the same entry of the roster, this one included.

@@ -367,7 +367,6 @@ impl State {
         for found in found {
             self.unsaved = true;
             match found {
-                Found::Alert(alert) if self.has_copy(&alert) => {}
                 Found::Alert(alert) => {
                     self.add_to_inbox(alert, now);
                     self.announce(now, events);

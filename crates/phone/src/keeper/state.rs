@@ -1,21 +1,22 @@
 //! All that a phone knows, and what the member can change of it.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
 
-use lantern_notification::{AlertId, Invitation, MemberCode};
+use lantern_notification::{Invitation, MemberCode};
 use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard};
 use rand::CryptoRng;
 
 use super::absence::Absences;
 use super::announcements::Announcements;
 use super::enrolment::Enrolment;
+use super::entry_id::EntryId;
 use super::event::{Event, Fork};
 use super::inbox::{Alert, Inbox, InboxEntry};
 use super::member::{Joined, Member};
 use super::people::Who;
 use super::preferences::Preferences;
 use super::record::{Progress, Record, Run, RunStatus};
-use super::time::CLOCK_TOLERANCE_MS;
+use super::repeats::Version;
 use super::window::Window;
 use crate::clock::{Moment, Zone};
 use crate::consent::Consent;
@@ -33,6 +34,8 @@ pub(crate) struct State {
     pub postbag: Postbag,
     pub record: Record,
     pub inbox: Inbox,
+    /// Alerts that a block may cover. They wait until the phone knows the time.
+    pub unjudged: Vec<Alert>,
     pub announcements: Announcements,
     pub forks: Vec<Fork>,
     /// Ahead of the record's checkpoint during a run.
@@ -69,6 +72,7 @@ impl State {
             progress: record.checkpoint.clone(),
             record,
             inbox: Inbox::default(),
+            unjudged: Vec::new(),
             announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
@@ -86,7 +90,7 @@ impl State {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
         (self.searched, self.announcements) = (mine.searched, mine.announcements);
-        self.absences = mine.absences;
+        (self.absences, self.unjudged) = (mine.absences, mine.unjudged);
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {
@@ -98,7 +102,8 @@ impl State {
                 self.directories = mine.directories;
             }
             for (alert, got_ms) in mine.inbox.iter() {
-                if self.member.shown.insert(alert.identity()) {
+                if let Entry::Vacant(unshown) = self.member.shown.entry(alert.identity()) {
+                    unshown.insert(Some(Version::of(alert)));
                     self.inbox.add(alert.clone(), *got_ms);
                 }
             }
@@ -120,23 +125,6 @@ impl State {
         for enrolment in &self.member.enrolments {
             (self.inbox).name(enrolment.number, &self.member.people.name(enrolment.number));
         }
-    }
-
-    /// Whether the same person has the same alert under another entry of the roster. Only the member
-    /// has said that both are hers, and each entry may have a text of its own, so that must agree too.
-    pub(super) fn has_copy(&self, alert: &Alert) -> bool {
-        let hers = |it: &&Enrolment| {
-            self.member
-                .people
-                .is_same_person(it.number, alert.enrolment)
-        };
-        let copy = |it: &Enrolment| self.inbox.get(&(alert.organizer, it.number, alert.id));
-        let mut copies = self
-            .member
-            .with(alert.organizer)
-            .filter(hers)
-            .filter_map(copy);
-        copies.any(|it| it.text == alert.text)
     }
 
     /// Whether the storage has begun or ceased to fail since the last call.
@@ -189,7 +177,7 @@ impl State {
         })
     }
 
-    /// Joining is asking for the organizer's alerts, so it lifts a block.
+    /// Joining is asking for the organizer's alerts, so it lifts the block of the person who joins.
     pub fn join(
         &mut self,
         invitation: &Invitation,
@@ -202,8 +190,10 @@ impl State {
             .find(|version| version.organizer(id).is_some());
         let directory = listing.unwrap_or(self.directories.latest());
         let reply = self.member.join(invitation, who, directory, rng)?;
-        let unblocked = self.member.with(id).any(Enrolment::is_blocked);
-        self.set_blocked(id, false, now)?;
+        let blocked = |it: &Self| it.member.with(id).filter(|it| it.is_blocked()).count();
+        let (blocked_before, hers) = (blocked(self), self.member.answer_to(invitation));
+        self.set_blocked_for(id, hers.map(|it| it.0), false, now)?;
+        let unblocked = blocked(self) < blocked_before;
         (self.postbag).add(id, MemberCode::Reply(reply.clone()), invitation.device());
         Ok(Joined {
             reply,
@@ -212,31 +202,23 @@ impl State {
         })
     }
 
-    /// Where the time is in doubt, the block is taken to be shorter, so that no wanted alert is lost.
-    pub fn set_blocked(
-        &mut self,
-        id: OrganizerId,
-        blocked: bool,
-        now: Moment,
-    ) -> Result<(), Error> {
-        let running_ms = self.run_status.map(|it| it.as_of_ms);
-        let unread_ms = running_ms.or(self.progress.as_of_ms).map_or(0, |ms| ms + 1);
-        let latest_ms = self.latest_time_ms(now).max(unread_ms);
-        let earliest_ms =
-            (self.reached_time_ms(now).saturating_sub(CLOCK_TOLERANCE_MS)).max(unread_ms);
-        self.member.change_blocks(id, |blocks| match blocked {
-            true => blocks.begin(latest_ms),
-            false => blocks.lift(earliest_ms),
-        })
+    /// None goes unless each id names exactly one entry.
+    pub fn delete(&mut self, ids: &[impl Copy + Into<EntryId>]) -> Result<usize, Error> {
+        let named = self.inbox.named_by(ids.iter().map(|it| (*it).into()))?;
+        Ok(self.delete_where(|alert, _| named.contains(&alert.identity())))
     }
 
-    pub fn delete(&mut self, ids: &[AlertId]) -> Result<usize, Error> {
-        let held: HashSet<_> = self.inbox.iter().map(|(alert, _)| alert.id).collect();
-        if let Some(id) = ids.iter().find(|id| !held.contains(id)) {
-            return Err(Error::NoSuchAlert(*id));
+    /// One who turns out to be someone else gets the alerts that were taken for copies.
+    pub fn identify(&mut self, id: OrganizerId, enrolment: u32, who: Who) -> Result<(), Error> {
+        self.member.identify(id, enrolment, who)?;
+        for (alert, got_ms) in std::mem::take(&mut self.inbox.copies) {
+            match self.inbox.original_of(&self.member, &alert) {
+                Some(_) => self.inbox.copies.push((alert, got_ms)),
+                None => self.inbox.add(alert, got_ms),
+            }
         }
-        let ids: HashSet<_> = ids.iter().collect();
-        Ok(self.delete_where(|alert, _| ids.contains(&alert.id)))
+        self.name_alerts();
+        Ok(())
     }
 
     /// Deletes the alerts that have been kept for as long as the member wants.

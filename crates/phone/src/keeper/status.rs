@@ -276,12 +276,14 @@ impl State {
             state: self.member.people.standing(it.number, outlook),
             ..self.member.status_of(it)
         };
-        let states = enrolments.clone().map(|it| status_of(it).state);
+        let unblocked = enrolments.clone().filter(|it| !it.is_blocked());
+        let states = unblocked.map(|it| status_of(it).state);
         let any = |state| states.clone().any(|it| it == state);
         // An earlier one that waits may be a first try of the same person's.
         let newest = states.clone().last();
         let left = self.member.left.iter().filter(|it| it.organizer == id);
-        let is_followed = listed.is_some() && enrolments.clone().any(|it| !it.is_blocked());
+        let have_all_blocked = enrolments.clone().all(Enrolment::is_blocked);
+        let is_followed = listed.is_some() && !have_all_blocked;
         OrganizerStatus {
             id,
             off_since_ms: (self.absences.off_since_ms(id))
@@ -290,7 +292,7 @@ impl State {
             name: entry.map(|entry| entry.name.clone()).unwrap_or_default(),
             state: match enrolments.clone().next() {
                 None => OrganizerState::Left,
-                Some(enrolment) if enrolment.is_blocked() => OrganizerState::Blocked,
+                _ if have_all_blocked => OrganizerState::Blocked,
                 _ if listed.is_none() => OrganizerState::Removed,
                 _ if newest == Some(EnrolmentState::Waiting) => OrganizerState::Waiting,
                 _ if enrolments.clone().any(|it| self.is_unreadable(it, now)) => {

@@ -16,6 +16,8 @@ impl State {
         (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
         self.run.has_time = true;
         self.end_lifted_blocks_by(federation_ms);
+        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.start_by(federation_ms));
+        self.inbox.learn_time(federation_ms);
         (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
     }
 
@@ -34,10 +36,7 @@ impl State {
     /// Goes back to the clock, less its known error, if a new page still fits that and uptime has gained on it.
     /// The reader tells the time again too late for that, and behind a cache never.
     pub(super) fn undo_drift(&mut self, page_ms: u64, now: Moment) {
-        let clock_ms = match self.record.time.filter(|_| !self.was_clock_right()) {
-            Some((then_ms, then)) => (now.wall_ms + then_ms).saturating_sub(then.wall_ms),
-            None => now.wall_ms,
-        };
+        let clock_ms = self.corrected_clock_ms(now);
         // That error takes in the delay of the page that showed it, and this one may have been quicker.
         let fits = (page_ms.saturating_sub(TRUSTED_SLOW_MS)..page_ms + CLOCK_TOLERANCE_MS)
             .contains(&clock_ms);
@@ -46,6 +45,14 @@ impl State {
         let gain_ms = (self.known_time_ms(now).unwrap_or(0)).saturating_sub(clock_ms);
         if self.run.level && fits && may_be_drift.contains(&gain_ms) {
             (self.record.time, self.unsaved) = (Some((clock_ms, now)), true);
+        }
+    }
+
+    /// The clock, less the error that it had when the time was last learnt.
+    pub(super) fn corrected_clock_ms(&self, now: Moment) -> u64 {
+        match self.record.time.filter(|_| !self.was_clock_right()) {
+            Some((then_ms, then)) => (now.wall_ms + then_ms).saturating_sub(then.wall_ms),
+            None => now.wall_ms,
         }
     }
 

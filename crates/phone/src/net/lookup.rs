@@ -10,9 +10,9 @@ use super::endpoint::Endpoint;
 use crate::error::Error;
 use crate::lookup::Lookup;
 
-/// Nothing can stand in for the app's address, while another relay can for a slow one.
-const APP_LIMIT: Duration = Duration::from_secs(30);
-const RELAY_LIMIT: Duration = Duration::from_secs(5);
+/// For a source that nothing can stand in for.
+const ONLY_SOURCE_LIMIT: Duration = Duration::from_secs(30);
+const LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) fn look_up(
     mut lookup: Lookup,
@@ -20,10 +20,14 @@ pub(crate) fn look_up(
     control: &Control,
 ) -> Result<Directories, Error> {
     let app = Endpoint::cache(app).ok_or(Error::NoDirectory)?;
-    let mut app = Client::at(app, APP_LIMIT).under(control);
+    let limit = match lookup.knows_relays() {
+        true => LIMIT,
+        false => ONLY_SOURCE_LIMIT,
+    };
+    let mut app = Client::at(app, limit).under(control);
     while let Some(question) = lookup.question() {
         let answer = match question.relay {
-            Some(relay) => (Client::new(relay, RELAY_LIMIT).under(control)).get(&question.path),
+            Some(relay) => (Client::new(relay, LIMIT).under(control)).get(&question.path),
             None => app.get(&question.path),
         };
         let trouble = |(ClientError::Failed(it) | ClientError::Refused(it, _))| it;
@@ -44,7 +48,7 @@ mod tests {
     use crate::{Member, Phone};
 
     #[test]
-    fn a_phone_asks_only_about_an_unknown_organizer_and_only_through_its_proxy() {
+    fn a_phone_asks_alike_about_any_organizer_only_through_its_proxy_and_never_by_hand() {
         let [direct, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [direct_at, proxy_at] =
             [&direct, &proxy].map(|it| it.local_addr().unwrap().to_string());
@@ -60,20 +64,24 @@ mod tests {
         let directories = Directories::new(local.directory).unwrap();
         let mut phone = Phone::in_memory(directories, member, PageNumber(0));
         (phone.set_preferences(|it| it.proxy = Some(proxy_at))).unwrap();
-        // It hangs up on the app's address and on both relays.
-        let proxy = std::thread::spawn(move || proxy.incoming().take(3).count());
-        let mut look_up = |organizer| {
+        // It hangs up on the app's address and on both relays, for each organizer.
+        let proxy = std::thread::spawn(move || proxy.incoming().take(6).count());
+        let mut look_up = |phone: &Phone, organizer| {
             let secret = InvitationSecret::generate(OrganizerId(organizer), key, 0, rng);
             Phone::look_up(
-                Some(&phone),
+                Some(phone),
                 secret.invitation(),
                 &format!("http://{direct_at}"),
             )
         };
-        assert!(look_up(0).unwrap().is_none());
-        assert!(look_up(1).unwrap().is_some());
+        for by_hand in [true, false] {
+            phone.set_by_hand(by_hand).unwrap();
+            for organizer in [0, 1] {
+                assert_eq!(look_up(&phone, organizer).unwrap().is_none(), by_hand);
+            }
+        }
         direct.set_nonblocking(true).unwrap();
         assert!(direct.accept().is_err());
-        assert_eq!(proxy.join().unwrap(), 3);
+        assert_eq!(proxy.join().unwrap(), 6);
     }
 }

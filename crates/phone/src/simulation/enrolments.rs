@@ -100,7 +100,8 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
     );
     assert_eq!(state_of(&state), OrganizerState::Waiting);
     state.set_blocked(ORGANIZER, true, at(BEGINS_MS)).unwrap();
-    assert!(join(&mut state, &second).unblocked);
+    assert!(!join(&mut state, &second).unblocked);
+    assert!(join(&mut state, &first).unblocked);
     assert!(state.member.enrolments.iter().all(|it| !it.is_blocked()));
 
     assert_eq!(state.member.leave(ORGANIZER, Some(2)).unwrap().len(), 1);

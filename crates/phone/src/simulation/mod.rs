@@ -2,15 +2,18 @@
 //!
 //! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone schedules` runs those fault schedules.
 
+mod blocks;
 mod channels;
 mod clocks;
 mod congestion;
 mod corrections;
+mod dates;
 mod enrolments;
 mod eras;
 mod faults;
 mod fronts;
 mod halves;
+mod housemates;
 mod interrupted;
 mod late;
 mod lives;

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use super::table;
 use crate::chain::Cursor;
-use crate::keeper::{Alert, Inbox, Member, NO_ENROLMENT, Progress, Record};
+use crate::keeper::{Alert, Blocks, Inbox, Member, NO_ENROLMENT, Progress, Record};
 use crate::rows::{Parts, Rows, Value};
 
 pub(super) const SCHEMA: &str = "
@@ -116,7 +116,7 @@ impl OldRecord {
             let enrolment = member.enrol(id, contact.pair().clone());
             enrolment.contact = contact;
             if blocked {
-                enrolment.blocks.begin(0);
+                enrolment.blocks = Blocks::from_the_first();
             }
             let number = enrolment.number;
             if inbox.iter().any(|(alert, _)| alert.organizer == id) {

@@ -1,1 +1,4 @@
 //! Enrolling, editing and cutting off.
+
+mod housemates;
+mod twins;

@@ -1,0 +1,91 @@
+//! A block begins and ends when she says so, wherever the cursor is and whatever her clock says.
+
+use lantern_protocol::Hash;
+
+use super::world::{BEGINS_MS, ORGANIZER, World};
+use super::{Trial, skewed};
+use crate::clock::Moment;
+use crate::rows::Rows;
+use crate::{AlertId, Light, Reads};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Three alerts come while the phone is off. She blocks after the first, and may unblock after the second.
+struct Absence {
+    world: World,
+    alerts: [AlertId; 3],
+    reads: Reads,
+}
+
+impl Absence {
+    fn at_both_paces() -> [Self; 2] {
+        [Reads::Stream, Reads::Light(Light::default())].map(|reads| {
+            let mut world = World::read_by(reads, |_| {});
+            world.publish(20);
+            let alerts = [(); 3].map(|()| {
+                world.publish(10);
+                let id = world.send(60);
+                world.publish(10);
+                id
+            });
+            world.publish(20);
+            Self {
+                world,
+                alerts,
+                reads,
+            }
+        })
+    }
+
+    /// The phone has been restarted since it last read. `moment` gives its clocks when she says each word.
+    fn shown(&self, words: usize, ahead_ms: i64, moment: impl Fn(u64) -> Moment) -> [bool; 3] {
+        let (world, mut trial) = (&self.world, Trial::new(&self.world, 0));
+        (trial.reads, trial.phone_ahead_ms) = (self.reads, ahead_ms);
+        trial.run(world, BEGINS_MS..world.pages[20].saved_ms, 0);
+        trial.state.progress.moved.boot = Hash([2; 32]);
+        trial.state.record.time.as_mut().unwrap().1.boot = Hash([2; 32]);
+        trial.state.end_run();
+        for (page, blocked) in [(40, true), (60, false)].into_iter().take(words) {
+            let now = moment(world.pages[page].saved_ms);
+            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
+            trial.state = Rows::of(&trial.state, 0).state().unwrap();
+        }
+        trial.run(world, world.pages[80].saved_ms..world.now_ms(), 0);
+        assert!(trial.state.unjudged.is_empty());
+        self.alerts.map(|it| trial.shown_ids().contains(&it))
+    }
+}
+
+/// In a boot that ends before the phone reads again.
+fn before_restart(true_ms: u64, ahead_ms: i64) -> Moment {
+    Moment {
+        boot: Hash([3; 32]),
+        ..skewed(true_ms, ahead_ms)
+    }
+}
+
+#[test]
+fn a_phone_that_is_behind_skips_just_what_was_sent_during_the_block() {
+    for absence in Absence::at_both_paces() {
+        for ahead_ms in [0, HOUR_MS, -HOUR_MS] {
+            for (words, right) in [(1, [true, false, false]), (2, [true, false, true])] {
+                for (restarts, moment) in [skewed, before_restart].into_iter().enumerate() {
+                    let shown = absence.shown(words, ahead_ms, |ms| moment(ms, ahead_ms));
+                    assert_eq!(shown, right, "{:?} {ahead_ms} {restarts}", absence.reads);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_was_wrong_only_when_she_gave_her_word_loses_no_wanted_alert() {
+    for absence in Absence::at_both_paces() {
+        for ahead_ms in [HOUR_MS, -HOUR_MS] {
+            let shown = absence.shown(2, 0, |ms| skewed(ms, ahead_ms));
+            assert_eq!(shown, [true, false, true], "{ahead_ms}");
+            let [before, _, after] = absence.shown(2, 0, |ms| before_restart(ms, ahead_ms));
+            assert!(before && after, "{ahead_ms}");
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What one person does on a shared phone leaves the others' alerts and choices alone.
+
+use lantern_notification::{Content, Notice};
+use lantern_protocol::OrganizerId;
+
+use super::at;
+use super::people::{Household, SOMEONE_ELSE, alert, said, same_as};
+use super::world::{BEGINS_MS, ORGANIZER, World};
+use crate::rows::Rows;
+use crate::{AlertId, EntryId, Error, OrganizerState, Who};
+
+const ANA: u32 = 1;
+const BEN: u32 = 2;
+
+/// `who` is Ben's answer to "Is this Ana?"
+fn ana_and_ben(who: Option<Who>) -> Household {
+    let mut phone = Household::new();
+    for (id, name) in [(7, "Ana"), (8, "Ben")] {
+        let number = phone.join(Some(id), who).unwrap();
+        phone.read(number, said(id, Notice::Enrolled, 1, name));
+    }
+    phone
+}
+
+fn restart(phone: &mut Household) {
+    phone.state.announcements.heard_all();
+    phone.state = Rows::of(&phone.state, 0).state().unwrap();
+}
+
+fn holders(phone: &Household) -> Vec<u32> {
+    Vec::from_iter(phone.state.inbox.iter().map(|it| it.0.enrolment))
+}
+
+#[test]
+fn deleting_takes_one_persons_entry_and_a_bare_id_that_two_have_is_refused() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.read(ANA, alert(5, "3 May"));
+    phone.read(BEN, alert(5, "9 June"));
+    let Err(Error::WhoseAlert(named)) = phone.state.delete(&[AlertId(5)]) else {
+        panic!("one id took both entries");
+    };
+    let his: EntryId = named[1].to_string().parse().unwrap();
+    assert_eq!(phone.state.delete(&[his]).unwrap(), 1);
+    let again = phone.state.delete(&[his]);
+    assert!(matches!(again, Err(Error::NoSuchAlert(_))));
+    assert_eq!(holders(&phone), [ANA]);
+}
+
+#[test]
+fn his_alert_is_still_marked_as_his_once_he_has_left() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.read(BEN, alert(5, "Your hearing"));
+    phone.state.leave(ORGANIZER, Some(BEN)).unwrap();
+    let entry = phone.state.entries(at(BEGINS_MS)).remove(0);
+    assert!(entry.shared && entry.alert.person.as_deref() == Some("Ben"));
+}
+
+#[test]
+fn alerts_are_marked_if_another_organizer_has_another_name_on_the_phone() {
+    for (other, is_marked) in [("Ben", true), ("Ana", false)] {
+        let mut phone = Household::of(World::with_organizers(6, &[1, 1], 1, |_| {}));
+        phone.join(Some(7), None).unwrap();
+        phone.read(ANA, said(7, Notice::Enrolled, 1, "Ana"));
+        phone.read(ANA, alert(5, "Your hearing"));
+        let member = &mut phone.state.member;
+        member.add_contact(OrganizerId(1), phone.world.pair_with(OrganizerId(1)));
+        (member.people).hear(BEN, Notice::Enrolled, &said(8, Notice::Enrolled, 1, other));
+        assert_eq!(phone.state.entries(at(BEGINS_MS))[0].shared, is_marked);
+    }
+}
+
+#[test]
+fn her_block_outlasts_his_join_and_ends_with_her_own() {
+    let mut phone = Household::new();
+    phone.state.record.time = Some((BEGINS_MS, at(BEGINS_MS)));
+    phone.join(Some(7), None).unwrap();
+    (phone.state.set_blocked(ORGANIZER, true, at(BEGINS_MS))).unwrap();
+    phone.join(Some(8), SOMEONE_ELSE).unwrap();
+    for number in [ANA, BEN] {
+        phone.read(number, alert(5, "To all"));
+    }
+    assert_eq!(holders(&phone), [BEN]);
+    let blocked =
+        |it: &Household| Vec::from_iter(it.status().enrolments.iter().map(|it| it.blocked));
+    assert_eq!(blocked(&phone), [true, false]);
+    assert_eq!(phone.status().state, OrganizerState::Active);
+    phone.join(Some(7), None).unwrap();
+    assert_eq!(blocked(&phone), [false; 3]);
+    (phone.state)
+        .set_blocked_for(ORGANIZER, Some(ANA), true, at(BEGINS_MS))
+        .unwrap();
+    assert_eq!(blocked(&phone), [true, false, true]);
+}
+
+#[test]
+fn one_who_joined_as_the_wrong_person_gets_his_copy_once_he_says_so() {
+    let mut phone = ana_and_ben(same_as(ANA));
+    for (number, id) in [(ANA, 5), (BEN, 5), (ANA, 6), (BEN, 6)] {
+        phone.read(number, alert(id, "To all"));
+    }
+    assert_eq!(holders(&phone), [ANA, ANA]);
+    phone.state.delete(&[AlertId(6)]).unwrap();
+    restart(&mut phone);
+    (phone.state.identify(ORGANIZER, BEN, Who::SomeoneElse)).unwrap();
+    assert_eq!(holders(&phone), [ANA, BEN]);
+}
+
+fn version(revision: u64, text: &str) -> Content {
+    Content {
+        revision: Some(BEGINS_MS + revision),
+        ..alert(5, text)
+    }
+}
+
+#[test]
+fn two_versions_with_one_id_are_each_shown_once_and_the_later_stands() {
+    for order in [[10, 20], [20, 10]] {
+        let mut phone = ana_and_ben(SOMEONE_ELSE);
+        for events in [1, 0] {
+            for revision in order {
+                let told = phone.read(ANA, version(revision, &revision.to_string()));
+                assert_eq!(told.len(), events, "{revision} of {order:?}");
+            }
+            restart(&mut phone);
+        }
+        // One version, signed again or merged again.
+        for repeat in [version(30, "10"), version(order[0], "Other fields")] {
+            assert!(phone.read(ANA, repeat).is_empty());
+        }
+        let mut standing = phone.state.entries(at(BEGINS_MS));
+        standing.retain(|it| it.corrected_by.is_none());
+        assert!(standing.iter().map(|it| &it.alert.text).eq(["20"]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: same-id-as-deleted")]
+fn a_later_version_with_the_id_of_a_deleted_one_is_shown() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.read(ANA, version(10, "At six"));
+    phone.state.delete(&[AlertId(5)]).unwrap();
+    let told = phone.read(ANA, version(20, "At seven"));
+    assert_eq!(told.len(), 1, "open bug: same-id-as-deleted");
+}
