@@ -2,12 +2,12 @@
 
 use lantern_protocol::{Directories, Directory, Identity, Keys};
 
-use crate::change::Change;
+use crate::change::{Change, ORDINARY_DELAY_S};
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{harm, light_pace, notice, request, uplinks};
+use crate::{harm, light_pace, members, notice, request, uplinks};
 
 pub struct Amendment {
     /// Signed ahead of the others, so that phones hear of those in time. They change nothing.
@@ -75,8 +75,12 @@ impl Amendment {
         }
         (outline.doubts).extend(uplinks::overfull(pairs));
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
-        let heralds = match is_chosen {
-            true => notice::heralds(survey, &versions),
+        let asks = !members::newly_asked(&before, &after, survey.round()).is_empty();
+        (outline.remarks).extend(asks.then_some(Remark::MembersAreAsked));
+        let moves_shards = matches!(change, Change::Step | Change::ReplaceRelay(..));
+        let has_notice = versions[0].activation > survey.round_in(ORDINARY_DELAY_S);
+        let heralds = match is_chosen || (moves_shards && has_notice) {
+            true => notice::heralds(survey, &versions, asks),
             false => Vec::new(),
         };
         Ok(Self {

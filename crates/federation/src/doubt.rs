@@ -79,7 +79,8 @@ pub enum Doubt {
     },
     #[error(
         "the relays that must act together to learn which organizers a phone follows would go from {was} \
-         to {is}, and members have agreed to {was}"
+         to {is}, and from then a phone that reads lightly gets no alert until its member has agreed (to \
+         give a week's notice, move the shards with --in 604800)"
     )]
     FewerColluders { was: usize, is: usize },
     #[error(
@@ -129,6 +130,8 @@ pub enum Remark {
     EstimatedLanes(Vec<OrganizerId>),
     /// An earlier release listed them with no roster size, so their channels follow their lanes.
     EstimatedRosters(Vec<OrganizerId>),
+    /// Some phones will stop reading unless their members have answered by then.
+    MembersAreAsked,
     /// A recovery has left the pace or the layout as it is, though the version to go back to had another.
     PaceKept,
     /// A recovery has made this version void.

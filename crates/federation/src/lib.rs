@@ -20,6 +20,7 @@ mod harm;
 pub mod health;
 mod lanes;
 mod light_pace;
+mod members;
 pub mod network;
 mod notice;
 mod outline;

@@ -55,8 +55,9 @@ pub fn check_stayers(promised: Option<&Directory>, next: &Directory) -> Result<(
 
 /// Asks if `next` lets fewer relays learn whom a phone follows than its member was `promised`.
 pub fn fewer_colluders(promised: &Directory, next: &Directory) -> Option<Doubt> {
-    let mut pairs = colluders(promised)?.into_iter().zip(colluders(next)?);
-    let (was, is) = pairs.rfind(|(was, is)| is < was)?;
+    let each = (next.settings.all_shards()).map(|it| (promised.colluders(it), next.colluders(it)));
+    let fewest = colluders(promised)?.into_iter().zip(colluders(next)?);
+    let (was, is) = fewest.rev().chain(each).find(|(was, is)| is < was)?;
     Some(Doubt::FewerColluders { was, is })
 }
 

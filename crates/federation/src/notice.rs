@@ -7,7 +7,7 @@ use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{light_pace, plan};
+use crate::{light_pace, members, plan};
 
 /// Most members look at the app within a week, and a phone reads nothing until its member has decided.
 pub const PACE_S: u32 = 7 * 86_400;
@@ -72,16 +72,16 @@ pub fn lay_out_from(
     Ok(())
 }
 
-/// The versions to sign ahead of `versions`, if those bring another pace or layout. A phone looks for new
+/// The versions to sign ahead of `versions`, if those bring another layout or `ask` members. A phone looks for new
 /// versions only when a page names one, so the first changes nothing and takes effect at once. The
 /// others are the plans that it overtakes.
-pub fn heralds(survey: &Survey, versions: &[Directory]) -> Vec<Directory> {
+pub fn heralds(survey: &Survey, versions: &[Directory], ask: bool) -> Vec<Directory> {
     let (directories, until) = (&survey.directories, versions[0].activation);
     // It lets a repair or a step that is about to take effect go first.
     let imminent = directories.at(survey.round_in(SHORT_DELAY_S).min(until));
     let from = imminent.activation.max(survey.round()).next();
     let is_known = |it: &Directory| have_same_pages(it, directories.at(it.activation));
-    if from >= until || versions.iter().all(is_known) {
+    if from >= until || (!ask && versions.iter().all(is_known)) {
         return Vec::new();
     }
     let mut heralds =
@@ -95,22 +95,17 @@ pub fn have_same_pages(one: &Directory, other: &Directory) -> bool {
     one.layout == other.layout && one.settings.page_rounds == other.settings.page_rounds
 }
 
-/// Whether going from `was` to `is` makes a phone trust a majority, or read many times more.
-pub fn needs_members(was: &Directory, is: &Directory) -> bool {
-    let (was, is) = (&was.settings, &is.settings);
-    was.pace_for != is.pace_for || was.page_rounds() > 2 * is.page_rounds()
-}
-
 /// The paces and layouts that `after` brings, and `before` has not announced, with under `percent` of
 /// their notice left.
 pub fn too_short(survey: &Survey, before: &Timeline, after: &Timeline, percent: u32) -> Vec<Doubt> {
     let mut last = before.at(survey.round());
+    let asked = members::newly_asked(before, after, survey.round());
     let mut doubts = Vec::new();
     for round in after.moments(survey.round()) {
         let (announced, next) = (before.at(round), after.at(round));
         let is_within = |notice_s: u32| round < survey.round_in(notice_s / 100 * percent);
         let known = [last, announced];
-        let doubt = if known.iter().all(|it| needs_members(it, next)) {
+        let doubt = if asked.iter().any(|(at, who)| *at == round && who.can_wait()) {
             is_within(PACE_S).then_some(Doubt::SuddenPace)
         } else {
             let is_new = next.layout.is_some() && known.iter().all(|it| it.layout != next.layout);

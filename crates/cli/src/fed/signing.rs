@@ -115,6 +115,9 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              To give one hers exactly, pass a new request of hers to `lantern fed resize-organizer ID`.",
             ids(organizers)
         ),
+        Remark::MembersAreAsked => println!(
+            "Phones will ask their members about this. Once it is in force, a phone that asks gets no alert until its member has agreed."
+        ),
         Remark::PaceKept => println!(
             "The pace and the layout stay as they are now, since phones need notice of either. \
              `lantern fed set --pace-for` changes the pace, or draws a new layout."

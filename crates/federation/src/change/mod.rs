@@ -17,6 +17,7 @@ pub use tuning::{Chosen, Fit, Kbit, Tuning};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
+use crate::members::Members;
 use crate::network::Network;
 use crate::outline::Outline;
 use crate::repair::{self, Mending, Scope};
@@ -25,7 +26,7 @@ use crate::timeline::Timeline;
 use crate::{notice, plan};
 
 /// Time to carry a version to a machine that is online, and publish it.
-const ORDINARY_DELAY_S: u32 = 120;
+pub(crate) const ORDINARY_DELAY_S: u32 = 120;
 /// For what must not wait. A version that is published late takes effect as it arrives.
 pub(crate) const SHORT_DELAY_S: u32 = 10;
 
@@ -61,9 +62,10 @@ impl Change {
     /// Seconds until it takes effect, unless the administrator says otherwise or it waits for [a layout](notice::next_layout).
     pub fn usual_delay_s(&self, survey: &Survey) -> u32 {
         let soon = survey.directories.at(survey.round_in(ORDINARY_DELAY_S));
+        let members = || Members::at(&Timeline::of(&survey.directories), soon.activation);
         let is_light = soon.layout.is_some();
         match self {
-            Self::Set(it) if it.pacing.needs_members(soon) => notice::PACE_S,
+            Self::Set(it) if it.pacing.needs(&members(), soon) => notice::PACE_S,
             Self::Set(it) if is_light && it.pacing.is_given() => notice::LAYOUT_S,
             Self::AddOrganizers(_) | Self::ResizeOrganizer(..) if is_light => notice::LAYOUT_S,
             Self::Revoke(_) | Self::Withdraw(_) | Self::Recover(_) => SHORT_DELAY_S,

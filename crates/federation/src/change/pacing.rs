@@ -3,7 +3,8 @@
 use lantern_protocol::{Directory, PaceFor, Settings};
 
 use crate::error::Error;
-use crate::{light_pace, notice};
+use crate::light_pace;
+use crate::members::Members;
 
 const USUAL_PAGE_MS: u32 = 4000;
 const LONGEST_PAGE_S: f64 = 60.0;
@@ -49,10 +50,10 @@ impl Pacing {
     }
 
     /// Whether phones would have to ask their members.
-    pub(crate) fn needs_members(&self, was: &Directory) -> bool {
+    pub(crate) fn needs(&self, members: &Members, was: &Directory) -> bool {
         let mut next = was.clone();
         self.wanted(&was.settings) != was.settings.pace_for
-            || self.apply(&mut next).is_ok() && notice::needs_members(was, &next)
+            || self.apply(&mut next).is_ok() && !members.asked_by(&next).is_empty()
     }
 
     /// Naming the light pace draws a layout, even if there is one.

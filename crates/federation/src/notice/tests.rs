@@ -5,6 +5,7 @@ use lantern_protocol::{Changes, Directories, Identity, OrganizerId, RelayId, Set
 use super::*;
 use crate::amendment::{Amendment, Signers};
 use crate::change::{Change, Reads, Tuning};
+use crate::doubt::Remark;
 
 /// A city's administrator, who signs offline and is never to be asked anything.
 struct City {
@@ -15,9 +16,13 @@ struct City {
 
 impl City {
     fn new() -> Self {
-        let addresses = Vec::from_iter((0..48).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
-        let settings = Settings::sized_for(48, 600_000);
-        let lanes = Vec::from_iter((0..300).map(|n| 2 + n % 7));
+        Self::with_relays(48)
+    }
+
+    fn with_relays(relays: u16) -> Self {
+        let addresses = Vec::from_iter((0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
+        let settings = Settings::sized_for(relays, 12_500 * u32::from(relays));
+        let lanes = Vec::from_iter((0..relays * 25 / 4).map(|n| 2 + n % 7));
         let local = founding::local(settings, &addresses, &lanes, &mut rand::rng()).unwrap();
         Self {
             key: local.federation,
@@ -28,9 +33,17 @@ impl City {
 
     /// Returns the most that a phone downloads for one of the new versions.
     fn sign(&mut self, change: Change) -> usize {
-        let survey = Survey::offline(self.directories.clone(), u64::from(self.now_s) * 1000);
-        let amendment = Amendment::new(&survey, change, None).unwrap();
+        let amendment = self.draft(change, None);
         assert_eq!(amendment.doubts, []);
+        self.adopt(&amendment)
+    }
+
+    fn draft(&self, change: Change, delay_s: Option<u32>) -> Amendment {
+        let survey = Survey::offline(self.directories.clone(), u64::from(self.now_s) * 1000);
+        Amendment::new(&survey, change, delay_s).unwrap()
+    }
+
+    fn adopt(&mut self, amendment: &Amendment) -> usize {
         let signers = Signers {
             first: self.key.clone(),
             signing: self.key.clone(),
@@ -209,4 +222,67 @@ fn pages_name_a_new_version_as_soon_as_a_notice_starts_and_earlier_plans_stay() 
     city.sign(Change::Set(tuning));
     let gaps = [86_400, PACE_S].map(|it| city.after(it).settings.page_gap_ms());
     assert_eq!(gaps, [20_000, 4000]);
+}
+
+fn page_seconds(seconds: f64) -> Change {
+    let mut tuning = Tuning::default();
+    tuning.pacing.page_seconds = Some(seconds);
+    Change::Set(tuning)
+}
+
+#[test]
+fn steps_that_together_more_than_double_the_data_get_a_weeks_notice() {
+    let mut city = City::new();
+    city.pace_for(Reads::Light);
+    city.now_s += PACE_S;
+    // Those who joined at 8 s are not asked about 4 s, and so they are about 2 s.
+    for (seconds, asks) in [
+        (16, false),
+        (8, false),
+        (4, true),
+        (2, true),
+        (4, false),
+        (2, false),
+    ] {
+        let change = page_seconds(seconds.into());
+        let hurried = city.draft(change.clone(), Some(LAYOUT_S));
+        assert_eq!(
+            hurried.doubts.contains(&Doubt::SuddenPace),
+            asks,
+            "{seconds}"
+        );
+        city.sign(change);
+        let has_begun =
+            |after_s| city.after(after_s).settings.page_gap_ms() == 1000 * seconds as u64;
+        assert_eq!([LAYOUT_S, PACE_S].map(has_begun), [!asks, true]);
+        city.now_s += PACE_S;
+    }
+}
+
+#[test]
+fn a_smaller_shard_is_said_to_stop_phones_and_can_be_given_notice() {
+    let mut city = City::with_relays(6);
+    city.pace_for(Reads::Light);
+    city.now_s += PACE_S;
+    let warns = |it: &Amendment| {
+        it.doubts
+            .iter()
+            .any(|it| it.to_string().contains("no alert"))
+    };
+    let retiring = city.draft(Change::RetireRelays(vec![RelayId(5)]), None);
+    assert!(warns(&retiring));
+    city.adopt(&retiring);
+    let sudden = city.draft(Change::Step, None);
+    assert!(warns(&sudden) && sudden.remarks.contains(&Remark::MembersAreAsked));
+
+    let (known, planned) = (
+        city.after(0).version,
+        city.draft(Change::Step, Some(PACE_S)),
+    );
+    city.adopt(&planned);
+    assert!(city.after(0).version > known, "phones would not hear of it");
+    assert_eq!(
+        [0, PACE_S].map(|it| city.after(it).fewest_colluders()),
+        [4, 3]
+    );
 }
