@@ -59,8 +59,7 @@ class Subscriber:
             relay, key, expires_ms = body.number(2), body.take(32), body.number(8)
             message = directory.federation + relay.to_bytes(2) + expires_ms.to_bytes(8) + key
             verify(replicas[relay].key, "lantern sealing key", message, body.take(64))
-            if expires_ms > now_ms:
-                found[relay] = message
+            found[relay] = message
         chosen: dict[str, int] = {}
         for relay in [self.front, *found]:
             chosen.setdefault(replicas[relay].cooperative, relay)

@@ -17,7 +17,9 @@ pub mod wire;
 
 pub use lantern_protocol::answer::{SLOTS, answer_bytes};
 pub use reading_terms::ReadingTerms;
-pub use sealing::{KEY_LIFE_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms};
+pub use sealing::{
+    KEY_LIFE_MS, KEY_OFFERED_MS, KeyId, SealError, Sealed, SealingKey, SignedKey, Terms,
+};
 pub use share::Share;
 pub use sharing::{Columns, Sharing, shares};
 pub use table::Table;

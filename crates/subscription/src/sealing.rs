@@ -15,6 +15,8 @@ use crate::share::{Share, vector_bytes};
 const PURPOSE: &str = "lantern sealing key";
 /// A key is erased this long after it was made, with every share that it opened.
 pub const KEY_LIFE_MS: u64 = 4 * 60 * 60 * 1000;
+/// Every phone is given the same key for this long, so one that is on offer has the rest of its life left.
+pub const KEY_OFFERED_MS: u64 = KEY_LIFE_MS / 8;
 
 /// What a sharing is for. A share opens under no others.
 ///
@@ -37,6 +39,7 @@ pub struct SealingKey {
 pub struct SignedKey {
     pub relay: RelayId,
     pub key: [u8; 32],
+    /// By its replica's own clock, which may be wrong. So nothing is decided by it.
     pub expires_ms: u64,
     pub signature: Signature,
 }
@@ -56,8 +59,6 @@ pub struct Sealed {
 pub enum SealError {
     #[error("the key was not signed by one of the bucket's replicas")]
     NotAReplica,
-    #[error("the key has expired")]
-    Expired,
     #[error("nothing can be sealed to the key")]
     WeakKey,
     #[error("the relay's cooperative has had another share")]
@@ -115,23 +116,14 @@ impl SignedKey {
         *self.key.first_chunk().expect("a key has 32 bytes")
     }
 
-    /// Checks that one of the bucket's replicas in `directory` signed it, and has not erased it yet.
-    pub fn verify(
-        &self,
-        directory: &Directory,
-        bucket: Bucket,
-        now_ms: u64,
-    ) -> Result<(), SealError> {
+    /// Checks that one of the bucket's replicas in `directory` signed it.
+    pub fn verify(&self, directory: &Directory, bucket: Bucket) -> Result<(), SealError> {
         let shard = directory.settings.shard_of(bucket);
         let message = self.message(&directory.federation);
         let is_signed = shard.is_some_and(|it| directory.replicas(it).contains(&self.relay))
             && (directory.relay(self.relay))
                 .is_some_and(|it| it.card.signing.verifies(PURPOSE, &message, &self.signature));
-        match is_signed {
-            false => Err(SealError::NotAReplica),
-            true if self.expires_ms <= now_ms => Err(SealError::Expired),
-            true => Ok(()),
-        }
+        is_signed.then_some(()).ok_or(SealError::NotAReplica)
     }
 
     pub(crate) fn seal(

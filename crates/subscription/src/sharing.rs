@@ -99,10 +99,9 @@ impl Sharing {
         &mut self,
         share: usize,
         (directory, key): (&Directory, &SignedKey),
-        now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Result<Sealed, SealError> {
-        key.verify(directory, self.terms.bucket, now_ms)?;
+        key.verify(directory, self.terms.bucket)?;
         let relay = directory.relay(key.relay).ok_or(SealError::NotAReplica)?;
         if *self
             .holders

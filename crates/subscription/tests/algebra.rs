@@ -3,9 +3,7 @@
 mod world;
 
 use lantern_protocol::{Bucket, LayoutId, Page, RelayId};
-use lantern_subscription::{
-    Columns, KEY_LIFE_MS, SealError, Share, Sharing, SignedKey, Table, Terms,
-};
+use lantern_subscription::{Columns, SealError, Share, Sharing, SignedKey, Table, Terms};
 use world::{BUCKET, World};
 
 fn answer(world: &World, page: &Page, shares: &[Share]) -> Vec<u8> {
@@ -100,14 +98,14 @@ fn three_replicas_cannot_pass_off_a_page_that_the_fourth_lacks() {
 }
 
 #[test]
-fn a_share_goes_only_to_a_live_key_of_a_cooperative_that_has_no_other() {
+fn a_share_goes_only_to_a_signed_key_of_a_cooperative_that_has_no_other() {
     let mut world = World::new(3);
     world.directory.relays[5].cooperative = world.directory.relays[1].cooperative.clone();
     let (mut sharing, _) = world.subscribe([0, 1]);
     let key = |relay: usize| *world.keys[relay].signed();
-    let mut seal = |share, key, now_ms| {
+    let mut seal = |share, key| {
         sharing
-            .seal(share, (&world.directory, &key), now_ms, &mut world.rng)
+            .seal(share, (&world.directory, &key), &mut world.rng)
             .err()
     };
     assert_eq!(
@@ -117,14 +115,12 @@ fn a_share_goes_only_to_a_live_key_of_a_cooperative_that_has_no_other() {
                 key: key(0).key,
                 ..key(4)
             },
-            0
         ),
         Some(SealError::NotAReplica)
     );
-    assert_eq!(seal(3, key(4), KEY_LIFE_MS), Some(SealError::Expired));
-    assert_eq!(seal(3, key(4), 0), None);
+    assert_eq!(seal(3, key(4)), None);
     for relay in [0, 1, 3, 4, 5] {
-        assert_eq!(seal(2, key(relay), 0), Some(SealError::SecondShare));
+        assert_eq!(seal(2, key(relay)), Some(SealError::SecondShare));
     }
     assert!(Sharing::new(&world.directory, (BUCKET, None), [0, 1], 1, &mut world.rng).is_none());
 }
@@ -135,7 +131,7 @@ fn a_share_opens_only_under_its_own_terms() {
     let (mut sharing, _) = world.subscribe([0, 1]);
     let (key, terms) = (&world.keys[1], sharing.terms());
     let sealed = sharing
-        .seal(1, (&world.directory, key.signed()), 0, &mut world.rng)
+        .seal(1, (&world.directory, key.signed()), &mut world.rng)
         .unwrap();
     for other in [
         Terms {

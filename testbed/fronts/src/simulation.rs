@@ -40,6 +40,8 @@ pub struct Simulation {
     /// These phones' sockets take no backlog.
     pub blocked: BTreeSet<Phone>,
     pub words: Vec<Word>,
+    /// How fast each relay's time of day is.
+    pub ahead_ms: [i64; REPLICAS],
     /// Each relay's memory for long shares.
     pub share_bytes: usize,
     /// How many times each relay has read a page.
@@ -56,7 +58,7 @@ struct View {
     is_current: bool,
     words: Vec<Word>,
     share_bytes: usize,
-    now_ms: u64,
+    now: Now,
 }
 
 impl Simulation {
@@ -76,6 +78,7 @@ impl Simulation {
             stale: BTreeSet::new(),
             blocked: BTreeSet::new(),
             words: Vec::new(),
+            ahead_ms: [0; REPLICAS],
             share_bytes: usize::MAX,
             reads: vec![0; REPLICAS],
             said: Vec::new(),
@@ -241,7 +244,10 @@ impl Simulation {
             is_current: !self.stale.contains(&relay),
             words: self.words.clone(),
             share_bytes: self.share_bytes,
-            now_ms: self.now_ms,
+            now: Now {
+                ms: self.now_ms,
+                unix_ms: self.unix_ms().saturating_add_signed(self.ahead_ms[relay]),
+            },
         }
     }
 }
@@ -256,10 +262,7 @@ fn carried<T: Frame>(frame: &T) -> T {
 
 impl Replica for View {
     fn now(&self) -> Now {
-        Now {
-            ms: self.now_ms,
-            unix_ms: START_UNIX_MS + self.now_ms,
-        }
+        self.now
     }
 
     fn directories(&self) -> &Directories {

@@ -39,12 +39,9 @@ impl Subscriber {
         key: &SignedKey,
         rng: &mut impl CryptoRng,
     ) -> Sealed {
-        (self.sharing.seal(
-            share,
-            (archive.directories().latest(), key),
-            key.expires_ms - 1,
-            rng,
-        ))
+        (self
+            .sharing
+            .seal(share, (archive.directories().latest(), key), rng))
         .unwrap()
     }
 

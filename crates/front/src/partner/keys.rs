@@ -4,13 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lantern_protocol::{Identity, RelayId};
-use lantern_subscription::{KEY_LIFE_MS, KeyId, SealingKey, SignedKey};
+use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, KeyId, SealingKey, SignedKey};
 use rand::CryptoRng;
 
 use crate::{Now, Replica};
-
-/// Every phone is given the same key for this long.
-const OFFERED_MS: u64 = KEY_LIFE_MS / 8;
 
 #[derive(Default)]
 pub(super) struct Keyring {
@@ -32,7 +29,7 @@ impl Keyring {
             |made: &Now| (now.ms.saturating_sub(made.ms)).max(now.unix_ms.abs_diff(made.unix_ms));
         self.keys.retain(|(made, _)| age_ms(made) < KEY_LIFE_MS);
         let has_erased = self.keys.len() < count;
-        if (self.keys.front()).is_none_or(|(made, _)| age_ms(made) >= OFFERED_MS) {
+        if (self.keys.front()).is_none_or(|(made, _)| age_ms(made) >= KEY_OFFERED_MS) {
             let federation = &replica.directories().latest().federation;
             let key = SealingKey::generate(federation, signer, now.unix_ms, rng);
             self.keys.push_front((now, Arc::new(key)));

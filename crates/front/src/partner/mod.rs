@@ -185,7 +185,8 @@ impl Partner {
         for (reader, until_ms) in std::mem::take(&mut self.early) {
             self.place(reader, until_ms, replica);
         }
-        if now.ms >= self.here_at_ms {
+        // After a jump of the clock, the key that fronts have on offer is gone too.
+        if has_erased_key || now.ms >= self.here_at_ms {
             self.here_at_ms = now.ms + HERE_EVERY_MS;
             for front in Vec::from_iter(self.links.keys().copied()) {
                 self.say_here(front, replica);

@@ -70,9 +70,7 @@ impl World {
         let mut sharing =
             Sharing::new(directory, (BUCKET, Some(RelayId(0))), channels, 4, rng).unwrap();
         let shares = Vec::from_iter(self.keys[..4].iter().enumerate().map(|(nth, key)| {
-            let sealed = sharing
-                .seal(nth, (directory, key.signed()), 0, rng)
-                .unwrap();
+            let sealed = sharing.seal(nth, (directory, key.signed()), rng).unwrap();
             key.open(directory, &sharing.terms(), &sealed).unwrap()
         }));
         (sharing, shares)

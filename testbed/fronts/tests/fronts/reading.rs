@@ -225,6 +225,17 @@ fn keys_change_and_are_erased_with_their_shares() {
 }
 
 #[test]
+fn a_relay_whose_clock_jumps_has_its_new_key_offered_at_once() {
+    let shard = &mut shard(1, 100);
+    for days in [1, -1, 0] {
+        let old = key(shard, 0, 1);
+        shard.ahead_ms[1] = days * 86_400_000;
+        shard.leap(1);
+        assert_ne!(key(shard, 0, 1), old);
+    }
+}
+
+#[test]
 fn a_phone_that_hangs_up_leaves_no_share_behind() {
     let shard = &mut shard(200, 100);
     let member = Member::following(shard);

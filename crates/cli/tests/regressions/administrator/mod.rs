@@ -2,6 +2,7 @@
 
 mod clocks;
 mod dead_successors;
+mod light_reads;
 mod repairs;
 mod steps;
 

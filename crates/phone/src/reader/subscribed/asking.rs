@@ -2,7 +2,7 @@
 
 use lantern_protocol::{RelayId, SignedDirectory};
 use lantern_subscription::frames::{Request, SharingNumber};
-use lantern_subscription::{KEY_LIFE_MS, SLOTS, Sealed, Sharing, SignedKey};
+use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, SLOTS, Sealed, Sharing, SignedKey};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -13,9 +13,10 @@ use super::parts::Part;
 use super::relays::Relays;
 use crate::reader::reading::Reading;
 
-/// A key that expires sooner is of no use, or a front could make the phone share again and again.
-const LEAST_LIFE_MS: u64 = 1_800_000;
-/// So long before its first key expires, a sharing is renewed. Phones must not all do that at once.
+/// What any key that is on offer has left. The phone counts that itself, since a key's date is one
+/// relay's word. A key that is gone sooner opens nothing, which is handled like any silent replica.
+const LIFE_MS: u64 = KEY_LIFE_MS - KEY_OFFERED_MS;
+/// So long before then, a sharing is renewed. Phones must not all do that at once.
 const EARLY_MS: std::ops::Range<u64> = 60_000..1_200_000;
 
 pub(super) struct Asking {
@@ -26,8 +27,6 @@ pub(super) struct Asking {
     directory: SignedDirectory,
     pub began_ms: u64,
     pub has_passed: bool,
-    /// By the federation's clock.
-    expires_ms: u64,
     early_ms: u64,
 }
 
@@ -62,7 +61,6 @@ impl Asking {
             directory: relays.directory(reading).clone(),
             began_ms: reading.now_ms(),
             has_passed: false,
-            expires_ms: reading.federation_ms() + KEY_LIFE_MS,
             early_ms: reading.rng.random_range(EARLY_MS),
         };
         let partners = plan
@@ -105,17 +103,9 @@ impl Asking {
         if !reading.setup.choices.consent.trusts(&self.directory) {
             return None;
         }
-        let latest_ms = reading.federation_ms() + KEY_LIFE_MS + LEAST_LIFE_MS;
-        let key = keys
-            .iter()
-            .find(|it| it.relay == relay && it.expires_ms <= latest_ms)?;
-        let needed_ms = reading.federation_ms() + LEAST_LIFE_MS;
-        let sealed = self
-            .sharing
-            .seal(share, (&self.directory, key), needed_ms, rng)
-            .ok()?;
+        let key = keys.iter().find(|it| it.relay == relay)?;
+        let sealed = self.sharing.seal(share, (&self.directory, key), rng).ok()?;
         self.holders.push((relay, share));
-        self.expires_ms = self.expires_ms.min(key.expires_ms);
         Some(sealed)
     }
 
@@ -161,7 +151,7 @@ impl Asking {
     }
 
     pub fn is_due_for_renewal(&self, reading: &Reading) -> bool {
-        reading.federation_ms() + self.early_ms >= self.expires_ms
+        reading.now_ms() + self.early_ms >= self.began_ms + LIFE_MS
     }
 
     /// Whether its keys are gone, or the replicas in force are no longer those that it was made for.
@@ -175,7 +165,7 @@ impl Asking {
                 entries.map(|it| (it.id, it.card.signing.0, it.cooperative.clone())),
             )
         };
-        reading.federation_ms() >= self.expires_ms
+        reading.now_ms() >= self.began_ms + LIFE_MS
             || (in_force.version != self.directory.version
                 && replicas(in_force) != replicas(&self.directory))
     }

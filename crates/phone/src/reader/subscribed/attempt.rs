@@ -241,7 +241,7 @@ impl Attempt {
         fetch: Option<u64>,
         trouble: frames::Trouble,
     ) {
-        use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent};
+        use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent, Unopened};
         let (leg, wants, now_ms) = (&mut self.legs[leg], &mut purpose.wants, reading.now_ms());
         let (source, is_own) = (leg.line.source(), claimant.relay == claimant.front);
         let asked =
@@ -250,6 +250,9 @@ impl Attempt {
         let was_pushing = fetch.is_none() && self.pushes.take().is_some();
         if fetch.is_none() {
             (leg.following, leg.follow_ms) = (Following::No, now_ms + AGAIN_MS);
+        }
+        if matches!(trouble, Expired | Unopened) && !self.is_spent {
+            relays.lines.outdate_keys();
         }
         match trouble {
             // Following will meet it again.

@@ -205,6 +205,11 @@ impl Lines {
         }
     }
 
+    /// For when one has proved to be gone. Each line is asked for them again before its next sharing.
+    pub fn outdate_keys(&mut self) {
+        (self.open.values_mut().flat_map(|it| &mut it.keys_ms)).for_each(|at_ms| *at_ms = 0);
+    }
+
     /// Hangs up, and rests the replica.
     pub fn fail(&mut self, reading: &mut Reading, id: LineId, trouble: Trouble) {
         if let Some(line) = self.open.remove(&id) {

@@ -20,7 +20,7 @@ pub(super) struct Relays {
     /// With the subscription's index, and who sent them.
     pub parts: Vec<(usize, Source, Part)>,
     pub claims: Vec<Claim>,
-    /// A replica's own key was not good at the time that the phone takes it to be.
+    /// A page came late or a key ended early, by the time that the phone takes it to be.
     pub doubts_clock: bool,
 }
 

@@ -278,7 +278,6 @@ impl Subscription {
             }
             Err(Lack { line, relay }) if relay == line.0 => {
                 relays.lines.fail(reading, line, Trouble::NoKey);
-                relays.doubts_clock = true;
             }
             Err(Lack { line, relay }) => relays.doubts.not_heard(line.0, relay, reading.now_ms()),
         }

@@ -401,3 +401,22 @@ fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
         );
     }
 }
+
+#[test]
+fn keys_are_asked_for_again_once_one_has_proved_to_be_gone() {
+    let mut world = World::light(1, &[3], |settings| settings.replicas = 2);
+    publish(&mut world, 10);
+    let (mut trial, (front, partners)) = (Trial::new(&world, 0), first_team(&world, 0));
+    for relay in [front, partners[0]] {
+        trial.suffer(relay, Fault::GivesOldKeys, BEGINS_MS..u64::MAX);
+    }
+    trial.run_to_the_last_page(&world);
+    trial.assert_has_all_once(&world);
+    let to_front = trial.link.frames.iter().filter(|it| it.1 == front);
+    let asked = to_front.filter_map(|it| match it.2 {
+        Request::Keys => Some("keys"),
+        Request::Subscribe { .. } => Some("share"),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(asked.take(3)), ["keys", "share", "keys"]);
+}

@@ -57,14 +57,14 @@ impl Testbed {
             );
             let own =
                 *SealingKey::generate(&directory.federation, signer, 0, &mut coins()).signed();
-            let copy = question.seal(share, (directory, &own), 0, rng)?;
+            let copy = question.seal(share, (directory, &own), rng)?;
             let opened = Opener::new(&mut coins()).open(
                 (&directory.federation, &own),
                 (&terms, directory.settings.pace.into()),
                 &copy,
             );
             let (seed, vector) = opened.context("a share is not sealed as the docs say")?;
-            let sealed = question.seal(share, (directory, key), 0, rng)?;
+            let sealed = question.seal(share, (directory, key), rng)?;
             self.shares
                 .extend([&seed[..16], &vector[..16], &sealed.ciphertext[..16]].map(Vec::from));
             partners.push((key.relay, sealed));
