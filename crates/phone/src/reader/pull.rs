@@ -50,6 +50,7 @@ pub(super) trait Sink {
 pub(super) struct Pull {
     open: Option<Open>,
     awaited: u64,
+    edge: Option<u64>,
     progress_ms: u64,
     /// How long the last page took.
     page_ms: u64,
@@ -108,6 +109,11 @@ impl Pull {
     /// The page that it waits for, or did when it failed.
     pub fn awaited(&self) -> u64 {
         self.awaited
+    }
+
+    /// Whether its source has said that it holds nothing before that page.
+    pub fn awaits_edge(&self) -> bool {
+        self.edge == Some(self.awaited)
     }
 
     pub fn hang_up(&mut self) {
@@ -235,6 +241,7 @@ impl Pull {
         is_edge: bool,
     ) {
         let path = reading.pages_path(all.start, all.end - all.start);
+        self.edge = is_edge.then_some(all.start);
         (self.awaited, self.progress_ms) = (all.start, reading.now_ms());
         self.open = Some(Open {
             source,

@@ -67,6 +67,9 @@ impl Mixed {
             Err((source, Trouble::NeedsDirectory(version)))
                 if reading.directories.version(version).is_some() =>
             {
+                if self.pull.awaits_edge() {
+                    self.skips.hear_edge(self.pull.awaited(), source);
+                }
                 let claim = Claim::Page(self.pull.awaited(), Hint { version, source });
                 self.heed(reading, progress, claim);
             }

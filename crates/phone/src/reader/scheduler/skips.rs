@@ -40,14 +40,18 @@ pub(super) enum Step {
 }
 
 impl Skips {
+    pub fn hear_edge(&mut self, first: u64, source: Source) {
+        self.edge.take_if(|(edge, _)| *edge < first);
+        self.edge.get_or_insert((first, Teller::Asked(source)));
+    }
+
     pub fn step(&mut self, reading: &Reading, progress: &mut Progress, paces: &Paces) -> Step {
         let claims = [
             progress.take_claimed_edge(),
             self.survey.take_claimed_edge(),
         ];
         for (first, source) in claims.into_iter().flatten() {
-            self.edge.take_if(|(edge, _)| *edge < first);
-            self.edge.get_or_insert((first, Teller::Asked(source)));
+            self.hear_edge(first, source);
         }
         self.edge.take_if(|(first, _)| *first <= progress.next());
         let page = self.edge.map_or(progress.next(), |(first, _)| first);

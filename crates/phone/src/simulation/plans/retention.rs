@@ -100,3 +100,18 @@ fn no_relay_can_pass_off_a_retention_that_ended_in_time_as_one_that_ended_late()
         assert!(trial.has_shown(kept) && trial.status(&world).pruned_pages == 0);
     }
 }
+
+#[test]
+fn the_oldest_page_that_is_kept_may_be_at_another_pace_than_the_cursor() {
+    for is_light in [false, true] {
+        let (mut world, mut trial, _) = away(if is_light { light() } else { whole() });
+        trial.state.consent = crate::consent::Consent::ALWAYS;
+        match is_light {
+            true => world.amend(to_whole),
+            false => world.amend(lay_out(5)),
+        }
+        world.publish(500);
+        let kept = world.alert_in(200);
+        assert_has_what_is_kept(world, trial, kept);
+    }
+}
