@@ -79,6 +79,8 @@ pub(crate) enum Report {
     Pruned(Range<u64>, u64),
     /// The pages from the cursor up to this one wait for the member's word. The last names this version.
     Declined(Cursor, u32),
+    /// A new page waits for her word. It names this version, which by the plan has ended or never began.
+    Unplanned(u32),
     /// A certified page that does not extend the cursor.
     Contradiction(VerifiedPage),
     /// For the first time in this run, the cursor has reached a source's newest page, and it is recent.

@@ -22,6 +22,8 @@ pub(crate) struct Owed {
     /// The phone's first page has yet to be shown to be no later than this.
     pub(super) since_ms: Option<u64>,
     pub(super) declined: Option<Declined>,
+    /// The version of a page past the cursor that waits for her word too.
+    pub(super) unplanned: Option<u32>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,13 +59,20 @@ impl State {
         self.checkpoint();
     }
 
+    pub(super) fn note_unplanned(&mut self, version: u32) {
+        (self.record.owed.unplanned, self.unsaved) = (Some(version), true);
+        self.heed_choices();
+    }
+
     pub(super) fn has_declined(&self) -> bool {
         self.record.owed.declined.is_some()
     }
 
     pub(super) fn declined_versions(&self) -> impl Iterator<Item = &SignedDirectory> {
         let versions = self.record.owed.declined.iter().flat_map(|it| &it.versions);
-        versions.filter_map(|it| self.directories.version(*it))
+        versions
+            .chain(&self.record.owed.unplanned)
+            .filter_map(|it| self.directories.version(*it))
     }
 
     /// For each page in order.
@@ -74,6 +83,8 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         self.unsaved |= self.record.owed.since_ms.take().is_some();
+        let is_passed = |it: &mut u32| *it <= page.header().directory;
+        self.unsaved |= self.record.owed.unplanned.take_if(is_passed).is_some();
         let Some(declined) = &self.record.owed.declined else {
             return;
         };
@@ -104,7 +115,8 @@ impl State {
     }
 
     fn may_read_declined(&self, now: Moment) -> bool {
-        self.declined_versions()
+        let versions = self.record.owed.declined.iter().flat_map(|it| &it.versions);
+        (versions.filter_map(|it| self.directories.version(*it)))
             .any(|it| self.way(it, now).is_some())
     }
 

@@ -166,7 +166,7 @@ impl State {
             Report::Placed(first, since_ms) => {
                 self.record.owed = Owed {
                     since_ms: Some(since_ms),
-                    declined: None,
+                    ..Owed::default()
                 };
                 self.progress.cursor = Some(Cursor::starting_at(first));
                 (self.progress.as_of_ms, self.progress.last_page) = (None, None);
@@ -201,6 +201,7 @@ impl State {
                 self.run.heard = now;
                 self.heed_choices();
             }
+            Report::Unplanned(version) => self.note_unplanned(version),
             Report::Pruned(pages, next_ms) => {
                 self.give_up_declined(events);
                 self.record.owed.since_ms = None;

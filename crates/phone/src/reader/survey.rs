@@ -47,6 +47,16 @@ impl Survey {
         }
     }
 
+    /// Puts a source's word about a page to the test.
+    pub fn of(reading: &mut Reading, source: Source, page: u64) -> Self {
+        let mut survey = Self::default();
+        survey.found.asked = page;
+        survey
+            .pull
+            .ask_of(reading, source, page..page.saturating_add(1));
+        survey
+    }
+
     pub fn hang_up(&mut self) {
         self.pull.hang_up();
     }

@@ -54,13 +54,13 @@ impl Fed {
         reading: &mut Reading,
         progress: &mut Progress,
         time: &mut ByPages,
-    ) -> (Option<Hint>, Option<Hint>) {
+    ) -> (Option<(u64, Hint)>, Option<Hint>) {
         let (mut other_pace, mut pulled) = (None, None);
         for news in self.whole.listen(reading, progress, time).await {
             match news {
                 News::Answered { at_ms } => self.pull.note_progress(at_ms),
                 News::BroughtBacklog { at_ms } => self.pull.note_page(at_ms),
-                News::OtherPace(hint) => other_pace = Some(hint),
+                News::OtherPace(page, hint) => other_pace = Some((page, hint)),
             }
         }
         self.release(reading, progress);

@@ -9,6 +9,7 @@ use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 
 use super::skips::{Skips, Step, Teller};
+use super::unplanned::Unplanned;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
@@ -18,7 +19,7 @@ use crate::reader::pull::Pull;
 use crate::reader::reading::Reading;
 use crate::reader::subscribed::{Claim, Subscriber, URGENT_PAGES};
 use crate::reader::time::by_dates::ByDates;
-use crate::transport::{Head, Source};
+use crate::transport::Head;
 
 /// How far past the cursor pages are asked for: 340 kB, which fills 10 Mbit/s over 270 ms.
 const WINDOW_PAGES: u64 = 6 * MAX_FETCH_PAGES;
@@ -38,6 +39,7 @@ pub(super) struct Mixed {
     skips: Box<Skips>,
     /// The page whose header they need.
     surveys: Option<u64>,
+    unplanned: Unplanned,
     retries: Backoff,
     /// Where the cursor stood at the last of those.
     stuck_at: u64,
@@ -53,6 +55,7 @@ impl Mixed {
             pull: Pull::default(),
             skips: Box::default(),
             surveys: None,
+            unplanned: Unplanned::default(),
             retries: RETRIES,
             stuck_at: 0,
         }
@@ -87,7 +90,19 @@ impl Mixed {
             self.note_failure(reading, progress);
             reading.blame(source, trouble);
         }
+        if !self.unplanned.is_idle() {
+            Box::pin(self.unplanned.listen(reading, progress)).await;
+        }
         self.surveys = self.move_cursor(reading, progress);
+    }
+
+    /// Returns whether new pages are now taken to name that version.
+    pub fn hint_newest(&mut self, reading: &mut Reading, page: u64, hint: Hint) -> bool {
+        let is_followed = self.paces.hint_newest(reading, hint);
+        if !is_followed {
+            self.unplanned.suspect(reading, page, hint);
+        }
+        is_followed
     }
 
     /// Whether the backlog takes more than whole reads.
@@ -95,6 +110,7 @@ impl Mixed {
         self.paces.is_mixed(reading, progress)
             || self.skips.edge.is_some()
             || progress.has_claimed_edge()
+            || !self.unplanned.is_idle()
     }
 
     /// As far as it can go. Returns a page whose header may take it further.
@@ -130,20 +146,19 @@ impl Mixed {
     }
 
     fn heed(&mut self, reading: &mut Reading, progress: &Progress, claim: Claim) {
-        let mut leave = |reading: &mut Reading, liars: &[Source]| {
-            (liars.iter()).for_each(|it| self.subscriber.leave(reading, *it, Trouble::WrongPage));
-        };
         match claim {
             // An honest front may lag, or have met two changes in a row.
-            Claim::Newest(hint) if !self.paces.hint_newest(reading, hint) => {
+            Claim::Newest(page, hint) if !self.hint_newest(reading, page, hint) => {
                 self.subscriber.leave(reading, hint.source, Trouble::Stale)
             }
-            Claim::Page(page, hint) if !may_name(reading, progress, page, hint.version) => {
-                leave(reading, &[hint.source])
-            }
+            Claim::Page(page, hint) if !may_name(reading, progress, page, hint.version) => self
+                .subscriber
+                .leave(reading, hint.source, Trouble::WrongPage),
             Claim::Page(page, hint) => {
                 if let Some(other) = self.paces.hint_page(reading, progress, page, hint) {
-                    leave(reading, &[other, hint.source]);
+                    for liar in [other, hint.source] {
+                        self.subscriber.leave(reading, liar, Trouble::WrongPage);
+                    }
                 }
             }
             Claim::Pruned(first, claimant) if first >= progress.top() => {

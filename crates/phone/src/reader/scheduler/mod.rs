@@ -13,6 +13,7 @@
 mod fed;
 mod mixed;
 mod skips;
+mod unplanned;
 
 use std::io;
 use std::rc::Rc;
@@ -175,8 +176,8 @@ impl Scheduler {
             ..
         } = self;
         let (fed_hint, pulled) = fed.listen(reading, progress, time).await;
-        let fed_hint = fed_hint.filter(|it| !mixed.paces.hint_newest(reading, *it));
-        for hint in fed_hint.into_iter().chain(pulled) {
+        let fed_hint = fed_hint.filter(|(page, it)| !mixed.hint_newest(reading, *page, *it));
+        for hint in fed_hint.map(|it| it.1).into_iter().chain(pulled) {
             if !mixed.paces.hint_backlog(hint) {
                 reading.blame(hint.source, Trouble::Stale);
             }

@@ -271,10 +271,12 @@ impl Attempt {
             OtherLayout { .. } if is_own && fetch.is_none() && !was_pushing && leg.newest > 1 => {
                 (leg.newest, leg.follow_ms) = (1, 0)
             }
-            OtherLayout { directory, .. } if is_own && fetch.is_none() => {
-                relays
-                    .claims
-                    .extend(wants.follows.then_some(Claim::Newest(hint(directory))));
+            OtherLayout { page, directory } if is_own && fetch.is_none() => {
+                relays.claims.extend(
+                    wants
+                        .follows
+                        .then_some(Claim::Newest(page, hint(directory))),
+                );
             }
             // When many phones return together, any other partner is as busy.
             Full { wait_ms } if fetch.is_some() && (is_own || wants.is_scan(&asked)) => {

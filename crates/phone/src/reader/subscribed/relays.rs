@@ -26,8 +26,8 @@ pub(super) struct Relays {
 
 /// Why a replica gave no answer for a page, on its word.
 pub(in crate::reader) enum Claim {
-    /// New pages name this version.
-    Newest(Hint),
+    /// This new page names this version.
+    Newest(u64, Hint),
     /// This page of the backlog does.
     Page(u64, Hint),
     /// No page before this one is kept.

@@ -306,7 +306,7 @@ impl Subscriber {
                 self.relays.claims.push(Claim::Page(header.number.0, hint));
                 self.relays
                     .claims
-                    .extend(is_new.then_some(Claim::Newest(hint)));
+                    .extend(is_new.then_some(Claim::Newest(header.number.0, hint)));
                 for subscription in &mut self.subscriptions {
                     let fetches = &mut subscription.purpose.wants.fetches;
                     fetches.retain(|it| {

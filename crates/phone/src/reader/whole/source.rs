@@ -52,8 +52,8 @@ pub(in crate::reader) enum News {
     BroughtBacklog {
         at_ms: u64,
     },
-    /// A page came that is not to be read whole.
-    OtherPace(Hint),
+    /// This page came, and is not to be read whole.
+    OtherPace(u64, Hint),
 }
 
 /// What the feeds can do about a run of missing pages.
@@ -181,6 +181,10 @@ impl Whole {
             progress.batch.count_frame();
             reading.tell_the_date(feed.connection().lead);
             let top = progress.top();
+            let number = match &fed {
+                Ok(Fed::Page(page)) => page.page.header.number.0,
+                _ => top,
+            };
             let outcome = match fed {
                 Ok(Fed::Page(page)) => {
                     let taken = self
@@ -230,7 +234,7 @@ impl Whole {
                 Err(Trouble::NeedsDirectory(version)) => {
                     let source = feed.source;
                     drop(feed);
-                    news.extend(Box::pin(refusal(reading, source, version)).await);
+                    news.extend(Box::pin(refusal(reading, source, number, version)).await);
                     return None;
                 }
                 Err(trouble) => {
@@ -395,10 +399,11 @@ fn due_ms(reading: &Reading, progress: &Progress) -> u64 {
 }
 
 /// For a page that was broken off, or whose version has repaired the shard.
-async fn refusal(reading: &mut Reading, source: Source, version: u32) -> Option<News> {
+async fn refusal(reading: &mut Reading, source: Source, page: u64, version: u32) -> Option<News> {
     let fetched = reading.fetch_directories(source, version).await;
     fetched
         .map_err(|trouble| reading.blame(source, trouble))
         .ok()?;
-    (reading.way(version) != Some(Way::Whole)).then_some(News::OtherPace(Hint { version, source }))
+    (reading.way(version) != Some(Way::Whole))
+        .then_some(News::OtherPace(page, Hint { version, source }))
 }

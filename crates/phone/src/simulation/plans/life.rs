@@ -16,6 +16,7 @@ use crate::simulation::world::SHARD;
 use crate::{Light, Reads};
 
 const STEPS: usize = 14;
+const LONG_RUN_MS: u64 = 120_000;
 /// An alert may begin so many pages before the one that completes it.
 const ALERT_PAGES: usize = 2;
 
@@ -98,7 +99,20 @@ impl Life {
         self.choose_reads();
         let (world, phone) = (&self.world, self.phone.as_mut().unwrap());
         phone.first_held = world.first_kept_at(from_ms);
+        // By hand she may get versions that no relay has.
+        if self.rng.random_bool(0.2) {
+            phone.state.add_directories(&world.directories).unwrap();
+        }
         phone.run(world, from_ms..until_ms, 0);
+        let status = phone.state.status(skewed(until_ms, phone.phone_ahead_ms));
+        let was_current = (from_ms..until_ms)
+            .step_by(1000)
+            .any(|ms| phone.seemed_current(ms));
+        assert!(
+            until_ms < from_ms + LONG_RUN_MS || was_current || status.pace.question.is_some(),
+            "a long run got nowhere, and asks nothing: {status:?}"
+        );
+        phone.verdicts.clear();
         assert_claims_no_more_than_it_has(world, phone);
         match self.rng.random() {
             true => phone.crash(),

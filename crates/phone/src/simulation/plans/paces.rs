@@ -84,3 +84,33 @@ fn light_reads_alone_go_on_after_a_crash_soon_after_the_change() {
     trial.read_on(&mut world, 5);
     trial.assert_is_well(&world, &[alert]);
 }
+
+#[test]
+fn a_phone_that_has_a_withdrawal_before_the_relays_asks_about_the_pages_that_they_make() {
+    for is_light in [false, true] {
+        let mut world = if is_light { light() } else { whole() };
+        world.publish(10);
+        match is_light {
+            true => world.plan(10, to_whole),
+            false => world.plan(10, lay_out(5)),
+        }
+        world.publish_plans();
+        world.withdraw();
+        world.publish(20);
+        let (mut trial, record) = (Trial::new(&world, 0), Record::new(None, at(world.now_ms())));
+        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        let alert = world.alert_in(5);
+        trial.read_on(&mut world, 3);
+        trial.crash();
+        trial.answer(
+            &world,
+            if is_light {
+                Choice::WholePace
+            } else {
+                Choice::LightReads
+            },
+        );
+        trial.read_on(&mut world, 5);
+        trial.assert_is_well(&world, &[alert]);
+    }
+}
