@@ -19,7 +19,7 @@ For the same reason `--tick-ms` and `--columns` are still taken, and ignored.
 
 The phone used to ask about the oldest pace that lacked an answer. A member who declined whole reads would then never have been offered the light pace. It now asks first about the pace in force, and then about the pages that she has left unread.
 
-**Open: `declined-backlog`.** Her cursor then stays before those pages, so each run reads only new pages and a few recent ones. Alerts that were saved at the light pace while she was away wait too, and the phone says so. Reading all later pages ahead of the cursor would repeat them in every run. The cure is a second stored cursor, with keys kept for the first.
+**`declined-backlog`, [since fixed](bugs/declined-backlog.md).** Her cursor then stays before those pages, so each run reads only new pages and a few recent ones. Alerts that were saved at the light pace while she was away wait too, and the phone says so. Reading all later pages ahead of the cursor would repeat them in every run. The cure is a second stored cursor, with keys kept for the first.
 
 ## What moving the tests found
 
