@@ -367,10 +367,11 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
     assert!(world.run("org people --dir org0").contains("opted out"));
 
     let id = shown[0]["id"].as_str().unwrap();
-    assert_eq!(
-        world.run(&format!("member delete --dir phone {id}")),
-        "Deleted: 2."
-    );
+    let delete = format!("member delete --dir phone {id}");
+    assert!(!world.attempt(&delete).status.success());
+    assert_eq!(world.run(&format!("{delete}-1")), "Deleted: 1.");
+    assert_eq!(world.texts("phone"), ["On-Friday"]);
+    assert_eq!(world.run(&delete), "Deleted: 1.");
     drop(phone);
     world.run("member run --once --dir phone");
     assert!(world.texts("phone").is_empty());

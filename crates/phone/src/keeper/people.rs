@@ -162,14 +162,14 @@ impl People {
     }
 
     /// Whether an alert for this enrolment could be taken for another's. The member is not asked who is
-    /// who across organizers, so there the same name counts as the same person.
+    /// who across organizers, so there it takes another name.
     pub fn has_others(&self, organizer: OrganizerId, number: u32) -> bool {
         let Some(hers) = self.get(number) else {
             return self.0.iter().filter(|it| it.organizer == organizer).count() > 1;
         };
         self.0.iter().any(|it| match it.organizer == organizer {
             true => !it.is_same_entry(hers),
-            false => self.name(it.number) != self.name(number),
+            false => (self.name(it.number)).is_some_and(|it| Some(it) != self.name(number)),
         })
     }
 
