@@ -109,6 +109,7 @@ impl Roster {
         let mut changes = Vec::new();
         for upsert in upserts {
             let (number, known) = self.holder(store, &upsert)?;
+            let is_named_exactly = upsert.uid.is_some() && upsert.version.is_some();
             let mut person = upsert.person;
             let nobody = Person::default();
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
@@ -128,10 +129,17 @@ impl Roster {
             };
             let from = number.and_then(|it| self.id(it));
             let from = from.filter(|id| *id != person.id).map(str::to_owned);
-            // An answer to no question must not cut off a whole list's phones.
+            let is_replaced = question.is_some() || number.is_some();
             match (question, upsert.renamed, from) {
                 (Some(reason), None, _) => undecided.add(&person.id, &person.name, reason),
-                (Some(_), Some(Renamed::New), from) => {
+                // An answer to no question, or a request that is repeated, must not cut off phones.
+                (None, Some(Renamed::New), _) if is_replaced && !is_named_exactly => {
+                    return Err(Error::Conflict(format!(
+                        "{:?} has that name already; to replace its holder, give their uid and version",
+                        person.id
+                    )));
+                }
+                (_, Some(Renamed::New), from) if is_replaced => {
                     changes.extend(from.map(Change::Remove));
                     changes.push(Change::Replace(person));
                 }

@@ -114,8 +114,8 @@ pub struct Add {
 struct Naming {
     #[arg(long, requires = "id")]
     name: Option<String>,
-    /// If the id had another name: `same` for the same person, who keeps the phone, or `new` for
-    /// someone else, who gets nothing of the earlier holder's.
+    /// `same` for the same person under another name, who keeps the phone. `new` for someone else,
+    /// even of the same name: the id's earlier holder is removed, and nothing of theirs passes on.
     #[arg(long, value_name = "same|new", requires = "name", value_parser = super::word::parse::<Renamed>)]
     renamed: Option<Renamed>,
 }
@@ -314,12 +314,11 @@ fn edit(
         Err(ClientError::Problem(problem)) if problem.status == 404 => None,
         found => Some(found?),
     };
-    let is_successor = |it: &Listed| {
-        renamed == Some(Renamed::New) && name.as_ref().is_some_and(|name| it.is_renamed_to(name))
-    };
     let (mut person, uid, version) = match known {
         None => (Person::with_id(id.into()), None, NO_VERSION.into()),
-        Some(it) if is_successor(&it) => (Person::with_id(it.person.id), Some(it.uid), it.version),
+        Some(it) if renamed == Some(Renamed::New) => {
+            (Person::with_id(it.person.id), Some(it.uid), it.version)
+        }
         Some(it) => (it.person, Some(it.uid), it.version),
     };
     person.name = name.unwrap_or(person.name);

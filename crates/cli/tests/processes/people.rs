@@ -62,7 +62,8 @@ fn a_shared_first_name_decides_nothing_wherever_it_is_typed() {
     let moved = her.person(&uid);
     assert_eq!((&*moved.person.id, moved.stage), ("7C", Stage::Enrolled));
     // An answer to no question removes nobody.
-    her.run("add 7C --name Maria --renamed new");
+    let unasked = json!([{"id": "7C", "name": "Maria", "renamed": "new"}]);
+    assert_eq!(her.post("people", unasked), 409);
     assert_eq!(her.person("7C"), moved);
 }
 
