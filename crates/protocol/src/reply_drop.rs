@@ -8,6 +8,8 @@ pub const CAPACITY: usize = 50_000;
 pub const KEPT_DAYS: u64 = 7;
 /// The most replies in one answer.
 pub const BATCH_REPLIES: usize = 1024;
+/// A relay gives at least this many in one answer, if it has them. So few fit in one packet.
+pub const FEW_REPLIES: usize = 6;
 
 /// A reply code or leave code that only one organizer can open, and that does not show which.
 pub type Sealed = [u8; SEALED_BYTES];

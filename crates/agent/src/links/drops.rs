@@ -11,7 +11,7 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use lantern_link::dial::{self, Proxy};
 use lantern_link::tls;
-use lantern_protocol::reply_drop::{Batch, CAPACITY, KEPT_DAYS, PATH};
+use lantern_protocol::reply_drop::{Batch, CAPACITY, FEW_REPLIES, KEPT_DAYS, PATH};
 use lantern_protocol::{Hash, PublicKey, RelayEntry, RelayId, SignedDirectory};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -28,8 +28,6 @@ const FETCH_LIMIT: Duration = Duration::from_secs(120);
 /// A relay may give a whole drop at once, and then one more reply in each such time. That is twice
 /// what an honest one can take in.
 const REPLY_GAP: Duration = Duration::from_secs(KEPT_DAYS * 86_400 / 2 / CAPACITY as u64);
-/// A relay gives at least this many replies at once, if it has them.
-const FEWEST_REPLIES: usize = 6;
 
 /// How far each relay's drop has been read.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -131,7 +129,7 @@ fn first_fetch(device: &PublicKey, relay: &RelayEntry, period: Duration) -> Inst
 impl Fetch {
     /// Whether the relay has now given all that it held when the fetch began.
     pub fn has_reached_the_end(&self) -> bool {
-        self.batch.replies.len() < FEWEST_REPLIES
+        self.batch.replies.len() < FEW_REPLIES
     }
 }
 

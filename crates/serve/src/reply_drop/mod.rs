@@ -12,7 +12,7 @@ use hyper::StatusCode;
 use hyper::body::Incoming;
 use lantern_feed::{Class, Network, Refusal};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::reply_drop::{Batch, SEALED_BYTES, Sealed};
+use lantern_protocol::reply_drop::{Batch, FEW_REPLIES, SEALED_BYTES, Sealed};
 use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -23,8 +23,6 @@ use shelf::{Refused, Shelf};
 
 const DAY_MS: u64 = 86_400_000;
 const UPLOAD_LIMIT: Duration = Duration::from_secs(10);
-/// An answer with so few replies fits in one packet, and does not wait behind backlogs.
-const FEW_REPLIES: usize = 6;
 
 pub(crate) struct ReplyDrop(Option<Arc<Mutex<Shelf>>>);
 
