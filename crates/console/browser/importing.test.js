@@ -169,3 +169,22 @@ step("a print that failed withdraws the others' codes, if one was answered", asy
   assert.equal(JSON.parse(org("people", "--json", "--search", "P2")).has_invitation, false);
   assert.deepEqual(shownOn(["p1"], "Still enrolled", "--to", "P1"), ["p1"]);
 });
+
+step("her answer to a question does not hide what a colleague changed meanwhile", async () => {
+  const list = (/** @type {string} */ name) =>
+    `Member number,Name,Groups\n701,Uma Roy,Committee\n702,${name},Committee\n`;
+  await page.reload();
+  await chooseList(list("Mia Novak"));
+  await finish();
+  enrol("uma", "701");
+  enrol("mia", "702");
+  await chooseList(list("Mia Novak-Lee"));
+  const same = page.getByRole("radio", { name: "The same person" });
+  await same.waitFor();
+  org("add", "701", "--leave", "Committee");
+  await same.click();
+  await see("The list was changed while this was open");
+  await see("Not in the last preview: 1");
+  assert.ok(await button("Import").isDisabled());
+  assert.deepEqual(shownOn(["uma", "mia"], "The committee meets", "--group", "Committee"), ["mia"]);
+});

@@ -39,6 +39,8 @@ let chosen = [];
 let changes = 0;
 /** The preview that is shown. @type {Report | null} */
 let shown = null;
+/** The options that gave it, unless it is of another file or known to be out of date. @type {URLSearchParams | null} */
+let shownWith = null;
 /** The parts of a name as they were joined before she chose anything. @type {string[]} */
 let usualNames = [];
 /** What the questions on the page are about. */
@@ -140,16 +142,26 @@ function showColumns(columns) {
   mapping.replaceChildren(...tiles);
 }
 
+/** Null if the one that she has read no longer holds. Her own change of mind would hide that.
+ * @param {URLSearchParams} options */
+async function nextPreview(options) {
+  const report = await upload("imports/preview", options);
+  if (!shown?.plan || !shownWith) return report;
+  const { plan, missing } = await upload("imports/preview", shownWith);
+  return plan === shown.plan && (!remove.checked || missing.count === shown.missing.count) ? report : null;
+}
+
 const preview = coalesced(form, async () => {
   const [asked, options] = [changes, query()];
   result.textContent = "Reading the file…";
-  const report = await upload("imports/preview", options).finally(() => result.replaceChildren());
+  const report = await nextPreview(options).finally(() => result.replaceChildren());
   if (asked !== changes) return;
+  if (!report) return startOver(CHANGED);
   $("label", "import-sheets").hidden = report.sheets.length < 2;
   offer($("select", "import-sheet"), [["", "Automatic"], ...report.sheets.map((it) => [it, it])]);
   showColumns(report.columns);
   const before = shown;
-  shown = report;
+  [shown, shownWith] = [report, options];
   if (chosen.length === 0) usualNames = report.names;
   const { renamed, missing, problem } = report;
   const pages = pagesOf(report, options);
@@ -173,7 +185,7 @@ const preview = coalesced(form, async () => {
 /** Her answers were to another preview, so she is asked afresh. @param {string} why */
 function startOver(why, read = shown) {
   forgetDecisions();
-  [caution, outdated, go.disabled] = [why, read?.plan ?? "", true];
+  [caution, outdated, go.disabled, shownWith] = [why, read?.plan ?? "", true, null];
   preview();
 }
 
@@ -186,7 +198,7 @@ function forgetDecisions() {
 
 export function openImport() {
   form.reset();
-  [chosen, go.disabled, caution, outdated] = [[], true, "", ""];
+  [chosen, go.disabled, caution, outdated, shownWith] = [[], true, "", "", null];
   changes += 1;
   showColumns([]);
   forgetDecisions();
@@ -205,7 +217,10 @@ function inOrderOfJoining(headings) {
 
 form.addEventListener("input", ({ target }) => {
   if (!(target instanceof HTMLSelectElement || target instanceof HTMLInputElement)) return;
-  if (target === file) offer($("select", "import-sheet"), []);
+  if (target === file) {
+    offer($("select", "import-sheet"), []);
+    shownWith = null;
+  }
   if (target === file || RESHAPING.includes(target.name)) chosen = [];
   if (![remove, decisions, departuresBox].some((it) => it.contains(target))) forgetDecisions();
   if (mapping.contains(target)) {
