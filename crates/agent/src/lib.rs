@@ -53,7 +53,7 @@ pub use roster::choices::{Choice, Role};
 pub use roster::departures::{Departure, Naming, Regrouping};
 pub use roster::headings;
 pub use roster::held_replies::{Doubt, Question};
-pub use roster::names::{group_key, id_key, is_within, search_key, value_key};
+pub use roster::names::{group_key, id_key, is_within, name_key, search_key, value_key};
 pub use roster::person::{
     Answered, Arrival, Change, Enrolment, Group, Identified, Invited, LeftBehind, Listed,
     MAX_PEOPLE, Named, Others, PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage, Upserted,

@@ -68,7 +68,7 @@ pub struct Credential {
 
 impl Credential {
     pub fn is_called(&self, name: &str) -> bool {
-        crate::group_key(&self.name) == crate::group_key(name)
+        crate::name_key(&self.name) == crate::name_key(name)
     }
 }
 

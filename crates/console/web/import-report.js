@@ -128,7 +128,7 @@ export function describe(report, pages, keepsGroups) {
   const replaces = report.columns.some((it) => it.role === "groups") && !keepsGroups;
   const notes = [
     groups.length > 0 && groups.length <= FEW_GROUPS && `Groups: ${groups.join(", ")}.`,
-    replaces && changes.updated > 0 && "People in this file leave any group that it does not give them.",
+    replaces && changes.updated > 0 && "People in this file may leave groups, as listed above.",
     report.repeats > 0 && `Repeated rows, joined into one person: ${number(report.repeats)}.`,
     report.opted_out > 0 && `Opted out, and neither invited nor sent to: ${people(report.opted_out)}.`,
   ];

@@ -4,7 +4,7 @@ use super::Agent;
 use super::logins::stretch;
 use crate::store::Recipient;
 use crate::worker::Worker;
-use crate::{Deputies, Error, KeyRequest, Lock, group_key};
+use crate::{Deputies, Error, KeyRequest, Lock, name_key};
 
 impl Agent {
     pub async fn deputies(&self) -> Result<Deputies, Error> {
@@ -26,11 +26,7 @@ impl Agent {
     /// Removes them with their logins, and gives the store a new key.
     pub async fn remove_deputies(&self, names: Vec<String>) -> Result<(), Error> {
         let known = self.deputies().await?.deputies;
-        let is_known = |name| {
-            known
-                .iter()
-                .any(|it| group_key(&it.name) == group_key(name))
-        };
+        let is_known = |name| known.iter().any(|it| name_key(&it.name) == name_key(name));
         match names.iter().find(|it| !is_known(it)) {
             Some(name) => Err(Error::Invalid(format!("no deputy is called {name:?}"))),
             None => self.remove_logins(names).await,

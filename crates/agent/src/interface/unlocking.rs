@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::Agent;
 use crate::profile::{Login, Profile};
 use crate::store::Store;
-use crate::{Concern, Error, Finding, Lock, group_key};
+use crate::{Concern, Error, Finding, Lock, name_key};
 
 #[derive(Default)]
 pub(super) struct Unlocker {
@@ -31,7 +31,7 @@ pub(super) fn identify(store: &Store, lock: &Lock) -> Result<Option<String>, Err
         return Ok(None);
     };
     let mut deputies = store.keyholders()?.deputies.into_iter();
-    let deputy = deputies.find(|it| group_key(&it.name) == name && it.can_unlock());
+    let deputy = deputies.find(|it| name_key(&it.name) == name && it.can_unlock());
     let deputy = deputy.ok_or(Error::WrongPassphrase)?;
     match Profile::load(store)?.unreviewed.is_some() || store.has_lost_write()? {
         true => Err(Error::OwnerMustUnlock),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::audience::Filter;
 use crate::roster::renamings::Renamings;
@@ -15,9 +15,20 @@ use crate::{group_key, value_key};
 /// By the [`group_key`] of what kept them out. It bears only on a version that has the same exception.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeftOut {
+    #[serde(deserialize_with = "rekeyed")]
     groups: BTreeMap<String, RoaringBitmap>,
     /// Those whom a filter that passes blanks did not pass.
+    #[serde(deserialize_with = "rekeyed")]
     fields: BTreeMap<String, RoaringBitmap>,
+}
+
+/// Keys that releases up to 0.6.0 stored have their spaces.
+fn rekeyed<'a, D: Deserializer<'a>>(from: D) -> Result<BTreeMap<String, RoaringBitmap>, D::Error> {
+    let mut all = BTreeMap::<_, RoaringBitmap>::new();
+    for (key, people) in BTreeMap::<String, RoaringBitmap>::deserialize(from)? {
+        *all.entry(group_key(&key)).or_default() |= people;
+    }
+    Ok(all)
 }
 
 impl LeftOut {

@@ -15,6 +15,7 @@ pub mod headings;
 pub mod held_replies;
 pub mod import;
 mod index;
+pub mod listed_numbers;
 mod listing;
 mod moves;
 pub mod names;

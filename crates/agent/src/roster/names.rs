@@ -4,16 +4,38 @@ use caseless::Caseless;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
-/// Equal for names of groups or fields that differ only in letter case, spaces, Unicode form,
-/// invisible marks, the shape of an apostrophe or a final full stop.
-pub fn group_key(name: &str) -> String {
+/// Equal for people's names that differ only in letter case, the width of a gap, Unicode form,
+/// invisible marks, the shape of an apostrophe or a final full stop. Stores hold hashes of these.
+pub fn name_key(name: &str) -> String {
     words(folded(name).trim_end_matches(['.', ' ']).nfc().collect())
 }
 
-/// Equal for ids that differ as names of groups may, in any space, or in the zeros that a
+/// Equal for names of groups or fields that differ as people's may, or in spaces. But a space keeps two
+/// numbers apart, as in "1 12" and "11 2", unless it is a postcode's.
+pub fn group_key(name: &str) -> String {
+    let name = name_key(name);
+    let mut key = String::with_capacity(name.len());
+    for word in name.split(' ') {
+        if key.ends_with(char::is_numeric)
+            && word.starts_with(char::is_numeric)
+            && !is_postcode(&name)
+        {
+            key.push(' ');
+        }
+        key.push_str(word);
+    }
+    key
+}
+
+/// As "n1 9gu", whose second half has a fixed length.
+fn is_postcode(key: &str) -> bool {
+    matches!(key.as_bytes(), [b'a'..=b'z', area @ .., b' ', b'0'..=b'9', b'a'..=b'z', b'a'..=b'z'] if area.len() <= 3)
+}
+
+/// Equal for ids that differ as people's names may, in any space, or in the zeros that a
 /// spreadsheet drops.
 pub fn id_key(id: &str) -> String {
-    let key = group_key(id).replace(' ', "");
+    let key = name_key(id).replace(' ', "");
     match key.bytes().all(|it| it.is_ascii_digit()) {
         true => key.trim_start_matches('0').into(),
         false => key,
@@ -26,7 +48,19 @@ pub fn value_key(value: &str) -> String {
     // Writers leave these out, in Latin, Greek, Cyrillic, Hebrew and Arabic. Other scripts spell with their marks.
     let is_accent = |it: char| is_combining_mark(it) && it < '\u{700}';
     let key = group_key(&without(is_accent, value));
-    key.parse().map_or(key, |number: u64| number.to_string())
+    (key.parse()).map_or_else(|_| without_leading_zeros(&key), |it: u64| it.to_string())
+}
+
+/// Those of "1.05", "1,005" and "1 005" lead no number.
+fn without_leading_zeros(text: &str) -> String {
+    let (mut key, mut rest) = (String::with_capacity(text.len()), text.chars().peekable());
+    while let Some(next) = rest.next() {
+        let is_inside = key.ends_with(|it: char| it.is_numeric() || ".,' ".contains(it));
+        if next != '0' || is_inside || !rest.peek().is_some_and(char::is_ascii_digit) {
+            key.push(next);
+        }
+    }
+    key
 }
 
 /// Whether two names differ in any way that can be seen.
@@ -113,6 +147,18 @@ mod tests {
         for (one, other) in [("पुरी", "पारा"), ("ガス", "カス"), ("ดี", "ดู")]
         {
             assert_ne!(value_key(one), value_key(other));
+        }
+    }
+
+    #[test]
+    fn spaces_and_leading_zeros_count_only_where_they_change_a_number() {
+        let alike = "SW1A 1AA=sw1a1aa|N1 0GU=N10GU|Flat 01 A=flat1a|B-007=b-7|03/04=3/4|00=0";
+        let unlike = "1 12=11 2|B1 12A=B11 2A|1.05=1.5|1,005=1,5|1 005=1 5|10A=1A|0A=A|101=11";
+        for (pairs, are_equal) in [(alike, true), (unlike, false)] {
+            for (one, other) in pairs.split('|').filter_map(|it| it.split_once('=')) {
+                assert_eq!(value_key(one) == value_key(other), are_equal, "{one}");
+                assert_eq!(value_key(&value_key(one)), value_key(one));
+            }
         }
     }
 

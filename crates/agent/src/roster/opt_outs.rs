@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use roaring::RoaringBitmap;
 
-use super::names::{group_key, id_key};
+use super::names::{id_key, name_key};
 use super::person::{Arrival, Person};
 use super::rows::{self, Entry, FormerIds};
 use super::spellings;
@@ -101,7 +101,7 @@ impl OptOuts {
         let mut numbers = BTreeSet::from_iter(self.ids.range(present).map(|it| it.1));
         numbers.extend((self.former_holders.range((id, 0)..=(id, u32::MAX))).map(|it| it.1));
         let has_remains = |name| self.name_counts.get(name).is_some_and(|it| *it > 0);
-        let mut tried = BTreeSet::from([key, group_key(&person.id)]);
+        let mut tried = BTreeSet::from([key, name_key(&person.id)]);
         if has_remains(&None) {
             tried.extend(spellings::cased(&person.id));
         }
@@ -162,5 +162,5 @@ fn id_tag(store: &Store, id: &str) -> Tag {
 }
 
 fn name_tag(store: &Store, name: &str) -> Tag {
-    store.tag("opted-out name", group_key(name).as_bytes())
+    store.tag("opted-out name", name_key(name).as_bytes())
 }

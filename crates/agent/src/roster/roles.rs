@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::choices::ListChoices;
 use super::headings::{NameHeading, is_for_ids, name_heading};
+use super::listed_numbers::ListedNumbers;
 use super::names::{group_key, is_within, look_different};
 use super::person::{Listed, Person};
 use crate::error::Error;
@@ -25,6 +26,7 @@ pub struct Roles {
     /// The parts of a name come in the order in which they are joined.
     headings: Vec<Heading>,
     pub lists: ListChoices,
+    pub numbers: ListedNumbers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -436,7 +438,7 @@ mod tests {
         assert!(edited(same, &[("Block", "Oak")]).is_err());
         assert!(edited(same, &[("Member number", "8")]).is_err());
         let fields = roles().expand(mary()).fields;
-        assert_eq!([&fields["block"], &fields["member number"]], ["Elm", "7"]);
+        assert_eq!([&fields["block"], &fields["membernumber"]], ["Elm", "7"]);
     }
 
     #[test]

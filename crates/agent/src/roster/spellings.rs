@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::names::{group_key, id_key};
+use super::names::{id_key, name_key};
 
 /// Past this many words, the rest are all tried in one case.
 const CASED_WORDS: usize = 4;
@@ -16,7 +16,7 @@ const MOST_DIGITS: usize = 12;
 
 /// Each word in small letters, in capitals or with one, and a number with any leading zeros.
 pub fn cased(id: &str) -> BTreeSet<String> {
-    let key = group_key(id);
+    let key = name_key(id);
     let is_short = key.matches(char::is_alphabetic).count() <= MIXED_LETTERS;
     // Each letter of a short id counts as a word.
     let words = key.split_inclusive(|it: char| is_short || !it.is_alphabetic());
@@ -60,7 +60,7 @@ fn capitalized(word: &str) -> String {
 
 /// In small letters, with spaces put in anywhere.
 pub fn spaced(id: &str) -> BTreeSet<String> {
-    let key = group_key(id).replace(' ', "");
+    let key = name_key(id).replace(' ', "");
     let most = match key.chars().count() {
         ..=LONGEST_SPACED => MOST_SPACES,
         _ => 1,

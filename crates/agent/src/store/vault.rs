@@ -86,7 +86,7 @@ impl Lock {
 
     /// The same passphrase, as that deputy's.
     pub(crate) fn of_deputy(self, name: &str) -> Self {
-        let deputy = Some(crate::group_key(name));
+        let deputy = Some(crate::name_key(name));
         Self { deputy, ..self }
     }
 

@@ -13,6 +13,7 @@ const GROUPS: &str = "group groups tag tags taglist usertags can2usertags labels
 const OPT_OUTS: &str =
     "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact";
 const OPT_INS: &str = "subscribed optin optedin";
+const OWN_STATUSES: &str = "status subscriptionstatus subscriberstatus can2subscriptionstatus";
 /// Parts of headings and values that speak of leaving a list, and of joining one.
 const OUT_STEMS: &str = "optout optedout optsout optingout unsub donot dontcontact noalert notsub \
     nonsub notopted noconsent nocontact withdrawn withdrew";
@@ -22,11 +23,11 @@ const FALSE_ALARMS: &str = "unsubsid unsubmit unsubstant notsubmit notsubsid noc
 const OTHER_CONSENTS: &str = "photo video film paid amount price";
 const IN_STEMS: &str = "subscri optin optedin consent";
 /// Parts of headings that speak of a name, which may be a person's.
-const NAME_STEMS: &str = "name naam nombre family household";
+const NAME_STEMS: &str = "name naam nombre apellido cognom sobrenome family household";
 /// Whole headings, less their spaces, whose columns do not say who someone is. One that is missing
 /// here costs a question, and one too many can give her phone to the next tenant.
 const IMPERSONAL: &str = "email e-mail emailaddress e-mailaddress phone phonenumber mobilephone \
-    language preferredlanguage status hearing hearingdate date streetaddress streetaddress1 \
+    language preferredlanguage hearing hearingdate date streetaddress streetaddress1 \
     streetaddress2 town/city city/town";
 /// So are these, alone or before "name".
 const NAMED_OTHERS: &str = "street road building block group branch campaign city town landlord \
@@ -123,8 +124,10 @@ pub fn speaks_of_leaving(text: &str) -> bool {
 /// Its values do not say who the row's person is. Punctuation counts: "Street / name" is two things.
 pub fn is_impersonal(heading: &str) -> bool {
     let heading = (heading.to_lowercase()).replace(|it: char| it.is_whitespace() || it == '_', "");
+    let is_state =
+        is_status(&heading) && heading == simplify(&heading) && !speaks_of_a_name(&heading);
     let other = heading.strip_suffix("name").unwrap_or(&heading);
-    is_among(&heading, IMPERSONAL) || is_among(other, NAMED_OTHERS)
+    is_among(&heading, IMPERSONAL) || is_state || is_among(other, NAMED_OTHERS)
 }
 
 pub fn is_groups(heading: &str) -> bool {
@@ -143,6 +146,11 @@ pub fn is_opt_out(heading: &str) -> bool {
 
 pub fn is_status(heading: &str) -> bool {
     simplify(heading).ends_with("status")
+}
+
+/// It is the status of her place on the list, and not of a strike, say, or of text messages.
+pub fn is_own_status(heading: &str) -> bool {
+    is_among(&simplify(heading), OWN_STATUSES)
 }
 
 pub fn is_about_something_else(heading: &str) -> bool {

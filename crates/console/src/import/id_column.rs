@@ -18,6 +18,7 @@ const SAMPLE: usize = 200;
 
 struct Check<'a> {
     list: &'a List,
+    earlier: &'a Roles,
     /// The key of the column's heading.
     key: String,
     /// Those of the other headings that ids have come from.
@@ -60,6 +61,7 @@ pub async fn check(
         newcomers: HashMap::new(),
         hasher: RandomState::new(),
         list,
+        earlier,
         key,
         is_rosters,
         is_first,
@@ -154,7 +156,11 @@ impl Check<'_> {
             // A number that she typed may be a flat's, and match a member's by chance.
             None => self.is_first && known.id.contains(char::is_alphabetic),
         };
-        self.came_by_it(known) || (own_value(known, &self.key).is_none() && is_shown())
+        let has_value = own_value(known, &self.key).is_some();
+        if row.name.is_empty() && !has_value && self.earlier.numbers.lacks(&known.id) {
+            return false;
+        }
+        self.came_by_it(known) || (!has_value && is_shown())
     }
 
     /// Why someone whose id is not in the file may be one of its newcomers.

@@ -121,6 +121,12 @@ impl Layout {
                 _ if !given(index).is_empty() && (0..index).any(is_again) => {
                     "has the heading of an earlier column"
                 }
+                _ if column.role == Role::Field
+                    && export.is_none()
+                    && opts_out_of_something(cells.clone(), given(index)) =>
+                {
+                    "may say who has opted out"
+                }
                 Some(sense)
                     if column.role == Role::Field
                         && export.is_none()
@@ -148,12 +154,16 @@ impl Layout {
             )));
         }
         let consent = |index: usize| match columns[index].role {
-            Role::OptOut => Some(headings::sense(given(index)).unwrap_or(Consent::OptOut)),
-            Role::Field if export.is_none() && headings::is_status(given(index)) => {
-                Some(Consent::Status)
+            Role::OptOut => {
+                let cells = table.rows().skip(first).map(|row| row.cell(index));
+                Some(chosen_consent(cells, given(index)))
+            }
+            Role::Field if export.is_none() && sources[index] == Source::Guessed => {
+                headings::is_own_status(given(index)).then_some(Consent::Status)
             }
             _ => None,
         };
+        let consents = Vec::from_iter((0..columns.len()).filter_map(|it| Some((it, consent(it)?))));
         let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
         let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
@@ -181,7 +191,7 @@ impl Layout {
             is_export: export.is_some(),
             field_names,
             other_fields: other_fields.filter(|it| columns[*it].role == Role::Field),
-            consents: ((0..columns.len()).filter_map(|it| Some((it, consent(it)?)))).collect(),
+            consents,
             sources,
         })
     }
@@ -236,9 +246,27 @@ impl Layout {
 fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
     match role {
         Role::Skip | Role::Field if headings::is_opt_out(heading) => headings::sense(heading),
-        Role::Skip => headings::is_status(heading).then_some(Consent::Status),
+        Role::Skip | Role::Field => headings::is_own_status(heading).then_some(Consent::Status),
         _ => None,
     }
+}
+
+/// How a column of opt-outs says so. Where a status has words such as "unsubscribed", its other
+/// words are no refusal.
+fn chosen_consent<'a>(mut cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> Consent {
+    let usual = headings::sense(heading).unwrap_or(Consent::OptOut);
+    let is_out = |it, consent| has_opted_out(cell::value(it), consent) == Some(true);
+    let has_words = headings::is_status(heading)
+        && cells.clone().any(|it| is_out(it, Consent::Status))
+        && cells.all(|it| is_out(it, Consent::Status) || !is_out(it, usual));
+    if has_words { Consent::Status } else { usual }
+}
+
+/// Whether this is the status of something else, which someone has left.
+fn opts_out_of_something<'a>(mut cells: impl Iterator<Item = &'a str>, heading: &str) -> bool {
+    headings::is_status(heading)
+        && !headings::is_own_status(heading)
+        && cells.any(|it| has_opted_out(cell::value(it), Consent::Status) != Some(false))
 }
 
 /// Whether a cell would opt someone out if its column were taken at its word, and not as it is.
@@ -255,7 +283,7 @@ fn opts_out_by_sense<'a>(
         let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
         is_out(sense)
             && !(has_amounts && is_number(cell))
-            && !(headings::is_status(heading) && is_out(Consent::Status))
+            && !(headings::is_own_status(heading) && is_out(Consent::Status))
     })
 }
 

@@ -7,14 +7,13 @@ use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
 use super::Role;
-use super::assigned::Source;
 use super::groups::{self, Spellings};
-use super::headings::Consent;
 use super::layout::Layout;
+use super::likeness::Contents;
 use super::options::Choices;
 use super::rows::{Kind, Survey};
 use super::table::{Row, Table};
-use super::{Error, MAX_GROUPS, Options, Repeats, Report, cell, consent, headings, quote};
+use super::{Error, MAX_GROUPS, Options, Report, cell, consent, headings, quote};
 
 const SAMPLE: usize = 5;
 
@@ -29,6 +28,7 @@ pub struct List {
     pub(super) columns: HashMap<String, usize>,
     /// The columns of the id, the name or groups that are kept as fields too.
     pub(super) copied: Vec<usize>,
+    pub(super) contents: Contents,
     index: Index,
 }
 
@@ -74,6 +74,7 @@ impl List {
         let mut list = Self {
             copied: Vec::from_iter(is_detail.then_some(layout.id)),
             columns: columns(&layout),
+            contents: Contents::of(&table, &layout),
             roles: roles.clone(),
             table,
             layout,
@@ -87,6 +88,7 @@ impl List {
             ));
         }
         if !list.layout.is_export {
+            (list.index.ids.iter()).for_each(|(_, id)| list.roles.numbers.add(id));
             let known = BTreeSet::from_iter(known.iter().map(|it| group_key(&it.name)));
             list.layout.note_roles(&mut list.roles, |column| {
                 let given = list.index.groups.get(&column).cloned().unwrap_or_default();
@@ -123,6 +125,20 @@ impl List {
     /// The first row of the person at this index.
     pub(super) fn first_row(&self, index: usize) -> Row<'_> {
         self.table.row(self.index.first_rows[index] as usize)
+    }
+
+    pub(super) fn later_rows(&self, index: usize) -> impl Iterator<Item = Row<'_>> {
+        let later = self.index.repeats.get(&index).into_iter().flatten();
+        later.map(|it| self.table.row(*it as usize))
+    }
+
+    /// What one row says by itself.
+    pub(super) fn read(&self, row: Row) -> Result<Entry, Error> {
+        (self.describe(row, self.spellings())).map_err(|it| Error::BadRow(row.number, it))
+    }
+
+    pub(super) fn spellings(&self) -> &Spellings {
+        &self.index.spellings
     }
 
     /// Whether another column gives one of its groups too, as "Block" and "Floor" may both give "1".
@@ -162,7 +178,7 @@ impl List {
     /// Reads on past a row that stops the import, so that she is shown all that one answer settles.
     fn index(&self, known: &[Group], report: &mut Report) -> Result<Index, Error> {
         let (layout, options) = (&self.layout, &self.options);
-        let (survey, mut index) = (Survey::of(&self.table, layout), Index::default());
+        let (survey, mut index) = (Survey::of(&self.table, layout, known), Index::default());
         known.iter().for_each(|it| index.spellings.settle(&it.name));
         let mut stop = None;
         for (at, row) in self.table.rows().enumerate() {
@@ -246,14 +262,37 @@ impl List {
         }
     }
 
+    /// Blank for a cell that says nothing.
+    fn value<'a>(&self, row: Row<'a>, column: usize) -> &'a str {
+        let has_groups = self.layout.columns[column].role == Role::Groups;
+        match cell::value(row.cell(column)) {
+            _ if is_fault(row, column) => "",
+            _ if row.is_exported() => row.cell(column),
+            value if cell::is_placeholder(value) => "",
+            value if has_groups && headings::same(value, "none") => "",
+            value => value,
+        }
+    }
+
+    pub(super) fn groups_in(&self, row: Row, column: usize) -> Vec<String> {
+        groups::split(self.value(row, column))
+    }
+
+    /// Those that are `given`, and any that everyone is added to, as they are to be spelled.
+    pub(super) fn all_groups(
+        &self,
+        given: impl Iterator<Item = String>,
+        spellings: &Spellings,
+    ) -> BTreeSet<String> {
+        let add_to = self.options.add_to.as_deref().map(str::trim);
+        let all = given.chain(add_to.filter(|it| !it.is_empty()).map(str::to_owned));
+        all.map(|it| spellings.of(&it)).collect()
+    }
+
     fn describe(&self, row: Row, spellings: &Spellings) -> Result<Entry, String> {
         let (layout, is_exported) = (&self.layout, row.is_exported());
         let (columns, names) = (&layout.columns, layout.names_in(row));
-        let is_fault = match is_exported {
-            true => cell::is_marked_fault,
-            false => cell::is_fault,
-        };
-        let is_unread = |it: &usize| columns[*it].role != Role::Skip && is_fault(row.cell(*it));
+        let is_unread = |it: &usize| columns[*it].role != Role::Skip && is_fault(row, *it);
         let unread = Vec::from_iter((0..columns.len()).filter(is_unread));
         if let Some(column) = unread.iter().find(|it| row.cell(**it) == cell::UNSHOWN) {
             return Err(format!(
@@ -262,21 +301,10 @@ impl List {
                 quote(&columns[*column].heading)
             ));
         }
-        let value = |column: usize| match cell::value(row.cell(column)) {
-            _ if unread.binary_search(&column).is_ok() => "",
-            _ if is_exported => row.cell(column),
-            value if cell::is_placeholder(value) => "",
-            value if columns[column].role == Role::Groups && headings::same(value, "none") => "",
-            value => value,
-        };
+        let value = |column| self.value(row, column);
         let id = match (value(layout.id), self.options.id_digits) {
             (id, None) if is_exported && !id.is_empty() => id.into(),
             (_, digits) => cell::id(row.cell(layout.id), digits)?,
-        };
-        let groups_in = |column| {
-            groups::split(value(column))
-                .into_iter()
-                .map(|it| spellings.of(&it))
         };
         let field = |column: &usize| {
             let is_part = layout.has_name_parts
@@ -291,11 +319,9 @@ impl List {
             };
             is_kept.then(|| (layout.field_names[*column].clone(), text.into()))
         };
-        let add_to = self.options.add_to.as_deref().map(str::trim);
-        let add_to = add_to
-            .filter(|it| !it.is_empty())
-            .map(|it| spellings.of(it));
-        let groups = self.layout.with_role(Role::Groups).flat_map(groups_in);
+        let groups = layout
+            .with_role(Role::Groups)
+            .flat_map(|it| self.groups_in(row, it));
         let words = names.iter().flat_map(|it| value(*it).split_whitespace());
         let mut fields: BTreeMap<String, String> = match layout.other_fields.map_or("", value) {
             "" => BTreeMap::new(),
@@ -309,29 +335,21 @@ impl List {
                 _ => Vec::from_iter(words).join(" "),
             },
             fields,
-            groups: groups.chain(add_to).collect(),
+            groups: self.all_groups(groups, spellings),
             id,
         };
         person.check().map_err(|error| error.to_string())?;
         let mut opted_out = false;
         for (column, consent) in &self.layout.consents {
             let (heading, value) = (&columns[*column].heading, value(*column));
-            let is_status = *consent == Consent::Status;
-            opted_out |= match consent::has_opted_out(value, *consent) {
-                Some(is_out) => is_out,
-                None if is_status && layout.sources[*column] != Source::Guessed => false,
-                None => {
-                    let (value, heading) = (quote(value), quote(heading));
-                    let how = if is_status {
-                        ", unless you choose that as a field"
-                    } else {
-                        ""
-                    };
-                    return Err(format!(
-                        "{value} is neither yes nor no, under {heading}{how}"
-                    ));
-                }
-            };
+            opted_out |= consent::has_opted_out(value, *consent).ok_or_else(|| {
+                let how = match consent {
+                    headings::Consent::Status => ", unless you choose that as a field",
+                    _ => "",
+                };
+                let (value, heading) = (quote(value), quote(heading));
+                format!("{value} is neither yes nor no, under {heading}{how}")
+            })?;
         }
         Ok(Entry {
             person,
@@ -340,45 +358,12 @@ impl List {
             unread,
         })
     }
+}
 
-    /// One person's rows add up: groups are joined, and a blank gives way to a value.
-    pub(super) fn entry(&self, id: usize) -> Result<Entry, Error> {
-        let row = |index: &u32| self.table.row(*index as usize);
-        let describe = |row: Row| {
-            let entry = self.describe(row, &self.index.spellings);
-            entry.map_err(|it| Error::BadRow(row.number, it))
-        };
-        let first = row(&self.index.first_rows[id]);
-        let mut entry = describe(first)?;
-        for row in self.index.repeats.get(&id).into_iter().flatten().map(row) {
-            let mut more = describe(row)?;
-            let names = [&entry.person.name, &more.person.name].map(|it| group_key(it));
-            if names[0] != names[1] && !names.contains(&String::new()) {
-                // They may be two tenants, so the loser leaves only a wish not to be sent to.
-                let opted_out = entry.opted_out || more.opted_out;
-                (entry.opted_out, more.opted_out) = (opted_out, opted_out);
-                match self.options.repeats {
-                    Some(Repeats::First) => continue,
-                    Some(Repeats::Last) => entry = describe(row)?,
-                    None => {}
-                }
-            }
-            entry
-                .absorb(more, self.options.repeats)
-                .map_err(|[one, other]| {
-                    Error::Ambiguous(format!(
-                        "rows {} and {} both have the id {}, with {} in one and {} in the other; \
-                     correct that, or choose which of the repeats wins",
-                        first.number,
-                        row.number,
-                        quote(&entry.person.id),
-                        quote(&one),
-                        quote(&other),
-                    ))
-                })?;
-        }
-        entry.opted_out = entry.opted_out || self.opts_out(&entry.person);
-        Ok(entry)
+fn is_fault(row: Row, column: usize) -> bool {
+    match row.is_exported() {
+        true => cell::is_marked_fault(row.cell(column)),
+        false => cell::is_fault(row.cell(column)),
     }
 }
 
@@ -417,34 +402,6 @@ impl Index {
                 self.repeats.entry(id).or_default().push(row as u32)
             }
             _ => self.first_rows.push(row as u32),
-        }
-        Ok(())
-    }
-}
-
-impl Entry {
-    /// Fails with two values that disagree.
-    fn absorb(&mut self, more: Self, repeats: Option<Repeats>) -> Result<(), [String; 2]> {
-        let settle = |kept: &mut String, new: String| {
-            match repeats {
-                _ if new.is_empty() || *kept == new => {}
-                _ if kept.is_empty() || repeats == Some(Repeats::Last) => *kept = new,
-                Some(_) => {}
-                None => return Err([kept.clone(), new]),
-            }
-            Ok(())
-        };
-        self.opted_out |= more.opted_out;
-        let is_named = |it: &Self| !it.is_name_unread && !it.person.name.is_empty();
-        self.is_name_unread =
-            (self.is_name_unread || more.is_name_unread) && !is_named(self) && !is_named(&more);
-        self.unread.extend(more.unread);
-        self.unread.sort_unstable();
-        self.unread.dedup();
-        self.person.groups.extend(more.person.groups);
-        settle(&mut self.person.name, more.person.name)?;
-        for (field, value) in more.person.fields {
-            settle(self.person.fields.entry(field).or_default(), value)?;
         }
         Ok(())
     }

@@ -15,7 +15,8 @@ pub struct Options {
     /// The column of names. Repeat it for first and last names.
     #[arg(long, value_name = "COLUMN")]
     pub name: Vec<String>,
-    /// A column whose values are groups. It replaces each listed person's groups.
+    /// A column whose values are groups. They replace those that it gave before, or under a heading
+    /// such as "Groups" or "Tags", all of a listed person's.
     #[arg(long, value_name = "COLUMN")]
     pub groups: Vec<String>,
     /// A column that says, by a yes or a date, who has opted out.
@@ -36,7 +37,7 @@ pub struct Options {
     /// This id has another name, and is the same person: her phone stays.
     #[arg(long, value_name = "ID")]
     pub same_person: Vec<String>,
-    /// This id has another name, and is someone new: the earlier holder is removed.
+    /// This id is someone new, even under the same name: the earlier holder is removed.
     #[arg(long, value_name = "ID")]
     pub new_person: Vec<String>,
     /// The same decision, for all other ids that have another name.

@@ -296,7 +296,7 @@ impl Comparison<'_> {
         let earlier = if is_successor { &nobody } else { before };
         self.regrouping.follow(earlier, &mut after)?;
         after.check()?;
-        if after == *before && !opts_out {
+        if after == *before && !opts_out && !is_successor {
             self.report.changes.unchanged += 1;
             return Ok(());
         }
@@ -371,11 +371,12 @@ impl Comparison<'_> {
         }
     }
 
-    /// Whether a row is about `known`. It needs no answer if her id and her name stay.
+    /// Whether a row is about `known`. It needs no answer if her id and her name stay, and one
+    /// for all does not bear on it then.
     fn ask_about(&mut self, known: &Listed, entry: &Entry, after: &Person) -> Renamed {
         let (before, doubt) = (&known.person, self.list.doubt(known, entry, after));
         let (is_moved, is_named) = (before.id != after.id, !before.name.is_empty());
-        if !is_moved && doubt.is_none() {
+        if !is_moved && doubt.is_none() && !self.list.options.new_person.contains(&after.id) {
             return Renamed::Same;
         }
         // With another id and another name, nothing says that they are one person.

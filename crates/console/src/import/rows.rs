@@ -6,10 +6,12 @@
 
 use std::collections::HashMap;
 
+use lantern_agent::Group;
 use lantern_agent::headings::{is_among, name_heading, simplify};
 
 use super::headings::{same, usual_id_rank};
 use super::layout::Layout;
+use super::sections::Sections;
 use super::table::{Row, Table};
 use super::{Error, cell, dates, gaps, quote};
 
@@ -56,15 +58,16 @@ pub struct Survey<'a> {
     footer: u32,
     /// The number of the first row from there on that says "Notes" or the like.
     notes: u32,
-    /// The numbers of the rows below a gap that do not fit those above it.
+    /// The numbers of the rows that do not fit those above them.
     misfits: Vec<u32>,
+    sections: Sections<'a>,
 }
 
 /// Whether a text has digits, letters, spaces, an `@`, and anything else.
 pub type Shape = [bool; 5];
 
 impl<'a> Survey<'a> {
-    pub fn of(table: &'a Table, layout: &'a Layout) -> Self {
+    pub fn of(table: &'a Table, layout: &'a Layout, groups: &[Group]) -> Self {
         let body = table.rows().skip(layout.first);
         let has_id = |row: &Row| !row.cell(layout.id).is_empty();
         let full =
@@ -95,7 +98,8 @@ impl<'a> Survey<'a> {
         let footer = last.unwrap_or(layout.header_row).saturating_add(1);
         let mut below = body.filter(|row| row.number >= footer);
         let notes = below.find(|row| row.filled().next().is_some_and(is_label));
-        Self {
+        let mut survey = Self {
+            sections: Sections::default(),
             notes: notes.map_or(u32::MAX, |row| row.number),
             misfits: gaps::misfits(table, layout),
             table,
@@ -107,7 +111,10 @@ impl<'a> Survey<'a> {
             has_odd_names: 2 * odd > counts.len(),
             filled,
             footer,
-        }
+        };
+        let is_note = |row: Row, text: &str| survey.doubts_lone(row, text).is_none();
+        survey.sections = Sections::of(table, layout, groups, is_note);
+        survey
     }
 
     /// For a row above the headings. `None` for a title of one cell.
@@ -184,6 +191,13 @@ impl<'a> Survey<'a> {
             )),
             // What is wrong with the id says more.
             _ if is_doubted && cell::id(id, None).is_ok() => may_be_note(),
+            _ if let Some(heading) = self.sections.apart(self.layout, row) => {
+                Kind::MayBeNote(format!(
+                    "{} is under {}, so it may be a note or a person",
+                    quote(label),
+                    quote(heading)
+                ))
+            }
             (_, Some(_)) if is_uneven && self.layout.header_row > 0 => Kind::Uneven(format!(
                 "it has {} cells, and the headings have {}",
                 row.width(),
@@ -313,22 +327,26 @@ fn is_marked(text: &str) -> bool {
     text.ends_with(':') || text.starts_with(['*', '†']) || text.starts_with("# ")
 }
 
-fn is_label(text: &str) -> bool {
+pub fn is_label(text: &str) -> bool {
     let mut words = text.split(|it: char| it == ':' || it.is_ascii_digit());
     let start = words.next().unwrap_or_default();
     start.len() < 20 && is_among(&simplify(start), LABELS) && !is_code(text)
 }
 
-fn is_prose(text: &str) -> bool {
+pub fn is_prose(text: &str) -> bool {
     text.contains(' ') && text.split_whitespace().any(|it| is_among(it, PROSE))
 }
 
-/// It has a digit, or a small word that names do not have.
-fn has_odd_name(layout: &Layout, row: Row) -> bool {
+/// It has no digit, and no small word that names do not have.
+pub fn reads_as_a_name(text: &str) -> bool {
     let is_small = |it: &str| it.chars().all(char::is_lowercase) && !is_among(it, PARTICLES);
+    !text.contains(char::is_numeric) && !text.split_whitespace().any(is_small)
+}
+
+fn has_odd_name(layout: &Layout, row: Row) -> bool {
     let names = layout.names.iter().map(|it| row.cell(*it));
     let mut names = names.filter(|it| !cell::is_fault(it));
-    names.any(|it| it.contains(char::is_numeric) || it.split_whitespace().any(is_small))
+    names.any(|it| !reads_as_a_name(it))
 }
 
 /// One word, with a digit or an `@`.

@@ -1,10 +1,9 @@
-//! What a row makes of someone who is on the roster already, and whether it may be another's.
+//! What a row makes of someone who is on the roster already.
 
-use lantern_agent::{Listed, Meaning, Person, Stage, group_key, is_within};
+use lantern_agent::{Meaning, Person, group_key, is_within};
 
-use super::assigned::Source;
 use super::list::field_key;
-use super::{Entry, Error, List, Role, consent, headings};
+use super::{Entry, Error, List, Role, headings};
 
 impl List {
     /// What becomes of her. What the file does not say is kept.
@@ -61,10 +60,10 @@ impl List {
         Ok(after)
     }
 
-    /// A column that has groups only by an earlier choice speaks only of the groups that it gives.
+    /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.
     fn replaces(&self, column: usize, group: &str) -> bool {
         let heading = &self.layout.columns[column].heading;
-        if self.layout.sources[column] != Source::Remembered || headings::is_groups(heading) {
+        if headings::is_groups(heading) {
             return true;
         }
         let meaning = self.roles.find(heading).map(|it| &it.meaning);
@@ -89,58 +88,4 @@ impl List {
         }
         Ok(person)
     }
-
-    /// What the roster and the row call her, if they may mean two people.
-    pub(super) fn doubt(
-        &self,
-        known: &Listed,
-        entry: &Entry,
-        after: &Person,
-    ) -> Option<[String; 2]> {
-        let (before, layout) = (&known.person, &self.layout);
-        // Her surname was a mere field, and has not changed.
-        let completes = |(field, value): (&String, &String)| {
-            headings::is_name_part(field)
-                && after.fields.get(field) == Some(value)
-                && after.name == format!("{} {value}", before.name)
-        };
-        let renaming = self.roles.renaming(known, after);
-        let renaming = renaming.filter(|_| !before.fields.iter().any(completes));
-        if renaming.is_some() || known.stage == Stage::NotInvited || before.fields == after.fields {
-            return renaming;
-        }
-        if entry.is_name_unread {
-            return Some([before.name.clone(), "a name that cannot be read".into()]);
-        }
-        // With no name to compare, any column of words may be the one that says who she is.
-        let is_her_name = |it: &String| group_key(it) == group_key(&before.name);
-        let is_partial = layout.has_name_parts && layout.names.len() == 1;
-        let is_compared = (!entry.person.name.is_empty() && !is_partial)
-            || entry.person.fields.values().any(is_her_name);
-        after.fields.iter().find_map(|(heading, new)| {
-            let old = before.fields.get(heading).filter(|it| !it.is_empty());
-            let was_known = *new == after.id
-                || is_within(new, &before.name)
-                || old.map_or(before.fields.values().any(|it| it == new), |it| it == new);
-            let is_telling = !is_compared || (old.is_some() && headings::speaks_of_a_name(heading));
-            let is_telling = is_telling && !headings::is_impersonal(heading);
-            (!was_known && is_telling && may_be_a_name(new)).then(|| {
-                let old = old.map_or(before.name.clone(), |it| format!("{heading}: {it}"));
-                [old, format!("{heading}: {new}")]
-            })
-        })
-    }
-}
-
-fn may_be_a_name(value: &str) -> bool {
-    let words = value.split(|it: char| !it.is_alphanumeric());
-    // One letter is an initial or a block's, but in a script without capitals it may be a name.
-    let is_long = |it: &str| it.chars().count() > 1 || it.to_lowercase() == it.to_uppercase();
-    let is_word = |it: &&str| !it.is_empty() && is_long(it) && it.chars().all(char::is_alphabetic);
-    let least = if value.contains(char::is_numeric) {
-        2
-    } else {
-        1
-    };
-    words.filter(is_word).count() >= least && !consent::is_yes_or_no(value)
 }

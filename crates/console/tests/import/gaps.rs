@@ -111,3 +111,54 @@ fn a_full_row_with_another_kind_of_id_is_a_person_only_where_the_list_goes_on() 
     assert_stops(file(other), "", "“Plumber” may be a note");
     assert_eq!(people(file(&(members(6..8) + other)), "").len(), 9);
 }
+
+#[test]
+fn logs_numbers_and_totals_right_under_the_list_are_questions() {
+    let notes = [
+        "05/01/2027,Maria,Added Tom,\n06/01/2027,Bo,Removed Kim,\n",
+        "2027-01-05,Maria Vega,Agreed,12\n",
+        "5 Jan 2027,Maria Vega,Agreed,\n",
+        "North,4,50%,\nSouth,4,50%,\n",
+        "Summe,8,2,8\n",
+        "Gesamt,,,4900\n",
+        "Plumber,Jo Smith,,\n",
+        "999,Fire Brigade,,\n111,NHS Direct,,\n",
+        "07700 900555,Jo Plumber,,\n",
+    ];
+    for (note, id) in notes.into_iter().flat_map(|it| IDS.map(|id| (it, id))) {
+        let list = format!(
+            "ID,Name,Group,Phone\n{}",
+            rows("Name,Group,Phone", id, 0..8)
+        );
+        let file = format!("{list}{note}");
+        assert_stops(&file, "", "row 10");
+        assert_eq!(people(&file, SKIP), people(&list, ""), "{file}");
+    }
+}
+
+#[test]
+fn a_member_who_is_typed_below_a_log_does_not_make_people_of_it() {
+    let [above, below] = [0..7, 7..8].map(|it| rows("Name,Group,Phone", IDS[1], it));
+    let file = format!("ID,Name,Group,Phone\n{above}05/01/2027,Maria,Added Tom,\n{below}");
+    assert_stops(&file, "", "row 9");
+    assert_eq!(people(&file, SKIP).len(), 8);
+}
+
+#[test]
+fn rows_that_a_heading_sets_apart_are_questions_however_well_they_fit() {
+    let [above, below] = [0..6, 6..8].map(|it| rows("Name,Group,Phone", IDS[1], it));
+    let file = |first, second| format!("ID,Name,Group,Phone\n{first}\n{above}{second}\n{below}");
+    for (first, second) in [
+        ("", "Left in 2026:"),
+        ("", "\nWyprowadzeni"),
+        ("", "Suppliers\n"),
+        ("Current members", "Former members"),
+    ] {
+        let file = file(first, second);
+        assert_stops(&file, "", "is under");
+        assert_eq!([SKIP, KEEP].map(|it| people(&file, it).len()), [6, 8]);
+    }
+    for (first, second) in [("Elm House", "Oak House"), ("", "North side:")] {
+        assert_eq!(people(file(first, second), "").len(), 8);
+    }
+}

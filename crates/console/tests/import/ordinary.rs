@@ -45,6 +45,13 @@ fn a_person_with_few_details_or_below_a_gap_is_a_person() {
     ] {
         assert_eq!(people(list, &format!("id={id}")).len(), 3, "{list}");
     }
+    let mixed =
+        "ID,Name,Hearing,Tags\nH1,Ana,3 May,a\nH2,Bo,4 May,a\nH3,Cy,5 May,b\nada,,1 June,\n";
+    assert_eq!(people(mixed, "").len(), 4);
+    for first in [0, 500] {
+        let newer = String::from_iter((first..first + 30).map(|it| format!("T{it},Di Wu,,a\n")));
+        assert_eq!(people(format!("{mixed}{newer}"), "").len(), 34);
+    }
     assert_stops(format!("{TOP}\n3,Total Members,,,\n"), "", "may be a note");
 }
 

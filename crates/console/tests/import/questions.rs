@@ -58,7 +58,8 @@ fn a_heading_that_comes_twice_is_a_question_and_keeps_its_sense() {
     let beside = "id,name,group,,id,name,group\n1,Ana,North,,2,Di,South\n";
     assert_stops(beside, "skip=id+(E)", "“name (F)” has the heading");
     let statuses = "id,Status,Status\n1,active,unsubscribed\n";
-    assert!(people(statuses, "field=Status+(C)")[0].ends_with("opted out"));
+    assert!(people(statuses, "opt_out=Status+(C)")[0].ends_with("opted out"));
+    assert!(!people(statuses, "field=Status+(C)")[0].ends_with("opted out"));
 }
 
 #[test]

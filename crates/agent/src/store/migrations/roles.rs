@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::rows::{PEOPLE, rewrite};
 use crate::roster::headings::{NameHeading, is_among, is_for_ids, name_heading, simplify};
-use crate::roster::names::{group_key, is_within};
+use crate::roster::names::{is_within, name_key};
 use crate::store::file;
 use crate::store::vault::Vault;
 
@@ -57,10 +57,10 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
         for (count, original) in owners.iter_mut().zip(originals) {
             *count += u32::from(original != Some(""));
         }
-        groups.extend(her_groups.iter().map(|it| group_key(it)));
+        groups.extend(her_groups.iter().map(|it| name_key(it)));
         let mut seen = BTreeSet::new();
         for (field, value) in hers {
-            let key = group_key(field);
+            let key = name_key(field);
             let is_counted = seen.insert(key.clone()) && !value.is_empty();
             let counts = fields.entry(key).or_default();
             counts.values += u32::from(!value.is_empty());
@@ -91,7 +91,7 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, PEOPLE, |_, plain| {
         let ((id, name, mut hers, groups), rest) = person(plain)?;
         hers.retain(|field, _| {
-            let key = group_key(field);
+            let key = name_key(field);
             let found = meanings.iter().find(|it| it.0 == key);
             found.is_none_or(|it| match it.1 {
                 Meaning::Id => !is_for_ids(&key),
@@ -191,12 +191,17 @@ mod tests {
             };
             let fields = roles.expand(person).fields.into_iter();
             let filled = fields.filter(|it| !it.1.is_empty());
-            BTreeSet::from_iter(filled.map(|(field, value)| (group_key(&field), value)))
+            BTreeSet::from_iter(filled.map(|(field, value)| (crate::group_key(&field), value)))
         };
         let before = rows(PEOPLE);
         drop_copies(&db, &vault).unwrap();
-        let (after, roles) = (rows(PEOPLE), rows(ROLES >> 32).pop());
-        let roles = roles.map_or(Roles::default(), |it| postcard::from_bytes(&it).unwrap());
+        let (after, stored) = (rows(PEOPLE), rows(ROLES >> 32).pop());
+        let mut roles = Roles::default();
+        type Headings = Vec<(String, crate::Meaning, bool)>;
+        let headings = stored.map(|it| postcard::from_bytes::<Headings>(&it).unwrap());
+        for (heading, meaning, is_field) in headings.into_iter().flatten() {
+            roles.set(&heading, Some(meaning), is_field);
+        }
         for (before, after) in before.iter().zip(&after) {
             assert_eq!(values(&roles, after), values(&Roles::default(), before));
         }

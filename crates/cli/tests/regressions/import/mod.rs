@@ -1,5 +1,8 @@
 //! Importing a roster. The quick cases are in `processes/console` and in the console's own tests.
 
+mod decisions;
+mod tenants;
+
 use std::io::{Cursor, Write};
 use std::process::Command;
 

@@ -12,7 +12,7 @@ use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 use serde::{Deserialize, Serialize};
 
-use crate::roster::names::{group_key, value_key};
+use crate::roster::names::{name_key, value_key};
 use crate::store::migrations::rows::{ALERTS, rewrite};
 use crate::store::vault::Vault;
 use heirs::{FormerFields, FormerGroups};
@@ -100,7 +100,7 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
 
 impl Mix {
     fn except_keys(&self) -> BTreeSet<String> {
-        self.except_groups.iter().map(|it| group_key(it)).collect()
+        self.except_groups.iter().map(|it| name_key(it)).collect()
     }
 }
 
@@ -120,7 +120,7 @@ fn name_heirs(old: &mut Old, roster: &Roster) {
         }
     }
     let filter = |(field, values): &Filter| {
-        let heir = old.former_fields.heir(roster, &group_key(field))?;
+        let heir = old.former_fields.heir(roster, &name_key(field))?;
         let is_safe = roster.fields[heir].is_disjoint(&(&old.head.recipients | &exempt));
         is_safe.then(|| (roster.field_names[heir].clone(), values.clone()))
     };
@@ -157,7 +157,7 @@ fn by_groups(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
 fn by_fields(old: &Old, mix: &Mix, roster: &Roster) -> ByName {
     let mut left_out = ByName::new();
     for (field, _) in mix.only.iter().filter(passes_blanks) {
-        let key = group_key(field);
+        let key = name_key(field);
         let (blanked, is_most) = old.former_fields.blanked(roster, &key);
         let is_gone = is_most || roster.may_be_half || roster.blank(&key) == roster.present;
         let mut theirs = blanked - old.former_groups.exempt();

@@ -3,6 +3,7 @@
 //! Each subject reads rows with its own frozen copies of 0.6.0's types, and leaves a row that does
 //! not open as it is. All of them share one transaction, and none may change the index of alerts.
 
+mod roster;
 mod whole;
 
 use rusqlite::Transaction;
@@ -13,5 +14,6 @@ use crate::store::vault::Vault;
 /// A later subject reads what the earlier ones wrote.
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let tally = whole::prove(db, vault)?;
+    roster::convert(db, vault)?;
     Ok(whole::sum_up(db, vault, tally)?)
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::{ByName, People};
 use crate::roster::headings::is_for_ids;
-use crate::roster::names::{group_key, value_key};
+use crate::roster::names::{name_key, value_key};
 use crate::store::migrations::rows::{PEOPLE, rewrite};
 use crate::store::vault::Vault;
 
@@ -72,12 +72,12 @@ impl Roster {
         self.present.insert(number);
         self.named.extend((!name.is_empty()).then_some(number));
         for group in groups {
-            let key = group_key(&group);
+            let key = name_key(&group);
             self.groups.entry(key.clone()).or_default().insert(number);
             self.group_names.entry(key).or_insert(group);
         }
         for (field, value) in fields {
-            let key = group_key(&field);
+            let key = name_key(&field);
             let filled = self.fields.entry(key.clone()).or_default();
             filled.extend((!value_key(&value).is_empty()).then_some(number));
             self.field_names.entry(key).or_insert(field);

@@ -1,0 +1,84 @@
+//! An import opts out, or takes a group away, only where that is certain or she has said so.
+
+use serde_json::{Value, json};
+
+use crate::support::organizer::Organizer;
+
+fn groups(her: &Organizer, id: &str) -> String {
+    Vec::from_iter(her.person(id).person.groups).join("/")
+}
+
+#[test]
+fn the_status_of_something_else_opts_out_only_if_she_says_so() {
+    let her = Organizer::start();
+    for (id, heading) in [("1", "Strike_status"), ("2", "can2_sms_status")] {
+        let list = format!("ID,Name,{heading}\n{id},Bo Li,Opted out\n9,Di Wu,Pledged\n");
+        let complaint = her.import(&list, "").unwrap_err();
+        assert!(
+            complaint.contains("may say who has opted out"),
+            "{complaint}"
+        );
+        her.import(&list, &format!("--field {heading}")).unwrap();
+        her.import(&list, "").unwrap();
+        assert!(!her.person(id).opted_out);
+        her.import(&list, &format!("--opt-out {heading}")).unwrap();
+        assert_eq!([id, "9"].map(|it| her.person(it).opted_out), [true, false]);
+    }
+}
+
+#[test]
+fn a_column_that_she_chose_as_a_field_opts_nobody_out() {
+    let her = Organizer::start();
+    let list = "ID,Name,Status\n1,Bo Li,Opted out\n";
+    her.import(list, "--field Status").unwrap();
+    assert!(!her.person("1").opted_out);
+    assert!(
+        her.import(list, "")
+            .unwrap_err()
+            .contains("who has opted out")
+    );
+}
+
+#[test]
+fn the_same_command_again_replaces_only_the_groups_that_its_column_gave() {
+    let her = Organizer::start();
+    let list = |block| format!("Nr,Name,Block\n2,Lan Lord,{block}\n");
+    her.import(&list("Oak"), "--id Nr --groups Block").unwrap();
+    her.run("add 2 --group Landlords");
+    her.import(&list("Elm"), "--id Nr --groups Block").unwrap();
+    assert_eq!(groups(&her, "2"), "Elm/Landlords");
+}
+
+#[test]
+fn a_row_that_loses_gives_no_group_where_the_winner_has_one() {
+    let her = Organizer::start();
+    let list = "ID,Flat,Building,Tags\n1,1B,north,a\n1,7C,south,b\n\
+        2,2A,north,a\n2,2A,south,b\n3,3A,north,a\n3,4A,south,\n";
+    for (winner, expected) in [
+        ("last", ["b/south", "a/b/south", "a/south"]),
+        ("first", ["a/north", "a/b/north", "a/north"]),
+    ] {
+        let options = format!("--groups Building --groups Tags --repeats {winner}");
+        her.import(list, &options).unwrap();
+        assert_eq!(["1", "2", "3"].map(|id| groups(&her, id)), expected);
+    }
+}
+
+#[test]
+fn spaces_and_leading_zeros_do_not_change_who_gets_an_alert() {
+    let her = Organizer::start();
+    let list = "ID,Postcode,Flat,Groups\n1,SW1A 1AA,1A,Block A\n2,SW1A1AA,01A,BlockA\n3,N1 9GU,10A,Block B\n";
+    her.import(list, "").unwrap();
+    ["1", "2", "3"].into_iter().for_each(|id| her.enrol(id));
+    let only = |field, value| json!([{"field": field, "values": [value]}]);
+    for (key, value, count) in [
+        ("only", only("Postcode", "SW1A 1AA"), 2),
+        ("only", only("Post code", "n19gu"), 1),
+        ("only", only("Flat", "1A"), 2),
+        ("except_groups", json!(["Block A"]), 1),
+    ] {
+        let draft = json!({"to": {"mix": {"everyone": true, key: value}}, "text": "x"});
+        let preview: Value = her.client.post("previews", &draft).unwrap();
+        assert_eq!(preview["recipients"], count, "{draft}");
+    }
+}
