@@ -64,6 +64,8 @@ enum Load {
     Shared,
     /// One alert with a merge field.
     Merged,
+    /// The same, and then a new value of that field for everyone, while the alert keeps the old.
+    Kept,
     /// An alert for each person, handed in by the thousand.
     Personal,
     /// An alert for each person, a request each, over 32 connections.
@@ -158,6 +160,10 @@ fn main() -> Result<()> {
         lone.iter().max()
     );
     println!("offers refused: {:?}", status()?.traffic.offers_refused);
+    println!(
+        "store: {} MiB",
+        dir.join("agent.db").metadata()?.len() >> 20
+    );
     Ok(())
 }
 
@@ -171,14 +177,10 @@ async fn enrol(cluster: &Cluster, dir: &Path, people: usize) -> Result<()> {
         &lock,
     )?;
     let agent = Agent::start(dir, &lock, Options::default()).await?;
-    let person = |id: usize| Person {
-        id: id.to_string(),
-        name: format!("Member Number {id}"),
-        fields: [("address".into(), format!("{id} Harbour Street, Flat 3B"))].into(),
-        groups: [format!("ward {}", id % 50)].into(),
-    };
     let started = Instant::now();
-    agent.upsert((0..people).map(person).collect()).await?;
+    agent
+        .upsert((0..people).map(|it| person(it, "Harbour")).collect())
+        .await?;
     println!("import: {:.1?}", started.elapsed());
     let device = SigningKey::from_bytes(local.organizers[0].seed()).verifying_key();
     let now_ms = lantern_protocol::clock::now_ms();
@@ -204,6 +206,38 @@ fn draft(to: Audience) -> Draft {
         text: letters.take(TEXT_BYTES).map(char::from).collect(),
         ..Draft::default()
     }
+}
+
+fn merged(field: &str) -> Draft {
+    let mut draft = draft(Audience::Everyone);
+    draft.text.replace_range(..20, field);
+    Draft {
+        merge: true,
+        ..draft
+    }
+}
+
+fn person(id: usize, street: &str) -> Person {
+    Person {
+        id: id.to_string(),
+        name: format!("Member Number {id}"),
+        fields: [("address".into(), format!("{id} {street} Street, Flat 3B"))].into(),
+        groups: [format!("ward {}", id % 50)].into(),
+    }
+}
+
+/// It answers only if it is asked.
+fn move_everyone(client: &Client, people: usize) -> Result<()> {
+    let keep = serde_urlencoded::to_string([("answers", r#"[{"keep":true}]"#)])?;
+    let mut route = "people".to_owned();
+    for first in (0..people).step_by(BATCH) {
+        let moved = Vec::from_iter((first..people.min(first + BATCH)).map(|it| person(it, "Mill")));
+        if client.post::<Value>(&route, &moved).is_err() {
+            route = format!("people?{keep}");
+            client.post::<Value>(&route, &moved)?;
+        }
+    }
+    Ok(())
 }
 
 fn personal(id: usize) -> Draft {
@@ -237,13 +271,10 @@ fn submit(client: &Client, load: Load, people: usize) -> Result<usize> {
     };
     match load {
         Load::Shared => send(draft(Audience::Everyone), people),
-        Load::Merged => {
-            let mut draft = Draft {
-                merge: true,
-                ..draft(Audience::Everyone)
-            };
-            draft.text.replace_range(..20, "{{name}}");
-            send(draft, people)
+        Load::Merged => send(merged("{{name}}"), people),
+        Load::Kept => {
+            let refused = send(merged("{{address}}"), people)?;
+            move_everyone(client, people).map(|()| refused)
         }
         Load::Personal => {
             let batch = |first: usize| -> Result<usize> {

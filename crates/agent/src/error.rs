@@ -8,7 +8,7 @@ use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_IOERR_SHORT_READ;
 use serde::{Deserialize, Serialize};
 
-use crate::Departure;
+use crate::{Departure, DepartureKind};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -29,7 +29,7 @@ pub enum Error {
         "nothing was changed, because a name is new for {0}; say whether that is the same person or someone new"
     )]
     Renamed(Affected),
-    #[error("nothing was changed, because {}; say whether they have left it, or it has been renamed", departures(.0))]
+    #[error("nothing was changed, because {}", departures(.0))]
     Departures(Vec<Departure>),
     #[error("only the agent's own passphrase allows that")]
     Forbidden,
@@ -144,9 +144,14 @@ fn unknown_person(id: &str) -> String {
 
 fn departures(all: &[Departure]) -> String {
     let first = all.first().map_or("", |it| &it.text);
+    let choice = match all.first().map(|it| it.kind) {
+        Some(DepartureKind::Merged) => "it keeps the old values, or takes the new",
+        Some(DepartureKind::Unlisted) => "it keeps its values, or has been renamed",
+        _ => "they have left it, or it has been renamed",
+    };
     match all.len() {
-        ..=1 => first.into(),
-        count => format!("{first} (the first of {count} such questions)"),
+        ..=1 => format!("{first}; say whether {choice}"),
+        count => format!("{first} (the first of {count} such questions); say whether {choice}"),
     }
 }
 

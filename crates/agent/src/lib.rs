@@ -50,7 +50,7 @@ pub use profile::Login;
 pub use profile::{Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
 pub use roster::choices::{Choice, Role};
-pub use roster::departures::{Departure, Naming, Regrouping};
+pub use roster::departures::{Departure, DepartureKind, Naming, Regrouping};
 pub use roster::headings;
 pub use roster::held_replies::{Doubt, Question};
 pub use roster::names::{group_key, id_key, is_within, name_key, search_key, value_key};

@@ -1,4 +1,4 @@
-// Asking whether people have left something that a scheduled alert names, or it has been renamed.
+// Asking what a change to the roster means for alerts that are still to go.
 
 /** @import {Affected} from "./api.js" */
 import { Problem } from "./api.js";
@@ -8,9 +8,9 @@ import { time } from "./time.js";
 
 /**
  * @typedef {{group?: string, field?: string, value?: string}} About
- * @typedef {{about: About, renamed_to: string | null, people: Affected, others: number, candidates: string[],
- *   existing: string[], alert: {text: string, send_ms: number}}} Departure
- * @typedef {About & {renamed_to?: string, left?: boolean}} Answer
+ * @typedef {{kind: "lost" | "merged" | "unlisted", about: About, renamed_to: string | null, people: Affected,
+ *   others: number, candidates: string[], existing: string[], alert: {text: string, send_ms: number}}} Departure
+ * @typedef {About & {renamed_to?: string, left?: boolean, keep?: boolean, take_new?: boolean}} Answer
  * @typedef {{key: string, element: HTMLElement, answer: () => Answer | null}} Question
  */
 
@@ -23,18 +23,40 @@ function inWords({ group, field = "", value }) {
   return value === undefined ? `the detail ${quoted(field)}` : `${quoted(value)} under ${quoted(field)}`;
 }
 
-/** No answer is chosen for her. @param {Departure} departure @returns {Question} */
-export function question({ about, renamed_to, people: who, others, candidates, existing, alert }) {
-  const key = JSON.stringify([about, renamed_to]);
+/** What happens, and each answer but a renaming. @param {Departure} departure
+ * @returns {[string, Record<string, string>]} */
+function wording({ kind, about, renamed_to, people: who, alert }) {
   const called = who.count > who.first.length ? people(who.count) : names(who.first);
+  const scheduled = `${excerpt(alert.text)}, which is scheduled for ${time(alert.send_ms)}`;
+  if (kind === "merged") {
+    const example = `${who.count > 1 ? "for example, " : ""}${isolated(who.first[0].reason)}`;
+    return [
+      `This changes ${inWords(about)} for ${called}: ${example}. It is in ${excerpt(alert.text)}, which is still to go to them.`,
+      { keep: "Send it with the old details", take_new: "Send it with the new details" },
+    ];
+  }
+  if (kind === "unlisted") {
+    return [
+      `This file has a new column, and none for ${inWords(about)}. That is used by ${scheduled}.`,
+      { keep: "The new column is something else" },
+    ];
+  }
+  const without = renamed_to === null ? "" : `, without the new name ${quoted(renamed_to)}`;
+  return [
+    `This takes ${inWords(about)} from ${called}${without}. It decides who gets ${scheduled}.`,
+    { left: "They have left it" },
+  ];
+}
+
+/** No answer is chosen for her. @param {Departure} departure @returns {Question} */
+export function question(departure) {
+  const { kind, about, renamed_to, others, candidates, existing } = departure;
+  const key = JSON.stringify([kind, about, renamed_to]);
   const rest = others > 0 ? `, for the other ${number(others)} too` : "";
-  const choices = radioGroup(
-    key,
-    { left: "They have left it", ...(renamed_to === null ? { renamed: `It is renamed${rest}` } : {}) },
-    `This takes ${inWords(about)} from ${called}`,
-    renamed_to === null ? "." : `, without the new name ${quoted(renamed_to)}.`,
-    ` It decides who gets ${excerpt(alert.text)}, which is scheduled for ${time(alert.send_ms)}.`,
-  );
+  const [words, answers] = wording(departure);
+  if (renamed_to === null && (kind !== "merged" || candidates.length > 0))
+    answers.renamed = `It is renamed${rest}`;
+  const choices = radioGroup(key, answers, words);
   const name = make("input", { dir: "auto", value: candidates[0] ?? "" });
   const naming = make("label", { hidden: true }, `New name of ${inWords(about)}`, name);
   const merging = make("p");
@@ -52,8 +74,9 @@ export function question({ about, renamed_to, people: who, others, candidates, e
     warn();
   });
   const answer = () => {
-    if (chosen() === "left") return { ...about, left: true };
-    return chosen() && name.value.trim() ? { ...about, renamed_to: name.value } : null;
+    const choice = chosen();
+    if (choice !== "renamed") return choice ? { ...about, [choice]: true } : null;
+    return name.value.trim() ? { ...about, renamed_to: name.value } : null;
   };
   const parts = renamed_to === null ? [choices, naming, merging] : [choices];
   return { key, element: make("div", { className: "stack" }, ...parts), answer };
@@ -69,11 +92,13 @@ export async function withAnswers(send) {
       return await send(`?${new URLSearchParams({ answers: JSON.stringify(answers) })}`);
     } catch (problem) {
       if (!(problem instanceof Problem && problem.body.departures)) throw problem;
-      const questions = /** @type {Departure[]} */ (problem.body.departures).map(question);
+      const departures = /** @type {Departure[]} */ (problem.body.departures);
+      const questions = departures.map(question);
+      const title = departures[0].kind === "merged" ? "Old details, or new?" : "Left, or renamed?";
       const elements = questions.map((it) => it.element);
       let reminder = "";
       while (!questions.every((it) => it.answer())) {
-        if (!(await confirmed("Left, or renamed?", [...elements, reminder], "Continue"))) return;
+        if (!(await confirmed(title, [...elements, reminder], "Continue"))) return;
         reminder = "Choose an answer to each question.";
       }
       answers.push(...questions.map((it) => it.answer()));

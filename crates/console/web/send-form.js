@@ -83,7 +83,8 @@ export function message({ purpose, original, seen = original }) {
     send_ms,
     expires_ms,
     corrects: corrects ?? null,
-    ...(corrects && { seen: seen?.alert, never_expires: expires_ms === null }),
+    ...(corrects && { seen: seen?.alert }),
+    ...((corrects || purpose === "edit") && { never_expires: expires_ms === null }),
     // A change that gives no time keeps the old one.
     ...(purpose === "edit" && !later && { send_in_ms: 0 }),
   };

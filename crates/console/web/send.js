@@ -165,12 +165,12 @@ async function isTaken(written) {
 }
 
 /** How the list has changed under a preview that she has read. @param {Foreseen} before @param {Foreseen} now */
-function drift({ it: was }, { it }) {
+function drift({ it: was }, { it, wanted }) {
   if (was.plan === it.plan) return [];
   const [before, after] = [was, it].map(({ people }) => people.map(nameAndId));
   const isWhole = was.next === null && it.next === null;
   return [
-    `Who gets ${it.texts.length > 0 ? "which text" : "it"} has changed since the preview, which said ${people(was.recipients)}.`,
+    `Who gets ${it.texts.length > 0 || wanted.merge ? "which text" : "it"} has changed since the preview, which said ${people(was.recipients)}.`,
     isWhole &&
       wholeList(
         "Now also",

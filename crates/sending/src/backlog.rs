@@ -37,6 +37,8 @@ pub struct Recipients {
     pub others: VecDeque<Notification>,
     /// About how many bytes of the stream show them the alert, and how many more follow.
     pub bytes: [u32; 2],
+    /// Equals go in the order of this, and then of arrival. So someone who is queued again need not go last.
+    pub place: u32,
 }
 
 /// One column that gives a cohort's key to its members from `position` on.
@@ -94,6 +96,7 @@ impl Recipients {
             members,
             others,
             bytes: [showing, following],
+            ..
         } = self;
         let follow =
             (members.len() > FEW_MEMBERS).then(|| (Backlog::Following(members.clone()), following));

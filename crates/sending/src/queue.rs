@@ -16,8 +16,9 @@ const HELD_KEY_OFFERS: u16 = 4;
 /// The writer knows marks by this id, and keys by those just below it.
 const MARK_ID: AlertId = AlertId(u64::MAX);
 
-/// The order of service. Equals go in order of arrival.
+/// The order of service.
 type Rank = (Role, Priority);
+/// The number's high half is the [caller's](crate::Recipients::place), and its low half counts arrivals.
 type Place = (Rank, u64);
 
 /// The columns that must go in one channel for an alert to have gone there.
@@ -67,10 +68,15 @@ impl Queue {
         }
     }
 
-    pub fn push(&mut self, (id, priority): (AlertId, Priority), (backlog, bytes): (Backlog, u32)) {
+    pub fn push(
+        &mut self,
+        (id, priority, place): (AlertId, Priority, u32),
+        (backlog, bytes): (Backlog, u32),
+    ) {
         self.serial += 1;
+        let arrival = u64::from(place) << 32 | u64::from(self.serial as u32);
         let (place, records, bytes) = (
-            ((backlog.role(), priority), self.serial),
+            ((backlog.role(), priority), arrival),
             backlog.records(),
             bytes as usize,
         );
@@ -94,7 +100,7 @@ impl Queue {
     pub fn push_key(&mut self, delivery: KeyDelivery) {
         let id = AlertId(MARK_ID.0 - 1 - self.serial);
         self.push(
-            (id, Priority::Bulk),
+            (id, Priority::Bulk, 0),
             (Backlog::Key(Some(delivery.into())), 0),
         );
     }
@@ -178,11 +184,12 @@ impl Queue {
         turn: Turn,
         rng: &mut impl CryptoRng,
     ) -> Result<(), S::Error> {
-        while let Some(place @ ((_, priority), _)) = self.next_to_feed(turn) {
+        while let Some(place @ ((_, priority), arrival)) = self.next_to_feed(turn) {
             self.totals.take();
             let job = self.jobs.get_mut(&place).expect("it is the first");
             let id = job.id;
-            job.backlog.feed((id, priority), &mut self.writer, source)?;
+            let feed = |writer: &mut Writer| job.backlog.feed((id, priority), writer, source);
+            self.writer.at_place((arrival >> 32) as u32, feed)?;
             if job.backlog.records() == 0 {
                 self.remove(id, place);
             }
@@ -319,8 +326,9 @@ impl Queue {
     }
 
     fn next_to_feed(&self, turn: Turn) -> Option<Place> {
-        let place @ ((role, priority), _) = *self.jobs.keys().next()?;
-        (self.writer.has_room(role, priority, turn.lanes)).then_some(place)
+        let place @ ((role, priority), arrival) = *self.jobs.keys().next()?;
+        let at = (role, priority, (arrival >> 32) as u32);
+        (self.writer.has_room_at(at, turn.lanes)).then_some(place)
     }
 
     fn places_of(&self, id: AlertId) -> impl Iterator<Item = Place> {

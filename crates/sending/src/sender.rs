@@ -160,8 +160,10 @@ impl Sender {
         texts: impl IntoIterator<Item = Recipients>,
     ) {
         let queue = self.queue_for(channel, priority);
-        let backlogs = texts.into_iter().flat_map(Recipients::into_backlogs);
-        backlogs.for_each(|it| queue.push((alert, priority), it));
+        for text in texts {
+            let place = text.place;
+            (text.into_backlogs()).for_each(|it| queue.push((alert, priority, place), it));
+        }
         let mut homes = std::mem::take(&mut self.homes);
         homes.add((alert, channel), |&(id, at)| self.queue(at).holds(id));
         self.homes = homes;

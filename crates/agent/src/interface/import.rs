@@ -44,7 +44,7 @@ impl Agent {
 
     /// Fails where that import's commit would.
     pub async fn check_regrouping(&self, regrouping: Regrouping) -> Result<(), Error> {
-        self.call(move |worker| worker.check_regrouping(&regrouping))
+        self.call(move |worker| worker.check_regrouping(regrouping))
             .await
     }
 

@@ -36,7 +36,7 @@ pub struct Draft {
     pub send_in_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_in_ms: Option<u64>,
-    /// A correction otherwise takes over the expiry of an open alert.
+    /// An edit or a correction otherwise takes over the expiry of an open alert.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub never_expires: bool,
     pub corrects: Option<AlertId>,
@@ -114,7 +114,7 @@ pub struct AlertStatus {
     pub corrects: Option<AlertId>,
     /// What took its place, or else its next correction that was not given up unsent.
     pub correction: Option<AlertId>,
-    /// Its next correction that is saved for anyone.
+    /// Its next correction that is saved for anyone who has it.
     pub corrected_by: Option<AlertId>,
     /// Once a correction has been written, how many may have this and have no later version saved.
     pub uncorrected: u64,

@@ -3,11 +3,12 @@
 use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
-use super::alert::{Draft, State};
+use super::alert::State;
 use super::checker::Checker;
+use super::correction::check_seen;
 use super::revision::Revision;
 use super::stored::{Origin, Stored};
-use super::submission::{Example, Submission};
+use super::submission::{Example, Merges, Submission};
 use super::texts::{self, check_text};
 use super::waits::{Basis, Waits};
 use crate::error::Error;
@@ -26,6 +27,10 @@ pub struct Checked {
     pub original: Option<(u32, Stored)>,
     /// The versions that a correction stops or corrects, its original among them.
     pub outdated: Vec<(u32, Stored)>,
+    /// It is an edit that leaves the texts alone, and so does not pass the versions that were written since.
+    pub keeps_rank: bool,
+    /// As in a [preview](crate::Preview::plan).
+    pub plan: String,
     pub not_enrolled: RoaringBitmap,
     /// Of each text, by number.
     pub examples: Vec<Example>,
@@ -48,26 +53,38 @@ impl Checker<'_> {
         }
         let readers = self.readers(alert.texts.as_ref(), &recipients)?;
         alert.replan(|it| (it.expected, it.readers) = (recipients, readers));
-        if (submission.draft.confirm)
-            .is_some_and(|it| it != alert.readers().plan(alert.recipients()))
-        {
-            let reason = "whom it would go to has changed since the preview; look at that again";
-            return Err(Error::Conflict(reason.into()));
-        }
         if self.is_due(&alert) {
             self.note_left_out(&mut alert)?;
         }
-        let mut merges = submission.merges;
+        let holds = |it: &Merges| it.hold(self.outbox.details_stamp, alert.recipients());
+        let mut merges = Some(submission.merges).filter(holds).unwrap_or_default();
+        let edited = original.as_ref().filter(|_| submission.edits.is_some());
         if alert.merge {
             merges.try_on(
                 (self.store, &self.roster.roles),
+                edited.map(|it| it.0),
                 alert.all_texts(),
                 alert.readers(),
                 alert.recipients(),
             )?;
-            if merges.failed.count > 0 {
-                return Err(Error::Unmergeable(merges.failed));
-            }
+        }
+        let plan = alert.readers().plan(alert.recipients(), merges.hash);
+        if submission.draft.confirm.is_some_and(|it| it != plan) {
+            let reason = "whom it would go to, or what they would read, has changed since the preview; look at that again";
+            return Err(Error::Conflict(reason.into()));
+        }
+        if merges.failed.count > 0 {
+            return Err(Error::Unmergeable(merges.failed));
+        }
+        let mut keeps_rank = false;
+        if let Some((_, old)) = edited.filter(|it| it.1.all_texts().eq(alert.all_texts()))
+            && self
+                .outbox
+                .series_of(self.store, old)?
+                .after(old.id)
+                .any(|it| !it.is_void())
+        {
+            (alert.revision, keeps_rank) = (old.revision, true);
         }
         let example =
             |(number, text): (usize, &str)| merges.examples.remove(&number).unwrap_or(text.into());
@@ -77,6 +94,8 @@ impl Checker<'_> {
             alert,
             original,
             outdated,
+            keeps_rank,
+            plan,
         })
     }
 
@@ -98,15 +117,20 @@ impl Checker<'_> {
         let merges = MERGE_SLICE * USUAL_FIELDS / fields.fold(USUAL_FIELDS, usize::max);
         let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
         let recipients = &slice & self.roster.enrolled();
-        let tried =
-            (self.readers(self.texts_of(draft).as_ref(), &recipients)).and_then(|readers| {
-                let texts = texts::all(draft.texts.as_ref(), &draft.text);
-                (submission.merges).try_on(
+        let (variants, own) = (self.texts_of(draft), self.text_of(draft, &draft.text));
+        let merges = &mut submission.merges;
+        merges.stamp.get_or_insert(self.outbox.details_stamp);
+        let tried = self
+            .readers(variants.as_ref(), &recipients)
+            .and_then(|readers| {
+                let edited = submission
+                    .edits
+                    .map_or(Ok(None), |it| self.store.alert_number(it.0))?;
+                let (roster, texts) = (
                     (self.store, &self.roster.roles),
-                    texts,
-                    &readers,
-                    &recipients,
-                )
+                    texts::all(variants.as_ref(), &own),
+                );
+                merges.try_on(roster, edited, texts, &readers, &recipients)
             });
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }
@@ -139,7 +163,11 @@ impl Checker<'_> {
                 send: Some(self.basis),
                 expires: draft.expires_in_ms.and(Some(self.basis)),
             },
-            ..Stored::new(self.new_id(&fingerprint), draft.text.clone(), self.now_ms)
+            ..Stored::new(
+                self.new_id(&fingerprint),
+                self.text_of(draft, &draft.text),
+                self.now_ms,
+            )
         };
         if draft.key.is_some() {
             // After a restore, phones drop the same draft as a repeat, and show any other.
@@ -155,7 +183,7 @@ impl Checker<'_> {
         }
         let audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
-                self.edit(&mut alert, earlier, draft)?
+                self.edit(&mut alert, earlier, submission)?
             }
             Some((number, it)) => self.correct(&mut alert, (*number, it), submission)?,
             None => self.audience(&draft.to, &alert.left_out)?,
@@ -198,17 +226,20 @@ impl Checker<'_> {
         &self,
         alert: &mut Stored,
         old: &Stored,
-        draft: &Draft,
+        submission: &Submission,
     ) -> Result<RoaringBitmap, Error> {
+        let draft = &submission.draft;
         if old.state() != State::Scheduled {
             let reason = "only a scheduled alert can be edited; correct this one instead";
             return Err(Error::Conflict(reason.into()));
         }
+        check_seen(&self.outbox.series_of(self.store, old)?, old, submission)?;
         (alert.origin.key, alert.origin.stale_ids) = (old.origin.key, old.own_ids().collect());
         alert.origin.last_edit = Some(self.fingerprint(draft));
         (alert.send_ms, alert.waits.send) = (old.send_ms, old.waits.send);
-        if draft.expires_ms.is_some() && draft.expires_ms == old.expires_ms {
-            alert.waits.expires = old.waits.expires;
+        let is_unsaid = alert.expires_ms.is_none() && !draft.never_expires;
+        if is_unsaid || (draft.expires_ms.is_some() && draft.expires_ms == old.expires_ms) {
+            (alert.expires_ms, alert.waits.expires) = (old.expires_ms, old.waits.expires);
         }
         alert.place = old.place.clone();
         alert.place.next = None;

@@ -65,6 +65,9 @@ impl Checker<'_> {
         if follows {
             return self.audience_now(original);
         }
+        if draft.key.is_some() {
+            self.check_keys_are_known(series.number)?;
+        }
         let audience = self.audience(&draft.to, &alert.left_out)?;
         if original.is_open() && !self.covers(&audience, original)? {
             return Err(Error::Conflict(
@@ -173,6 +176,15 @@ fn check_correctable(
         let reason = format!("a series can have {LONGEST_SERIES} versions; send a new alert");
         return Err(Error::Invalid(reason));
     }
+    check_seen(series, original, submission)
+}
+
+/// Fails if the series has a newer version than the draft's author knows of.
+pub(super) fn check_seen(
+    series: &Series,
+    original: &Stored,
+    submission: &Submission,
+) -> Result<(), Error> {
     let Some((latest, row)) = series
         .latest()
         .and_then(|it| Some((it.trace.id, it.row.as_ref()?)))

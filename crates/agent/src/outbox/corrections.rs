@@ -29,9 +29,14 @@ impl Series {
         (self.corrections(version)).find(|it| is_replaced || !it.trace.is_void())
     }
 
-    /// Its next correction that is saved for anyone.
+    /// Its next correction that is saved for anyone who has it, or for anyone at all if nobody does.
     pub(super) fn corrected_by<'a>(&'a self, version: &'a Stored) -> Option<&'a Version> {
-        (self.corrections(version)).find(|it| !it.trace.saved.is_empty())
+        let holders = version.saved();
+        self.corrections(version)
+            .find(|it| match holders.is_empty() {
+                true => !it.trace.saved.is_empty(),
+                false => !it.trace.saved.is_disjoint(&holders),
+            })
     }
 
     /// Its correction, that one's, and so on.

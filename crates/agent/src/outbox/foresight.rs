@@ -15,12 +15,6 @@ const FORESEEN_ROWS: usize = 10_000;
 const USUAL_NAME_BYTES: usize = 32;
 
 impl Stored {
-    /// The fields that decide who gets it, and which text.
-    pub(super) fn fields(&self) -> impl Iterator<Item = &String> {
-        let filters = self.to.filters().iter().map(|it| &it.field);
-        filters.chain(self.texts.iter().map(|it| &it.field))
-    }
-
     /// How many groups, people and values are looked up to find its audience and its readers.
     pub(super) fn look_up_cost(&self) -> u64 {
         let variants = self.texts.iter().flat_map(|it| &it.variants);
@@ -35,18 +29,18 @@ impl Checker<'_> {
     pub fn foreseen(&self) -> Vec<Stored> {
         let mut rows = FORESEEN_ROWS;
         let is_indexed = |alert: &Stored| {
-            let index = |field: &&String| {
+            let index = |field: &&str| {
                 let is_whole = self.roster.index_within(self.store, field, &mut rows);
                 !is_whole.unwrap_or(false)
             };
-            alert.fields().filter(index).count() == 0
+            alert.fields().into_iter().filter(index).count() == 0
         };
         self.soonest().filter(is_indexed).collect()
     }
 
     /// The fields that the soonest scheduled alerts need indexes of.
     pub fn foreseen_fields(&self) -> BTreeSet<String> {
-        let fields = |it: Stored| Vec::from_iter(it.fields().cloned());
+        let fields = |it: Stored| Vec::from_iter(it.fields().into_iter().map(String::from));
         self.soonest().flat_map(fields).collect()
     }
 

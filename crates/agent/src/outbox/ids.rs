@@ -3,6 +3,7 @@
 use lantern_notification::AlertId;
 use lantern_protocol::fresh;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use super::alert::Draft;
 use super::checker::Checker;
@@ -12,16 +13,46 @@ use super::stored::{Fingerprint, Stored};
 use super::submission::Submission;
 use crate::error::Error;
 use crate::roster::person::check_label;
+use crate::store::{Row, Store, Table};
+
+/// What is left of an erased alert that had an idempotency key, so that a repeat gets its answer.
+#[derive(Serialize, Deserialize)]
+struct UsedKey {
+    draft: Fingerprint,
+    alert: AlertId,
+    recipients: u64,
+}
+
+impl Row for UsedKey {
+    const TABLE: Table = Table::UsedKeys;
+}
+
+/// For an alert that is being erased.
+pub(super) fn keep_key(store: &Store, number: u32, alert: &Stored) -> Result<(), Error> {
+    let Some((_, draft)) = alert.origin.key else {
+        return Ok(());
+    };
+    let (alert, recipients) = (alert.id, alert.recipients().len());
+    store.put(
+        number,
+        &UsedKey {
+            draft,
+            alert,
+            recipients,
+        },
+    )
+}
 
 impl Checker<'_> {
-    /// The alert that this draft's idempotency key has already made, or that this very edit has.
-    pub fn earlier(&self, submission: &Submission) -> Result<Option<Stored>, Error> {
+    /// The alert that this draft's idempotency key has already made, or that this very edit has, and how many
+    /// it is for. One that has been erased no longer says who they are.
+    pub fn earlier(&self, submission: &Submission) -> Result<Option<(u64, Stored)>, Error> {
         let draft = &submission.draft;
         if let Some(old) = submission.edits {
             let (_, alert) = self.outbox.find(self.store, old)?;
             let is_repeat = alert.origin.stale_ids.last() == Some(&old)
                 && alert.origin.last_edit == Some(self.fingerprint(draft));
-            return Ok(is_repeat.then_some(alert));
+            return Ok(is_repeat.then(|| (alert.recipients().len(), alert)));
         }
         let Some(key) = &draft.key else {
             return Ok(None);
@@ -29,16 +60,29 @@ impl Checker<'_> {
         check_label("an idempotency key", key)?;
         match self.outbox.find(self.store, self.key_id(key)) {
             Ok((_, it)) if it.origin.key.map(|it| it.1) == Some(self.fingerprint(draft)) => {
-                Ok(Some(it))
+                Ok(Some((it.recipients().len(), it)))
             }
             Ok(_) => Err(Error::KeyReused),
-            // Phones would drop the same draft as a repeat of the one that is gone.
-            Err(Error::UnknownAlert) if self.store.alert_number(self.key_id(key).0)?.is_some() => {
+            Err(Error::UnknownAlert) => {
+                let number = self.store.alert_number(self.key_id(key).0)?;
+                number.map(|it| self.erased(it, draft)).transpose()
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn erased(&self, number: u32, draft: &Draft) -> Result<(u64, Stored), Error> {
+        match self.store.find::<UsedKey>(number)? {
+            Some(it) if it.draft == self.fingerprint(draft) => Ok((
+                it.recipients,
+                Stored::new(it.alert, draft.text.clone(), self.now_ms),
+            )),
+            Some(_) => Err(Error::KeyReused),
+            // Releases up to 0.6.0 kept nothing to tell the same draft from another.
+            None => {
                 let reason = "that idempotency key was used for an alert that has been erased";
                 Err(Error::Conflict(reason.into()))
             }
-            Err(Error::UnknownAlert) => Ok(None),
-            Err(error) => Err(error),
         }
     }
 

@@ -1,10 +1,12 @@
 //! Reading the outbox for callers.
 
+use indexmap::IndexSet;
 use sha2::{Digest, Sha256};
 
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
 use super::checker::Checker;
+use super::kept;
 use super::merge::Template;
 use super::series::Version;
 use super::stored::Stored;
@@ -48,7 +50,9 @@ impl Checker<'_> {
                 .flat_map(|_| now.readers().split(now.recipients()))
                 .map(|it| it.len())
                 .collect(),
-            missing: now.missing().into(),
+            missing: Vec::from_iter(IndexSet::<_>::from_iter(
+                [now.missing(), &self.unfilled(alert)?].concat(),
+            )),
             merge: alert.merge,
             send_ms: alert.send_ms,
             expires_ms: alert.expires_ms,
@@ -92,10 +96,15 @@ impl Checker<'_> {
                 }
                 Some(record) => {
                     let text = alert.text(alert.readers().text_of(person));
-                    let person = self.roster.roles.expand(record.person);
-                    let unfilled = Template::parse(text)?.fill(&person).err();
-                    let reason = unfilled.map_or("about to go".into(), |it| it.to_string());
-                    held.add(id, &person.name, reason);
+                    let template = Template::parse(text)?;
+                    let details =
+                        kept::details((self.store, &self.roster.roles), Some(number), person)?;
+                    let reason = match details.map(|it| template.fill(&it)) {
+                        None => "their entry is damaged".into(),
+                        Some(Ok(_)) => "about to go".into(),
+                        Some(Err(unfilled)) => unfilled.to_string(),
+                    };
+                    held.add(id, &record.person.name, reason);
                 }
             }
         }

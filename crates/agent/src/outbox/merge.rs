@@ -41,10 +41,8 @@ impl<'a> Template<'a> {
 
     /// Her value for each field. None is blank, and with the literals they fit a text and show something.
     pub fn values<'p>(&self, person: &'p Person) -> Result<Vec<Cow<'p, str>>, Unfilled> {
-        let found = |field: &&str| {
-            let value = value(person, field).filter(|value| !value.trim().is_empty());
-            value.ok_or_else(|| Unfilled::NoValue((*field).into()))
-        };
+        let found =
+            |field: &&str| value(person, field).ok_or_else(|| Unfilled::NoValue((*field).into()));
         let values: Vec<_> = self.fields.iter().map(found).collect::<Result<_, _>>()?;
         let pieces = values
             .iter()
@@ -89,22 +87,28 @@ impl<'a> Template<'a> {
     }
 }
 
-/// A name is tried as it is written, and then in any spelling.
-fn value<'p>(person: &'p Person, field: &str) -> Option<Cow<'p, str>> {
+/// Whether it has a meaning even for someone who has no such field.
+pub(super) fn is_built_in(field: &str) -> bool {
+    matches!(group_key(field).as_str(), "id" | "name" | "groups")
+}
+
+/// A name is tried as it is written, and then in any spelling. A blank is no value.
+pub(super) fn value<'p>(person: &'p Person, field: &str) -> Option<Cow<'p, str>> {
     let built_in = |name: &str| match name {
         "id" => Some(Cow::from(&person.id)),
         "name" => Some(Cow::from(&person.name)),
         _ => None,
     };
     let exact = built_in(field).or_else(|| person.fields.get(field).map(Cow::from));
-    exact.or_else(|| {
+    let found = exact.or_else(|| {
         let key = group_key(field);
         let groups = || Vec::from_iter(person.groups.iter().map(String::as_str)).join(", ");
         let field = person.fields.iter().find(|it| group_key(it.0) == key);
         (field.map(|(_, value)| value.into()))
             .or_else(|| built_in(&key))
             .or_else(|| (key == "groups").then(|| groups().into()))
-    })
+    });
+    found.filter(|it| !it.trim().is_empty())
 }
 
 #[cfg(test)]

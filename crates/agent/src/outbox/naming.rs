@@ -1,7 +1,6 @@
 //! The groups, fields and values that an alert names, and giving them their new names.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use super::alert::{Draft, State};
 use super::audience::{Audience, Filter};
@@ -11,14 +10,12 @@ use super::stored::Stored;
 use super::texts::{Texts, check_text};
 use crate::error::Error;
 use crate::group_key;
-use crate::roster::departures::{Naming, Watched};
 use crate::roster::renamings::Renamings;
 use crate::roster::roles::Roles;
-use crate::store::unless_damaged;
 
 impl Audience {
     /// Those that it takes in, and those that it leaves out.
-    fn groups(&self) -> impl Iterator<Item = &String> {
+    pub(super) fn groups(&self) -> impl Iterator<Item = &String> {
         let [taken_in, left_out]: [&[String]; 2] = match self {
             Self::Group(name) => [std::slice::from_ref(name), &[]],
             Self::Mix(mix) => [&mix.groups, &mix.except_groups],
@@ -61,18 +58,13 @@ impl Texts {
 }
 
 impl Stored {
-    /// Whether it has yet to look people up by a group or a field.
-    pub(super) fn is_watching(&self) -> bool {
-        self.state() == State::Scheduled && self.to.groups().chain(self.fields()).next().is_some()
-    }
-
     /// The same alert under the new names, or `None` if they leave it as it is.
     pub fn under(&self, renamings: &Renamings, roles: &Roles) -> Result<Option<Self>, Error> {
         let mut new = self.clone();
         let variants = new.texts.iter_mut().flat_map(|it| &mut it.variants);
         let texts = variants.map(|it| &mut it.text).chain([&mut new.text]);
         for text in texts.filter(|_| self.merge) {
-            *text = with_new_fields(text, renamings)?;
+            *text = with_new_fields(text, renamings);
         }
         let is_reworded = !new.all_texts().eq(self.all_texts());
         if self.state() != State::Scheduled {
@@ -102,25 +94,6 @@ impl Stored {
 }
 
 impl Checker<'_> {
-    pub fn watched(&self) -> Result<Watched, Error> {
-        let mut watched = Watched::default();
-        for number in &self.outbox.watching {
-            let Some(alert) = unless_damaged(self.outbox.read(self.store, number))? else {
-                continue;
-            };
-            let (id, text, send_ms) = (alert.id, format!("{:.100}", alert.text), alert.send_ms);
-            let naming = Arc::new(Naming { id, text, send_ms });
-            (alert.to.groups()).for_each(|it| watched.add_group(it, &naming));
-            let filters = alert.to.filters().iter().map(|it| (&it.field, &it.values));
-            let texts = (alert.texts.iter())
-                .flat_map(|texts| texts.variants.iter().map(|it| (&texts.field, &it.values)));
-            for (field, values) in filters.chain(texts) {
-                (values.iter()).for_each(|it| watched.add_value(field, it, &naming));
-            }
-        }
-        Ok(watched)
-    }
-
     /// A draft may be older than a renaming.
     pub(super) fn by_todays_names(&self, to: &Audience) -> Audience {
         let mut to = to.clone();
@@ -131,7 +104,16 @@ impl Checker<'_> {
     pub(super) fn texts_of(&self, draft: &Draft) -> Option<Texts> {
         let mut texts = draft.texts.clone().filter(|it| !it.variants.is_empty())?;
         texts.follow(&self.roster.renamings, &self.roster.roles);
+        (texts.variants.iter_mut()).for_each(|it| it.text = self.text_of(draft, &it.text));
         Some(texts)
+    }
+
+    /// One of the draft's texts, with today's names for its fields.
+    pub(super) fn text_of(&self, draft: &Draft, text: &str) -> String {
+        match draft.merge {
+            true => with_new_fields(text, &self.roster.renamings),
+            false => text.into(),
+        }
     }
 }
 
@@ -149,15 +131,15 @@ fn follow_values<'a>(
     values.for_each(|it| replace(it, renamings.value(roles, field, it)));
 }
 
-fn with_new_fields(text: &str, renamings: &Renamings) -> Result<String, Error> {
-    let Template { literals, fields } = Template::parse(text)?;
-    if fields.iter().all(|it| renamings.field(it).is_none()) {
-        return Ok(text.into());
-    }
+fn with_new_fields(text: &str, renamings: &Renamings) -> String {
+    let is_renamed = |it: &Template| it.fields.iter().any(|it| renamings.field(it).is_some());
+    let Some(Template { literals, fields }) = Template::parse(text).ok().filter(is_renamed) else {
+        return text.into();
+    };
     let piece = |(field, literal): (&&str, &&str)| {
         let field = renamings.field(field).map_or(*field, |it| it);
         format!("{{{{{field}}}}}{literal}")
     };
     let rest = fields.iter().zip(&literals[1..]).map(piece);
-    Ok([literals[0].to_owned()].into_iter().chain(rest).collect())
+    [literals[0].to_owned()].into_iter().chain(rest).collect()
 }

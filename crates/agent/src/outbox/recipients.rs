@@ -1,5 +1,6 @@
 //! Looking an alert's audience up in the roster, and who reads which of its texts.
 
+use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
 use super::alert::State;
@@ -22,10 +23,7 @@ impl Checker<'_> {
             Audience::Everyone => Ok(roster.present().clone()),
             Audience::Group(name) => roster.group(name).cloned(),
             Audience::People(ids) => ids.iter().map(|id| roster.enrolled_number(id)).collect(),
-            Audience::RecipientsOf(earlier) => {
-                let (_, earlier) = self.outbox.find(self.store, *earlier)?;
-                Ok(earlier.recipients() & roster.present())
-            }
+            Audience::RecipientsOf(earlier) => Ok(self.recipients_of(*earlier)? & roster.present()),
             Audience::Mix(mix) => {
                 let mut groups = mix.groups.iter().chain(&mix.except_groups);
                 groups.try_for_each(|it| roster.group(it).map(drop))?;
@@ -37,6 +35,33 @@ impl Checker<'_> {
                 }
             }
         }
+    }
+
+    /// The row of an alert that has not started has only the last look at the roster, so another is taken.
+    fn recipients_of(&self, id: AlertId) -> Result<RoaringBitmap, Error> {
+        let (mut number, mut alert) = self.outbox.find(self.store, id)?;
+        // Edits can make a ring of alerts that are each for the recipients of the next.
+        let mut passed = RoaringBitmap::new();
+        while alert.started_ms().is_none() && passed.insert(number) {
+            match (&self.by_todays_names(&alert.to), alert.is_open()) {
+                (Audience::RecipientsOf(next), _) if !alert.follows() => {
+                    match self.outbox.find(self.store, *next) {
+                        Err(Error::UnknownAlert | Error::Damaged(_)) => break,
+                        found => (number, alert) = found?,
+                    }
+                }
+                (_, true) => return self.audience_now(&alert),
+                // Nobody is asked about it any more, so it can only lose people.
+                (Audience::Mix(mix), false) => {
+                    return Ok(self.mixed(mix, &alert.left_out)? & alert.recipients());
+                }
+                (Audience::Group(name), false) => {
+                    return Ok(self.named(std::slice::from_ref(name), &[]) & alert.recipients());
+                }
+                (_, false) => break,
+            }
+        }
+        Ok(alert.recipients().clone())
     }
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.

@@ -144,6 +144,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug: offline-correction-wrong-clock")]
+    fn a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one() {
+        let others = Revision::default().written(present(2, 7, 1, true));
+        // It is day 8.
+        let mut hers = Revision::default().written(present(0, 6, 1, false));
+        hers.follow(present(1, 9, 0, true));
+        assert!(
+            hers.number() > others.number(),
+            "open bug: offline-correction-wrong-clock"
+        );
+    }
+
+    #[test]
     fn a_time_from_before_the_machine_started_counts_only_as_far_as_it_can_be_true() {
         for (claimed, is_restored, day) in [(8, false, 8), (50, false, 9), (8, true, 0)] {
             let mut revision = Revision::default().written(present(0, claimed, 1, false));

@@ -1,6 +1,6 @@
 //! What sending reads: for notifications that wait as two numbers, the content and the pairs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use lantern_notification::{Alert, Content, Fields, Layout, Pair};
@@ -8,6 +8,7 @@ use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
 use super::alert::State;
+use super::kept::{self, Kept};
 use super::merge::Template;
 use super::table::{Outbox, encode};
 use crate::error::Error;
@@ -243,11 +244,12 @@ impl<'a> Source<'a> {
             false => None,
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
+        let kept = BTreeMap::from_iter(self.read(run, Kept::load)?);
         for (to, (person, pair)) in self.enrolled(run)? {
-            if self.hold_if_stranded(to, &pair) {
+            let Some(kept) = kept.get(&to).filter(|_| !self.hold_if_stranded(to, &pair)) else {
                 continue;
-            }
-            let person = self.roster.roles.expand(person);
+            };
+            let person = kept.details(to.alert, &self.roster.roles, person);
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)
                 && shared.alert.takes(&fields, self.layout)
@@ -281,8 +283,7 @@ impl<'a> Source<'a> {
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();
         for person in sampled.filter(|it| self.roster.bucket(*it).is_some()) {
-            let record = unless_damaged(rows::record(store, person))?;
-            let person = record.map(|it| self.roster.roles.expand(it.person));
+            let person = kept::details((store, &self.roster.roles), Some(number), person)?;
             sample.extend(person.and_then(|it| template.coded_values(&it)));
         }
         let merged = Alert::merged(content, &template.pieces(), &sample, self.layout);

@@ -285,13 +285,18 @@ impl Stored {
         }
     }
 
+    /// The earlier version that those in this part may have.
+    pub fn corrected_in(&self, part: usize) -> Option<AlertId> {
+        let it = self.delivery()?;
+        (it.threads).get(part / self.all_texts().count() / it.outranks.count())
+    }
+
     pub fn content_of(&self, part: usize) -> Content {
         let texts = self.all_texts().count();
         let mut content = self.content(self.text(part % texts).into());
         if let Some(it) = self.delivery() {
-            let (thread, lists) = (part / texts, it.outranks.count());
-            content.corrects = it.threads.get(thread / lists);
-            content.outranks = it.outranks.get(thread % lists);
+            content.corrects = self.corrected_in(part);
+            content.outranks = it.outranks.get(part / texts % it.outranks.count());
         }
         content
     }

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 
 use lantern_notification::{AlertId, MAX_TEXT_BYTES};
 use roaring::RoaringBitmap;
+use sha2::{Digest, Sha256};
 
 use super::alert::Draft;
 use super::audience::Audience;
-use super::express;
 use super::merge::Template;
 use super::texts::{Readers, Texts, check_text};
+use super::{express, kept};
 use crate::error::{Affected, Error};
 use crate::roster::roles::Roles;
-use crate::roster::rows;
-use crate::store::{Store, unless_damaged};
+use crate::store::Store;
 
 /// Drafts come by the thousand, so only the smallest are left to the step that accepts them.
 const FEW_PEOPLE: usize = 4;
@@ -40,6 +40,10 @@ pub struct Submission {
 #[derive(Default)]
 pub(super) struct Merges {
     tried: RoaringBitmap,
+    /// The [stamp](super::Outbox::details_stamp) of the details that the first was tried with.
+    pub stamp: Option<u64>,
+    /// Of everyone's texts, in whatever order they were tried.
+    pub hash: u128,
     pub failed: Affected,
     /// By the number of their text.
     pub examples: BTreeMap<usize, Example>,
@@ -95,10 +99,9 @@ impl Submission {
         let Draft {
             to, texts, merge, ..
         } = &self.draft;
-        let is_for_one = matches!(to, Audience::People(ids) if ids.len() == 1);
         matches!(to, Audience::Group(_) | Audience::Mix(_))
             || texts.is_some()
-            || (*merge && !is_for_one)
+            || *merge
             || self.edits.is_some()
     }
 
@@ -138,25 +141,33 @@ impl From<&str> for Example {
 }
 
 impl Merges {
+    /// Whether what was tried ahead still holds, and is for none but `recipients`.
+    pub fn hold(&self, stamp: u64, recipients: &RoaringBitmap) -> bool {
+        self.stamp == Some(stamp) && self.tried.is_subset(recipients)
+    }
+
     /// Tries those of `recipients` who have not been tried. A damaged entry refuses nobody's alert.
     pub fn try_on<'a>(
         &mut self,
-        (store, roles): (&Store, &Roles),
+        roster: (&Store, &Roles),
+        edited: Option<u32>,
         texts: impl Iterator<Item = &'a str>,
         readers: &Readers,
         recipients: &RoaringBitmap,
     ) -> Result<(), Error> {
         let templates: Vec<_> = texts.map(Template::parse).collect::<Result<_, _>>()?;
         for number in recipients - &self.tried {
-            let record = unless_damaged(rows::record(store, number))?;
+            let details = kept::details(roster, edited, number)?;
             self.tried.insert(number);
-            let Some(person) = record.map(|it| roles.expand(it.person)) else {
+            let Some(person) = details else {
                 continue;
             };
             let hers = readers.text_of(number);
             match templates[hers].fill(&person) {
                 Err(reason) => (self.failed).add(&person.id, &person.name, reason.to_string()),
                 Ok(text) => {
+                    let hash = Sha256::new_with_prefix(number.to_be_bytes()).chain_update(&text);
+                    self.hash ^= u128::from_be_bytes(hash.finalize().as_chunks().0[0]);
                     let example = self.examples.entry(hers);
                     let example = example.or_insert_with(|| text.as_str().into());
                     if text.len() >= example.longest.len() {

@@ -1,5 +1,6 @@
 //! The alerts' rows, and the counts and deadlines that follow from them.
 
+use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
@@ -13,8 +14,10 @@ use super::behind::Behind;
 use super::clock_setting::ClockSetting;
 use super::doubts::Doubts;
 use super::lately::Lately;
+use super::needs::Ended;
 use super::series::{self, Series, Version};
 use super::stored::Stored;
+use super::{ids, kept};
 use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
 
@@ -69,6 +72,9 @@ pub struct Outbox {
     pub merging: RoaringBitmap,
     /// The scheduled alerts that name a group or a field.
     pub(super) watching: RoaringBitmap,
+    pub(super) ended: RefCell<Ended>,
+    /// Drawn afresh whenever anyone's details may have changed.
+    pub details_stamp: u64,
     /// For each queued alert, those whose text cannot be made. They are tried again when the
     /// outbox is next queued.
     pub held: BTreeMap<u32, RoaringBitmap>,
@@ -94,6 +100,7 @@ impl Outbox {
             open,
             lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
             behind: Behind::load(store),
+            details_stamp: rand::random(),
             ..Self::default()
         })
     }
@@ -262,12 +269,21 @@ impl Outbox {
         store.transaction(|| {
             // The stored list may still name one of them, and a start would miss its row.
             store.put(0, &self.open)?;
-            alerts.into_iter().try_fold(0, |erased, (number, alert)| {
-                // Its idempotency key stays used.
+            let (mut erased, mut merged) = (0, RoaringBitmap::new());
+            for (number, alert) in alerts {
                 (alert.own_ids()).try_for_each(|id| store.unindex_alert(id.0))?;
+                ids::keep_key(store, number, &alert)?;
                 series::keep_trace(store, number, &alert)?;
-                delete(store, number).map(|()| erased + 1)
-            })
+                delete(store, number)?;
+                // It may have been merged before an edit.
+                merged.extend((alert.merge || alert.origin.last_edit.is_some()).then_some(number));
+                erased += 1;
+            }
+            if !merged.is_empty() {
+                self.ended.take();
+                kept::erase(store, &merged)?;
+            }
+            Ok(erased)
         })
     }
 

@@ -95,9 +95,9 @@ impl Readers {
         (self.0.iter().position(|it| it.contains(person))).unwrap_or(self.0.len())
     }
 
-    /// Differs for any other `people`, and if one of them gets another text.
-    pub fn plan(&self, people: &RoaringBitmap) -> String {
-        let mut hash = Sha256::new();
+    /// Differs for any other `people`, and if one of them gets another text. `merged` is a hash of those texts, if they are merged.
+    pub fn plan(&self, people: &RoaringBitmap, merged: u128) -> String {
+        let mut hash = Sha256::new_with_prefix(merged.to_be_bytes());
         for part in self.split(people) {
             hash.update(part.len().to_be_bytes());
             part.iter().for_each(|it| hash.update(it.to_be_bytes()));

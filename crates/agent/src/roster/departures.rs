@@ -16,15 +16,30 @@ use super::person::Person;
 use super::renamings::{Answer, Label, Renamings};
 use super::roles::Roles;
 use crate::error::{Affected, Error};
+use crate::outbox::kept::Kept;
+use crate::outbox::rewording::{Mergings, Rewording};
 use crate::store::Store;
 
 /// How many possible new names are counted for one question, and how many of those are offered.
 const COUNTED_NAMES: usize = 100;
 const OFFERED_NAMES: usize = 5;
 
-/// The question whether these people have left something, or it has been renamed.
+/// What the organizer is asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DepartureKind {
+    /// Have they left it, or is it renamed?
+    Lost,
+    /// Do unsent texts keep the old values, or take the new?
+    Merged,
+    /// A list has a new column and none for this field. Is it renamed, or are its values kept?
+    Unlisted,
+}
+
+/// A question about something that these people lose, and that an alert needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
+    pub kind: DepartureKind,
     pub about: Label,
     /// It is being renamed, and these people do not get the new name.
     pub renamed_to: Option<String>,
@@ -35,7 +50,7 @@ pub struct Departure {
     pub candidates: Vec<String>,
     /// Those of the candidates that people have already. Renaming to one makes the two one.
     pub existing: Vec<String>,
-    /// One of the scheduled alerts that name it.
+    /// One of the alerts that name it.
     pub alert: Naming,
     /// What happens, in a sentence.
     pub text: String,
@@ -53,6 +68,7 @@ pub struct Naming {
 pub struct Watched {
     groups: BTreeMap<String, Arc<Naming>>,
     fields: BTreeMap<String, WatchedField>,
+    pub merged: Mergings,
 }
 
 #[derive(Default)]
@@ -70,7 +86,12 @@ pub struct Regrouping {
     left: BTreeSet<Option<Label>>,
     before: Roles,
     pub(crate) after: Roles,
-    open: BTreeMap<Label, Open>,
+    /// The keys of the fields that people have.
+    known_fields: BTreeSet<String>,
+    /// By key, the fields that scheduled alerts need and the list has no column for.
+    unlisted: BTreeMap<String, (String, Arc<Naming>)>,
+    rewording: Rewording,
+    open: BTreeMap<(DepartureKind, Label), Open>,
 }
 
 struct Open {
@@ -97,7 +118,10 @@ impl Watched {
     fn names(&self, label: &Label) -> bool {
         match label.key() {
             Label::Group { group } => self.groups.contains_key(&group),
-            Label::Field { field } => self.fields.contains_key(&field),
+            Label::Field { field } => {
+                self.fields.contains_key(&field)
+                    || self.merged.scheduled().any(|it| group_key(it.0) == field)
+            }
             Label::Value { field, value } => {
                 (self.fields.get(&field)).is_some_and(|it| it.values.contains_key(&value))
             }
@@ -112,6 +136,7 @@ impl Watched {
         };
         other.groups.keys().all(|it| self.groups.contains_key(it))
             && other.fields.iter().all(has_values)
+            && self.merged.covers(&other.merged)
     }
 }
 
@@ -129,6 +154,9 @@ impl Regrouping {
             renamings: Renamings::new(roster, store, answers, |it| watched.names(it))?,
             before: roster.roles.clone(),
             after: Roles::default(),
+            known_fields: roster.fields().iter().map(|it| group_key(it)).collect(),
+            unlisted: BTreeMap::new(),
+            rewording: Rewording::new(answers)?,
             open: BTreeMap::new(),
             watched,
         };
@@ -142,21 +170,41 @@ impl Regrouping {
         self.after = roles;
     }
 
+    /// For a list that leaves alone the fields that it has no heading for, so that a renamed column takes nothing away.
+    pub fn set_headings<'a>(&mut self, headings: impl IntoIterator<Item = &'a String>) {
+        let listed = BTreeSet::from_iter(headings.into_iter().map(|it| group_key(it)));
+        let choosing = self.watched.fields.values();
+        let choosing = choosing.filter_map(|it| Some((&it.name, it.values.values().next()?)));
+        for (field, alert) in choosing.chain(self.watched.merged.scheduled()) {
+            let is_answered = self.renamings.field(field).is_some()
+                || self.rewording.takes_new(field) == Some(false);
+            if !is_answered && !listed.contains(&group_key(field)) {
+                (self.unlisted).insert(group_key(field), (field.clone(), alert.clone()));
+            }
+        }
+    }
+
     /// Forgets the questions, so that everyone can be followed again.
     pub(super) fn restart(&mut self) {
         self.open.clear();
+        self.rewording.restart();
     }
 
     /// Whether no change could raise a question or need renaming.
     pub(crate) fn is_idle(&self) -> bool {
         self.watched.groups.is_empty()
             && self.watched.fields.is_empty()
+            && self.watched.merged.fields().next().is_none()
             && self.renamings.is_empty()
     }
 
     /// Whether those whom the change leaves alone must be followed too.
     pub fn reaches_everyone(&self) -> bool {
-        let mut fields = self.watched.fields.keys();
+        let mut fields = self
+            .watched
+            .fields
+            .keys()
+            .chain(self.watched.merged.fields());
         !self.renamings.is_empty() || fields.any(|it| self.before.find(it) != self.after.find(it))
     }
 
@@ -165,12 +213,27 @@ impl Regrouping {
         if !self.renamings.is_empty() {
             self.renamings.apply(&self.after, before, after)?;
         }
+        let alerts = (&self.watched.merged, &self.renamings);
+        (self.rewording).note(alerts, (before, &self.before), (after, &self.after));
         let mut losses = BTreeMap::new();
+        for (key, (field, alert)) in &self.unlisted {
+            let is_new = |it: &&String| !self.known_fields.contains(&group_key(it));
+            let gained = Vec::from_iter(after.fields.keys().filter(is_new).cloned());
+            if !gained.is_empty() && !super::roles::field(after, key).is_empty() {
+                let about = Label::Field {
+                    field: field.clone(),
+                };
+                losses.insert(
+                    (DepartureKind::Unlisted, about.key()),
+                    (about, alert.clone(), gained),
+                );
+            }
+        }
         for (about, alert, gained) in self.losses(before, after) {
             let key = about.key();
             if !self.left.contains(&None) && !self.left.contains(&Some(key.clone())) {
                 let gained = Vec::from_iter(gained.into_iter().map(String::from));
-                losses.insert(key, (about, alert.clone(), gained));
+                losses.insert((DepartureKind::Lost, key), (about, alert.clone(), gained));
             }
         }
         for (key, (about, alert, gained)) in losses {
@@ -271,10 +334,19 @@ impl Regrouping {
         }
     }
 
-    /// Fails with the questions that are open. `roster` is as it was before the change.
+    /// For those who have been followed since the last call, what alerts must keep before the change is made.
+    pub(crate) fn settle(
+        &mut self,
+        roster: &Roster,
+        store: &Store,
+    ) -> Result<Vec<(u32, Kept)>, Error> {
+        (self.rewording).settle((&self.watched.merged, &self.renamings), (roster, store))
+    }
+
+    /// Fails with the questions that are open once it is [settled](Self::settle). `roster` is as it was before the change.
     pub(crate) fn check(&self, roster: &Roster, store: &Store) -> Result<(), Error> {
         self.renamings.check_headings(&self.before, &self.after)?;
-        let question = |open: &Open| {
+        let question = |(&(kind, _), open): (&(DepartureKind, Label), &Open)| {
             let (about, people) = (open.about.clone(), open.people.clone());
             let renamed_to = self.renamings.of(&self.after, &about).cloned();
             let mut gained = Vec::from_iter(&open.gained);
@@ -287,11 +359,17 @@ impl Regrouping {
                     existing.push(name.clone());
                 }
             }
-            let mut text = format!("a scheduled alert names {about}, which is taken from {people}");
+            let mut text = match kind {
+                DepartureKind::Unlisted => format!(
+                    "a scheduled alert names {about}, which this list lacks, though it has a new column for {people}"
+                ),
+                _ => format!("a scheduled alert names {about}, which is taken from {people}"),
+            };
             if let Some(new) = &renamed_to {
                 text += &format!(", without the new name {new:?}");
             }
             Ok(Departure {
+                kind,
                 others: (roster.having(store, &about)?.len()).saturating_sub(people.count),
                 candidates,
                 existing,
@@ -302,7 +380,15 @@ impl Regrouping {
                 text,
             })
         };
-        let questions: Vec<_> = (self.open.values().map(question)).collect::<Result<_, Error>>()?;
+        let mut questions: Vec<_> =
+            (self.open.iter().map(question)).collect::<Result<_, Error>>()?;
+        // A renaming may answer both questions about a field.
+        let asked = BTreeSet::from_iter(questions.iter().map(|it| it.about.key()));
+        questions.extend(
+            self.rewording
+                .questions()
+                .filter(|it| !asked.contains(&it.about.key())),
+        );
         match questions.is_empty() {
             true => Ok(()),
             false => Err(Error::Departures(questions)),

@@ -20,6 +20,7 @@ use super::rows::{self, Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones,
 use super::uid::Uid;
 use super::upsert::Renamed;
 use crate::error::{Affected, Error};
+use crate::outbox::kept::Kept;
 use crate::store::{Store, unless_damaged};
 
 pub struct Edit<'a> {
@@ -367,6 +368,10 @@ impl<'a> Edit<'a> {
         self.changes.is_removal |= is_removal;
     }
 
+    pub fn gives_a_phone(&self) -> bool {
+        !self.changes.gained_phone.is_empty()
+    }
+
     pub fn commit(self) -> Result<Changes, Error> {
         self.commit_with(|| Ok(()))
     }
@@ -406,6 +411,7 @@ impl<'a> Edit<'a> {
             for (&number, (_, after)) in &self.entries {
                 if !matches!(after, Entry::Present(_)) {
                     HeldReplies::default().save(store, number)?;
+                    Kept::default().save(store, number)?;
                 }
             }
             store.put(0, summary)?;

@@ -115,6 +115,7 @@ impl Vetting {
                 changes.extend((after != record.person).then_some(Change::Put(after)));
             }
         }
+        self.keep_values(roster, store)?;
         self.next_other = others.next();
         if from == 0 && self.regrouping.after != *self.roles.as_ref().unwrap_or(&roster.roles) {
             changes.push(Change::Roles(self.regrouping.after.clone()));
@@ -163,7 +164,17 @@ impl Vetting {
             self.regrouping.follow(&before.unwrap_or_default(), after)?;
             is_altered |= *after != given;
         }
+        self.keep_values(roster, store)?;
         Ok(is_altered)
+    }
+
+    /// It alters no text, so it need not be undone if the change is refused.
+    fn keep_values(&mut self, roster: &Roster, store: &Store) -> Result<(), Error> {
+        let rows = self.regrouping.settle(roster, store)?;
+        store.transaction(|| {
+            rows.iter()
+                .try_for_each(|(person, it)| it.save(store, *person))
+        })
     }
 }
 

@@ -26,7 +26,7 @@ pub enum Label {
     Field { field: String },
 }
 
-/// What the organizer says of a group, a field or a value. If it names none, `left` holds for all.
+/// What the organizer says of a group, a field or a value. If it names none, it holds for all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Answer {
@@ -36,6 +36,10 @@ pub struct Answer {
     pub renamed_to: Option<String>,
     /// Those who lose it, and do not get its new name, have left it.
     pub left: bool,
+    /// Alerts that are still to go keep the values that the field has had.
+    pub keep: bool,
+    /// They take its new values.
+    pub take_new: bool,
 }
 
 /// A list of answers as one parameter of a query, which holds it as JSON.
@@ -297,7 +301,7 @@ impl Renamings {
 
     /// Renames what she had `before` and still has. A name that she is only now given is a new thing.
     /// Doing it twice changes nothing more.
-    pub(super) fn apply(
+    pub(crate) fn apply(
         &self,
         roles: &Roles,
         before: &Person,

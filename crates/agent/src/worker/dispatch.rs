@@ -34,6 +34,9 @@ pub struct Dispatch {
     pub held_back: BTreeMap<u32, AlertId>,
     /// For each merged alert, those whose text has changed while it is unsaved for them.
     pub stale_texts: BTreeMap<u32, RoaringBitmap>,
+    /// The order in which the sender was first given each open alert.
+    pub places: BTreeMap<u32, u32>,
+    next_place: u32,
     /// By class of length, the bytes that one letter of a mailing has been found to take.
     pub letter_bytes: BTreeMap<usize, u32>,
 }
@@ -58,6 +61,8 @@ impl Dispatch {
             paused: true,
             held_back: BTreeMap::new(),
             stale_texts: BTreeMap::new(),
+            places: BTreeMap::new(),
+            next_place: 0,
             letter_bytes: BTreeMap::new(),
         }
     }
@@ -67,6 +72,14 @@ impl Dispatch {
         self.unsure.extend(self.sender.take_unsure());
         self.sender = sender(listing, &self.handoff, now_ms);
         (self.paused, self.stale_texts) = (paused, BTreeMap::new());
+    }
+
+    /// An alert's place among its equals, which it keeps however often it is queued again.
+    pub fn place(&mut self, number: u32) -> u32 {
+        *self.places.entry(number).or_insert_with(|| {
+            self.next_place = self.next_place.saturating_add(1);
+            self.next_place
+        })
     }
 
     pub fn handle_receipt(&mut self, receipt: &Outcome, listing: &Listing, now_ms: u64) {

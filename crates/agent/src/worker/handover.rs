@@ -41,6 +41,7 @@ impl Worker {
         let overdue = self.outbox.starts.range(..=(self.clock.now_ms(), u32::MAX));
         let mut inherited = self.inherited.clone();
         inherited.numbers -= RoaringBitmap::from_iter(overdue.map(|it| it.1));
+        self.outbox.note_review(&self.store)?;
         self.store.put(0, &inherited)?;
         self.inherited = inherited;
         Ok(())

@@ -78,8 +78,11 @@ impl Worker {
         written: &mut Vec<Written>,
         counts: &mut Counts,
     ) -> Result<Accepted, Error> {
-        if let Some(earlier) = self.checker().earlier(&submission)? {
-            return Ok(accepted(&earlier, true));
+        if let Some((recipients, earlier)) = self.checker().earlier(&submission)? {
+            return Ok(Accepted {
+                recipients,
+                ..accepted(&earlier, true)
+            });
         }
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
         let checked = self.check(submission)?;
@@ -105,7 +108,9 @@ impl Worker {
             Some((old, _)) if is_edit => *old,
             _ => self.outbox.open.next_number + written.len() as u32,
         };
-        if let (Some(series), Some((old, _))) = (alert.place.series, &original) {
+        if let (Some(series), Some((old, _))) = (alert.place.series, &original)
+            && !checked.keeps_rank
+        {
             series::append(&self.store, series, *old, number)?;
         }
         // Once the rows are committed, `admit` needs those from before.

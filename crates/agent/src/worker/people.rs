@@ -83,6 +83,10 @@ impl Worker {
             edit.doubt_slips()?;
         }
         let outcome = change(&mut edit)?;
+        // Otherwise a crash would send the new phone what was saved for the one before.
+        if edit.gives_a_phone() {
+            self.outbox.flush(&self.store)?;
+        }
         let changes = edit.commit()?;
         self.attempt(|worker| worker.roster_changed(&changes));
         Ok(outcome)

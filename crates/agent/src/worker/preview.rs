@@ -22,7 +22,9 @@ impl Worker {
         let (repeat, is_edit) = (earlier.is_some(), submission.edits.is_some());
         let mut checked = match earlier {
             None => self.check(submission)?,
-            Some(alert) => Checked {
+            Some((_, alert)) => Checked {
+                keeps_rank: false,
+                plan: alert.readers().plan(alert.recipients(), 0),
                 original: None,
                 outdated: Vec::new(),
                 not_enrolled: RoaringBitmap::new(),
@@ -64,7 +66,7 @@ impl Worker {
         let lengths = examples.iter().map(|it| it.longest.len());
         Ok(Preview {
             recipients: alert.recipients().len(),
-            plan: alert.readers().plan(alert.recipients()),
+            plan: checked.plan.clone(),
             people: self.names(alert.recipients().range(shown.from..).take(shown.people))?,
             next: alert.recipients().range(shown.from..).nth(shown.people),
             not_enrolled: checked.not_enrolled.len(),

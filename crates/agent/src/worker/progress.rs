@@ -78,6 +78,7 @@ impl Worker {
         }
         let alert = self.outbox.read(&self.store, number)?;
         self.outbox.doubts.handle_end(number, &alert);
+        self.dispatch.places.remove(&number);
         let ended_ms = self.ended_ms(&alert);
         if state == State::Expired && !alert.is_notice {
             self.outbox.lately.expired = Some((number, ended_ms));

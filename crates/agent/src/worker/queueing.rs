@@ -1,5 +1,6 @@
 //! Giving an alert to the sender.
 
+use lantern_sending::Recipients;
 use roaring::RoaringBitmap;
 
 use super::Worker;
@@ -36,12 +37,13 @@ impl Worker {
             .flat_map(|it| it.values())
             .flat_map(|it| &it.members);
         (self.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
+        let place = self.dispatch.place(number);
         for (channel, texts) in channels {
-            (self.dispatch.sender).enqueue(
-                (alert.id, alert.priority()),
-                channel,
-                texts.into_values(),
-            );
+            let mut parts = Vec::from_iter(texts);
+            // Those who may have a wrong text need it sooner than those who have none.
+            parts.sort_by_key(|it| alert.corrected_in(it.0).is_none());
+            let parts = parts.into_iter().map(|(_, it)| Recipients { place, ..it });
+            (self.dispatch.sender).enqueue((alert.id, alert.priority()), channel, parts);
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! No change to the roster alters what a scheduled alert means, unless the organizer has said how.
+//! No change to the roster alters whom an alert is for or what it says, unless the organizer has said how.
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -14,8 +14,9 @@ impl Worker {
     }
 
     /// Fails with the open questions, or if a renaming would spoil an alert.
-    pub fn check_regrouping(&self, regrouping: &Regrouping) -> Result<(), Error> {
-        self.renamed_alerts(regrouping)?;
+    pub fn check_regrouping(&self, mut regrouping: Regrouping) -> Result<(), Error> {
+        self.renamed_alerts(&regrouping)?;
+        regrouping.settle(&self.roster, &self.store)?;
         regrouping.check(&self.roster, &self.store)
     }
 

@@ -9,6 +9,7 @@ use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::outbox::Stored;
+use crate::outbox::kept::Kept;
 use crate::outbox::merge::Template;
 use crate::roster::{Changes, rows};
 use crate::store::unless_damaged;
@@ -52,13 +53,14 @@ impl Worker {
         if changes.details.is_empty() && !changes.has_new_roles {
             return Ok(());
         }
+        self.outbox.details_stamp = rand::random();
         for number in self.outbox.merging.clone() {
             let Some(alert) = self.queued(number)? else {
                 continue;
             };
             let stale = match changes.has_new_roles {
                 true => alert.unsaved().clone(),
-                false => self.changed_texts(&alert, changes)?,
+                false => self.changed_texts((number, &alert), changes)?,
             };
             if !stale.is_empty() {
                 *self.dispatch.stale_texts.entry(number).or_default() |= stale;
@@ -136,18 +138,23 @@ impl Worker {
     }
 
     /// Those who await the alert, and whose text is not what it was.
-    fn changed_texts(&self, alert: &Stored, changes: &Changes) -> Result<RoaringBitmap, Error> {
+    fn changed_texts(
+        &self,
+        (number, alert): (u32, &Stored),
+        changes: &Changes,
+    ) -> Result<RoaringBitmap, Error> {
         let templates: Vec<_> = alert
             .all_texts()
             .map(Template::parse)
             .collect::<Result<_, _>>()?;
         let mut changed = RoaringBitmap::new();
-        for number in &changes.details & alert.unsaved() {
-            let template = &templates[alert.readers().text_of(number)];
-            let text = |it: Person| template.fill(&self.roster.roles.expand(it));
-            let before = changes.former_details.get(&number).cloned().map(text);
-            let now = unless_damaged(rows::record(&self.store, number))?.map(|it| text(it.person));
-            changed.extend((before != now).then_some(number));
+        for person in &changes.details & alert.unsaved() {
+            let template = &templates[alert.readers().text_of(person)];
+            let kept = unless_damaged(Kept::load(&self.store, person))?.unwrap_or_default();
+            let text = |it: Person| template.fill(&kept.details(number, &self.roster.roles, it));
+            let before = changes.former_details.get(&person).cloned().map(text);
+            let now = unless_damaged(rows::record(&self.store, person))?.map(|it| text(it.person));
+            changed.extend((before != now).then_some(person));
         }
         Ok(changed)
     }

@@ -184,7 +184,8 @@ impl Worker {
             Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms))
         });
         let changed = soonest.iter().find_map(|alert| {
-            let missing = self.checker().missing(alert).ok().filter(|it| !it.is_empty())?;
+            let missing = [self.checker().missing(alert), self.checker().unfilled(alert)];
+            let missing = missing.into_iter().flatten().find(|it| !it.is_empty())?;
             let text = format!("A scheduled alert names {}, which some or all of its people no longer have. If that was renamed, the alert may not go as you meant, so edit it. It is due on", missing.join(" and "));
             Some(Finding::new(Concern::NoRecipients, text).at(Some(alert.send_ms)))
         });

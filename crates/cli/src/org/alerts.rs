@@ -98,6 +98,9 @@ pub struct Edit {
     /// Drop its other texts, before adding any that --text-for gives.
     #[arg(long)]
     one_text: bool,
+    /// The newest correction that you have seen. Needed if someone else wrote one after this.
+    #[arg(long, value_name = "ALERT")]
+    seen: Option<AlertId>,
     #[arg(long, value_parser = super::word::parse::<Kind>)]
     kind: Option<Kind>,
     #[arg(long)]
@@ -241,11 +244,12 @@ fn warn_if_unprinted(printed: Result<()>, alert: AlertId) {
 fn confirm(preview: &Preview) -> Result<()> {
     eprint!("{}\nSend it? [y/N] ", show::preview(preview));
     let reply = stdin().lines().next().transpose()?.unwrap_or_default();
-    ensure!(
-        matches!(reply.trim(), "y" | "Y" | "yes"),
-        "nothing was sent"
-    );
+    ensure!(is_yes(&reply), "nothing was sent");
     Ok(())
+}
+
+fn is_yes(reply: &str) -> bool {
+    matches!(reply.trim().to_lowercase().as_str(), "y" | "yes")
 }
 
 impl Send {
@@ -310,6 +314,7 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
         expires_ms,
         send_in_ms,
         expires_in_ms,
+        seen: args.seen,
         ..Draft::default()
     };
     ensure!(!has_passed(&draft), "that time has passed");
@@ -325,4 +330,10 @@ fn warn_of_fields(draft: &Draft) {
     if !draft.merge && texts.any(|it| it.contains("{{")) {
         remark("Warning: without --merge, {{...}} is sent as typed.");
     }
+}
+
+#[test]
+fn yes_in_any_case_sends_the_alert() {
+    assert!(["y", "Y", "Yes", "YES\r"].into_iter().all(is_yes));
+    assert!(!["", "n", "yesterday"].into_iter().any(is_yes));
 }

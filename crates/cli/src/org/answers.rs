@@ -1,8 +1,8 @@
-//! Saying what is renamed, and that people have left what a scheduled alert names.
+//! Saying what is renamed, and what a change to the roster means for alerts that are still to go.
 
 use anyhow::Result;
 use lantern_agent::http::Client;
-use lantern_agent::{Answer, Answers, Departure, Label, Upsert, Upserted};
+use lantern_agent::{Answer, Answers, Departure, DepartureKind, Label, Upsert, Upserted};
 
 use crate::terminal::{answer, plain};
 
@@ -27,6 +27,15 @@ pub struct Args {
     /// Whoever loses a group or a value that a scheduled alert names has left it, unless it is renamed.
     #[arg(long)]
     left: bool,
+    /// Alerts that are still to go keep the merged values that this changes, as a ballot's code should.
+    #[arg(long)]
+    keep_values: bool,
+    /// They take the new values instead, as after a mistake.
+    #[arg(long, conflicts_with = "keep_values")]
+    new_values: bool,
+    /// As --keep-values, for this field alone.
+    #[arg(long, value_name = "FIELD")]
+    keep_field: Vec<String>,
 }
 
 /// `lantern org rename`.
@@ -54,7 +63,7 @@ impl Args {
             field: field.cloned(),
             value: value.cloned(),
             renamed_to: Some(new.clone()),
-            left: false,
+            ..Answer::default()
         };
         let all = &self.renamings;
         let groups = (all.rename_group.as_chunks().0.iter())
@@ -63,11 +72,25 @@ impl Args {
             .map(|[old, new]| renaming(None, Some(old), None, new));
         let values = (all.rename_value.as_chunks().0.iter())
             .map(|[field, old, new]| renaming(None, Some(field), Some(old), new));
-        let left = self.left.then(|| Answer {
-            left: true,
+        let kept = self.keep_field.iter().map(|field| Answer {
+            field: Some(field.clone()),
+            keep: true,
             ..Answer::default()
         });
-        Answers(groups.chain(fields).chain(values).chain(left).collect())
+        let rest = (self.left || self.keep_values || self.new_values).then(|| Answer {
+            left: self.left,
+            keep: self.keep_values,
+            take_new: self.new_values,
+            ..Answer::default()
+        });
+        Answers(
+            groups
+                .chain(fields)
+                .chain(values)
+                .chain(kept)
+                .chain(rest)
+                .collect(),
+        )
     }
 
     /// The route that takes people with these answers.
@@ -112,12 +135,22 @@ pub fn describe(departures: &[Departure]) -> Vec<String> {
             ),
             None => String::new(),
         };
-        let renamed = (it.renamed_to.is_none()).then(|| {
+        let may_be_renamed = it.kind != DepartureKind::Merged || !it.candidates.is_empty();
+        let renamed = (may_be_renamed && it.renamed_to.is_none()).then(|| {
             format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}.{merged}")
         });
         let alert = format!("  The alert is {}: {}", it.alert.id, it.alert.text);
-        let left = "  If they have left it, add `--left`.".into();
-        [format!("Question: {}.", it.text), alert, left]
+        let options = match it.kind {
+            DepartureKind::Lost => "  If they have left it, add `--left`.".into(),
+            DepartureKind::Merged => {
+                "  To send the old values, add `--keep-values`. For the new, add `--new-values`."
+                    .into()
+            }
+            DepartureKind::Unlisted => {
+                format!("  If the new column is something else, add `--keep-field {old}`.")
+            }
+        };
+        [format!("Question: {}.", it.text), alert, options]
             .into_iter()
             .chain(renamed)
     };

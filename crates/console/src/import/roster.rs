@@ -67,6 +67,7 @@ pub async fn import(
     let answers = list.options.answers.clone().unwrap_or_default().0;
     let mut regrouping = agent.regrouping(answers.clone()).await?;
     regrouping.set_roles(list.roles.clone());
+    regrouping.set_headings(&list.layout.field_names);
     let ended = (0..columns.len()).filter(|it| list.ends(&earlier, *it));
     let decided = report.renamed.sequel();
     let mut it = Comparison {

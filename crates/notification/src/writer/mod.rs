@@ -68,6 +68,8 @@ pub struct Writer {
     /// They were ready until the last fill, and may have been taken meanwhile.
     aside: Vec<Column>,
     serial: u64,
+    /// That of what is being pushed.
+    place: u32,
     unsure: Vec<u64>,
     alert_columns: u64,
 }
@@ -92,6 +94,7 @@ impl Writer {
             ready: Vec::new(),
             aside: Vec::new(),
             serial: 0,
+            place: 0,
             unsure: Vec::new(),
             alert_columns: 0,
         }
@@ -105,6 +108,14 @@ impl Writer {
     /// Her turns are this far apart from now on.
     pub fn set_spacing(&mut self, spacing: Spacing) {
         self.spacing = spacing;
+    }
+
+    /// What `push` queues goes ahead of its equals that have a higher `place`. All else has place 0.
+    pub fn at_place<T>(&mut self, place: u32, push: impl FnOnce(&mut Self) -> T) -> T {
+        self.place = place;
+        let outcome = push(self);
+        self.place = 0;
+        outcome
     }
 
     /// Queues `alert` for recipients in this channel, each named by a token of the caller's choice.
@@ -247,9 +258,17 @@ impl Writer {
     /// Whether more of this rank should be pushed before the next fill. Each run repeats its text, so
     /// the last alert is wanted up to a full run.
     pub fn has_room(&self, role: Role, priority: Priority, lanes: usize) -> bool {
-        let as_good = self
-            .unoffered()
-            .take_while(|it| (it.0.0, it.0.1) <= (role, priority));
+        self.has_room_at((role, priority, u32::MAX), lanes)
+    }
+
+    /// The same for what has this [place](Self::at_place).
+    pub fn has_room_at(
+        &self,
+        (role, priority, place): (Role, Priority, u32),
+        lanes: usize,
+    ) -> bool {
+        let last = order((role, priority, place), u64::MAX);
+        let as_good = self.unoffered().take_while(|it| it.0 <= last);
         let mut as_good = Vec::from_iter(as_good);
         let is_short = |it: &mut (Order, _)| {
             (it.0.0, it.0.1) == (role, priority)
@@ -309,7 +328,7 @@ impl Writer {
     fn new_job(&mut self, id: AlertId, cargo: Cargo, role: Role, priority: Priority) -> &mut Job {
         self.serial += 1;
         self.jobs
-            .entry((role, priority, self.serial))
+            .entry(order((role, priority, self.place), self.serial))
             .or_insert(Job::new(id, cargo))
     }
 
@@ -357,4 +376,9 @@ impl Writer {
             ) = Default::default();
         }
     }
+}
+
+fn order((role, priority, place): (Role, Priority, u32), serial: u64) -> Order {
+    let arrival = u64::from(place) << 32 | u64::from(serial as u32);
+    (role, priority, arrival)
 }

@@ -5,8 +5,8 @@
 
 use std::cmp::Reverse;
 
-use super::Writer;
 use super::job::{BatchId, Cargo, Recipient, To};
+use super::{Writer, order};
 use crate::{AlertId, CohortKey};
 
 impl Writer {
@@ -49,7 +49,7 @@ impl Writer {
         let has_begun = batch.saved.is_some() || offered.any(|it| it.batch == id);
         let void = self.new_job(job.id, Cargo::Alert(alert.clone()), role, priority);
         (void.is_cancelled, void.is_void) = (true, true);
-        let void = ((role, priority, self.serial), id.1);
+        let void = (order((role, priority, self.place), self.serial), id.1);
         let offered = self.offered.iter_mut().map(|it| &mut it.column);
         let columns = offered.chain(&mut self.ready).chain(&mut self.aside);
         let saved = batch.saved.iter_mut().map(|it| &mut it.0);

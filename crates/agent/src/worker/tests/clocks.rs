@@ -263,3 +263,21 @@ fn a_pair_that_was_enrolled_by_a_fast_clock_is_not_held() {
     bench.drain();
     assert_eq!(bench.texts("0"), ["after"]);
 }
+
+#[test]
+#[should_panic(expected = "open bug: early-start-by-clocks-ahead")]
+fn a_scheduled_alert_waits_although_all_clocks_jump_ahead_together() {
+    let mut bench = Bench::new(1);
+    bench.round(|_| true);
+    let alert = bench.sent(later(to_all("tomorrow"), 86_400_000));
+    let worker = bench.worker();
+    worker.clock.misset(2 * 86_400_000);
+    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.meet_deadlines().unwrap();
+    let state = worker.alert(alert).unwrap().state;
+    assert_eq!(
+        state,
+        crate::State::Scheduled,
+        "open bug: early-start-by-clocks-ahead"
+    );
+}

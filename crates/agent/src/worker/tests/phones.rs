@@ -166,13 +166,23 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
         let have = staying.iter().filter(|id| !bench.texts(id).is_empty());
         let (have, all) = (have.count(), staying.len());
         assert!(2 * have > all, "{has_keys}, {stride}: {have} of {all}");
+        // So far a change has come before each receipt, and may have made a run save nobody.
+        let unsaved = BTreeMap::from_iter(
+            bench
+                .phones
+                .iter()
+                .map(|it| (it.0.clone(), it.1.inbox.len())),
+        );
         bench.drain();
         assert_eq!(bench.alert(alert).state, crate::State::Saved);
         assert!(staying.iter().all(|id| !bench.texts(id).is_empty()));
         for (had, id) in lost {
             assert_eq!(bench.texts(&id).len(), had);
-            let new = bench.phones.get(&format!("new {id}"));
-            assert!(had > 0 || new.is_none_or(|it| it.inbox.len() == 1));
+            let label = format!("new {id}");
+            if let Some(new) = bench.phones.get(&label).filter(|_| had == 0) {
+                assert_eq!(bench.unmarked(&label), [&text]);
+                assert!(new.inbox.len() <= unsaved[&label] + 1);
+            }
         }
     }
 }

@@ -327,7 +327,11 @@ fn nobody_passes_as_blank_because_a_field_is_renamed() {
         } else {
             json!("Paid on")
         };
-        (bench.import(change(), json!([{"field": "Paid", more: word}]))).unwrap();
+        (bench.import(
+            change(),
+            json!([{"field": "Paid", more: word, "take_new": more == "left"}]),
+        ))
+        .unwrap();
         let id = bench.edited(id, only("Paid", &[""]));
         assert_eq!(bench.reached(id, "Hall"), unpaid);
         assert_eq!(bench.reached(merged, "May!"), paid);

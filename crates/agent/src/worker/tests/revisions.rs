@@ -340,13 +340,20 @@ fn so_does_each_of_a_whole_thread_that_a_script_hands_in_again() {
 }
 
 /// A limit that the threat model states: her phone hears the same whether the key was used before or not.
-#[test]
-fn nobody_is_told_of_a_correction_that_was_not_for_her_so_it_is_new_if_it_comes_later() {
+/// A script hands in an alert and its correction for North again after a restore, and Bo has joined North.
+/// Returns what his phone does not mark, which should be the later correction for all.
+fn after_a_repeat_for_a_newcomer(is_in_backup: bool) -> Vec<String> {
     let mut bench = Bench::new(2);
     bench.put("0", "Ana", &["North"]);
-    let first = bench.sent(to_all("first"));
+    let (earlier, original) = (bench.backup().unwrap(), keyed("first", to_all("first")));
+    let first = bench.sent(original.clone());
     bench.drain();
-    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    let backup = if is_in_backup {
+        bench.backup().unwrap()
+    } else {
+        earlier
+    };
+    let mut other = restored(&backup, None).unwrap();
     let draft = Draft {
         to: Audience::Group("North".into()),
         ..keyed("key", correction(first, "north"))
@@ -362,10 +369,25 @@ fn nobody_is_told_of_a_correction_that_was_not_for_her_so_it_is_new_if_it_comes_
     switch(&mut bench, &mut other);
     pass_time(&mut bench);
     bench.put("1", "Bo", &["North"]);
-    bench.sent(draft);
+    bench.sent(original);
     bench.drain();
+    assert!(matches!(bench.send(draft), Ok(_) | Err(Error::Conflict(_))));
+    bench.drain();
+    assert_eq!(bench.unmarked("0"), ["all"]);
+    bench.unmarked("1").into_iter().map(String::from).collect()
+}
+
+#[test]
+fn nobody_is_told_of_a_correction_that_was_not_for_her_and_a_repeat_does_not_bring_it_to_her() {
+    assert_eq!(after_a_repeat_for_a_newcomer(true), ["all"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: whole-thread-again")]
+fn nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of() {
     assert_eq!(
-        ["0", "1"].map(|it| bench.unmarked(it)),
-        [["all"], ["north"]]
+        after_a_repeat_for_a_newcomer(false),
+        ["all"],
+        "open bug: whole-thread-again"
     );
 }

@@ -51,7 +51,10 @@ fn with_fields(id: usize, fields: impl IntoIterator<Item = (String, String)>) ->
 pub fn set(bench: &mut Bench, id: usize, fields: &[(&str, &str)]) {
     let fields = fields.iter().map(|it| (it.0.into(), it.1.into()));
     let person = with_fields(id, fields);
-    bench.worker().upsert(vec![person]).unwrap();
+    if bench.worker().upsert(vec![person.clone()]).is_err() {
+        let answers = serde_json::json!([{"take_new": true}]);
+        (bench.import(vec![crate::Change::Put(person.person)], answers)).unwrap();
+    }
 }
 
 pub fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {

@@ -8,7 +8,7 @@ use crate::{AlertId, AlertStatus, Person, Renamed, Upsert};
 pub const SOON_MS: u64 = 120_000;
 
 impl Bench {
-    /// She has left any other group.
+    /// She has left any other group, and unsent texts take her new details.
     pub fn put(&mut self, id: &str, name: &str, groups: &[&str]) {
         let person = Person {
             name: name.into(),
@@ -17,7 +17,7 @@ impl Bench {
         };
         match self.worker().upsert(vec![same(person.clone())]) {
             Err(Error::Departures(_)) => {
-                let left = serde_json::json!([{"left": true}]);
+                let left = serde_json::json!([{"left": true, "take_new": true}]);
                 self.import(vec![crate::Change::Put(person)], left)
             }
             outcome => outcome.map(drop),

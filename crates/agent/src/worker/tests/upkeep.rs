@@ -32,7 +32,7 @@ fn an_erased_alert_leaves_the_file_and_an_open_one_stays() {
     bench.work();
     assert!(!bench.disk().windows(16).any(|piece| row.ends_with(piece)));
     bench.restart();
-    assert!(bench.send(keyed("k", to_all("ended"))).is_err());
+    assert!(bench.send(keyed("k", to_all("ended"))).unwrap().repeat);
     assert_eq!(history(&mut bench), ["open"]);
     assert!(matches!(
         bench.worker().alert(ended),

@@ -5,6 +5,7 @@
 
 mod alerts;
 mod audiences;
+mod confirmed;
 mod layouts;
 mod mishaps;
 mod model;

@@ -1,0 +1,124 @@
+//! What an edit leaves as it was, and what drafts get that rest on earlier alerts.
+
+use super::steps::*;
+use super::*;
+use crate::AlertId;
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn edit(bench: &mut Bench, id: AlertId, draft: Draft) -> Result<AlertId, Error> {
+    let draft = Draft {
+        to: Draft::default().to,
+        ..draft
+    };
+    Ok(bench
+        .worker()
+        .accept(vec![Submission::edit(id, draft)])
+        .remove(0)?
+        .alert)
+}
+
+#[test]
+fn an_edit_keeps_the_expiry_unless_it_says_that_there_is_none() {
+    let mut bench = Bench::new(1);
+    let expires_in_ms = Some(HOUR_MS);
+    let first = bench.sent(Draft {
+        expires_in_ms,
+        ..later(to_all("of"), SOON_MS)
+    });
+    let expiry = bench.alert(first).expires_ms.unwrap();
+    let second = edit(&mut bench, first, to_all("off")).unwrap();
+    assert_eq!(bench.alert(second).expires_ms, Some(expiry));
+    let third = edit(
+        &mut bench,
+        second,
+        Draft {
+            never_expires: true,
+            ..to_all("off")
+        },
+    )
+    .unwrap();
+    assert_eq!(bench.alert(third).expires_ms, None);
+}
+
+#[test]
+fn moving_a_scheduled_correction_does_not_make_it_newer_than_a_later_one() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(to_all("Monday"));
+    bench.drain();
+    let old = bench.sent(later(correction(first, "Tuesday"), HOUR_MS));
+    bench.sent(Draft {
+        corrects: Some(first),
+        ..to("0", "Friday")
+    });
+    bench.drain();
+    let unseen = edit(
+        &mut bench,
+        old,
+        Draft {
+            seen: Some(old),
+            ..to_all("Wednesday")
+        },
+    );
+    assert!(matches!(unseen, Err(Error::Conflict(_))));
+    let moved = edit(&mut bench, old, later(to_all("Tuesday"), SOON_MS)).unwrap();
+    bench.drain_after(moved);
+    assert_eq!(
+        ["0", "1"].map(|it| bench.unmarked(it)),
+        [["Friday"], ["Tuesday"]]
+    );
+}
+
+#[test]
+fn the_recipients_of_an_alert_that_has_not_started_are_those_whom_it_is_for_now() {
+    let mut bench = Bench::new(2);
+    bench.put("0", "", &["Tenants"]);
+    let first = bench.sent(later(to_group("Tenants", "strike"), HOUR_MS));
+    let theirs = |id, text| Draft {
+        to: Audience::RecipientsOf(id),
+        ..to_all(text)
+    };
+    let second = bench.sent(later(theirs(first, "soon"), HOUR_MS));
+    bench.put("0", "", &[]);
+    bench.put("1", "", &["Tenants"]);
+    bench.sent(theirs(second, "ready"));
+    bench.drain();
+    assert_eq!(
+        ["0", "1"].map(|it| bench.texts(it)),
+        [vec![], vec!["ready"]]
+    );
+    let ring = Submission::edit(second, theirs(second, "itself"));
+    let ring = bench.worker().accept(vec![ring]).remove(0).unwrap();
+    assert_eq!(bench.alert(ring.alert).recipients, 1);
+    bench.worker().cancel(first).unwrap();
+    let _maybe_for_nobody = bench.send(theirs(first, "off"));
+    bench.drain();
+    assert!(bench.texts("0").is_empty());
+}
+
+#[test]
+fn a_key_gets_its_first_answer_after_its_alert_is_erased() {
+    let mut bench = Bench::new(2);
+    let first = bench.send(keyed("vote", to_all("Friday"))).unwrap();
+    bench.drain();
+    bench.worker().erase(&[first.alert]).unwrap();
+    bench.restart();
+    assert!(
+        bench
+            .preview(keyed("vote", to_all("Friday")))
+            .unwrap()
+            .repeat
+    );
+    let again = bench.send(keyed("vote", to_all("Friday"))).unwrap();
+    assert_eq!(
+        again,
+        Accepted {
+            repeat: true,
+            ..first
+        }
+    );
+    let other = bench.send(keyed("vote", to_all("Monday")));
+    assert!(matches!(other, Err(Error::KeyReused)));
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["Friday"]);
+}

@@ -1,0 +1,11 @@
+# Open: a correction that is written offline is dated by a wrong clock
+
+**Found by** reading, when [revisions](../revisions.md) were designed. She corrects an alert offline, the machine restarts, and another copy of the agent has changed the same alert. Phones can take the older text for the newer.
+
+**Why no date is right.** The other copy writes on day 7. This machine last had a receipt on day 5, and restarts on day 9.
+In one history she writes on day 6 by a right clock. In the other she writes on day 8, by a clock that is two days slow. The restart has erased the uptime, so both stores, the relays and the phones hold the same bits in both.
+The first needs her text to lose, and the second needs it to win. Dating it by the restart or by the last receipt only moves the error to a history in which every clock is right.
+
+**Why she is not asked.** Relays keep nothing that tells one copy of another's corrections. So every correction that was written before a restart would have to wait for her, which leaves a wrong text standing after any power cut.
+
+**Test.** `a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one`, which is expected to fail.
