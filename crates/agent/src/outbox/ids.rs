@@ -32,7 +32,7 @@ pub(super) fn keep_key(store: &Store, number: u32, alert: &Stored) -> Result<(),
     let Some((_, draft)) = alert.origin.key else {
         return Ok(());
     };
-    let (alert, recipients) = (alert.id, alert.recipients().len());
+    let (alert, recipients) = (alert.first_id(), alert.recipients().len());
     store.put(
         number,
         &UsedKey {

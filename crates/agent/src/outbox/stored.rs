@@ -231,6 +231,11 @@ impl Stored {
         self.origin.stale_ids.iter().copied().chain([self.id])
     }
 
+    /// The one that it was accepted with.
+    pub fn first_id(&self) -> AlertId {
+        self.own_ids().next().unwrap_or(self.id)
+    }
+
     /// If it is a keyed correction, the id that its draft would get again after a restore.
     pub fn repeatable_id(&self) -> Option<AlertId> {
         (self.own_ids().next())

@@ -58,9 +58,9 @@ pub struct Outbox {
     pub expiries: BTreeSet<(u64, u32)>,
     /// What has been taken out of `starts`, to wait for the organizer's word after a handover.
     pub undecided: BTreeSet<(u64, u32)>,
-    /// The queued alerts that expire by this time are kept from the sender. This machine's clock says
+    /// The `expiries` up to this one are kept from the sender. This machine's clock says
     /// that they have expired, and no receipt has borne that out.
-    pub lapsed_ms: u64,
+    pub lapsed: (u64, u32),
     /// The open alerts that have [waits](super::waits), and the clock that they last followed.
     pub with_waits: RoaringBitmap,
     pub followed: Option<ClockSetting>,

@@ -8,7 +8,7 @@ use crate::outbox::clock_setting::ClockSetting;
 use crate::{Error, State};
 
 /// Deadlines of each kind that one step deals with.
-const DEADLINE_SLICE: usize = 2_000;
+pub(super) const DEADLINE_SLICE: usize = 2_000;
 
 impl Worker {
     pub(super) fn has_deadlines(&self) -> bool {
@@ -63,26 +63,24 @@ impl Worker {
 
     /// The alerts that the sender has although the clock says that they have expired, or, if the clock
     /// has been put back, that it lacks although they have not.
-    fn misjudged_expiries(&self) -> impl Iterator<Item = u32> {
-        let (then, now) = (self.outbox.lapsed_ms, self.clock.now_ms());
-        let (from, to) = ((then.min(now), u32::MAX), (then.max(now), u32::MAX));
-        (self.outbox.expiries.range((Excluded(from), Included(to)))).map(|it| it.1)
+    fn misjudged_expiries(&self) -> impl Iterator<Item = (u64, u32)> {
+        let (then, now) = (self.outbox.lapsed, (self.clock.now_ms(), u32::MAX));
+        let between = (Excluded(then.min(now)), Included(then.max(now)));
+        self.outbox.expiries.range(between).copied()
     }
 
     /// Until a receipt says whether they have expired, they neither go nor end.
     fn hold_lapsed(&mut self) -> Result<(), Error> {
-        let (misjudged, now_ms) = (
-            Vec::from_iter(self.misjudged_expiries()),
-            self.clock.now_ms(),
-        );
-        if now_ms < self.outbox.lapsed_ms && !misjudged.is_empty() {
+        let slice = Vec::from_iter(self.misjudged_expiries().take(DEADLINE_SLICE));
+        let now = (self.clock.now_ms(), u32::MAX);
+        if now < self.outbox.lapsed && !slice.is_empty() {
             return self.requeue();
         }
-        for number in misjudged {
+        for &(_, number) in &slice {
             let id = self.outbox.read(&self.store, number)?.id;
             self.dispatch.sender.cancel(id, self.clock.wall_ms());
         }
-        self.outbox.lapsed_ms = now_ms;
+        self.outbox.lapsed = slice.get(DEADLINE_SLICE - 1).copied().unwrap_or(now);
         Ok(())
     }
 

@@ -80,8 +80,13 @@ impl Worker {
     ) -> Result<Accepted, Error> {
         if let Some((recipients, earlier)) = self.checker().earlier(&submission)? {
             return Ok(Accepted {
+                alert: if submission.edits.is_some() {
+                    earlier.id
+                } else {
+                    earlier.first_id()
+                },
                 recipients,
-                ..accepted(&earlier, true)
+                repeat: true,
             });
         }
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
@@ -91,7 +96,11 @@ impl Worker {
         if let Some((number, it)) = &original {
             self.check_is_hers(*number, it)?;
         }
-        let accepted = accepted(&alert, false);
+        let accepted = Accepted {
+            alert: alert.id,
+            recipients: alert.recipients().len(),
+            repeat: false,
+        };
         // An edit must not drop someone who was named and is between phones.
         if alert.state() == State::Scheduled && matches!(alert.to, Audience::People(_)) {
             alert.replan(|it| it.expected |= checked.not_enrolled);
@@ -102,8 +111,7 @@ impl Worker {
             && !is_mailing
             && allowance.take(&alert, per_minute, self.clock.wall_ms());
         alert.progress(|it| it.express = express);
-        let stopped = original.as_ref().map(|it| &it.1);
-        self.take_room(&alert, stopped.filter(|it| it.is_open()), counts)?;
+        self.take_room(&alert, original.as_ref().map(|it| &it.1), counts)?;
         let number = match &original {
             Some((old, _)) if is_edit => *old,
             _ => self.outbox.open.next_number + written.len() as u32,
@@ -139,16 +147,16 @@ impl Worker {
     }
 
     /// Scheduled alerts have a bound of their own, so that they crowd out nothing that goes now. Those
-    /// that have started past the other bound still count against it. `stopped` gives way to the alert.
+    /// that have started past the other bound still count against it. An open `original` gives way to the alert.
     fn take_room(
         &self,
         alert: &Stored,
-        stopped: Option<&Stored>,
+        original: Option<&Stored>,
         counts: &mut Counts,
     ) -> Result<(), Error> {
         let (recipients, bound) = (alert.recipients().len(), self.options.outbox_bound);
         let mut others = *counts;
-        stopped.inspect(|it| others.remove(it));
+        original.inspect(|it| others.remove(it));
         // A full outbox still takes a minute's worth of express alerts.
         let headroom =
             u64::from(alert.is_express()) * u64::from(self.settings().express_per_minute);
@@ -160,10 +168,11 @@ impl Worker {
         let is_no_more = |it: &Stored| {
             recipients <= it.recipients().len()
                 && (it.state() == State::Scheduled || alert.send_ms <= self.clock.now_ms())
+                && (it.is_open() || queued + recipients <= bound.saturating_mul(2))
         };
         let has_room = queued + recipients <= bound + headroom
             || (alert.urgent && others.pressing + recipients <= headroom)
-            || stopped.is_some_and(is_no_more);
+            || original.is_some_and(is_no_more);
         if !has_room {
             return Err(Error::Refused(Refusal::OutboxFull { queued, bound }));
         }
@@ -249,13 +258,5 @@ impl Worker {
             is_settling(it.number) && unsure.is_some_and(|it| !it.is_subset(&alert.place.due))
         };
         alert.follows() && series.versions.iter().any(is_in_doubt)
-    }
-}
-
-fn accepted(alert: &Stored, repeat: bool) -> Accepted {
-    Accepted {
-        alert: alert.id,
-        recipients: alert.recipients().len(),
-        repeat,
     }
 }

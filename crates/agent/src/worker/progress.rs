@@ -34,7 +34,6 @@ impl Worker {
             // If it expired by false clocks, a repair would otherwise send it.
             let cancel = |it: &mut Stored| it.end = Some((State::Cancelled, ended_ms));
             self.outbox.change(&self.store, number, cancel)?;
-            self.outbox.lately.expired.take_if(|it| it.0 == number);
             self.outbox.flush(&self.store)?;
         }
         // On disk first, so that what is listed as cancelled never goes after a restart.
@@ -167,7 +166,7 @@ impl Worker {
             let planned = std::mem::replace(alert, found);
             let dropped = match planned.to {
                 crate::Audience::People(_) => {
-                    planned.recipients().difference_len(alert.recipients())
+                    planned.recipients().difference_len(self.roster.enrolled())
                 }
                 _ => 0,
             };
@@ -260,7 +259,7 @@ impl Worker {
         self.keys.cohorts.handle_reset();
         self.marks.handle_reset();
         self.outbox.too_soon = self.too_soon();
-        self.outbox.lapsed_ms = self.clock.now_ms();
+        self.outbox.lapsed = (self.clock.now_ms(), u32::MAX);
         for number in self.outbox.reset() {
             let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))? else {
                 continue;

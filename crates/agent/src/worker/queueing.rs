@@ -26,7 +26,7 @@ impl Worker {
     }
 
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
-        if (alert.expires_ms).is_some_and(|it| it <= self.outbox.lapsed_ms)
+        if (alert.expires_ms).is_some_and(|it| (it, number) <= self.outbox.lapsed)
             || self.dispatch.held_back.get(&number) == Some(&alert.id)
         {
             return Ok(());

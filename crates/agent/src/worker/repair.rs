@@ -55,6 +55,9 @@ impl Worker {
         let mut early = Vec::new();
         self.outbox.flush(&self.store)?;
         self.store.scan(0, |number, alert: Option<Stored>| {
+            if alert.as_ref().is_some_and(|it| it.expires_ms > repaired_ms) {
+                self.outbox.lately.expired.take_if(|it| it.0 == number);
+            }
             early.extend(alert.filter(is_early).map(|_| number));
             ControlFlow::Continue(())
         })?;
@@ -64,7 +67,6 @@ impl Worker {
                 alert.clone()
             })?;
             self.outbox.doubts.handle_reopened(number, &alert);
-            self.outbox.lately.expired.take_if(|it| it.0 == number);
         }
         Ok(())
     }

@@ -226,7 +226,8 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         if !status.state.is_open() || status.held.as_ref().is_some_and(is_stuck) {
             progress.finish_and_clear();
             warn_if_unprinted(answer(&status, json, show::alert), accepted.alert);
-            return Ok(ExitCode::from(u8::from(status.state != State::Saved)));
+            let has_missed_some = status.state != State::Saved || status.dropped > 0;
+            return Ok(ExitCode::from(u8::from(has_missed_some)));
         }
         std::thread::sleep(POLL);
     }

@@ -2,7 +2,7 @@
 
 use super::steps::*;
 use super::*;
-use crate::AlertId;
+use crate::{AlertId, Refusal};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -121,4 +121,53 @@ fn a_key_gets_its_first_answer_after_its_alert_is_erased() {
     assert!(matches!(other, Err(Error::KeyReused)));
     bench.drain();
     assert_eq!(bench.texts("0"), ["Friday"]);
+}
+
+#[test]
+fn and_after_it_is_edited() {
+    let mut bench = Bench::new(1);
+    let draft = keyed("vote", later(to_all("Friday"), HOUR_MS));
+    let first = bench.sent(draft.clone());
+    edit(&mut bench, first, to_all("Monday")).unwrap();
+    assert_eq!(bench.sent(draft), first);
+}
+
+#[test]
+fn someone_who_has_a_newer_correction_does_not_count_as_dropped() {
+    let mut bench = Bench::new(3);
+    let corrects = Some(bench.sent(to_all("Monday")));
+    bench.drain();
+    let all = Audience::People(["0", "1", "2"].map(String::from).into());
+    let old = bench.sent(Draft {
+        corrects,
+        to: all,
+        ..later(to_all("Tuesday"), SOON_MS)
+    });
+    bench.sent(Draft {
+        corrects,
+        ..to("0", "by post")
+    });
+    bench.worker().cut_off(vec!["2".into()], None).unwrap();
+    bench.drain_after(old);
+    assert_eq!((bench.alert(old).saved, bench.alert(old).dropped), (1, 1));
+}
+
+#[test]
+fn a_full_outbox_takes_corrections_of_saved_alerts_up_to_twice_its_bound() {
+    let mut bench = Bench::new(20);
+    bench.worker().options.outbox_bound = 20;
+    let wrong = ["safe", "open"].map(|text| {
+        let id = bench.sent(to_all(text));
+        bench.drain();
+        id
+    });
+    bench.sent(to_all("a mailing"));
+    bench.sent(correction(wrong[0], "not safe"));
+    let beyond = bench.send(correction(wrong[1], "closed"));
+    assert!(matches!(
+        beyond,
+        Err(Error::Refused(Refusal::OutboxFull { .. }))
+    ));
+    bench.drain();
+    assert_eq!(bench.phones_with("not safe"), 20);
 }

@@ -7,6 +7,7 @@ mod corrections;
 mod damage;
 mod edits;
 mod eras;
+mod expiries;
 mod express;
 mod faults;
 mod handover;

@@ -101,3 +101,25 @@ fn corrections_that_0_4_0_linked_become_series() {
     }
     assert_eq!(find("Seven").corrects, Some(find("Six").alert));
 }
+
+#[test]
+fn waiting_fails_if_someone_was_dropped() {
+    let world = World::new();
+    let shim = Shim::new(&world.path("shim"), 1, 0).unwrap();
+    let (agent, client) = start_with(&world, &shim);
+    let phones = ["ana", "bo"].map(|it| world.enrol("first", it));
+    let line = "org send --dir first --to ana --to bo --at 1h --wait";
+    let mut sending = world
+        .cluster
+        .spawn(&mut world.command(line, &["Leave"]))
+        .unwrap();
+    let id = wait("the alert", || {
+        let mut page: AlertsPage = client.get("alerts", &()).unwrap();
+        page.alerts.pop().map(|it| it.alert.to_string())
+    });
+    world.run("org cut-off --dir first bo", &[]);
+    world.run("org edit --dir first --at 1s", &[&id]);
+    assert_eq!(sending.wait().unwrap().code(), Some(1));
+    assert_eq!(alert(&client, &id).saved, 1);
+    phones.into_iter().chain([agent]).for_each(kill);
+}
