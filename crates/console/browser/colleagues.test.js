@@ -117,7 +117,7 @@ step("correcting a correction that was cancelled reaches those who have only the
   org("add", "ada", "--field", "Stairs=two");
   org("add", "chen", "--field", "Stairs=two");
   const second = send("--corrects", alert, "--merge", "--at", "3s", "Stairs {{Stairs}}.");
-  org("add", "chen", "--field", "Stairs=");
+  org("add", "chen", "--field", "Stairs=", "--new-values");
   await reaches("ada", "Stairs two.");
   org("cancel", second);
   await go("Sent");
@@ -133,7 +133,7 @@ step("correcting a correction that was cancelled reaches those who have only the
 step("a correction in the original's place is a plain alert, with no expiry if she cleared it", async () => {
   org("add", "chen", "--field", "Door=one");
   const alert = send("--to", "chen", "--merge", "--at", "3s", "--expires", "2h", "Door {{Door}}.");
-  org("add", "chen", "--field", "Door=");
+  org("add", "chen", "--field", "Door=", "--new-values");
   await go("Sent");
   await card("Door {{Door}}").getByText("Queued").waitFor();
   await press("Door {{Door}}", "Correct");

@@ -161,6 +161,10 @@ step("a detail is typed in for one person, and a text that lacks it is refused o
     await page.keyboard.press("Enter");
     await page.getByTitle("Hearing").fill(value);
     await button("Save").click();
+    if (!value) {
+      await page.getByRole("radio", { name: "Send it with the new details" }).check();
+      await answer("Continue");
+    }
     await see("Saved");
   };
   await setHearing("3 March");

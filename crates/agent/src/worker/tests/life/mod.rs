@@ -5,6 +5,7 @@
 
 mod alerts;
 mod audiences;
+#[cfg(feature = "slow")]
 mod confirmed;
 mod layouts;
 mod mishaps;
