@@ -24,13 +24,13 @@ function handOver(code, subject) {
   ];
 }
 
-/** How far a code has got. `plea` asks her to carry it.
- * @param {string} code @param {string} name @param {string} plea @param {Phone["postings"]} postings */
-function wayBack(code, name, plea, postings) {
+/** How far a code has got. `plea` asks her to carry it, and `advice` is for when it is posted.
+ * @param {string} code @param {string} name @param {[string, string]} lines @param {Phone["postings"]} postings */
+function wayBack(code, name, [plea, advice], postings) {
   const state = postings.find((it) => it.code === code)?.state;
   const texts = {
     waiting: words.posting(own(name)),
-    posted: words.posted(own(name)),
+    posted: `${words.posted(own(name))} ${advice}`,
     refused: `${words.notPosted} ${plea}`,
   };
   return [make("p", {}, state ? texts[state] : plea), ...handOver(code, own(name))];
@@ -108,7 +108,7 @@ function card(organizer, postings) {
     ...enrolments.map(person),
     ...left.flatMap(({ person, code }) => [
       make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
-      ...wayBack(code, name, words.giveLeave, postings),
+      ...wayBack(code, name, [words.giveLeave, words.leavePosted], postings),
     ]),
     standing !== "left" &&
       make(
@@ -134,7 +134,11 @@ export function showOrganizers({ status: { organizers }, replies, postings, by_h
   );
   /** @param {string} name @param {string} code */
   const reply = (name, code) =>
-    make("li", { className: "card stack" }, ...wayBack(code, name, words.giveReply(own(name)), postings));
+    make(
+      "li",
+      { className: "card stack" },
+      ...wayBack(code, name, [words.giveReply(own(name)), words.replyPosted], postings),
+    );
   const due = organizers.flatMap(({ name, enrolments, superseded }) =>
     enrolments
       .filter((it) => replies[it.number] && !superseded.includes(it.number))

@@ -110,8 +110,10 @@ export const en = {
   /** @type {One} */
   posting: (name) => `This code is being sent to ${name}. Keep the app open and online.`,
   /** @type {One} */
-  posted: (name) =>
-    `Sent. ${name} gets it within about a minute, if her computer is on. You need this code only if she asks for it, or has not had it in a week.`,
+  posted: (name) => `Sent. ${name} gets it within about a minute, if her computer is on.`,
+  leavePosted: "You need this code only if she asks for it, or has not had it in a week.",
+  replyPosted:
+    "If this stays, ask her. She may need to see this code, or the invitation may have been used or withdrawn.",
   notPosted: "The code could not be sent.",
   /** @type {One} */
   giveReply: (name) => `Give this reply code to ${name}. Alerts come once it is accepted.`,

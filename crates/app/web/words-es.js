@@ -88,7 +88,10 @@ export const es = {
     "Entregaré mis códigos a la organización en persona. Si no, los servidores ven que este teléfono se inscribió o se dio de baja, pero no con quién.",
   posting: (name) => `Este código se está enviando a ${name}. Mantenga la aplicación abierta y con conexión.`,
   posted: (name) =>
-    `Enviado. ${name} lo recibirá en un minuto, más o menos, si su computadora está encendida. Solo necesitará este código si se lo pide, o si no le llega en una semana.`,
+    `Enviado. ${name} lo recibirá en un minuto, más o menos, si su computadora está encendida.`,
+  leavePosted: "Solo necesitará este código si se lo pide, o si no le llega en una semana.",
+  replyPosted:
+    "Si esto no cambia, pregúntele. Puede que necesite ver este código, o que la invitación ya se haya usado o retirado.",
   notPosted: "No se pudo enviar el código.",
   giveReply: (name) => `Entregue este código de respuesta a ${name}. Las alertas llegarán cuando lo acepte.`,
   copy: "Copiar",

@@ -30,7 +30,10 @@ async function cutOff(it) {
 
 /** @param {Question} it */
 function question(it) {
-  const [who, mayAccept] = [it.name || it.id, ["new_phone", "old_slip", "two_phones"].includes(it.kind)];
+  const [who, mayAccept] = [
+    it.name || it.id,
+    ["new_phone", "old_slip", "two_phones", "after_leaving"].includes(it.kind),
+  ];
   /** @param {string} code */
   const answer = (code) =>
     make(

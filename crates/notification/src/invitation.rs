@@ -188,6 +188,11 @@ impl Reply {
         &self.member
     }
 
+    /// Tells it from another reply of the same phone to the same invitation.
+    pub fn id(&self) -> [u8; 8] {
+        hash("reply id", &[&self.one_time])
+    }
+
     pub fn invitation_id(&self) -> u64 {
         u64::from_be_bytes(self.invitation_id)
     }

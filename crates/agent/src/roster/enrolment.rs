@@ -119,6 +119,14 @@ impl Edit<'_> {
                 "that phone was cut off after it was invited; if it is in safe hands, withdraw and replace the invitation",
             ));
         }
+        if self.record(number)?.opted_out {
+            if !self.has_left(number, reply.member())? {
+                return Ok(rejected(
+                    "its owner has left on another phone; opt them back in only if they ask, and enter it again",
+                ));
+            }
+            self.opt_out(number, false)?;
+        }
         floors.apply_to_new(self.roster.bucket_of(&pair), &mut pair);
         self.leave_checks.insert(number, None);
         // The old pair is told even on the same phone, which may no longer hold the new one.
@@ -131,7 +139,7 @@ impl Edit<'_> {
         self.changes.gained_phone.insert(number);
         let record = self.record(number)?;
         (record.pair, record.invitation) = (Some(pair), None);
-        record.answered = Some(reply.invitation_id());
+        (record.answered, record.reply) = (Some(reply.invitation_id()), Some(reply.id()));
         Ok(Taken::Enrolled {
             number,
             named: record.person.named(),
@@ -147,6 +155,11 @@ impl Edit<'_> {
             let record = self.record(number)?;
             let is_hers = record.answered.is_none_or(|id| id == reply.invitation_id());
             if is_hers && record.is_on(reply.member()) {
+                if record.took_other_than(reply) {
+                    return Ok(rejected(
+                        "that phone has used this invitation with another code, and may have left since; unless it says that it is enrolled, hand over a new invitation",
+                    ));
+                }
                 return Ok(Taken::Enrolled {
                     number,
                     named: record.person.named(),

@@ -36,6 +36,8 @@ pub enum Doubt {
     OldSlip,
     CutOffPhone,
     TwoPhones,
+    AfterLeaving,
+    AnsweredAgain,
 }
 
 /// Under a person's number.
@@ -59,6 +61,12 @@ impl Doubt {
             }
             Self::TwoPhones => {
                 "More than one phone has answered this slip, so none is enrolled. Accept the code that their own phone shows, or hand over a new invitation."
+            }
+            Self::AfterLeaving => {
+                "They left on one phone, and another has answered their slip. If they want alerts on it, undo their opt-out, and then accept the code that it shows."
+            }
+            Self::AnsweredAgain => {
+                "Their phone has answered a slip that it had already used, which enrols nobody. Unless it says that it is enrolled, undo any opt-out and hand over a new invitation."
             }
             Self::NewPhone => {
                 "A new phone has answered. The old one gets the alerts until you accept the new one's code, so check that their own phone shows it."
@@ -127,16 +135,25 @@ impl HeldReplies {
         record.pair.is_some() || (record.opted_out && self.left_by.is_some())
     }
 
-    fn doubts(&self, number: u32, record: &Record, cut_offs: &CutOffs) -> Vec<(Doubt, String)> {
+    fn doubts(
+        &self,
+        store: &Store,
+        number: u32,
+        record: &Record,
+        cut_offs: &CutOffs,
+    ) -> Vec<(Doubt, String)> {
+        let has_left = |it: &Reply| self.left_by == Some(phone_tag(store, it.member()));
         let doubt = |reply: &Reply| match is_open(reply, record) {
             true if cut_offs.bars(number, reply.member()) => Some(Doubt::CutOffPhone),
             true if record.pair.is_some() => Some(Doubt::NewPhone),
+            true if self.left_by.is_some() && !has_left(reply) => Some(Doubt::AfterLeaving),
             true if self.has_rival_of(reply) && !cut_offs.bars(number, &ANY_PHONE) => {
                 Some(Doubt::TwoPhones)
             }
             true => Some(Doubt::OldSlip),
-            false => (is_second(reply, record) && self.first_stands(record))
-                .then_some(Doubt::AnsweredTwice),
+            false if !(is_second(reply, record) && self.first_stands(record)) => None,
+            false if record.is_on(reply.member()) || has_left(reply) => Some(Doubt::AnsweredAgain),
+            false => Some(Doubt::AnsweredTwice),
         };
         let waiting = self.replies.iter().filter(|it| !it.1);
         let mut doubts =
@@ -151,7 +168,12 @@ fn is_open(reply: &Reply, record: &Record) -> bool {
 }
 
 fn is_second(reply: &Reply, record: &Record) -> bool {
-    record.answered == Some(reply.invitation_id()) && !record.is_on(reply.member())
+    record.answered == Some(reply.invitation_id())
+        && (!record.is_on(reply.member()) || record.took_other_than(reply))
+}
+
+pub fn phone_tag(store: &Store, member: &[u8; 32]) -> [u8; 32] {
+    store.tag("left", member)
 }
 
 impl Roster {
@@ -175,7 +197,7 @@ impl Roster {
             if cut_offs.is_none() {
                 cut_offs = unless_damaged(store.find(0))?.flatten();
             }
-            let doubts = held.doubts(number, &record, cut_offs.get_or_insert_default());
+            let doubts = held.doubts(store, number, &record, cut_offs.get_or_insert_default());
             questions.extend(doubts.chunk_by(|a, b| a.0 == b.0).map(|alike| Question {
                 person: person.clone(),
                 phone_version: Self::phone_version(store, number, &record),

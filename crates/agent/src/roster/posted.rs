@@ -15,7 +15,7 @@ use super::code_log::{CodeLog, Happened, Line, tag};
 use super::cut_offs::{ANY_PHONE, CutOffs};
 use super::edit::Edit;
 use super::enrolment::{Taken, rejected};
-use super::held_replies::HeldReplies;
+use super::held_replies::{HeldReplies, phone_tag};
 use super::person::{Named, ReplyOutcome};
 use super::ratchet::Floors;
 use super::rows::Entry;
@@ -58,9 +58,8 @@ impl Edit<'_> {
             Code::Reply(reply) => {
                 let mut taken = self.join(reply, desk)?;
                 let first = self.enter(MemberCode::Reply(reply.clone()))?;
-                let phone = self.phone_tag(reply.member());
                 if let Some(number) = first
-                    && self.held(number)?.left_by == Some(phone)
+                    && self.has_left(number, reply.member())?
                     && self.record(number)?.opted_out
                 {
                     let people = vec![self.record(number)?.person.named()];
@@ -127,14 +126,17 @@ impl Edit<'_> {
         let Some(number) = self.slip_owner(reply) else {
             return Ok(());
         };
-        let (record, phone) = (self.record(number)?.clone(), self.phone_tag(reply.member()));
+        let record = self.record(number)?.clone();
+        let is_her_phone = record.is_on(reply.member()) || self.has_left(number, reply.member())?;
         match (record.invitation.as_ref()).filter(|it| it.id() == reply.invitation_id()) {
             Some(secret) if secret.accept(reply, &desk.device).is_err() => return Ok(()),
             Some(_) => {
                 let is_alone = !self.held(number)?.has_rival_of(reply);
                 let cut_offs = self.cut_offs()?;
-                let is_first =
-                    is_alone && record.pair.is_none() && !cut_offs.bars(number, &ANY_PHONE);
+                let is_first = is_alone
+                    && (is_her_phone || !record.opted_out)
+                    && record.pair.is_none()
+                    && !cut_offs.bars(number, &ANY_PHONE);
                 if (is_first || record.is_on(reply.member()))
                     && !cut_offs.bars(number, reply.member())
                 {
@@ -144,10 +146,7 @@ impl Edit<'_> {
             // The slip's secret is erased, so this cannot be checked. But its maker has seen the slip.
             None => {
                 let held = self.held(number)?;
-                if record.is_on(reply.member())
-                    || held.left_by == Some(phone)
-                    || !held.first_stands(&record)
-                {
+                if (is_her_phone && !record.took_other_than(reply)) || !held.first_stands(&record) {
                     return Ok(());
                 }
             }
@@ -184,14 +183,17 @@ impl Edit<'_> {
         let mut people = Vec::new();
         for number in self.leavers(leave)? {
             people.push(self.record(number)?.person.named());
+            // She may be leaving in order to join with it.
+            let slip = self.record(number)?.invitation.take();
             self.opt_out(number, true)?;
+            self.record(number)?.invitation = slip;
             self.log(
                 number,
                 Happened::Left,
                 MemberCode::Leave(leave.clone()),
                 desk,
             )?;
-            self.held(number)?.left_by = Some(self.phone_tag(&leave.member()));
+            self.held(number)?.left_by = Some(phone_tag(self.store, &leave.member()));
         }
         Ok(people)
     }
@@ -227,8 +229,10 @@ impl Edit<'_> {
         (self.roster.invitee(id)).or_else(|| self.roster.answered.get(&id).copied())
     }
 
-    fn phone_tag(&self, member: &[u8; 32]) -> [u8; 32] {
-        self.store.tag("left", member)
+    /// Whether it was that phone's leave code which opted her out.
+    pub(super) fn has_left(&mut self, number: u32, member: &[u8; 32]) -> Result<bool, Error> {
+        let phone = phone_tag(self.store, member);
+        Ok(self.held(number)?.left_by == Some(phone))
     }
 
     fn code_log(&mut self) -> Result<&mut CodeLog, Error> {

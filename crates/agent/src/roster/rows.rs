@@ -1,6 +1,6 @@
 //! The roster as it is stored.
 
-use lantern_notification::{InvitationSecret, Notice, Pair, Standing};
+use lantern_notification::{InvitationSecret, Notice, Pair, Reply, Standing};
 use lantern_protocol::fresh;
 use rand::RngExt;
 use roaring::RoaringBitmap;
@@ -40,6 +40,8 @@ pub struct Record {
     pub salt: u32,
     /// Of the last change that a phone of hers was to be told of, as [`Serials`] gave it.
     pub changed_ms: u64,
+    /// The id of the reply that the pair came from. Releases up to 0.6.0 kept none.
+    pub reply: Option<[u8; 8]>,
 }
 
 /// A phone that is kept, with no name, only to be told that it gets nothing more.
@@ -105,7 +107,13 @@ impl Record {
             answered: None,
             salt: fresh::rng().random(),
             changed_ms: 0,
+            reply: None,
         }
+    }
+
+    /// Whether her pair is known to have come from another reply than this.
+    pub fn took_other_than(&self, reply: &Reply) -> bool {
+        self.reply.is_some_and(|it| it != reply.id())
     }
 
     /// Whether she is enrolled on the phone that has this member key.

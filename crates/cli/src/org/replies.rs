@@ -41,8 +41,8 @@ fn question(it: &Question) -> String {
     );
     let mut commands = match it.kind {
         Doubt::AnsweredTwice => vec![format!("cut-off {uid}@{}", it.phone_version)],
-        Doubt::CutOffPhone => vec![format!("invite --renew {uid}")],
-        Doubt::NewPhone | Doubt::OldSlip | Doubt::TwoPhones => it
+        Doubt::CutOffPhone | Doubt::AnsweredAgain => vec![format!("invite --renew {uid}")],
+        Doubt::NewPhone | Doubt::OldSlip | Doubt::TwoPhones | Doubt::AfterLeaving => it
             .codes
             .iter()
             .map(|code| format!("accept {code}"))

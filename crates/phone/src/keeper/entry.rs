@@ -124,7 +124,8 @@ impl Entry {
         }
     }
 
-    pub fn hear(&mut self, notice: Notice, content: &Content) {
+    /// `sent_ms` is its stamp, or its page's time if that is earlier.
+    pub fn hear(&mut self, notice: Notice, content: &Content, sent_ms: u64) {
         let token = content.corrects.map(|it| it.0);
         let rank = match content.standing {
             Some(standing) => Rank::Numbered(standing.serial),
@@ -133,7 +134,7 @@ impl Entry {
         self.take(Self {
             id: content.standing.map(|it| it.person),
             token,
-            first_notice_ms: Some(content.sent_ms),
+            first_notice_ms: Some(sent_ms),
             notice: Some((rank, notice)),
             name: (notice == Notice::Enrolled).then(|| (rank, content.text.clone())),
             ..Self::new(self.number, self.organizer, self.person)

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair, RATCHET_MS, Reply,
+    Columns, Contact, Era, Invitation, Leave, MemberKey, Notice, Pair, RATCHET_MS, Reply, Verified,
 };
 use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -230,6 +230,18 @@ impl Member {
         Ok(left)
     }
 
+    /// Those who have left, and have not been enrolled again.
+    pub(super) fn leavers(&self) -> impl Iterator<Item = &Left> {
+        let people = &self.people;
+        let is_gone = move |number: u32| {
+            let is_later = |it| it > number && people.state(it) != EnrolmentState::Waiting;
+            self.enrolments.iter().all(|it| it.number != number)
+                && !people.of_same_entry(number).any(is_later)
+        };
+        // A code does not say which enrolment it ended, so any with her organizer counts.
+        (self.left.iter()).filter(move |it| people.with(it.organizer).any(is_gone))
+    }
+
     pub(crate) fn with(&self, id: OrganizerId) -> impl Iterator<Item = &Enrolment> + Clone {
         self.enrolments.iter().filter(move |it| it.organizer == id)
     }
@@ -369,7 +381,7 @@ impl Member {
             let mark_key = enrolment.mark_key.filter(|_| pass == Pass::InOrder);
             marks.extend(mark_key.and_then(|it| Some((organizer, name, it.scan(device, page)?))));
             for verified in completed {
-                found.extend(self.hear(index, name, verified.content()));
+                found.extend(self.hear(index, name, &verified));
                 if (self.people).note_era(self.enrolments[index].number, page.era()) {
                     let (organizer_name, news) = (name.into(), None);
                     found.push(Found::Standing {
@@ -412,7 +424,10 @@ impl Member {
     }
 
     /// Takes what a notification says of how someone stands, under the enrolment at `index`.
-    fn hear(&mut self, index: usize, organizer_name: &str, content: &Content) -> Option<Found> {
+    fn hear(&mut self, index: usize, organizer_name: &str, verified: &Verified) -> Option<Found> {
+        // By a fast clock, what an agent sent before a restore would seem to vouch for her after it.
+        let content = verified.content();
+        let sent_ms = content.sent_ms.min(verified.published_ms());
         let to = &mut self.enrolments[index];
         to.mark_key = (content.standing.and_then(|it| it.mark_key)).or(to.mark_key);
         let (organizer, number, is_blocked) = (to.organizer, to.number, to.is_blocked());
@@ -424,7 +439,7 @@ impl Member {
         let Some(notice) = content.notice else {
             return self
                 .people
-                .note_alert(number, content.sent_ms)
+                .note_alert(number, sent_ms)
                 .then(|| changed(None));
         };
         let mut before = self.shown_standings(organizer);
@@ -432,7 +447,7 @@ impl Member {
         if notice == Notice::Enrolled && !self.people.is_welcomed(number) {
             before.retain(|it| (it.number, it.state) != (number, EnrolmentState::Enrolled));
         }
-        if !self.people.hear(number, notice, content) {
+        if !self.people.hear(number, notice, content, sent_ms) {
             return None;
         }
         // A name is free text, by which a blocked organizer could go on talking.

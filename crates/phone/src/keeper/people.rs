@@ -43,6 +43,11 @@ impl People {
         self.0.push_mut(Entry::new(number, organizer, person))
     }
 
+    /// Every enrolment that the phone has had with the organizer.
+    pub fn with(&self, organizer: OrganizerId) -> impl Iterator<Item = u32> {
+        (self.0.iter().filter(move |it| it.organizer == organizer)).map(|it| it.number)
+    }
+
     /// The first enrolment for that entry of the organizer's roster.
     pub fn with_id(&self, organizer: OrganizerId, id: PersonId) -> Option<u32> {
         let hers = (self.0.iter()).find(|it| (it.organizer, it.id) == (organizer, Some(id)));
@@ -126,9 +131,9 @@ impl People {
     }
 
     /// Returns whether anything was new.
-    pub fn hear(&mut self, number: u32, notice: Notice, content: &Content) -> bool {
+    pub fn hear(&mut self, number: u32, notice: Notice, content: &Content, sent_ms: u64) -> bool {
         let before = self.get(number).cloned();
-        self.change(number, |it| it.hear(notice, content));
+        self.change(number, |it| it.hear(notice, content, sent_ms));
         before.as_ref() != self.get(number)
     }
 

@@ -281,7 +281,7 @@ impl State {
         let any = |state| states.clone().any(|it| it == state);
         // An earlier one that waits may be a first try of the same person's.
         let newest = states.clone().last();
-        let left = self.member.left.iter().filter(|it| it.organizer == id);
+        let left = self.member.leavers().filter(|it| it.organizer == id);
         let have_all_blocked = enrolments.clone().all(Enrolment::is_blocked);
         let is_followed = listed.is_some() && !have_all_blocked;
         OrganizerStatus {

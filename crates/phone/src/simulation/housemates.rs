@@ -64,7 +64,12 @@ fn alerts_are_marked_if_another_organizer_has_another_name_on_the_phone() {
         phone.read(ANA, alert(5, "Your hearing"));
         let member = &mut phone.state.member;
         member.add_contact(OrganizerId(1), phone.world.pair_with(OrganizerId(1)));
-        (member.people).hear(BEN, Notice::Enrolled, &said(8, Notice::Enrolled, 1, other));
+        (member.people).hear(
+            BEN,
+            Notice::Enrolled,
+            &said(8, Notice::Enrolled, 1, other),
+            1,
+        );
         assert_eq!(phone.state.entries(at(BEGINS_MS))[0].shared, is_marked);
     }
 }
@@ -141,4 +146,14 @@ fn a_later_version_with_the_id_of_a_deleted_one_is_shown() {
     phone.state.delete(&[AlertId(5)]).unwrap();
     let told = phone.read(ANA, version(20, "At seven"));
     assert_eq!(told.len(), 1, "open bug: same-id-as-deleted");
+}
+
+#[test]
+fn she_is_not_said_to_have_left_once_she_is_enrolled_again() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.state.leave(ORGANIZER, Some(ANA)).unwrap();
+    let again = phone.join(Some(7), None).unwrap();
+    assert_eq!(phone.status().left.len(), 1);
+    phone.read(again, said(7, Notice::Enrolled, 2, "Ana"));
+    assert!(phone.status().left.is_empty());
 }

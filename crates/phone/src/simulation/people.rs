@@ -113,6 +113,14 @@ impl Household {
 
     /// Returns the events but for pages.
     pub fn read(&mut self, enrolment: u32, content: Content) -> Vec<Event> {
+        // No page is much older than what it holds.
+        let settings = &self.world.local.directory.settings;
+        self.world.round = self.world.round.max(settings.round_at(content.sent_ms));
+        self.read_as_stamped(enrolment, content)
+    }
+
+    /// As from an agent whose clock may be fast.
+    pub fn read_as_stamped(&mut self, enrolment: u32, content: Content) -> Vec<Event> {
         self.world.pair = self.pairs[enrolment as usize - 1].clone();
         self.world.send_content(content);
         self.read_page()

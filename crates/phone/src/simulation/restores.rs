@@ -264,3 +264,35 @@ fn corrections_that_are_handed_in_again_stay_below_what_had_outranked_them() {
         assert_eq!(unmarked(&phone), []);
     });
 }
+
+#[test]
+fn what_a_fast_clock_stamped_before_a_restore_does_not_vouch_for_her_after_it() {
+    for last in [alert(100, "Bo takes over"), said(7, Enrolled, 2, "Ana")] {
+        let mut phone = Household::new();
+        phone.join(Some(7), None).unwrap();
+        if last.notice.is_none() {
+            phone.read(1, said(7, Enrolled, 1, "Ana"));
+        }
+        let sent_ms = phone.world.now_ms() + 8000;
+        phone.read_as_stamped(1, Content { sent_ms, ..last });
+        let restored_ms = phone.world.now_ms();
+        assert_eq!(mark(&mut phone, restored_ms), [(1, Is::Unconfirmed)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: restore-mark-pruned")]
+fn a_forgotten_phone_that_was_off_until_the_mark_was_pruned_does_not_say_enrolled() {
+    let mut phone = Household::new();
+    phone.join(Some(7), None).unwrap();
+    phone.read(1, said(7, Enrolled, 1, "Ana"));
+    let (key, restored_ms) = (MARK_KEY, phone.world.now_ms());
+    (phone.world.writer).push_mark(AlertId(0), 1, Mark { key, restored_ms });
+    miss_a_page(&mut phone);
+    phone.read_page();
+    assert_ne!(
+        states(&phone),
+        [Is::Enrolled],
+        "open bug: restore-mark-pruned"
+    );
+}

@@ -152,3 +152,47 @@ fn a_leave_code_reads_the_row_of_no_other_phone_that_was_cut_off() {
         assert!(worker.person(id).unwrap().opted_out, "{id}");
     }
 }
+
+#[test]
+fn a_second_code_from_her_phone_for_one_slip_is_not_taken_for_the_first() {
+    for has_left in [false, true] {
+        let mut bench = Bench::new(0);
+        let slip = bench.slip("ana");
+        let [first, second] = [(); 2].map(|()| bench.codes(&slip, 1));
+        assert_eq!(bench.post(&first[..=usize::from(has_left)]), []);
+        let outcome = bench.accept(&Code::from(second[0].clone()).to_string());
+        assert!(
+            matches!(outcome, ReplyOutcome::Rejected { .. }),
+            "{outcome:?}"
+        );
+        assert_eq!(bench.post(&second[..1]), [(Doubt::AnsweredAgain, 1)]);
+    }
+}
+
+#[test]
+fn she_can_leave_and_then_join_with_the_slip_that_she_holds_but_another_phone_must_wait() {
+    for (is_cut_off, phone) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
+        let mut bench = Bench::new(0);
+        let slip = bench.slip("ana");
+        let old = bench.codes(&slip, 1);
+        bench.post(&old[..1]);
+        if is_cut_off {
+            bench.worker().cut_off(vec!["ana".into()], None).unwrap();
+        }
+        let slip = bench.slip("ana");
+        bench.post(&old);
+        assert!(bench.worker().person("ana").unwrap().opted_out);
+        let new = bench.codes(&slip, phone);
+        let questions = bench.post(&new[..1]);
+        if phone == 2 {
+            assert_eq!(questions, [(Doubt::AfterLeaving, 1)]);
+            let code = Code::from(new[0].clone()).to_string();
+            assert!(matches!(bench.accept(&code), ReplyOutcome::Rejected { .. }));
+            bench.worker().opt_out(vec!["ana".into()], false).unwrap();
+            bench.accept(&code);
+        }
+        assert_eq!(bench.post(&old), []);
+        let ana = bench.worker().person("ana").unwrap();
+        assert_eq!((ana.stage, ana.opted_out), (Stage::Enrolled, false));
+    }
+}

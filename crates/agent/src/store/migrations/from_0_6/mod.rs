@@ -3,6 +3,7 @@
 //! Each subject reads rows with its own frozen copies of 0.6.0's types, and leaves a row that does
 //! not open as it is. All of them share one transaction, and none may change the index of alerts.
 
+mod enrolments;
 mod roster;
 mod whole;
 
@@ -15,5 +16,6 @@ use crate::store::vault::Vault;
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let tally = whole::prove(db, vault)?;
     roster::convert(db, vault)?;
+    enrolments::convert(db, vault)?;
     Ok(whole::sum_up(db, vault, tally)?)
 }
