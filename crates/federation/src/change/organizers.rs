@@ -17,25 +17,27 @@ pub fn add(next: &mut Directory, requests: &[Request], outline: &mut Outline) ->
         .directories()
         .iter()
         .filter_map(|it| it.organizers.last());
-    let first_id = used.map(|entry| entry.id.0 + 1).max().unwrap_or(0);
+    let mut unused = used.map(|entry| entry.id.0 + 1).max().unwrap_or(0)..;
     let mut known = Timeline::of(outline.directories()).organizers();
-    let place = |id: OrganizerId| (id.0 - first_id) as usize + 1;
-    for (id, request) in (first_id..).map(OrganizerId).zip(requests) {
+    let listed_before = known.len();
+    for (place, request) in (1..).zip(requests) {
+        // Members may have joined her under the id of a listing that was dropped.
+        let mut versions = outline.directories().iter().rev();
+        let dropped = versions.find_map(|it| it.organizer_with_key(&request.card.signing));
+        let id = (dropped.map(|it| it.id)).filter(|id| known.iter().all(|it| it.id != *id));
+        let id = (id.or_else(|| unused.next().map(OrganizerId))).ok_or(Error::NoIdLeft)?;
         let refused = |error: Error| match &request.role {
             _ if requests.len() == 1 => error,
             Role::Organizer { name, .. }
             | Role::Relay {
                 cooperative: name, ..
-            } => Error::AmongRequests(place(id), name.clone(), error.into()),
+            } => Error::AmongRequests(place, name.clone(), error.into()),
         };
         let entry = sized(next, id, request).map_err(refused)?;
-        if let Some(was) = known
-            .iter()
-            .rfind(|was| was.card.signing == entry.card.signing)
-        {
-            return Err(refused(match was.id.0 < first_id {
-                true => Error::OldOrganizerKey(was.id),
-                false => Error::RequestTwice(place(was.id)),
+        if let Some(was) = (known.iter()).rposition(|was| was.card.signing == entry.card.signing) {
+            return Err(refused(match was.checked_sub(listed_before) {
+                None => Error::OldOrganizerKey(known[was].id),
+                Some(earlier) => Error::RequestTwice(earlier + 1),
             }));
         }
         if let Some(was) = known
@@ -49,6 +51,7 @@ pub fn add(next: &mut Directory, requests: &[Request], outline: &mut Outline) ->
         known.push(entry.clone());
         next.organizers.push(entry);
     }
+    next.organizers.sort_by_key(|it| it.id);
     Ok(())
 }
 

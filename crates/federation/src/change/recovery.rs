@@ -55,10 +55,15 @@ impl Recovery {
         self.keep_what_cannot_go_back(&past, &mut first, current, outline)?;
         keep_pace(&mut first, current, outline);
 
+        let doubtful = Vec::from_iter(directories.iter().skip(last as usize).map(|it| {
+            let displaced = Timeline::up_to(directories, it.version - 1).at(it.activation);
+            [displaced, it]
+        }));
         let mut revocations = Vec::new();
         for entry in (restored.organizers.iter()).filter(|it| !self.list_again.contains(&it.id)) {
             let rounds = [&all, &trusted].map(|it| revocation(it, entry, restored.activation));
-            if let Some(round) = rounds.into_iter().flatten().min() {
+            let signed = removal(&doubtful, entry);
+            if let Some(round) = rounds.into_iter().flatten().chain(signed).min() {
                 revocations.push((entry.id, round.max(from)));
                 let (id, name, back_to) = (entry.id, entry.name.clone(), restored.version);
                 outline.remarks.push(Remark::KeptOut { id, name, back_to });
@@ -150,4 +155,12 @@ fn revocation(timeline: &Timeline, device: &OrganizerEntry, since: Round) -> Opt
     let lacks =
         |round: &Round| (timeline.at(*round).organizer_with_key(&device.card.signing)).is_none();
     timeline.moments(since).into_iter().find(lacks)
+}
+
+/// The first round for which one of these steps took the device off the list. A void one counts, since
+/// it may be the thief who withdrew it.
+fn removal(steps: &[[&Directory; 2]], device: &OrganizerEntry) -> Option<Round> {
+    let lists = |it: &Directory| it.organizer_with_key(&device.card.signing).is_some();
+    let removals = steps.iter().filter(|[was, is]| lists(was) && !lists(is));
+    removals.map(|[_, is]| is.activation).min()
 }

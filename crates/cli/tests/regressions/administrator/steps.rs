@@ -171,3 +171,34 @@ fn a_plan_does_not_take_a_majority_that_the_shard_still_has() {
     let went_on = within(Duration::from_secs(15), has_gone_on).is_some();
     assert!(went_on);
 }
+
+#[test]
+fn a_recovery_keeps_a_revocation_that_a_doubtful_version_withdrew() {
+    let world = World::founded_with(2, "--buckets 1 --recovery-key safe.key");
+    for line in ["set --retention-days 90", "revoke 0 --in 600", "withdraw 3"] {
+        world.ok(&format!("fed --offline {line} --yes"));
+    }
+    let said = world.ok("fed --offline recover safe.key --back-to 1");
+    assert!(
+        world.newest().organizers.is_empty() && said.contains("--list-again 0"),
+        "{said}"
+    );
+}
+
+#[test]
+fn an_organizer_whose_listing_was_withdrawn_gets_the_same_id_again() {
+    let world = World::founded_with(2, "--buckets 1");
+    for name in ["bo", "cy"] {
+        world.ok(&format!("org --dir {name} init --name {name} --roster 50"));
+    }
+    for line in [
+        "add-organizer bo/request.json --in 600",
+        "withdraw 2",
+        "add-organizer cy/request.json bo/request.json",
+    ] {
+        world.ok(&format!("fed --offline {line}"));
+    }
+    let newest = world.newest();
+    let listed = newest.organizers.iter().map(|it| (it.id.0, &*it.name));
+    assert_eq!(Vec::from_iter(listed), [(0, "Ana"), (1, "bo"), (2, "cy")]);
+}
