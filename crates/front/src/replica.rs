@@ -67,7 +67,9 @@ pub fn fellow_replicas(
     for shard in versions.clone().flat_map(|it| it.shards_held_by(me)) {
         for version in versions.clone() {
             let replicas = version.replicas(shard).iter();
-            fellows.extend(replicas.filter_map(|id| Some((*id, version.relay(*id)?))));
+            // A later entry may have an address that is only planned.
+            let entry = |id| versions.clone().find_map(|it| it.relay(id));
+            fellows.extend(replicas.filter_map(|id| Some((*id, entry(*id)?))));
         }
     }
     fellows.remove(&me);

@@ -2,6 +2,7 @@
 
 use lantern_fronts::{Archive, Subscriber};
 use lantern_protocol::{Bucket, RelayId, Signature, Word};
+use lantern_serve::Source;
 use lantern_subscription::KEY_LIFE_MS;
 use lantern_subscription::frames::{Reply, Request, Run, Trouble};
 use lantern_subscription::partner_frames::ToFront;
@@ -251,4 +252,35 @@ fn a_phone_that_hangs_up_leaves_no_share_behind() {
         (0, 0)
     );
     assert_eq!(shard.reads, [0; 6]);
+}
+
+#[test]
+fn a_fronts_planned_address_is_dialled_only_once_it_is_in_force() {
+    let archive = shard(1, 100).archive;
+    archive.amend(|it| it.relays[1].public_address = "moved.example:7400".into());
+    let directories = archive.directories();
+    let plan = directories.latest();
+    let from_ms = plan.settings.round_start_ms(plan.activation);
+    let has_moved = |unix_ms| {
+        let fellows = lantern_front::fellow_replicas(&directories, plan.relays[0].id, unix_ms);
+        *fellows[&plan.relays[1].id] == plan.relays[1]
+    };
+    assert_eq!([from_ms - 1, from_ms].map(has_moved), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: new-layout-fills-fronts")]
+fn sharings_for_the_next_layout_leave_room_at_a_front_that_is_half_full() {
+    let shard = &mut shard(1, 20);
+    let members = Vec::from_iter((0..11).map(|_| Member::following(shard)));
+    assert_eq!(Member::following(shard).hear(shard), pages([]));
+    (shard.archive).amend(|it| lantern_fronts::Archive::lay_out(it, 21));
+    for member in &members {
+        Member::subscribe_on(shard, (member.phone, 1), [0, 1, 2, 3]);
+    }
+    let (_, troubles) = Member::following(shard).hear(shard);
+    let is_full = troubles
+        .iter()
+        .any(|it| matches!(it.1, Trouble::Full { .. }));
+    assert!(!is_full, "open bug: new-layout-fills-fronts");
 }

@@ -1,6 +1,6 @@
 //! The connections that carry subscriptions. Sharings at one replica use one, while it has room.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::task::{Poll, ready};
 
@@ -41,6 +41,8 @@ pub(super) struct Line {
     pub keys: Vec<SignedKey>,
     /// When they came. `None` while they are asked for.
     keys_ms: Option<u64>,
+    /// The replica was out of reach until those came.
+    is_return: bool,
     asked_ms: u64,
     used_ms: u64,
     /// The page that it last said is still to come.
@@ -61,6 +63,8 @@ pub(super) struct Lines {
     pub open: BTreeMap<LineId, Line>,
     dials: u64,
     failures: Backoff,
+    /// The replicas whose last line failed before it brought any keys.
+    unreached: BTreeSet<RelayId>,
 }
 
 impl LineId {
@@ -132,6 +136,7 @@ impl Lines {
             open: BTreeMap::new(),
             dials: 0,
             failures: FAILURES,
+            unreached: BTreeSet::new(),
         }
     }
 
@@ -144,6 +149,12 @@ impl Lines {
     pub fn is_slow(&self, reading: &Reading, relay: RelayId) -> bool {
         self.with_room(relay)
             .is_some_and(|(_, line)| line.is_slow(reading))
+    }
+
+    /// Whether it answers again after being out of reach. That lasts only as long as its first keys.
+    pub fn is_back(&self, relay: RelayId) -> bool {
+        self.with_room(relay)
+            .is_some_and(|(_, line)| line.is_return)
     }
 
     pub fn are_keys_awaited(&self) -> bool {
@@ -183,6 +194,7 @@ impl Lines {
             ),
             keys: Vec::new(),
             keys_ms: None,
+            is_return: false,
             asked_ms: reading.now_ms(),
             used_ms: reading.now_ms(),
             next: 0,
@@ -201,6 +213,7 @@ impl Lines {
             (line.keys, line.keys_ms) = (keys, Some(reading.now_ms()));
             line.used_ms = reading.now_ms();
             reading.connections.note_dial(&line.connection);
+            line.is_return = self.unreached.remove(&id.0);
             self.failures.reset();
         }
     }
@@ -213,6 +226,7 @@ impl Lines {
     /// Hangs up, and rests the replica.
     pub fn fail(&mut self, reading: &mut Reading, id: LineId, trouble: Trouble) {
         if let Some(line) = self.open.remove(&id) {
+            self.unreached.extend(line.keys.is_empty().then_some(id.0));
             self.failures.note_try(reading);
             reading.connections.note_end(id.source(), &line.connection);
             reading.blame(id.source(), trouble);

@@ -101,7 +101,7 @@ impl Relays {
                     0
                 },
                 is_slow: self.lines.is_slow(reading, id),
-                has_failed,
+                has_failed: has_failed && !self.lines.is_back(id),
                 load: self.fronts.iter().filter(is_load).count(),
                 draw,
             })

@@ -128,3 +128,39 @@ fn a_new_phone_whose_reader_is_replaced_at_once_misses_no_page() {
     });
     assert!(first.unwrap() <= 10, "{first:?}");
 }
+
+/// Whether a phone that returns to twenty pages has their alerts in time, with these faults in relay 0 and on.
+fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
+    let mut world = World::with_organizers(replicas.into(), &[3], 1, |settings| {
+        crate::simulation::world::pace_for_light(settings);
+        settings.replicas = replicas;
+    });
+    publish(&mut world, 20);
+    let (mut trial, back_ms) = (Trial::new(&world, 0), world.now_ms());
+    for (id, fault) in (0..).zip(faults) {
+        trial.suffer(RelayId(id), *fault, BEGINS_MS..u64::MAX);
+    }
+    trial.run(&world, back_ms..back_ms + PROMISED_MS, 0);
+    trial.shown().len() == world.sent.len()
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-needs-four-holders")]
+fn a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page() {
+    assert!(catches_up_in_time(6, &[Fault::Dead; 2]));
+    let faults = [Fault::Dead, Fault::Dead, Fault::OutOfTouch];
+    assert!(
+        catches_up_in_time(6, &faults),
+        "open bug: light-needs-four-holders"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-backlog-waits-for-copy")]
+fn a_backlog_does_not_wait_until_both_of_two_replicas_have_it() {
+    assert!(catches_up_in_time(2, &[]));
+    assert!(
+        catches_up_in_time(2, &[Fault::ClaimsPruning]),
+        "open bug: light-backlog-waits-for-copy"
+    );
+}

@@ -158,3 +158,44 @@ fn a_new_network_gets_new_keys_and_a_new_sharing_at_a_front_drawn_afresh() {
     }
     assert!(same_front < 12, "{same_front}");
 }
+
+#[test]
+fn replicas_that_return_from_an_outage_are_not_asked_directly() {
+    let world = with_pages(1, 70);
+    for (seed, down_ms) in seeds(12).flat_map(|it| [(it, 40_000), (it, 110_000)]) {
+        let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 20_000);
+        (0..3).for_each(|id| trial.suffer(RelayId(id), Fault::Dead, from_ms..from_ms + down_ms));
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        let sharings = trial.sharings();
+        assert!(
+            sharings.iter().all(|it| !it.is_direct),
+            "{seed} {down_ms}: {sharings:?}"
+        );
+        assert!(trial.longest_wait_ms(&world, from_ms + down_ms..u64::MAX) <= PROMISED_MS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-reader-shows-address")]
+fn only_her_front_sees_her_address_in_a_first_run() {
+    let world = with_pages(1, 10);
+    let mut trial = Trial::new(&world, 0);
+    trial.run_to_the_last_page(&world);
+    trial.assert_has_all_once(&world);
+    let dialled = BTreeSet::from_iter(trial.link.dials.iter().map(|it| it.1));
+    assert_eq!(dialled.len(), 1, "open bug: light-reader-shows-address");
+}
+
+#[test]
+#[should_panic(expected = "open bug: front-counts-organizers")]
+fn relays_cannot_tell_whether_she_follows_a_third_organizer() {
+    let [two, three] = [2, 3].map(|organizers| {
+        let world = with_pages(organizers, 10);
+        let mut trial = Trial::new(&world, 0);
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        trial.sharings().len()
+    });
+    assert_eq!(two, three, "open bug: front-counts-organizers");
+}
