@@ -95,6 +95,18 @@ pub enum DirectoryError {
 }
 
 impl Directory {
+    /// Whether a round that ran under one of the two may be published under the other. Every column
+    /// then has the same owner and place, and no device or key is listed in only one.
+    pub fn differs_only_in_relays(&self, other: &Self) -> bool {
+        let keys = |it: &Self| (it.keys().signing, it.keys().recovery);
+        let settings = Settings {
+            replicas: self.settings.replicas,
+            ..other.settings.clone()
+        };
+        (keys(self), &self.settings, &self.organizers, &self.layout)
+            == (keys(other), &settings, &other.organizers, &other.layout)
+    }
+
     pub fn relay(&self, id: RelayId) -> Option<&RelayEntry> {
         let index = self.relays.binary_search_by_key(&id, |relay| relay.id);
         index.ok().map(|index| &self.relays[index])

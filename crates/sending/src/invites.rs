@@ -208,12 +208,12 @@ impl Invites {
         (self.shards[usize::from(shard.0)].turns).handle_offer(round, turn);
     }
 
-    /// For a receipt that has been verified. If it settles an offer, says how.
-    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt) -> Option<Fate> {
+    /// For a receipt that has been verified under the version that it names. If it settles an offer, says how.
+    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt, named: &Directory) -> Option<Fate> {
         let receipt = &certified.receipt;
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.newest = Some(receipt.round);
-        state.turns.handle_receipt(certified)
+        state.turns.handle_receipt(certified, named)
     }
 
     /// When [`Self::poll`] next has something.

@@ -285,9 +285,9 @@ impl Links {
         let is_next = (self.followers.of(shard).filter(|_| is_heard)).is_some_and(|it| {
             it.handle_receipt(&certified, relay, &self.directories, now.steady_ms)
         });
-        if is_next {
-            let receipt = &certified.receipt;
-            let fate = self.invites.handle_receipt(&certified);
+        let receipt = &certified.receipt;
+        if is_next && let Some(named) = self.directories.version(receipt.directory) {
+            let fate = self.invites.handle_receipt(&certified, named);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
             let has_fakes = !matches!(fate, Some(Fate::Published(_)))
                 && certified.own_offer() != self.hash_of_no_offer(&certified);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{
-    CertifiedReceipt, Columns, Hash, PublicKey, RelayId, Round, Shard, SignedDirectory,
+    CertifiedReceipt, Columns, Directory, Hash, OrganizerId, PublicKey, RelayId, Round, Shard, SignedDirectory,
 };
 use lantern_round::Offer;
 
@@ -27,9 +27,12 @@ pub(crate) struct Turns {
 #[derive(Clone)]
 pub(crate) struct Turn {
     to: RelayId,
-    /// Each bucket's columns.
-    buckets: Vec<Bytes>,
-    hash: Hash,
+    /// The version under which she was invited.
+    directory: SignedDirectory,
+    shard: Shard,
+    organizer: OrganizerId,
+    columns: Columns,
+    pub hash: Hash,
 }
 
 /// What a receipt settles.
@@ -60,13 +63,13 @@ impl Turns {
     }
 
     /// `None` if the receipt settles no offer. All that a stall cost counts once.
-    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt) -> Option<Fate> {
+    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt, named: &Directory) -> Option<Fate> {
         let receipt = &certified.receipt;
         let (mut dropped, mut published) = (BTreeSet::new(), None);
         let settled = (self.unanswered).extract_if(..=receipt.round, |_, _| true);
         // She has skipped the receipts of any earlier ones.
         for (round, turn) in settled.filter(|(round, _)| *round > receipt.previous_round) {
-            match round == receipt.round && turn.is_in(certified) {
+            match round == receipt.round && turn.is_in(certified, named) {
                 true => published = Some(turn),
                 false => _ = dropped.insert(turn.to),
             }
@@ -76,7 +79,7 @@ impl Turns {
         }
         if let Some(turn) = published {
             self.inviters.entry(turn.to).or_default().drops = 0;
-            return Some(Fate::Published(turn.buckets));
+            return Some(Fate::Published(turn.buckets()));
         }
         (!dropped.is_empty()).then_some(Fate::Dropped)
     }
@@ -103,17 +106,31 @@ impl Turn {
             Offer::Columns(bytes) => Columns::first(bytes.clone(), settings, shard),
             Offer::Channels(columns) => columns.clone(),
         };
-        let count = settings.buckets_of(shard).len();
-        let (mut rest, each) = (columns.bytes.clone(), columns.bytes.len() / count);
+        let organizer = directory.organizer_with_key(key)?.id;
         Some(Self {
             to,
-            buckets: (0..count).map(|_| rest.split_to(each)).collect(),
-            hash: columns.hash(directory, shard, directory.organizer_with_key(key)?.id),
+            directory: directory.clone(),
+            shard,
+            organizer,
+            hash: columns.hash(directory, shard, organizer),
+            columns,
         })
     }
 
-    /// Whether the pages have all of it, with each column in its place.
-    fn is_in(&self, certified: &CertifiedReceipt) -> bool {
-        certified.own_offer() == Some(self.hash)
+    /// Each bucket's columns.
+    fn buckets(self) -> Vec<Bytes> {
+        let count = self.directory.settings.buckets_of(self.shard).len();
+        let (each, mut rest) = (self.columns.bytes.len() / count, self.columns.bytes);
+        (0..count).map(|_| rest.split_to(each)).collect()
+    }
+
+    /// Whether the pages have all of it, with each column in its place. They name an earlier version than
+    /// her invite did while their shard puts off a change of relays.
+    fn is_in(&self, certified: &CertifiedReceipt, named: &Directory) -> bool {
+        if named.version == self.directory.version {
+            return certified.own_offer() == Some(self.hash);
+        }
+        named.differs_only_in_relays(&self.directory)
+            && certified.own_offer() == Some(self.columns.hash(named, self.shard, self.organizer))
     }
 }

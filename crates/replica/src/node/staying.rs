@@ -5,7 +5,7 @@
 //! before, until that majority is heard. Each replica judges this by what it hears itself, so a leader
 //! cannot put off its own replacement. Nothing else is ever put off, least of all a revocation.
 
-use lantern_protocol::{Directory, RelayId, Round, Settings};
+use lantern_protocol::{Directory, RelayId, Round};
 
 use super::group::Group;
 use crate::proposal::Proposal;
@@ -34,7 +34,7 @@ pub(super) fn version_to_stay_on(group: &Group, round: Round) -> Option<u32> {
     let stays = last.version < in_force.version
         && !has_majority(in_force)
         && has_majority(last)
-        && changes_only_relays(last, in_force);
+        && last.differs_only_in_relays(in_force);
     stays.then_some(last.version)
 }
 
@@ -42,14 +42,4 @@ pub(super) fn version_to_stay_on(group: &Group, round: Round) -> Option<u32> {
 pub(super) fn hides_a_version(group: &Group, proposal: &Proposal) -> bool {
     proposal.directory < group.setup.directories.at(proposal.round).version
         && version_to_stay_on(group, proposal.round) != Some(proposal.directory)
-}
-
-fn changes_only_relays(was: &Directory, is: &Directory) -> bool {
-    let keys = |it: &Directory| (it.keys().signing, it.keys().recovery);
-    let settings = Settings {
-        replicas: was.settings.replicas,
-        ..is.settings.clone()
-    };
-    (keys(was), &was.settings, &was.organizers, &was.layout)
-        == (keys(is), &settings, &is.organizers, &is.layout)
 }

@@ -2,5 +2,6 @@
 
 mod cuts;
 mod learner;
+mod newcomer;
 mod old_image;
 mod stalls;
