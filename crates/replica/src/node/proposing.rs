@@ -5,7 +5,7 @@ use lantern_protocol::{RelayId, Round};
 use super::group::Group;
 use super::shelf::Shelf;
 use super::signing::Signing;
-use super::staying::version_to_stay_on;
+use super::staying::version_to_name;
 use super::timing::{LEVEL_WITHIN, MAX_UNCERTIFIED, MAX_UNCOMMITTED};
 use crate::agreement::fill_all_seats;
 use crate::chain::Command;
@@ -39,7 +39,7 @@ pub(super) fn propose(
     } else if !proposal.is_attested(directory, shard) {
         Err(Refusal::Unattested)
     } else {
-        proposal.directory = version_to_stay_on(group, round).unwrap_or(directory.version);
+        proposal.directory = version_to_name(group, round).ok_or(Refusal::NoMajority)?;
         Ok(append(group, Command::Publish(proposal)))
     }
 }

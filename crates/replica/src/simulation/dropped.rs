@@ -256,6 +256,32 @@ fn a_plan_that_would_stop_a_shard_waits_for_its_majority() {
     });
 }
 
+/// The leader stays, and so goes on proposing while it has cut its link to the dropped relay.
+#[test]
+fn a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment() {
+    assert_each_passes(0..8, |seed| {
+        let replicas = [3, 4, 5, 6][seed as usize % 4];
+        let mut world = running_among(replicas, seed);
+        world.network.drops_replaced = true;
+        let leads = |it: &World| {
+            it.status(0)
+                .is_some_and(|it| it.role == crate::Role::Leader)
+        };
+        world.run_until(60_000, "the first replica to lead", leads)?;
+        world.replace(usize::from(replicas) - 1, 6);
+        (0..=replicas).for_each(|index| world.spread_directories(index.into()));
+        (1..replicas.div_ceil(2)).for_each(|index| world.kill(index.into()));
+        // Real leaders propose late in a round, once the offers have come.
+        let activation_ms = world.directories.latest().activation.0 * ROUND_MS;
+        world.run_for(activation_ms - world.clock_of(0).wall_ms - 10)?;
+        world.proposing = false;
+        world.run_for(600)?;
+        world.proposing = true;
+        world.propose_now(0)?;
+        world.publish(10, 45_000).map(drop)
+    });
+}
+
 #[test]
 fn a_revocation_never_waits_with_it() -> Outcome {
     let mut world = plan_before_deaths(3, 1)?;
