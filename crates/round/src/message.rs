@@ -29,6 +29,8 @@ pub enum ToRelay {
     /// Sealed by the agent, and sent on the clock. The relay keeps the last one for `Welcome`, by which
     /// she can tell that her folder is an old copy.
     Stamp([u8; 32]),
+    /// Asks a replica for one receipt that the agent has skipped. One that lacks it says nothing.
+    Recall { shard: Shard, number: PageNumber },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub enum ToAgent {
     Welcome {
         stamp: Option<[u8; 32]>,
     },
+    /// The answer to `Recall`.
+    Recalled(CertifiedReceipt),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

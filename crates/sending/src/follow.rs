@@ -95,10 +95,8 @@ impl Follower {
             return false;
         };
         let follows = |next| next == receipt.number || (next < receipt.number && !self.is_anchored);
-        let is_next = self.next.is_none_or(follows)
-            && !directories.is_void(self.shard, receipt.number, receipt.directory)
-            && (directories.named(receipt.directory, receipt.round))
-                .is_ok_and(|directory| certified.verify_for(directory, &self.key).is_ok());
+        let is_next =
+            self.next.is_none_or(follows) && is_genuine(certified, directories, &self.key);
         // A second copy is not checked, so a liar can keep its place. It has only one of the three.
         let is_copy = self.next == Some(receipt.number.next());
         // A replica that drips out old receipts is as good as silent.
@@ -308,6 +306,18 @@ impl Follower {
         }
         Some(ToRelay::Follow { shard, from })
     }
+}
+
+/// Whether a majority has certified it for the device with this key, and no repair has made it void.
+pub(crate) fn is_genuine(
+    certified: &CertifiedReceipt,
+    directories: &Directories,
+    key: &PublicKey,
+) -> bool {
+    let receipt = &certified.receipt;
+    !directories.is_void(receipt.shard, receipt.number, receipt.directory)
+        && (directories.named(receipt.directory, receipt.round))
+            .is_ok_and(|directory| certified.verify_for(directory, key).is_ok())
 }
 
 fn grace_ms(settings: &Settings) -> u64 {

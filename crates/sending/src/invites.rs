@@ -56,8 +56,8 @@ struct ShardState {
     page: (Round, u8),
     /// That of the newest receipt.
     newest: Option<Round>,
-    /// The version under which a relay that it lists for the task last invited her.
-    invited_under: u32,
+    /// The last relay to invite her while it was listed as a replica.
+    leader: Option<RelayId>,
     turns: Turns,
 }
 
@@ -81,7 +81,7 @@ impl Invites {
             answered: Round::default(),
             page: Default::default(),
             newest: None,
-            invited_under: 0,
+            leader: None,
             turns: Turns::default(),
         };
         Self {
@@ -152,7 +152,7 @@ impl Invites {
         }
         let known = rivals.iter().position(|it| it.task == task);
         if is_replica {
-            state.invited_under = directory.version;
+            state.leader = Some(from);
         } else if !(state.caretakers(directories, shard, directory)).contains(&from) {
             return Err(Rejection::WrongRole);
         }
@@ -209,7 +209,11 @@ impl Invites {
     }
 
     /// For a receipt that has been verified under the version that it names. If it settles an offer, says how.
-    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt, named: &Directory) -> Option<Fate> {
+    pub fn handle_receipt(
+        &mut self,
+        certified: &CertifiedReceipt,
+        named: &Directory,
+    ) -> Option<Fate> {
         let receipt = &certified.receipt;
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.newest = Some(receipt.round);
@@ -256,8 +260,8 @@ impl Invites {
 }
 
 impl ShardState {
-    /// When a shard moves to replicas that are all new, the old ones lead until those have copied
-    /// the archive. Their invites count until one of the new has invited her.
+    /// When a shard moves to replicas that are all new, in one step or several, the old ones lead until
+    /// those have copied the archive. Their invites count until one of the new has invited her.
     fn caretakers<'a>(
         &self,
         directories: &'a Directories,
@@ -265,17 +269,19 @@ impl ShardState {
         directory: &Directory,
     ) -> &'a [RelayId] {
         let listed = directory.replicas(shard);
+        if self.leader.is_some_and(|it| listed.contains(&it)) {
+            return &[];
+        }
         let earlier = directories
             .iter()
             .rev()
             .skip_while(|it| it.version >= directory.version);
         let in_force = |it: &&SignedDirectory| directories.at(it.activation).version == it.version;
         (earlier
-            .take_while(|it| it.version >= self.invited_under)
+            .take_while(|it| Some(it.version) >= directory.oldest_named)
             .filter(in_force))
         .map(|it| it.replicas(shard))
-        .find(|before| *before != listed)
-        .filter(|before| before.iter().all(|it| !listed.contains(it)))
+        .find(|before| before.iter().all(|it| !listed.contains(it)))
         .unwrap_or_default()
     }
 }

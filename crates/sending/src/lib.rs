@@ -22,6 +22,7 @@ mod outcome;
 mod pace;
 mod portion;
 mod queue;
+mod recall;
 mod sender;
 mod shard;
 mod time;

@@ -22,7 +22,9 @@ use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
+use crate::follow::is_genuine;
 use crate::portion::Ration;
+use crate::recall::Recalls;
 use crate::traffic::{Outage, Traffic, count, outage_ms};
 use crate::turns::{Fate, Turn};
 use crate::{
@@ -59,7 +61,7 @@ pub enum Output {
 }
 
 /// For the half that knows what is real. If that is far behind, any but a directory may be dropped.
-/// That costs repeats: a column whose receipt is missed is made again, as is a run that spans its page.
+/// That costs repeats: a column whose receipt is missed is made again.
 pub enum Notice {
     Offered(Task),
     /// Certified by a majority.
@@ -86,6 +88,7 @@ pub struct Links {
     invites: Invites,
     ration: Ration,
     followers: Followers,
+    recalls: Recalls,
     claimant: Claimant,
     /// Offers that wait for their time, oldest first.
     made: VecDeque<Made>,
@@ -127,6 +130,7 @@ impl Links {
             invites: Invites::new(key, settings.shards),
             ration: Ration::new(settings),
             followers: Followers::new(settings, key),
+            recalls: Recalls::new(settings.shards, &key),
             claimant: Claimant::new(key),
             made: VecDeque::new(),
             making_since_ms: None,
@@ -181,6 +185,7 @@ impl Links {
                 refusal,
             } => self.handle_refusal(relay, (shard, round), refusal),
             ToAgent::Receipt(receipt) => self.handle_receipt(relay, receipt, now),
+            ToAgent::Recalled(receipt) => self.handle_recalled(&receipt, transport, now),
             ToAgent::Published { shard, number } => {
                 if let Some(follower) = self.followers.of(shard) {
                     let settings = &self.directories.at_time(now.unix_ms).settings;
@@ -229,6 +234,7 @@ impl Links {
             self.tick_due_ms = now.steady_ms + u64::from(self.settings().round_ms / TICKS);
             self.shared.handoff.handle_time(now.unix_ms);
             self.tick(transport, now, rng);
+            self.recall(transport, now);
             self.outputs.push_back(Output::Tick);
         }
         false
@@ -290,7 +296,9 @@ impl Links {
             let fate = self.invites.handle_receipt(&certified, named);
             let bytes = serialized_size(&certified).expect("receipts have sized parts");
             let has_fakes = !matches!(fate, Some(Fate::Published(_)))
-                && certified.own_offer() != self.hash_of_no_offer(&certified);
+                && self.held_of_hers(&certified).is_some();
+            let recall = self.recalls.of(shard).expect("it has a follower");
+            let checked = recall.handle_newest(receipt.number, has_fakes);
             let (published, is_left_out) = match fate {
                 Some(Fate::Published(columns)) => (Published(columns), Some(false)),
                 fate => (Published::NOTHING, fate.map(|_| true)),
@@ -311,19 +319,43 @@ impl Links {
                 directory: receipt.directory,
                 published,
                 has_fakes,
+                checked,
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
         }
     }
 
-    /// What the receipt has if all her columns are absent. `None` if its version does not list her.
-    fn hash_of_no_offer(
-        &self,
-        CertifiedReceipt { receipt, .. }: &CertifiedReceipt,
-    ) -> Option<Hash> {
-        let directory = (self.directories.named(receipt.directory, receipt.round)).ok()?;
+    fn handle_recalled(
+        &mut self,
+        certified: &CertifiedReceipt,
+        transport: &impl Transport,
+        now: Now,
+    ) {
+        let receipt = &certified.receipt;
+        let is_wanted = (self.recalls.of(receipt.shard)).is_some_and(|it| it.lacks(receipt.number));
+        if is_wanted && is_genuine(certified, &self.directories, &self.key) {
+            let held = self.held_of_hers(certified);
+            let recall = self.recalls.of(receipt.shard).expect("it is wanted");
+            recall.handle_recalled((receipt.number, receipt.round), held);
+            self.recall(transport, now);
+        }
+    }
+
+    /// New receipts have a crowded link to themselves.
+    fn recall(&mut self, transport: &impl Transport, now: Now) {
+        let directory = self.directories.at_time(now.unix_ms);
+        let may_ask = |relay| transport.is_linked(relay) && !self.followers.is_crowded();
+        let requests = self.recalls.poll(directory, may_ask, now.steady_ms);
+        (self.outputs).extend((requests.into_iter()).map(|(relay, it)| Output::Frame(relay, it)));
+    }
+
+    /// The hash of what the pages hold in her columns. `None` if all are absent.
+    fn held_of_hers(&self, certified: &CertifiedReceipt) -> Option<Hash> {
+        let receipt = &certified.receipt;
+        let directory = self.directories.version(receipt.directory)?;
         let id = directory.organizer_with_key(&self.key)?.id;
-        Some(Columns::default().hash(directory, receipt.shard, id))
+        let nothing = Columns::default().hash(directory, receipt.shard, id);
+        certified.own_offer().filter(|it| *it != nothing)
     }
 
     fn handle_directory(&mut self, passed: Bytes) {
@@ -369,6 +401,9 @@ impl Links {
         let (shard, round) = (task.shard(), task.round());
         self.ration.limit.handle_offer(shard, round, relay);
         if let Some(turn) = Turn::of((relay, &offer), (directory, shard), &self.key) {
+            if let Some(recall) = self.recalls.of(shard) {
+                recall.handle_offer(round, turn.hash);
+            }
             self.invites.handle_turn((shard, round), turn);
         }
         let frame = ToRelay::Offer {

@@ -1,5 +1,7 @@
 //! What the links make of a certified receipt, for the half that knows what is real.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use lantern_protocol::{PageNumber, Round, Shard};
 
@@ -14,6 +16,9 @@ pub struct Outcome {
     pub published: Published,
     /// The pages have something in her columns, and it is not her offer.
     pub has_fakes: bool,
+    /// The links have seen the receipts of these pages, and none had fakes. Earlier pages may have had
+    /// some. The receipts that she lacks of later ones are being fetched.
+    pub checked: Range<u64>,
 }
 
 /// For each bucket, those of her columns that are in their channels' places, back to back.

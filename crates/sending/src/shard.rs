@@ -115,7 +115,7 @@ impl ShardQueues {
             0
         };
         let expected = self.next_page.replace(outcome.number.next());
-        let follows_gap = expected.is_none_or(|it| it < outcome.number);
+        let missed = expected.unwrap_or_default().0..outcome.number.0;
         if self.plan.is_none() {
             return saved;
         }
@@ -132,9 +132,10 @@ impl ShardQueues {
             .enumerate()
             .filter(|it| !it.1.1.is_empty())
         {
-            if follows_gap {
-                queue.writer.handle_gap(outcome.number.0);
+            if !missed.is_empty() {
+                queue.writer.handle_gap(missed.clone());
             }
+            (queue.writer).handle_checked(&outcome.checked, outcome.number.0);
             if outcome.has_fakes {
                 queue.writer.handle_fakes();
             }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_protocol::{
-    CertifiedReceipt, Columns, Directory, Hash, OrganizerId, PublicKey, RelayId, Round, Shard, SignedDirectory,
+    CertifiedReceipt, Columns, Directory, Hash, OrganizerId, PublicKey, RelayId, Round, Shard,
+    SignedDirectory,
 };
 use lantern_round::Offer;
 
@@ -63,7 +64,11 @@ impl Turns {
     }
 
     /// `None` if the receipt settles no offer. All that a stall cost counts once.
-    pub fn handle_receipt(&mut self, certified: &CertifiedReceipt, named: &Directory) -> Option<Fate> {
+    pub fn handle_receipt(
+        &mut self,
+        certified: &CertifiedReceipt,
+        named: &Directory,
+    ) -> Option<Fate> {
         let receipt = &certified.receipt;
         let (mut dropped, mut published) = (BTreeSet::new(), None);
         let settled = (self.unanswered).extract_if(..=receipt.round, |_, _| true);

@@ -19,6 +19,8 @@ use crate::world::START_MS;
 const STEP_MS: u64 = 100;
 /// From an offer to its page on a phone, and to its receipt if that is not late.
 const LAG_MS: u64 = 400;
+/// The links have fetched a skipped receipt so many pages later.
+const RECALL_PAGES: u64 = 3;
 
 /// The chance of each thing that can go wrong.
 #[derive(Clone, Copy, Debug, Default)]
@@ -215,6 +217,7 @@ impl Contest {
             directory: self.directory.version,
             published: Published(vec![columns.concat().into()]),
             has_fakes: false,
+            checked: 0..number.saturating_sub(RECALL_PAGES),
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

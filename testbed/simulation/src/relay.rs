@@ -219,6 +219,13 @@ impl Relay {
                 round,
                 offer,
             } => self.tell(Input::Offer(key, shard, round, offer), true_ms),
+            ToRelay::Recall { shard, number } => {
+                if let Some(certified) = self.replicas[&shard].certified(number) {
+                    let receipts = certified.receipts(&self.directories).expect("its own");
+                    let frame = ToAgent::Recalled(receipts.of(&key));
+                    self.send(Party::Agent(agent), Frame::ToAgent(frame));
+                }
+            }
             ToRelay::Budget(message) => self.tell(Input::AgentBudget(key, message), true_ms),
             _ => {}
         }

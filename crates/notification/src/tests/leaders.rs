@@ -30,9 +30,11 @@ fn withheld_columns_push_out_no_run_that_is_saved() {
     }
 }
 
-/// The writer has no receipt of the last page.
-fn tell_of_gap(world: &mut World) {
-    world.writer.handle_gap(world.pages.len() as u64);
+/// The writer has no receipt of the last page, and will get none.
+pub fn tell_of_gap(world: &mut World) {
+    let next = world.pages.len() as u64;
+    world.writer.handle_gap(next.saturating_sub(1)..next);
+    world.writer.handle_checked(&(next.max(1)..next + 1), next);
 }
 
 /// As above, but he publishes one withheld column a page, and the writer has no receipt of those pages.
@@ -119,6 +121,28 @@ fn a_list_is_saved_between_gaps_though_a_text_before_it_never_fits() {
     assert!(saved.iter().all(|it| it.0 == AlertId(2)));
     assert_eq!((saved.len(), world.have(1)), (120, 1));
     assert_eq!(world.drain(), [(AlertId(1), 0)]);
+}
+
+#[test]
+fn a_run_across_gaps_waits_for_their_receipts_and_goes_again_only_if_one_had_fakes() {
+    for had_fakes in [false, true] {
+        let mut world = World::new(8, 1);
+        let sent = content(1, &world.noise(1500));
+        world.push(&sent, Priority::Bulk, [0]);
+        while world.have(1) == 0 {
+            let missed = world.pages.len() as u64;
+            world.publish(&[]);
+            world.writer.handle_gap(missed..missed + 1);
+            world.writer.handle_checked(&(0..0), missed + 1);
+            assert_eq!(world.step(), []);
+        }
+        assert!(world.offer(1).is_empty() && world.writer.holds(sent.id));
+        let next = world.pages.len() as u64;
+        let checked = if had_fakes { 3..next } else { 0..next };
+        world.writer.handle_checked(&checked, next);
+        assert_eq!(world.save(&[]).len(), usize::from(!had_fakes));
+        assert_eq!(world.drain().len(), usize::from(had_fakes));
+    }
 }
 
 #[test]

@@ -152,7 +152,7 @@ impl Life {
             }
             (24..40, _) => world.writer.fill(world.turn(self.lanes), &mut world.rng),
             (40, _) => world.writer.handle_fakes(),
-            (41..50, _) => world.writer.handle_gap(world.pages.len() as u64),
+            (41..50, _) => super::leaders::tell_of_gap(world),
             (50..62, Some(id)) => {
                 let gone = token(id, world.rng.random_range(0..MEMBERS as u64));
                 world.writer.withdraw(id, |it| it == gone);

@@ -5,6 +5,7 @@
 //! A run saves its recipients only if every page that it spans had a receipt, and none had fakes.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::CryptoRng;
 
@@ -69,6 +70,10 @@ impl Writer {
         if self.jobs.is_empty() {
             return saved;
         }
+        let waiting = self.batches.iter().filter(|it| it.1.is_published());
+        for id in Vec::from_iter(waiting.map(|it| *it.0)) {
+            self.conclude(id, &mut saved);
+        }
         self.requeue_out_of_reach(page, day);
         for Offered { column, .. } in
             Vec::from_iter(self.offered.extract_if(.., |it| it.round <= round))
@@ -100,24 +105,37 @@ impl Writer {
         self.tidy();
     }
 
-    /// Call it before settling `page`, if the receipt of the one before was missed. That may have had fakes.
+    /// Call it before settling the next page, if these pages' receipts were missed. They may have had fakes.
     ///
-    /// A run that they could hide goes on, or an agent that is often away would never finish one. But it
-    /// saves nobody, and is [repeated](Role::Repeat). A repeat gains nothing by going on.
-    pub fn handle_gap(&mut self, page: u64) {
+    /// A run that those could hide goes on, and saves nobody until the pages are [checked](Self::handle_checked).
+    pub fn handle_gap(&mut self, missed: Range<u64>) {
         // A reader lets a run wait for its rest only once, so fakes also hide it by pushing out an early copy.
         let offered = self.offered.iter().flat_map(|it| &it.column.pieces);
         let copied = offered.filter(|it| it.cursor.as_ref().is_some_and(Cursor::has_rest));
         let saved = (self.batches.values()).filter_map(|it| Some(&it.saved.as_ref()?.0));
         let exposed = BTreeSet::from_iter(copied.chain(saved).map(|it| it.batch));
         for id in exposed {
-            match self.batches.get_mut(&id) {
-                Some(_) if id.0.0 == Role::Repeat => self.give_way(id, page),
-                Some(batch) => batch.spans_gap = true,
-                None => {}
+            if let Some(batch) = self.batches.get_mut(&id).filter(|it| !it.is_published()) {
+                batch.unchecked.get_or_insert(missed.clone()).end = missed.end;
             }
         }
-        self.tidy();
+    }
+
+    /// Call it before settling `page`. The `checked` pages had no fakes, and earlier ones will never be checked.
+    ///
+    /// A run that spans one of those still goes on, or an agent that is often away would never finish one.
+    /// But it is then [repeated](Role::Repeat). A repeat gains nothing by going on.
+    pub fn handle_checked(&mut self, checked: &Range<u64>, page: u64) {
+        let mut repeats = Vec::new();
+        for (id, batch) in &mut self.batches {
+            let is_given_up = |it: &mut Range<u64>| it.start < checked.start;
+            if batch.unchecked.take_if(is_given_up).is_some() {
+                batch.spans_gap = true;
+                repeats.extend((id.0.0 == Role::Repeat).then_some(*id));
+            }
+            batch.unchecked.take_if(|it| it.end <= checked.end);
+        }
+        repeats.into_iter().for_each(|id| self.give_way(id, page));
     }
 
     /// For a simulator that plays the relays too: up to so many columns for `page`, and what they save.
@@ -232,26 +250,31 @@ impl Writer {
         let Some(batch) = self.batches.get(&piece.batch) else {
             return;
         };
-        let (job, before) = (&self.jobs[&piece.batch.0], batch.saved.as_ref());
-        let (is_next, first_page) = (
-            piece.after == before.map(|it| it.0.column),
-            before.map_or(page, |it| it.1),
-        );
-        if is_next && piece.is_last() && !job.is_void {
-            if batch.spans_gap {
-                self.doubt(&piece);
-                self.repeat(piece.batch);
-            } else {
-                saved.extend(batch.tokens().map(|token| (job.id, token)));
-                self.batches.remove(&piece.batch);
-            }
-            let columns = piece.sent_bytes.div_ceil(self.layout.payload_bytes());
-            self.job_mut(piece.batch.0).handle_saved(columns, page);
-            return;
+        let before = batch.saved.as_ref();
+        if piece.after != before.map(|it| it.0.column) {
+            return self.doubt(&piece);
         }
-        self.doubt(&piece);
-        if let Some(batch) = self.batches.get_mut(&piece.batch).filter(|_| is_next) {
-            batch.saved = Some((piece, first_page));
+        let (id, first_page) = (piece.batch, before.map_or(page, |it| it.1));
+        let ends = piece.is_last() && !self.jobs[&id.0].is_void;
+        if !ends || batch.spans_gap || batch.unchecked.is_some() {
+            self.doubt(&piece);
+        }
+        let columns = piece.sent_bytes.div_ceil(self.layout.payload_bytes());
+        (self.batches.entry(id)).and_modify(|it| it.saved = Some((piece, first_page)));
+        if ends {
+            self.job_mut(id.0).handle_saved(columns, page);
+            self.conclude(id, saved);
+        }
+    }
+
+    /// Saves or repeats a run that pages have all of, unless it must wait for receipts.
+    fn conclude(&mut self, id: BatchId, saved: &mut Vec<(AlertId, u64)>) {
+        let (job, batch) = (&self.jobs[&id.0], &self.batches[&id]);
+        if batch.spans_gap {
+            self.repeat(id);
+        } else if batch.unchecked.is_none() && !job.is_void {
+            saved.extend(batch.tokens().map(|token| (job.id, token)));
+            self.batches.remove(&id);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use ed25519_dalek::VerifyingKey;
 use rand::CryptoRng;
@@ -67,7 +68,9 @@ pub(super) struct Batch {
     pub columns: usize,
     /// The last of the pieces that pages have in order, and the page of the first.
     pub saved: Option<(Piece, u64)>,
-    /// A page whose receipt was missed may hide its run.
+    /// The pages that its run spans and whose receipts are still being fetched lie within these.
+    pub unchecked: Option<Range<u64>>,
+    /// A page whose receipt was given up may hide its run.
     pub spans_gap: bool,
     /// Those that the salts of its columns have had.
     pub nonces: Vec<Nonce>,
@@ -154,6 +157,7 @@ impl Job {
             recipients,
             columns,
             saved: None,
+            unchecked: None,
             spans_gap: false,
             nonces: Vec::new(),
         }
@@ -212,6 +216,11 @@ impl Recipient {
 }
 
 impl Batch {
+    /// Whether pages have all of its run.
+    pub fn is_published(&self) -> bool {
+        self.saved.as_ref().is_some_and(|it| it.0.is_last())
+    }
+
     /// In rising order.
     pub fn tokens(&self) -> impl Iterator<Item = u64> {
         let mut tokens = Vec::from_iter(self.recipients.iter().map(|it| it.token));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lantern_link::{Link, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directory, PublicKey, Release, Shard};
+use lantern_protocol::{Directory, PageNumber, PublicKey, Release, Shard};
 use lantern_relay_core::{Input, Wanted};
 use lantern_round::{Offer, ToAgent, ToRelay};
 use tokio::task::{AbortHandle, JoinSet};
@@ -25,6 +25,7 @@ const SMALL_FRAME_BYTES: usize = 4096;
 struct Feeds {
     tasks: JoinSet<()>,
     receipts: HashMap<Shard, AbortHandle>,
+    recalls: HashMap<Shard, AbortHandle>,
 }
 
 pub async fn read_requests(
@@ -96,6 +97,9 @@ pub async fn read_requests(
                 feeds.follow((mesh, agent), shard, Wanted::Numbers, &sender)?
             }
             ToRelay::Unfollow { shard } => feeds.unfollow(shard),
+            ToRelay::Recall { shard, number } => {
+                feeds.recall((mesh, agent), shard, number, &sender)?
+            }
             ToRelay::Stamp(stamp) => mesh.contacts.note_stamp(agent, stamp),
             ToRelay::Budget(message) => mesh.pass_on(Input::AgentBudget(agent, message)).await,
         }
@@ -128,25 +132,51 @@ impl Feeds {
         sender: &Sender,
     ) -> io::Result<()> {
         self.unfollow(shard);
-        if shard.0 >= mesh.versions.get().latest().settings.shards {
-            return Err(io::Error::other("there is no such shard"));
-        }
-        let to = receipts::Recipient {
-            agent,
-            sender: sender.clone(),
-            versions: mesh.versions.clone(),
-        };
+        let to = recipient((mesh, agent), shard, sender)?;
         let feed = receipts::feed(mesh.shards.clone(), shard, wanted, to);
         self.receipts.insert(shard, self.tasks.spawn(feed));
         Ok(())
     }
 
+    /// It replaces the shard's last request, so that no agent can queue up reads.
+    fn recall(
+        &mut self,
+        (mesh, agent): (&Mesh, PublicKey),
+        shard: Shard,
+        number: PageNumber,
+        sender: &Sender,
+    ) -> io::Result<()> {
+        let to = recipient((mesh, agent), shard, sender)?;
+        let recall = receipts::recall(mesh.shards.clone(), shard, number, to);
+        let last = self.recalls.insert(shard, self.tasks.spawn(recall));
+        self.end(last);
+        Ok(())
+    }
+
     fn unfollow(&mut self, shard: Shard) {
-        if let Some(feed) = self.receipts.remove(&shard) {
-            feed.abort();
-        }
+        let feed = self.receipts.remove(&shard);
+        self.end(feed);
+    }
+
+    fn end(&mut self, task: Option<AbortHandle>) {
+        task.inspect(AbortHandle::abort);
         while self.tasks.try_join_next().is_some() {}
     }
+}
+
+fn recipient(
+    (mesh, agent): (&Mesh, PublicKey),
+    shard: Shard,
+    sender: &Sender,
+) -> io::Result<receipts::Recipient> {
+    if shard.0 >= mesh.versions.get().latest().settings.shards {
+        return Err(io::Error::other("there is no such shard"));
+    }
+    Ok(receipts::Recipient {
+        agent,
+        sender: sender.clone(),
+        versions: mesh.versions.clone(),
+    })
 }
 
 fn offer_bytes(directory: &Directory, agent: &PublicKey) -> usize {

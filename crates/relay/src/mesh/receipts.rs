@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lantern_link::{Order, Sender, encode};
-use lantern_protocol::{PageNumber, PublicKey, Shard};
+use lantern_protocol::{CertifiedReceipt, PageNumber, PublicKey, Shard};
 use lantern_relay_core::{Due, Feed, Wanted};
 use lantern_replica::Receipts;
 use lantern_round::{Refusal, ToAgent};
@@ -38,6 +38,17 @@ pub async fn feed(shards: Shards, shard: Shard, wanted: Wanted, to: Recipient) {
     to.sender.feed(in_shard_order(shard), frame).await;
 }
 
+/// Sends one receipt, if the replica holds it.
+pub async fn recall(shards: Shards, shard: Shard, number: PageNumber, to: Recipient) {
+    if let Some(held) = shards.get(shard)
+        && let Some(receipt) = receipt(&held, number, &to).await
+    {
+        (to.sender)
+            .feed(Order::Any, encode(&ToAgent::Recalled(receipt)))
+            .await;
+    }
+}
+
 async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Refusal {
     let archive = held.replica.archive();
     let mut changes = held.progress.clone();
@@ -47,24 +58,18 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Re
         Wanted::Numbers => Order::Any,
     };
     loop {
-        let progress = changes.borrow_and_update().clone();
+        let trouble = changes.borrow_and_update().trouble;
         while let Some(due) = feed.poll(archive.pages()) {
             let frame = match due {
                 Due::Number(number) => Some(ToAgent::Published { shard, number }),
-                Due::Receipt(number) => {
-                    let receipts = match progress.receipts.iter().find(|it| it.number() == number) {
-                        Some(kept) => Some(kept.clone()),
-                        None => read(held, number, &to.versions).await,
-                    };
-                    receipts.map(|it| ToAgent::Receipt(it.of(&to.agent)))
-                }
+                Due::Receipt(number) => receipt(held, number, to).await.map(ToAgent::Receipt),
             };
             match frame {
                 Some(frame) if to.sender.feed(order, encode(&frame)).await => {}
                 _ => return Refusal::CatchingUp,
             }
         }
-        let changed = match progress.trouble {
+        let changed = match trouble {
             None => changes.changed().await,
             Some((refusal, from)) => match timeout_at(from, changes.changed()).await {
                 Ok(changed) => changed,
@@ -75,6 +80,16 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Re
             return Refusal::NotAReplica;
         }
     }
+}
+
+async fn receipt(held: &Held, number: PageNumber, to: &Recipient) -> Option<CertifiedReceipt> {
+    let is_it = |it: &&Arc<Receipts>| it.number() == number;
+    let kept = held.progress.borrow().receipts.iter().find(is_it).cloned();
+    let receipts = match kept {
+        Some(kept) => kept,
+        None => read(held, number, &to.versions).await?,
+    };
+    Some(receipts.of(&to.agent))
 }
 
 async fn read(held: &Held, number: PageNumber, versions: &Versions) -> Option<Arc<Receipts>> {

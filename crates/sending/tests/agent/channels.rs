@@ -1,11 +1,12 @@
 //! The links at the light pace, against leaders who are played by the test.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Columns, Directories, Offers, OrganizerId, OwnOffer, PaceFor, PageNumber, Receipt, RelayId,
-    Round, Settings, Shard,
+    CertifiedReceipt, Columns, Directories, Offers, OrganizerId, OwnOffer, PaceFor, PageNumber,
+    Receipt, RelayId, Round, Settings, Shard,
 };
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
 use lantern_sending::{LinkState, Links, Notice, Now, Output, Transport};
@@ -64,6 +65,14 @@ struct World {
     /// The bytes of hers that the sender was told were published.
     reported: usize,
     saw_fakes: bool,
+    /// Which replica leads every shard.
+    leader: usize,
+    /// New receipts do not reach her.
+    is_deaf: bool,
+    receipts: BTreeMap<(Shard, PageNumber), CertifiedReceipt>,
+    /// What a relay makes of a receipt that she has recalled.
+    recall: fn(RelayId, CertifiedReceipt) -> Option<CertifiedReceipt>,
+    checked: BTreeMap<Shard, Range<u64>>,
     rng: StdRng,
 }
 
@@ -87,6 +96,11 @@ impl World {
             published: BTreeMap::new(),
             reported: 0,
             saw_fakes: false,
+            leader: 0,
+            is_deaf: false,
+            receipts: BTreeMap::new(),
+            recall: |_, it| Some(it),
+            checked: BTreeMap::new(),
             keys,
             rng,
         }
@@ -96,7 +110,7 @@ impl World {
         for _ in 0..ms / STEP_MS {
             for shard in self.keys.directory.settings.all_shards() {
                 if let Some(round) = self.falls_due(shard, self.now_ms + INVITE_MS) {
-                    self.invite(0, (shard, round));
+                    self.invite(self.leader, (shard, round));
                 }
                 if let Some(round) = self.falls_due(shard, self.now_ms - CLOSE_MS) {
                     self.publish(shard, round);
@@ -175,6 +189,13 @@ impl World {
                 Output::Notice(Notice::Receipt(outcome)) => {
                     self.reported += outcome.published.0.concat().len();
                     self.saw_fakes |= outcome.has_fakes;
+                    self.checked.insert(outcome.shard, outcome.checked);
+                }
+                Output::Frame(relay, ToRelay::Recall { shard, number }) => {
+                    let receipt = self.receipts[&(shard, number)].clone();
+                    if let Some(answer) = (self.recall)(relay, receipt) {
+                        self.hear(relay, ToAgent::Recalled(answer));
+                    }
                 }
                 _ => {}
             }
@@ -211,12 +232,26 @@ impl World {
                 path: Vec::new(),
             })),
         };
-        if let Some(&relay) = self.followed.get(&shard) {
-            self.hear(
-                relay,
-                ToAgent::Receipt(certify(&self.keys, (receipt, Some(offers)), 4)),
-            );
+        let certified = certify(&self.keys, (receipt, Some(offers)), 4);
+        (self.receipts).insert((shard, certified.receipt.number), certified.clone());
+        if let Some(&relay) = self.followed.get(&shard).filter(|_| !self.is_deaf) {
+            self.hear(relay, ToAgent::Receipt(certified));
         }
+    }
+
+    /// She misses twenty receipts, of pages that are so altered. In how many shards are all then checked?
+    fn checked_after_gap(&mut self, alter: fn(&mut Columns)) -> usize {
+        self.run(3 * PAGE_MS);
+        let before = self.checked.clone();
+        (self.is_deaf, self.alter) = (true, alter);
+        self.run(20 * PAGE_MS);
+        self.is_deaf = false;
+        self.alter = |_| {};
+        self.run(15 * PAGE_MS);
+        let is_checked = |(shard, it): &(&Shard, &Range<u64>)| {
+            it.start == before[shard].start && it.end > before[shard].end + 30
+        };
+        self.checked.iter().filter(is_checked).count()
     }
 
     /// The fewest and the most columns that any of her channels has published in the time to come.
@@ -320,4 +355,44 @@ fn a_short_outage_is_not_taken_for_a_thin_link() {
         world.run(PAGE_MS);
         assert_eq!(world.columns_in(2 * PAGE_MS), [2, 2]);
     }
+}
+
+#[test]
+fn missed_receipts_are_fetched_though_a_replica_withholds_them() {
+    let mut world = World::new(6, 2);
+    world.recall = |relay, it| (relay != RelayId(0)).then_some(it);
+    let shards = usize::from(world.keys.directory.settings.shards);
+    assert_eq!(world.checked_after_gap(|_| {}), shards);
+}
+
+#[test]
+fn neither_a_page_with_fakes_nor_a_forged_receipt_counts_as_checked() {
+    assert_eq!(
+        World::new(6, 2).checked_after_gap(|it| it.places.swap(0, 1)),
+        0
+    );
+    let mut world = World::new(6, 2);
+    world.recall = |_, mut it| {
+        it.receipt.previous_round.0 -= 1;
+        Some(it)
+    };
+    assert_eq!(world.checked_after_gap(|_| {}), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug: mended-leader-refused")]
+fn a_leader_that_once_lost_her_offers_gets_them_again_when_it_takes_the_lead_back() {
+    let mut world = World::new(6, 1);
+    world.alter = |it| *it = Columns::default();
+    world.run(5 * PAGE_MS);
+    world.alter = |_| {};
+    world.leader = 1;
+    world.run(PAGE_MS);
+    assert_eq!(world.columns_in(3 * PAGE_MS), [3, 3]);
+    world.leader = 0;
+    assert_eq!(
+        world.columns_in(3 * PAGE_MS),
+        [3, 3],
+        "open bug: mended-leader-refused"
+    );
 }

@@ -236,7 +236,29 @@ fn on_a_rota_she_blames_her_own_clock_only_if_a_receipt_bears_the_leader_out() {
         (ROUND.0 - 2, Rejection::Misdated),
         (ROUND.0 + 28, Rejection::Untimely),
     ] {
-        agent.handle_receipt(&relays.receipt(page, 4));
+        agent.handle_receipt(&relays.receipt(page, 4), relays.directories.latest());
         assert_eq!(relays.invite(agent, leader, far, 0), Err(rejection));
     }
+}
+
+#[test]
+fn old_replicas_can_invite_until_a_new_one_does_though_they_were_replaced_one_by_one() {
+    let mut relays = Relays::new();
+    let (old, agent) = (
+        relays.keys.directory.replicas(SHARD).to_vec(),
+        &mut relays.agent(),
+    );
+    let new = Vec::from_iter((0..12).map(RelayId).filter(|it| !old.contains(it)));
+    for (place, relay) in new.iter().enumerate() {
+        let mut next = relays
+            .directories
+            .latest()
+            .successor(Round(ROUND.0 - 10 + place as u64));
+        next.shards[usize::from(SHARD.0)][place] = *relay;
+        let next = next.sign(&relays.keys.federation).unwrap();
+        relays.directories.add(next).unwrap();
+    }
+    let outcomes =
+        [old[0], new[0], old[1]].map(|it| relays.invite(agent, it, task(ROUND, 7, 2), 0));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(Rejection::WrongRole)]);
 }

@@ -9,7 +9,6 @@ use super::*;
 
 const MEMBERS: u32 = 70;
 const MOST_TURNS: usize = 3000;
-const FAR_CYCLE: u64 = 15;
 
 fn mishaps(rng: &mut StdRng) -> Mishaps {
     // Half of them are absent from a run, so that none hides what another does.
@@ -84,11 +83,6 @@ fn play(
             contest.rounds.len() < MOST_TURNS * cycle as usize,
             "it does not finish"
         );
-        // A run that spans a skipped receipt must save nobody, and on far turns nearly every run does.
-        let is_excused = cycle >= FAR_CYCLE && contest.rounds.len() >= MOST_TURNS;
-        if is_excused && contest.agents.iter().all(Agent::has_shown_all) {
-            contest.mishaps.skipped_receipt = 0.0;
-        }
         contest.run(ROUND_MS);
     }
     contest.run(20 * ROUND_MS);

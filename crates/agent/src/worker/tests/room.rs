@@ -316,7 +316,14 @@ fn a_long_text_ends_although_her_turns_are_far_apart() {
         let id = bench.sent(urgent(draft));
         // Its text takes six turns, and the whole of it twelve.
         for _ in 0..30 {
-            bench.round(|_| true);
+            let pages = bench.offer(|_| true);
+            // The links have fetched what she missed before her last turn.
+            let recalled = |it: Outcome| Outcome {
+                checked: 0..it.number.0.saturating_sub(29),
+                ..it
+            };
+            let receipts = bench.publish(pages).into_iter().map(recalled).collect();
+            bench.receive(receipts);
             for _ in 0..29 {
                 let receipts = bench.publish(vec![Vec::new(); 4]);
                 if hears_between {
@@ -324,7 +331,7 @@ fn a_long_text_ends_although_her_turns_are_far_apart() {
                 }
             }
         }
-        assert_eq!(is_saved(&mut bench, id), hears_between);
+        assert!(is_saved(&mut bench, id));
         assert_eq!(bench.phones_with(&text), ids.len());
     }
 }
