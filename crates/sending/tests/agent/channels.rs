@@ -239,17 +239,17 @@ impl World {
         }
     }
 
-    /// She misses twenty receipts, of pages that are so altered. In how many shards are all then checked?
-    fn checked_after_gap(&mut self, alter: fn(&mut Columns)) -> usize {
+    /// She misses so many receipts, of pages that are so altered. In how many shards are all then checked?
+    fn checked_after_gap(&mut self, pages: u64, alter: fn(&mut Columns)) -> usize {
         self.run(3 * PAGE_MS);
         let before = self.checked.clone();
         (self.is_deaf, self.alter) = (true, alter);
-        self.run(20 * PAGE_MS);
+        self.run(pages * PAGE_MS);
         self.is_deaf = false;
         self.alter = |_| {};
         self.run(15 * PAGE_MS);
         let is_checked = |(shard, it): &(&Shard, &Range<u64>)| {
-            it.start == before[shard].start && it.end > before[shard].end + 30
+            it.start == before[shard].start && it.end > before[shard].end + pages + 10
         };
         self.checked.iter().filter(is_checked).count()
     }
@@ -362,13 +362,13 @@ fn missed_receipts_are_fetched_though_a_replica_withholds_them() {
     let mut world = World::new(6, 2);
     world.recall = |relay, it| (relay != RelayId(0)).then_some(it);
     let shards = usize::from(world.keys.directory.settings.shards);
-    assert_eq!(world.checked_after_gap(|_| {}), shards);
+    assert_eq!(world.checked_after_gap(20, |_| {}), shards);
 }
 
 #[test]
 fn neither_a_page_with_fakes_nor_a_forged_receipt_counts_as_checked() {
     assert_eq!(
-        World::new(6, 2).checked_after_gap(|it| it.places.swap(0, 1)),
+        World::new(6, 2).checked_after_gap(20, |it| it.places.swap(0, 1)),
         0
     );
     let mut world = World::new(6, 2);
@@ -376,7 +376,7 @@ fn neither_a_page_with_fakes_nor_a_forged_receipt_counts_as_checked() {
         it.receipt.previous_round.0 -= 1;
         Some(it)
     };
-    assert_eq!(world.checked_after_gap(|_| {}), 0);
+    assert_eq!(world.checked_after_gap(20, |_| {}), 0);
 }
 
 #[test]
@@ -395,4 +395,12 @@ fn a_leader_that_once_lost_her_offers_gets_them_again_when_it_takes_the_lead_bac
         [3, 3],
         "open bug: mended-leader-refused"
     );
+}
+
+/// A run that spans pages which are never checked is never saved.
+#[test]
+#[should_panic(expected = "open bug: long-gaps-repeat")]
+fn pages_are_checked_after_an_outage_of_any_length() {
+    let checked = World::new(6, 1).checked_after_gap(140, |_| {});
+    assert!(checked > 0, "open bug: long-gaps-repeat");
 }
