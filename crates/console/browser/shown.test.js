@@ -245,7 +245,7 @@ async function heldForDee(send_in_ms) {
   for (const id of ["chen", "dee"]) org("add", id, "--field", "Door=one");
   const text = `Door {{Door}} (${send_in_ms}).`;
   const alert = await send({ to: { people: ["chen", "dee"] }, text, merge: true, send_in_ms });
-  org("add", "dee", "--field", "Door=");
+  org("add", "dee", "--field", "Door=", "--new-values");
   const wasInTime = JSON.parse(org("sent", alert, "--json")).state === "scheduled";
   return wasInTime ? { alert, text } : heldForDee(2 * send_in_ms);
 }
