@@ -88,8 +88,12 @@ pub(crate) fn successor(
     directories: &Directories,
     key: &PublicKey,
 ) -> Option<Identity> {
-    let is_listed = |key: &PublicKey| directories.latest().organizer_with_key(key).is_some();
-    (holders.next_devices()).find(|it| is_listed(&it.public_key()) && !is_listed(key))
+    // A revocation, past or planned, lists none of them and decides nothing.
+    let asked = Vec::from_iter(holders.next_devices().map(|it| it.public_key()));
+    let since = directories.iter().rev();
+    let place = (since.take_while(|it| it.organizer_with_key(key).is_none()))
+        .find_map(|it| (asked.iter()).position(|new| it.organizer_with_key(new).is_some()))?;
+    holders.next_devices().nth(place)
 }
 
 /// The key to start with, which is its [`successor`] if it has one.

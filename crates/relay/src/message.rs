@@ -37,6 +37,8 @@ pub enum Call {
     },
     Budget(Bytes),
     Follow(Shard, follower::Message),
+    /// The file of the version that the other relay [lacks](Reply::Lacks).
+    Directory(Bytes),
 }
 
 impl Call {
@@ -44,7 +46,7 @@ impl Call {
         match self {
             Self::Raft { message, .. } if lantern_replica::is_catching_up(message) => Order::Any,
             Self::Raft { shard, .. } => in_shard_order(*shard),
-            Self::Budget(_) => IN_ORDER,
+            Self::Budget(_) | Self::Directory(_) => IN_ORDER,
             Self::Ping { .. } => Order::Any,
             Self::Follow(_, follower::Message::Has { .. } | follower::Message::Word(_)) => {
                 Order::Any
@@ -64,6 +66,8 @@ pub enum Reply {
     },
     /// The version after the one that a ping named, as it is [passed on](lantern_protocol::Directories::to_pass_on).
     Directory(Bytes),
+    /// Asks for this version, which a ping has shown the dialler to hold.
+    Lacks(u32),
 }
 
 #[cfg(test)]

@@ -150,6 +150,11 @@ impl Relay {
             acceptor,
             dialler.go_between(),
         ));
+        tasks.spawn(mesh::call_on_former(
+            mesh.clone(),
+            dialler.clone(),
+            options.peer_addresses.clone(),
+        ));
         tasks.spawn(mesh::dial_all(
             mesh,
             dialler,

@@ -6,14 +6,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lantern_link::{Dialler, Link, Order, Receiver, Sender, Traffic, encode};
+use lantern_link::{Dialler, Link, Receiver, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{PublicKey, RelayId, Release};
-use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
+use lantern_protocol::{Directories, PublicKey, RelayId};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{interval, sleep, timeout};
 
 use super::Mesh;
-use crate::message::{Call, PING_PERIOD, Reply, SILENCE_LIMIT};
+use crate::message::{PING_PERIOD, Reply, SILENCE_LIMIT};
 use crate::peers::Peer;
 
 /// How often the list of relays is compared with the directory in force.
@@ -78,7 +78,7 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
     mesh.peers.move_to(relay, &link.sender);
     let pings = async {
         loop {
-            ping(mesh, &link.sender);
+            mesh.ping(&link.sender);
             sleep(PING_PERIOD).await;
         }
     };
@@ -93,17 +93,13 @@ async fn converse(mesh: &Mesh, relay: RelayId, link: Link) -> io::Error {
     cause
 }
 
-fn ping(mesh: &Mesh, sender: &Sender) {
-    let (directory, release) = (mesh.versions.get().latest().version, Release::this());
-    sender.push(Order::Any, encode(&Call::Ping { directory, release }));
-}
-
 async fn read_replies(
     mesh: &Mesh,
     (relay, is_detour): (RelayId, bool),
     mut link: Receiver,
     sender: &Sender,
 ) -> io::Result<Infallible> {
+    let mut given = 0;
     loop {
         match timeout(SILENCE_LIMIT, link.receive()).await?? {
             // The first pong shows that the other relay has admitted this one.
@@ -117,14 +113,12 @@ async fn read_replies(
                 mesh.peers.insert(relay, peer);
             }
             Reply::Directory(passed) => {
-                let versions = mesh.versions.clone();
-                match spawn_blocking(move || versions.accept(versions.get().verify_passed(passed)?))
-                    .await?
-                {
-                    Ok(()) => ping(mesh, sender),
+                match mesh.take_version(passed, Directories::verify_passed).await {
+                    Ok(()) => mesh.ping(sender),
                     Err(error) => tracing::warn!(%relay, %error, "cannot take a directory"),
                 }
             }
+            Reply::Lacks(version) => mesh.give_version(version, &mut given, sender),
         }
     }
 }

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use lantern_link::{Acceptor, GoBetween, Link, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, PublicKey, RelayId};
+use lantern_protocol::{Directories, Directory, PublicKey, RelayId};
 use lantern_relay_core::Input;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::time::error::Elapsed;
 use tokio::time::{interval, sleep, timeout};
 
+use super::unlisted::{self, VISIT};
 use super::{Mesh, agent, peer};
 use crate::rounds::Arrival;
 
@@ -20,8 +22,8 @@ use crate::rounds::Arrival;
 const MAX_HANDSHAKES: usize = 1024;
 /// How often the links are compared with the directory in force.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
-/// How long an agent that has left the directory may take to read of that.
-const FAREWELL: Duration = Duration::from_secs(10);
+/// Links at once from keys that were never listed. Each may fill memory with a directory's length.
+const MAX_STRANGERS: usize = 2;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -44,8 +46,9 @@ struct Listener {
     oldest_first: VecDeque<AbortHandle>,
     sessions: JoinSet<PublicKey>,
     admitted: HashMap<PublicKey, Admitted>,
-    /// One at a time for each key that was once an agent's.
+    /// One at a time for each key that was once listed.
     farewells: HashMap<PublicKey, AbortHandle>,
+    strangers: JoinSet<Result<io::Result<()>, Elapsed>>,
     reviewed_version: u32,
 }
 
@@ -64,6 +67,7 @@ pub async fn listen(
         sessions: JoinSet::new(),
         admitted: HashMap::new(),
         farewells: HashMap::new(),
+        strangers: JoinSet::new(),
         reviewed_version: 0,
     };
     let mut review = interval(REVIEW_PERIOD);
@@ -107,7 +111,7 @@ impl Listener {
     async fn admit(&mut self, mut link: Link) {
         let key = link.peer;
         let Some(caller) = identify(&self.mesh, &self.mesh.versions.get(), &key) else {
-            self.see_off(link);
+            self.exchange_versions(link);
             return tracing::debug!(%key, "refused a key that is not in the directory");
         };
         link.carry(match caller {
@@ -145,16 +149,31 @@ impl Listener {
         }
     }
 
-    /// An agent that was off when it left the directory has no other way to learn of that.
-    fn see_off(&mut self, link: Link) {
-        let (key, directories) = (link.peer, self.mesh.versions.get());
+    /// A caller that was off when it left the directory has no other way to learn of that. And one
+    /// that was never listed may be in a version that this relay has missed.
+    fn exchange_versions(&mut self, link: Link) {
+        let (key, mesh, directories) = (link.peer, self.mesh.clone(), self.mesh.versions.get());
         let mut newest_first = directories.iter().rev();
-        let Some(last) = newest_first.find(|it| it.organizer_with_key(&key).is_some()) else {
-            return;
+        let farewell = match newest_first.find_map(|it| listed_as(it, &key)) {
+            Some(Caller::Agent) => {
+                let latest = directories.latest().version;
+                let telling = agent::tell_of_removal(mesh.versions.clone(), latest, link);
+                tokio::spawn(timeout(VISIT, telling))
+            }
+            Some(Caller::Relay(_)) => {
+                tokio::spawn(timeout(VISIT, unlisted::receive(mesh, link, true)))
+            }
+            None => {
+                while self.strangers.try_join_next().is_some() {}
+                if self.strangers.len() < MAX_STRANGERS {
+                    let visit = unlisted::receive(mesh, link, false);
+                    self.strangers.spawn(timeout(VISIT, visit));
+                }
+                return;
+            }
         };
-        let telling = agent::tell_of_removal(self.mesh.versions.clone(), last.version + 1, link);
-        let task = tokio::spawn(timeout(FAREWELL, telling)).abort_handle();
-        self.farewells.insert(key, task).inspect(|it| it.abort());
+        let earlier = self.farewells.insert(key, farewell.abort_handle());
+        earlier.inspect(|it| it.abort());
     }
 
     /// Does nothing if a newer link has taken the place of this task's.
@@ -189,15 +208,14 @@ impl Listener {
 fn identify(mesh: &Mesh, directories: &Directories, key: &PublicKey) -> Option<Caller> {
     directories
         .current_and_coming(now_ms())
-        .find_map(|directory| {
-            let relay = directory.relay_with_key(key);
-            let organizer = || directory.organizer_with_key(key).map(|_| Caller::Agent);
-            relay
-                .map(|relay| Caller::Relay(relay.id))
-                .or_else(organizer)
-        })
+        .find_map(|directory| listed_as(directory, key))
         .or_else(|| {
             let mut voters = mesh.departing_voters(directories).into_iter();
             Some(Caller::Relay(voters.find(|it| it.card.signing == *key)?.id))
         })
+}
+
+fn listed_as(directory: &Directory, key: &PublicKey) -> Option<Caller> {
+    let relay = directory.relay_with_key(key).map(|it| Caller::Relay(it.id));
+    relay.or_else(|| directory.organizer_with_key(key).map(|_| Caller::Agent))
 }

@@ -8,23 +8,32 @@ mod dialler;
 mod listener;
 mod peer;
 mod receipts;
+mod unlisted;
 
+use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use lantern_link::{Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, RelayEntry, RelayId};
+use lantern_protocol::{
+    Directories, DirectoryError, RelayEntry, RelayId, Release, SignedDirectory,
+};
 use lantern_relay_core::Input;
 use lantern_serve::Server;
 use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
 
 use crate::contacts::Contacts;
 use crate::following::Following;
+use crate::message::{Call, IN_ORDER};
 use crate::peers::Peers;
 use crate::rounds::Arrival;
 use crate::shards::Shards;
 use crate::versions::Versions;
 pub use dialler::dial_all;
 pub use listener::listen;
+pub use unlisted::call_on_former;
 
 /// Where the messages that arrive go, and what their answers need.
 pub struct Mesh {
@@ -48,6 +57,36 @@ impl Mesh {
         };
         let last_entry = |id| directories.iter().rev().find_map(|it| it.relay(id));
         needed.filter(is_dropped).filter_map(last_entry).collect()
+    }
+
+    fn ping(&self, sender: &Sender) {
+        let (directory, release) = (self.versions.get().latest().version, Release::this());
+        sender.push(Order::Any, encode(&Call::Ping { directory, release }));
+    }
+
+    async fn take_version(
+        &self,
+        bytes: Bytes,
+        verify: fn(&Directories, Bytes) -> Result<SignedDirectory, DirectoryError>,
+    ) -> io::Result<()> {
+        let versions = self.versions.clone();
+        let taken = spawn_blocking(move || versions.accept(verify(&versions.get(), bytes)?));
+        taken.await?.map_err(io::Error::other)
+    }
+
+    /// To a relay that this one has dialled, once on each link: `given` is the last that the link carried.
+    /// A newcomer that nobody has admitted yet gives none, since its own may be unpublished.
+    fn give_version(&self, version: u32, given: &mut u32, sender: &Sender) {
+        let mut held = self.shards.all().into_values();
+        let was_admitted =
+            !self.peers.is_empty() || held.any(|it| !it.replica.archive().pages().is_empty());
+        if let Some(next) = self.versions.get().version(version)
+            && was_admitted
+            && version > *given
+            && sender.push(IN_ORDER, encode(&Call::Directory(next.file())))
+        {
+            *given = version;
+        }
     }
 
     /// Waits for room, so a flood slows its sender and nothing else.

@@ -3,6 +3,7 @@
 mod dead;
 mod folders;
 mod growth;
+mod missed_versions;
 mod mistakes;
 mod organizers;
 mod overfull;
