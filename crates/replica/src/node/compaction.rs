@@ -40,12 +40,14 @@ impl Checkpoints {
 
     /// Drops old entries whose pages all come before `first_unarchived`.
     pub fn compact(&mut self, group: &mut Group, first_unarchived: u64, writer: &mut Writer) {
-        while let Some(checkpoint) =
+        while let Some(mut checkpoint) =
             (self.0).pop_front_if(|it| it.next_page <= first_unarchived && is_old(group, it))
         {
             if is_rewritten_at(group, &checkpoint) {
                 writer.note_compaction();
             }
+            // It was taken before young pages were spared.
+            checkpoint.first_page = checkpoint.first_page.min(group.chain.first_page);
             group.raft.mut_store().compact(checkpoint);
         }
     }

@@ -96,6 +96,7 @@ impl<S: Store> Node<S> {
                 self.acknowledgements.commit(&mut self.group);
             }
             let (end, archive) = (self.shelf.end(), self.disk.archive());
+            let first_page = self.group.chain.first_page;
             let applying = Applying {
                 group: &mut self.group,
                 signing: &mut self.signing,
@@ -105,6 +106,8 @@ impl<S: Store> Node<S> {
                 is_archived: &|number| number < end && archive.get(number).is_some(),
             };
             applying.run();
+            self.ageing
+                .spare_young(&mut self.group, first_page, archive);
             if !self.group.raft.has_ready() {
                 break;
             }

@@ -6,6 +6,7 @@
 //! `group` holds the facts that every part reads. Each other part owns its state, and is handed only the
 //! parts that it needs. `state`, `inputs`, `flush` and `status` put them together.
 
+mod ageing;
 mod apply;
 mod compaction;
 mod currency;

@@ -2,6 +2,7 @@
 
 use rand_chacha::ChaCha8Rng;
 
+use super::ageing::Ageing;
 use super::apply::Acknowledgements;
 use super::compaction::Checkpoints;
 use super::currency::Currency;
@@ -41,6 +42,7 @@ pub(crate) struct Node<S> {
     pub(super) disk: Disk<S>,
     pub(super) writer: Writer,
     pub(super) checkpoints: Checkpoints,
+    pub(super) ageing: Ageing,
     // Its standing.
     pub(super) reports: Reports,
     pub(super) currency: Currency,
@@ -64,6 +66,7 @@ impl<S: Store> Node<S> {
             shelf: Shelf::new(&group, store.archive()),
             disk: Disk::new(store),
             writer: Writer::new(),
+            ageing: Ageing::default(),
             checkpoints: Checkpoints::default(),
             reports: Reports::default(),
             currency: Currency::new(&mut group),

@@ -13,6 +13,8 @@ use crate::{Proposal, Refusal};
 /// As large as a city's round of one shard.
 const CITY_CHANNELS: u16 = 3240;
 
+const LONG_RETENTION: u64 = 120;
+
 fn lay_out(directory: &mut Directory, page_rounds: u16, channels: u16) {
     (directory.settings).set_columns(RecordFormat::Revised, 204);
     directory.lay_out(page_rounds, 1).unwrap();
@@ -116,6 +118,55 @@ fn the_pages_that_are_kept_span_the_retention_through_changes_of_pace() -> Outco
         world.run_until(10_000, "catching up", |it| it.status(3).unwrap().current)?;
         assert!(world.machines[3].disk.pages().start > 0);
     }
+    Ok(())
+}
+
+/// Slower pages are planned after so many rounds, and published 40 rounds late.
+fn slowed_late(after_rounds: u64, page_rounds: u16) -> World {
+    let mut world = World::founded_with(2, 4, Some(LONG_RETENTION), |it| lay_out(it, 2, 3));
+    world.run_for((after_rounds + 40) * ROUND_MS).unwrap();
+    world.amend(|next| {
+        next.activation.0 -= 40;
+        lay_out(next, page_rounds, 3);
+    });
+    world
+}
+
+/// The rounds from a machine's oldest page to its newest, once it has pruned any.
+fn span(world: &World, index: usize) -> Option<u64> {
+    let disk = &world.machines[index].disk;
+    let round = |number| Some(disk.get(number)?.round.0);
+    let pages = Some(disk.pages()).filter(|it| it.start > 0)?;
+    Some(round(pages.end - 1)? - round(pages.start)?)
+}
+
+#[test]
+fn slower_pages_that_are_published_late_do_not_shorten_the_retention() -> Outcome {
+    for (after_rounds, page_rounds) in [(150, 6), (20, 6), (150, 3)] {
+        let mut world = slowed_late(after_rounds, page_rounds);
+        for round in 0..2 * LONG_RETENTION {
+            if round % 50 == 20 {
+                world.cut_power(1);
+                world.start(1);
+            }
+            world.run_for(ROUND_MS)?;
+            for span in (0..2).filter_map(|it| span(&world, it)) {
+                assert!(span.abs_diff(LONG_RETENTION) <= 6, "{span} after {round}");
+            }
+        }
+        assert!(span(&world, 0).and(span(&world, 1)).is_some());
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_they_on_a_disk_that_is_still_copying_the_oldest() -> Outcome {
+    let mut world = slowed_late(150, 6);
+    world.damage(1, Damage::Wipe);
+    world.run_for(20 * ROUND_MS)?;
+    world.start(1);
+    world.run_for(40 * ROUND_MS)?;
+    assert!(span(&world, 1).unwrap() + 6 >= LONG_RETENTION);
     Ok(())
 }
 
