@@ -20,6 +20,8 @@ const EXIT_CANNOT_SEND: u8 = 4;
 const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successor that is down; start it, \
     or replace it with `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
     run `lantern fed retire-relay` and then `lantern fed rebalance`";
+const NO_DISKS: &str = "most of its replicas have empty or copied disks, so saved pages may be lost; \
+    run `lantern fed repair` with its number";
 const NO_VOTERS: &str = "it has no majority without relays that are leaving and do not answer; start \
     them, or if they are gone for good, give their places to others with `lantern fed replace-relay` or \
     `lantern fed rebalance`, and run `lantern fed repair --without ID`";
@@ -249,7 +251,10 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let following: Vec<&ReplicaReport> = replicas.iter().filter_map(current).collect();
     let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
 
-    let stopped = if awaited_successor(survey, shard).is_some() {
+    let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
+    let stopped = if following.len() < majority && reports.any(|it| it.awaits_repair) {
+        Some(NO_DISKS)
+    } else if awaited_successor(survey, shard).is_some() {
         Some(NO_SUCCESSOR)
     } else if following.len() < majority && survey.is_stranded(shard) {
         Some(NO_VOTERS)

@@ -80,6 +80,9 @@ pub struct ReplicaReport {
     /// Certified pages that a lone replica's disk has forgotten.
     #[serde(default)]
     pub lost_pages: u64,
+    /// Most of the shard's disks were lost.
+    #[serde(default)]
+    pub awaits_repair: bool,
     pub dispute: Option<Dispute>,
     /// The version that its newest page names.
     pub page_directory: Option<u32>,

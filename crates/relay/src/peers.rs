@@ -53,10 +53,11 @@ impl Peers {
             .count()
     }
 
-    /// For each linked relay, how far its clock is ahead of ours.
-    pub fn clock_offsets_ms(&self) -> Vec<i64> {
+    /// For each linked relay that `directory` lists, how far its clock is ahead of ours.
+    pub fn clock_offsets_ms(&self, directory: &Directory) -> Vec<i64> {
         let linked = self.linked.lock();
-        linked.values().map(|peer| peer.clock_offset_ms).collect()
+        let listed = linked.iter().filter(|it| directory.relay(*it.0).is_some());
+        listed.map(|(_, peer)| peer.clock_offset_ms).collect()
     }
 
     /// The load of each working relay that is linked, and this one's, with their weights.

@@ -23,6 +23,8 @@ pub(crate) struct Gate {
     pub since_ms: u64,
     /// When a survey first gave a floor that is [doubtful](crate::recovery::Floor::is_doubtful).
     pub doubted_ms: Option<u64>,
+    /// It has no floor, since [most disks are lost](crate::recovery::needs_repair).
+    pub awaits_repair: bool,
     pub report_due_ms: u64,
     pub shown: Shown,
 }
@@ -47,6 +49,7 @@ impl Gate {
             reports: BTreeMap::new(),
             since_ms: now.steady_ms,
             doubted_ms: None,
+            awaits_repair: false,
             report_due_ms: 0,
             shown: Shown::default(),
         }

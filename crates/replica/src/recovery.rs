@@ -142,7 +142,29 @@ pub(crate) fn survey(
         last: voters().map(|report| report.last).max()?,
         is_doubtful: tallies.iter().any(Tally::is_doubtful),
     };
-    (covered && logged >= archived).then_some(floor)
+    (covered && logged >= archived && !needs_repair(reports)).then_some(floor)
+}
+
+/// Whether most voters' disks are lost, and the rest are in doubt. They may have saved pages that nobody in
+/// reach has, or given the shard to others. Going on would use those pages' numbers again unseen, whereas a
+/// repair has agents send again and phones go back.
+///
+/// A sound voter's log is taken even so, since a repair would void the pages that it has yet to archive.
+pub(crate) fn needs_repair(reports: &BTreeMap<RelayId, &Report>) -> bool {
+    // A founding or a repair begins a log in term 1, and no leader has that term.
+    let has_run = |report: &&Report| report.last.term > 1;
+    let is_lost = |voters: &Vec<RelayId>| {
+        let tally = Tally::of(voters, reports);
+        // As when a whole federation is copied to new machines.
+        let has_moved = tally.lost == voters.len()
+            && (voters.iter()).all(|it| reports.get(it).is_some_and(has_run));
+        let all_in_doubt = tally.lost + tally.unproven == voters.len();
+        tally.lost >= tally.majority && all_in_doubt && voters.len() > 1 && !has_moved
+    };
+    let newest = reports.values().max_by_key(|it| it.commit.index);
+    reports.values().any(has_run)
+        && newest
+            .is_some_and(|it| is_lost(&it.membership.voters) || is_lost(&it.membership.outgoing))
 }
 
 /// The floor if `peer` were silent, provided that every majority includes a sound replica even so.

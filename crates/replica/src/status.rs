@@ -78,6 +78,9 @@ pub struct Status {
     /// Pages that a lone replica certified and its disk has forgotten. It waits while there are any.
     #[serde(default)]
     pub lost_pages: u64,
+    /// Most replicas' disks were lost, and perhaps saved pages with them. It waits for the administrator.
+    #[serde(default)]
+    pub awaits_repair: bool,
     /// Damaged pages that have been replaced since the start.
     pub repaired_pages: u64,
     /// The newest round known to be committed.

@@ -98,7 +98,7 @@ impl Status {
             &monitor.home,
             in_force,
             monitor.me,
-            monitor.peers.clock_offsets_ms(),
+            monitor.peers.clock_offsets_ms(in_force),
             pages_held.unwrap_or(0),
         );
 
@@ -196,6 +196,9 @@ fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
              put the newer disk back, or else tell the administrator to repair the shard",
             status.lost_pages
         ));
+    }
+    if status.awaits_repair {
+        problems.push("most of its replicas have lost their disks; tell the administrator to repair the shard".into());
     }
     problems.extend(status.dissenters.iter().map(|relay| {
         format!(

@@ -24,10 +24,11 @@ fn digest(proposal: &Proposal) -> Hash {
 
 /// Whether the round lacks the second word that it needs, beside that of `sender`.
 fn is_unseconded(group: &Group, proposal: &Proposal, sender: RelayId) -> bool {
+    let now_ms = time_ms(group);
     // The voters may lag behind the round's version, and an odd number can leave one holder.
     if !group.chain.membership.sizes().all(fill_all_seats)
-        || !group.has_expired(proposal, 2, group.credible_ms())
-        || !precedes_a_revocation(group, proposal)
+        || !group.has_expired(proposal, 2, now_ms)
+        || !precedes_a_revocation(group, proposal, now_ms)
     {
         return false;
     }
@@ -70,7 +71,9 @@ pub(super) fn refuses(group: &Group, proof: &mut Proof, round: &Proposal, sender
 /// The rounds in our log after the `certified` one that a peer might need seconded.
 pub(super) fn rounds_held(group: &Group, certified: Option<Round>) -> Vec<Hash> {
     let uncertified = (group.log().proposals_after(0)).filter(|it| Some(it.round) > certified);
-    let needed = uncertified.filter(|it| precedes_a_revocation(group, it));
+    // A peer whose clock is fast sees a planned revocation as past.
+    let latest_ms = time_ms(group).max(group.clock.reached_ms(1, group.now));
+    let needed = uncertified.filter(|it| precedes_a_revocation(group, it, latest_ms));
     needed.map(digest).collect()
 }
 
@@ -86,9 +89,14 @@ pub(super) fn first_unseconded(group: &Group) -> Option<u64> {
     Some(group.uncommitted_rounds().find(is_refused)?.1.index)
 }
 
+/// No peer can put it back, and no minority of other clocks can put it forward.
+fn time_ms(group: &Group) -> u64 {
+    (group.now.wall_ms.max(group.wall_ms())).max(group.log_time_ms())
+}
+
 /// Whether a device that the round's version lists is no longer listed.
-fn precedes_a_revocation(group: &Group, proposal: &Proposal) -> bool {
-    let in_force = group.setup.directories.at_time(group.credible_ms());
+fn precedes_a_revocation(group: &Group, proposal: &Proposal, now_ms: u64) -> bool {
+    let in_force = group.setup.directories.at_time(now_ms);
     let named = group.setup.directories.version(proposal.directory);
     (named.filter(|it| it.version < in_force.version)).is_some_and(|named| {
         let mut devices = named.organizers.iter().map(|it| &it.card.signing);

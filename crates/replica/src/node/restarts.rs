@@ -8,7 +8,7 @@ use super::group::Group;
 use super::timing::APPENDS_IN_FLIGHT;
 use crate::membership::raft_id;
 use crate::position::Position;
-use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, survey, survey_without};
+use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, needs_repair, survey, survey_without};
 use crate::starts::Incarnations;
 
 /// Takes in starts that we did not know of. If one is ours this disk has forgotten it, so we need a newer one.
@@ -79,7 +79,9 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
         .into_iter()
         .chain(without_one)
         .min_by_key(|it| it.last);
+    let awaits_repair = gate.floor.is_none() && needs_repair(&reports);
     let gate = &mut group.gate;
+    gate.awaits_repair = awaits_repair && found.is_none();
     // Those who have answered get time to send a directory that lists successors.
     let found = found.filter(|floor| {
         is_borne_out

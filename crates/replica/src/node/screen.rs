@@ -79,8 +79,7 @@ impl Screen {
     ) -> usize {
         let mut held: u64 = group.log().proposals_after(0).map(weight).sum();
         let held_until = group.log().last().index;
-        // No peer's word counts here, so one right clock in a quorum is enough.
-        let now_ms = group.now.wall_ms.max(group.log_time_ms());
+        let now_ms = own_time_ms(group);
         let acceptable = |&(entry, index): &(&Entry, u64)| {
             let timely = entry.proposal().is_none_or(|proposal| {
                 held += u64::from(index > held_until) * weight(proposal);
@@ -145,6 +144,19 @@ impl Screen {
         let unprovable = kept <= 2 * group.max_logged_rounds();
         plausible && (unprovable || self.proof.bears_out(group, leader, snapshot))
     }
+}
+
+/// No peer's word counts, so that one right clock in a quorum is enough. But a clock that would refuse
+/// the committed rounds is not that one, and the log does not show how long a reboot took.
+fn own_time_ms(group: &Group) -> u64 {
+    let logged = group.setup.settings().round_at(group.log_time_ms());
+    let is_slow = group.is_ahead(logged, 2, group.now.wall_ms);
+    let clock_ms = if is_slow {
+        group.wall_ms()
+    } else {
+        group.now.wall_ms
+    };
+    clock_ms.max(group.log_time_ms())
 }
 
 /// The highest believable term, index or count of starts: the time in microseconds. Under any

@@ -45,6 +45,7 @@ impl<S: Store> Node<S> {
                 true => group.gate.shown.beyond(group.pages_logged()),
                 false => 0,
             },
+            awaits_repair: group.gate.awaits_repair,
             repaired_pages: shelf.repaired(),
             needed: self.needed.relays(),
             outgoing: membership.outgoing.clone(),

@@ -5,6 +5,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::checker::Violation;
 use super::faults::Damage::{self, Restore, Rollback, Wipe};
+use super::lost_majority::forked_by;
 use super::scenarios::{Outcome, running_among};
 use super::world::World;
 use super::{assert_each_passes, seeds};
@@ -41,6 +42,15 @@ fn forget_a_swap(damages: [Damage; 2], directory_after_ms: u64, seed: u64) -> Ou
     (0..3).for_each(|index| world.spread_directories(index));
     world.run_for(45_000)?;
     assert!((0..3).all(|it| world.status(it).unwrap().role == Role::Recovering));
+    world.settle()
+}
+
+/// They ask for a repair, which must cost no page.
+fn settle_after_two_lost_of_three(mut world: World) -> Outcome {
+    (0..world.machines.len()).for_each(|index| world.spread_directories(index));
+    world.start_all();
+    world.run_until(20_000, "the call for a repair", World::awaits_repair)?;
+    assert_eq!(world.repair_lost_disks(), 0);
     world.settle()
 }
 
@@ -127,14 +137,23 @@ fn old_disks_of_three_fork_nothing_though_the_swap_was_withdrawn_after_it_happen
     Ok(())
 }
 
-/// A limit that docs/threat-model.md states. Each fork has a twin with no swap, in which the old three
-/// have the same disks and directories and must go on.
 #[test]
-fn two_bad_disks_of_three_are_a_majority_and_can_forget_a_successor() -> Outcome {
-    for (hiding, (damages, hide)) in HIDINGS.into_iter().enumerate().skip(1) {
-        let forked = forget_a_successor(3, hiding, &[]).map(drop);
-        assert!(matches!(forked, Err(Violation::Fork(_))), "{forked:?}");
+fn old_disks_fork_nothing_though_no_relay_in_reach_has_the_newer_directory() -> Outcome {
+    let world = forget_a_successor(3, 1, &[])?;
+    assert!((0..3).all(|it| world.status(it).unwrap().role == Role::Recovering));
+    settle_after_two_lost_of_three(world)
+}
 
+#[test]
+#[should_panic(expected = "open bug: unseen-rollbacks")]
+fn two_rollbacks_of_three_fork_nothing_though_the_successor_was_replaced_too() {
+    forked_by("unseen-rollbacks", forget_a_successor(3, 2, &[]));
+}
+
+/// The old three have the same disks and directories as in the last two tests, but there was no swap.
+#[test]
+fn two_old_disks_of_three_that_lack_nothing_go_on() -> Outcome {
+    for (damages, hide) in HIDINGS.into_iter().skip(1) {
         let mut world = running_among(3, 1);
         world.proposing = false;
         world.run_for(1_000)?;
@@ -148,7 +167,10 @@ fn two_bad_disks_of_three_are_a_majority_and_can_forget_a_successor() -> Outcome
         hide(&mut world, 3);
         (0..3).for_each(|index| world.start(index));
         world.proposing = true;
-        world.publish(8, 45_000)?;
+        match damages.contains(&Rollback) {
+            true => drop(world.publish(8, 45_000)?),
+            false => settle_after_two_lost_of_three(world)?,
+        }
     }
     Ok(())
 }

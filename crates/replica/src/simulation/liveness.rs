@@ -275,19 +275,37 @@ fn an_empty_disk_recovers_after_a_longer_retention_and_a_repair() {
     assert_eq!(world.status(4).unwrap().missing_pages, 0);
 }
 
-/// A limit that docs/replication.md states. The three hear the same when the disk has been rolled back, and
+/// The three hear the same when the disk has been rolled back, and
 /// `without_the_gate_a_lost_disk_forks_the_chain` shows what going on does then.
 #[test]
-fn three_of_five_wait_for_a_fourth_after_one_of_them_reboots() {
+#[should_panic(expected = "open bug: reboot-with-two-down")]
+fn three_of_five_go_on_after_one_of_them_reboots() {
     let mut world = running(1);
     (3..5).for_each(|index| world.kill(index));
     world.publish(4, 5_000).unwrap();
     world.cut_power(2);
     world.start(2);
-    assert!(matches!(world.publish(4, 30_000), Err(Violation::Stuck(_))));
+    let alone = world.publish(4, 30_000);
     world.start(3);
     world.publish(4, 10_000).unwrap();
     world.settle().unwrap();
+    stuck_by("reboot-with-two-down", alone);
+}
+
+#[test]
+#[should_panic(expected = "open bug: idling-leader")]
+fn a_leader_that_runs_one_round_in_four_is_replaced() {
+    let mut world = running(1);
+    let mut pages_in = |rounds: u64| {
+        let before = world.checker.pages();
+        for round in 0..rounds {
+            world.idle = (round % 4 != 0).then_some(0).into_iter().collect();
+            world.run_for(ROUND_MS).unwrap();
+        }
+        world.checker.pages() - before
+    };
+    assert!(pages_in(120) > 0);
+    assert!(pages_in(40) > 20, "open bug: idling-leader");
 }
 
 fn with_mended_clocks(were_ahead_ms: i64) -> World {

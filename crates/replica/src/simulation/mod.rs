@@ -13,6 +13,7 @@ mod forgotten_swaps;
 mod liar;
 mod light;
 mod liveness;
+mod lost_majority;
 mod network;
 mod scenarios;
 mod sizes;
@@ -20,6 +21,7 @@ mod slow_disks;
 mod stars;
 mod unsteady;
 mod world;
+mod wrong_clocks;
 
 use std::ops::Range;
 use std::panic::catch_unwind;

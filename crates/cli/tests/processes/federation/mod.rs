@@ -3,6 +3,7 @@
 mod dead;
 mod folders;
 mod growth;
+mod lost_disks;
 mod missed_versions;
 mod mistakes;
 mod organizers;

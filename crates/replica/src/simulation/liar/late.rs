@@ -155,28 +155,31 @@ fn a_liar_gains_nothing_by_sending_a_replica_to_the_gate() {
     assert!(!is_taken_at_the_gate(6, 2, says_it_restarted));
 }
 
-/// The last three are a limit that docs/threat-model.md states. The replica hears the same as when it has
-/// saved the round with those that are down, and its disk has been rolled back.
 #[test]
-fn a_replica_that_reboots_takes_a_late_round_only_if_it_may_have_been_saved() {
+fn a_replica_that_reboots_refuses_a_late_round_that_cannot_have_been_saved() {
     assert!(!is_taken_at_the_gate(4, 0, reboot));
     assert!(!is_taken_at_the_gate(6, 1, reboot));
-    assert!(is_taken_at_the_gate(2, 0, reboot));
-    assert!(is_taken_at_the_gate(4, 1, reboot));
-    assert!(is_taken_at_the_gate(6, 2, reboot));
 }
 
-/// A limit that docs/threat-model.md states. Its followers hear the same as when an honest leader has
-/// saved those rounds with replicas that have died since.
+/// It hears the same as when it has saved the round with those that are down, and its disk has been rolled back.
 #[test]
-fn rounds_that_a_majority_may_have_had_in_time_are_published_after_a_revocation() {
-    assert_eq!(published_late(partitioned(3), &[], true), 8);
-    assert_eq!(published_late(partitioned(5), &[], true), 8);
-    for (replicas, down) in [(4, 3..4), (6, 4..6)] {
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn it_refuses_a_forged_one_while_more_are_down() {
+    let taken = [(2, 0), (4, 1), (6, 2)].map(|(all, down)| is_taken_at_the_gate(all, down, reboot));
+    assert_eq!(taken, [false; 3], "open bug: backdated-rounds");
+}
+
+/// Its followers hear the same as when an honest leader has saved those rounds with replicas that have died since.
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn rounds_that_no_majority_had_in_time_are_not_published_after_a_revocation() {
+    let forged = [3, 5].map(|replicas| published_late(partitioned(replicas), &[], true));
+    let held = [(4, 3..4), (6, 4..6)].map(|(replicas, down)| {
         let mut liar = Liar::among(replicas, 1);
         down.for_each(|index| liar.world.kill(index));
-        assert_eq!(published_late(liar, &[1], false), 8);
-    }
+        published_late(liar, &[1], false)
+    });
+    assert_eq!([forged, held], [[0; 2]; 2], "open bug: backdated-rounds");
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! More bad disks than a shard can survive.
+
+use super::checker::Violation;
+use super::faults::Damage::{self, Restore, Rollback, Wipe};
+use super::scenarios::{Outcome, running_among};
+use super::world::World;
+
+#[track_caller]
+pub fn forked_by<T>(bug: &str, outcome: Result<T, Violation>) {
+    assert!(
+        !matches!(outcome, Err(Violation::Fork(_))),
+        "open bug: {bug}"
+    );
+    outcome.unwrap();
+}
+
+impl World {
+    pub fn awaits_repair(&self) -> bool {
+        let awaits = |index| self.status(index).is_some_and(|it| it.awaits_repair);
+        self.listed().into_iter().any(awaits)
+    }
+
+    /// As `lantern fed repair` does, from the end of the replicas' pages. Returns how many became void.
+    pub fn repair_lost_disks(&mut self) -> u64 {
+        let ends = self.listed().into_iter().filter_map(|it| self.status(it));
+        let end = ends.map(|it| it.next_page.0).max().unwrap();
+        let void = self.checker.pages() - end;
+        let repair = self.checker.void_from(end);
+        self.amend(|next| next.repairs = vec![repair]);
+        void
+    }
+}
+
+/// The first replicas are a bare majority. They save pages without the rest, and then their disks go bad.
+fn after_saving_alone(count: usize, damages: &[Damage]) -> Result<World, Violation> {
+    let mut world = running_among(count as u8, 1);
+    (0..count).for_each(|index| world.back_up(index));
+    (count / 2 + 1..count).for_each(|index| world.kill(index));
+    world.publish(8, 30_000)?;
+    for (index, damage) in damages.iter().enumerate() {
+        world.damage(index, *damage);
+    }
+    Ok(world)
+}
+
+#[test]
+fn after_a_reboot_a_majority_of_lost_disks_uses_no_number_again_until_a_repair() -> Outcome {
+    for count in 2..=6 {
+        for first in [Wipe, Restore].into_iter().skip(usize::from(count == 2)) {
+            let damages = [first, Wipe, Restore, Wipe];
+            let mut world = after_saving_alone(count, &damages[..=count / 2])?;
+            (0..count).for_each(|index| world.cut_power(index));
+            let pages = world.checker.pages();
+            world.start_all();
+            world.run_for(20_000)?;
+            assert!(world.checker.pages() == pages && world.awaits_repair());
+            assert!(world.repair_lost_disks() > 0);
+            world.settle()?;
+            assert!(!world.awaits_repair());
+        }
+    }
+    Ok(())
+}
+
+/// The third hears the same as when the two saved nothing without it.
+#[test]
+#[should_panic(expected = "open bug: lost-majority")]
+fn nor_do_two_lost_disks_beside_a_third_that_was_away_and_did_not_reboot() {
+    let mut world = after_saving_alone(3, &[Wipe; 2]).unwrap();
+    world.start_all();
+    forked_by("lost-majority", world.run_for(20_000));
+}
+
+#[test]
+fn replicas_that_are_all_copied_to_new_disks_go_on() -> Outcome {
+    for count in 2..=4 {
+        let mut world = running_among(count as u8, 1);
+        for index in 0..count {
+            world.kill(index);
+            world.back_up(index);
+            world.damage(index, Restore);
+        }
+        world.settle()?;
+    }
+    Ok(())
+}
+
+/// They have the same disks as in the last test.
+#[test]
+#[should_panic(expected = "open bug: lost-majority")]
+fn replicas_that_are_all_restored_from_old_copies_use_no_number_again() {
+    let mut world = after_saving_alone(4, &[Restore; 4]).unwrap();
+    world.start_all();
+    forked_by("lost-majority", world.run_for(20_000));
+}
+
+/// The three hear the same as after a reboot and a wiped disk, with one replica dead.
+#[test]
+#[should_panic(expected = "open bug: unseen-rollbacks")]
+fn a_rollback_a_wiped_disk_and_a_silent_replica_lose_no_page() {
+    let mut world = after_saving_alone(4, &[Rollback, Wipe]).unwrap();
+    world.kill(2);
+    [0, 1, 3].into_iter().for_each(|index| world.start(index));
+    forked_by("unseen-rollbacks", world.run_for(20_000));
+}

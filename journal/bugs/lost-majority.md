@@ -1,0 +1,20 @@
+# A majority of lost disks used page numbers again
+
+**Found by** a model reading [even shards](../even-shards.md), which had set this wait aside, and the test that required the fork.
+
+**How it showed.** Two of three replicas saved pages without the third, or swapped it out. Their disks came back empty or as old copies, and the three went on from the third's log. Nothing told agents or phones.
+
+**Cause.** A survey passed once every voter had answered, however many disks were lost.
+
+**Fix, in part.** If most disks are lost and the other replicas have rebooted, they wait for `lantern fed repair`, which both statuses ask for. Agents then send again and phones go back. The administrator also brings the newest directory.
+
+**Cost.** Such a shard stops until she acts, even if nothing was lost. Her repair voids any page that the survivors had logged and not archived, so its alerts wait for their agent.
+
+**Still open**, with two expected failures:
+
+| Case | Why |
+| --- | --- |
+| A survivor has not rebooted, and lacks pages | Waiting here too was built and run, and ended the fork. But `any_two_old_disks_lose_nothing_…` then failed: the repair voided up to six served pages that the survivor's log held, and that going on keeps. The two cases look alike to the replicas. Untried: finish the log first, and wait only before new rounds, which needs a stored mark |
+| Every disk is an old copy | They have the same bytes as a federation that was moved to new machines. Waiting is possible, and would make each such move need a repair. Not tried |
+
+**Tests.** `simulation/lost_majority.rs` and `old_disks_fork_nothing_though_no_relay_in_reach_has_the_newer_directory`, which forked first. `federation::lost_disks` runs real processes.

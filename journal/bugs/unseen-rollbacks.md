@@ -1,0 +1,12 @@
+# Open: a rollback that leaves no trace, beside a second bad disk, loses a saved page
+
+**Found by** models reading the recovery gate. The docs had it as a limit.
+
+**How it shows.** Of four replicas, a, b and c save a page. Then a is rolled back, b is wiped and c is silent. After 3 s, a, b and d use its number again. Two rollbacks of three also forget a swap.
+
+**Why the replicas cannot fix it.** Take a second run in which that page was never made, a only reboots, b is wiped and c is dead. The three have the same bytes and hear the same. That run has one lost disk and one dead relay of four, and must go on. So the first goes on too.
+A longer wait than 3 s only needs a longer silence. [Even shards](../even-shards.md) has the same argument for three.
+
+**Untried.** An agent that kept its last receipt could notice the loss afterwards, and send again.
+
+**Tests.** Expected failures in `simulation/lost_majority.rs` and `forgotten_swaps.rs`.
