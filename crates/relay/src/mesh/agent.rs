@@ -106,16 +106,17 @@ pub async fn read_requests(
     }
 }
 
-/// Gives a former agent the versions that it lacks, up to the first without it, and takes nothing from it.
-pub async fn tell_of_removal(versions: Versions, removal: u32, mut link: Link) -> io::Result<()> {
+/// Gives a former agent the versions that it lacks, since any may list its new key, and takes nothing from it.
+pub async fn tell_of_removal(versions: Versions, mut link: Link) -> io::Result<()> {
     link.carry(Traffic::Agent);
     link.receiver.limit_frames(SMALL_FRAME_BYTES);
+    let directories = versions.get();
+    let latest = directories.latest().version;
     let known = match link.receiver.receive().await? {
-        ToRelay::Hello { directory, .. } if directory < removal => directory,
+        ToRelay::Hello { directory, .. } if directory < latest => directory,
         _ => return Ok(()),
     };
-    let directories = versions.get();
-    for next in (known + 1..=removal).filter_map(|it| directories.version(it)) {
+    for next in (known + 1..=latest).filter_map(|it| directories.version(it)) {
         let frame = encode(&ToAgent::Directory(next.file()));
         link.sender.feed(IN_ORDER, frame).await;
     }

@@ -156,8 +156,7 @@ impl Listener {
         let mut newest_first = directories.iter().rev();
         let farewell = match newest_first.find_map(|it| listed_as(it, &key)) {
             Some(Caller::Agent) => {
-                let latest = directories.latest().version;
-                let telling = agent::tell_of_removal(mesh.versions.clone(), latest, link);
+                let telling = agent::tell_of_removal(mesh.versions.clone(), link);
                 tokio::spawn(timeout(VISIT, telling))
             }
             Some(Caller::Relay(_)) => {
