@@ -35,7 +35,9 @@ step("both join, and his join leaves her block alone", async () => {
   await page.goto(await invite("ben"));
   await see(page, /Ana.* has blocked this organizer/);
   await press(page, "Join as someone else");
-  await org("accept", await replyCode(page));
+  await replyCode(page);
+  // He thinks better of carrying it.
+  await page.locator("#by-hand").click();
   await status(page, "Up to date");
   await send("ana", "Unwanted.");
   await send("ben", "Wanted.");

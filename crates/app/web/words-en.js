@@ -13,7 +13,8 @@ export const en = {
   checking: "Checking for alerts…",
   checkingText: "There may be some that have not come yet.",
   cutOff: "Cut off",
-  cutOffText: "There may be alerts that you have not got. Check your connection. Lantern keeps trying.",
+  cutOffText:
+    "There may be alerts that you have not got. Your connection or the relays may be down. Lantern keeps trying.",
   tooOld: "Lantern must be updated",
   tooOldText: "No alert can reach you until then. Close all its tabs, and open it again.",
   notAll: "Alerts may not reach you",

@@ -11,7 +11,8 @@ export const es = {
   checking: "Buscando alertas…",
   checkingText: "Puede haber algunas que aún no han llegado.",
   cutOff: "Sin conexión",
-  cutOffText: "Puede haber alertas que no ha recibido. Revise su conexión. Lantern lo sigue intentando.",
+  cutOffText:
+    "Puede haber alertas que no ha recibido. Puede que fallen su conexión o los servidores. Lantern lo sigue intentando.",
   tooOld: "Hay que actualizar Lantern",
   tooOldText: "Hasta entonces no puede llegarle ninguna alerta. Cierre todas sus pestañas y ábralo de nuevo.",
   notAll: "Puede que no le lleguen alertas",

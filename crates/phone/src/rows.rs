@@ -136,7 +136,11 @@ impl Rows {
         let mut state = State::new(directories, member, Record::default());
         state.preferences = preferences;
         state.watched = self.get(WATCHED).unwrap_or_default();
-        state.postbag = self.get(POSTBAG).unwrap_or_default();
+        match self.get(POSTBAG) {
+            Some(postbag) => state.postbag = postbag,
+            // If the row was lost, she may have chosen to show relays nothing.
+            None => state.postbag.set_by_hand(!self.is_whole()),
+        }
         state.absences = self.get(ABSENCES).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.unjudged = self.all(UNJUDGED).collect();

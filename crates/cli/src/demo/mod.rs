@@ -189,7 +189,7 @@ impl Demo<'_> {
         println!("  {url} with the passphrase: {PASSPHRASE}");
         if self.cluster.federation().directory.app_address.is_some() {
             let link = self.output("org", "organizer", &["invite", "you"])?;
-            println!("\nJoin as a member, and give the console your reply code, under People:\n");
+            println!("\nJoin as a member:\n");
             println!("  {link}");
         } else {
             println!(

@@ -19,6 +19,8 @@ use crate::clock::Moment;
 const CURRENT_WITHIN_MS: u64 = 12_000;
 /// From the first moment at which the next page can have been saved.
 const PROMISED_MS: u64 = 10_000;
+/// From its offer time, if all is well.
+const PAGE_COMES_WITHIN_MS: u64 = 6000;
 /// A phone that pauses for longer cannot keep that promise.
 const SHORT_PAUSE_MS: u64 = 2400;
 
@@ -173,9 +175,14 @@ impl State {
         let now_ms = self.known_time_ms(now)?.min(self.time_ms(now));
         let directory = self.version_of_page_at(page_ms);
         let settings = &directory.settings;
-        let next = settings.round_at(page_ms + settings.page_gap_ms());
-        let late_ms =
-            directory.offer_time_ms(settings.shard_of(self.bucket())?, next) + PROMISED_MS;
+        let offer_ms = directory.offer_time_ms(
+            settings.shard_of(self.bucket())?,
+            settings.round_at(page_ms),
+        );
+        // Under a budget the next page may come in any round, or only after the floor's gap.
+        let soonest_ms = u64::from(settings.round_ms) * settings.page_rounds();
+        let late_ms = offer_ms
+            + (soonest_ms + PROMISED_MS).max(settings.page_gap_ms() + PAGE_COMES_WITHIN_MS);
         (self.record.pause_ms <= SHORT_PAUSE_MS).then(|| late_ms.saturating_sub(now_ms))
     }
 

@@ -318,3 +318,16 @@ fn an_ended_enrolment_needs_no_warning_only_if_the_same_person_has_enrolled_agai
         );
     }
 }
+
+#[test]
+fn a_phone_that_loses_any_one_row_still_carries_its_codes() {
+    let mut state = Trial::new(&World::new(1, |_| {}), 0).state;
+    state.postbag.set_by_hand(true);
+    let whole = crate::rows::Rows::of(&state, 0);
+    for key in whole.0.keys() {
+        let mut rows = whole.clone();
+        rows.0.remove(key);
+        let posts = rows.state().is_ok_and(|it| !it.postbag.is_by_hand());
+        assert!(!posts, "{key:?}");
+    }
+}

@@ -268,3 +268,17 @@ fn a_running_phone_follows_directories_that_came_by_hand() {
     assert_eq!(trial.shown_ids(), [alert]);
     assert!(trial.shown()[0].0 > updated_ms);
 }
+
+#[test]
+fn under_a_budget_a_phone_is_cut_off_once_the_soonest_next_page_may_be_late() {
+    let mut world = World::new(1, |it| {
+        it.budget = Some(lantern_protocol::Budget::new(1000))
+    });
+    world.publish(10);
+    let mut trial = Trial::new(&world, 0);
+    trial.run(&world, BEGINS_MS..world.now_ms(), 0);
+    world.publish(3);
+    let is_cut_off = |ms| trial.state.status(at(ms)).cut_off;
+    assert!(!is_cut_off(world.pages[12].saved_ms + 3000));
+    assert!(is_cut_off(world.pages[10].saved_ms + 10_500));
+}
