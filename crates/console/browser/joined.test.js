@@ -31,3 +31,15 @@ step("she sees who has joined, settles a slip that was answered twice, and accep
   assert.deepEqual(JSON.parse(org("replies", "--json")).questions, []);
   assert.match(org("people", "--not-enrolled"), /Tia/);
 });
+
+step("cutting off a phone that has already left says what to do instead", async () => {
+  const slip = org("invite", "vic", "--name", "Vic");
+  await post("leaver", slip, /Vic.*joined/);
+  org("accept", demo.lantern("member", "leave", "0", "--dir", "leaver"));
+  await post("vic", slip, /answered twice/);
+  await page.reload();
+  await button("Joined and left").click();
+  await button("Cut off the first phone: Vic").click();
+  await answer("Cut off");
+  await see("That phone has already left");
+});

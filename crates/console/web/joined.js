@@ -25,7 +25,12 @@ async function cutOff(it) {
   const text = "The phone that was enrolled gets no more of their alerts. Then invite them again.";
   if (!(await confirmed(`Cut off the phone of ${names([it])}?`, text, "Cut off"))) return;
   const ids = [asSeen({ uid: it.uid, version: it.phone_version })];
-  await post("cut-offs", { ids, others: "keep" }).finally(show);
+  const { cut_off } = await post("cut-offs", { ids, others: "keep" }).finally(show);
+  if (cut_off.length > 0) return;
+  throw new Error(
+    `That phone has already left, which opted ${names([it])} out. ` +
+      "If it was not theirs, opt them back in under Edit, and invite them again.",
+  );
 }
 
 /** @param {Question} it */

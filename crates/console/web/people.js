@@ -23,6 +23,8 @@ import { edit } from "./person.js";
 import { addressTo } from "./send.js";
 
 const PAGE = 50;
+/** The most that the agent gives at once. */
+const MOST_ROWS = 10_000;
 /** @type {Record<string, Record<string, boolean>>} */
 const FILTERS = {
   waiting: { enrolled: false, opted_out: false },
@@ -50,16 +52,27 @@ const notice = $("p", "people-notice");
 let next = null;
 /** How many the filter leaves, once that is known. @type {number | null} */
 let matching = null;
+/** The filter that gave the rows. */
+let listedWith = "";
+
+/** @param {Listed} listed */
+function phoneOf({ standing, has_invitation, opted_out, shares_phone_with }) {
+  const [label, tone] = opted_out ? ["Opted out", "bad"] : STANDINGS[standing];
+  const suffix = standing === "enrolled" && has_invitation ? ", new phone invited" : "";
+  const phone = make(
+    "div",
+    { className: "standing" },
+    make("span", { className: `tag ${tone}` }, label + suffix),
+  );
+  if (shares_phone_with.length > 0)
+    phone.append(make("p", { className: "hint" }, `Shared with ${names(shares_phone_with)}`));
+  return phone;
+}
 
 /** @param {Listed} listed */
 function row(listed) {
-  const { person, standing, has_invitation, opted_out, shares_phone_with } = listed;
+  const { person, standing, opted_out } = listed;
   const [called, isEnrolled] = [person.name || person.id, standing === "enrolled"];
-  const [label, tone] = opted_out ? ["Opted out", "bad"] : STANDINGS[standing];
-  const suffix = isEnrolled && has_invitation ? ", new phone invited" : "";
-  const phone = make("div", {}, make("span", { className: `tag ${tone}` }, label + suffix));
-  if (shares_phone_with.length > 0)
-    phone.append(make("p", { className: "hint" }, `Shared with ${names(shares_phone_with)}`));
   const actions = [
     ...(isEnrolled ? [smallButton("Send", called, () => addressTo(listed))] : []),
     ...(opted_out ? [] : [smallButton(isEnrolled ? "New phone" : "Invite", called, () => inviteOne(listed))]),
@@ -70,19 +83,23 @@ function row(listed) {
     own(person.name),
     own(person.id),
     make("div", { className: "chips" }, ...tags),
-    phone,
+    phoneOf(listed),
     make("div", { className: "chips" }, ...actions),
   ];
-  return make("tr", {}, ...cells.map((cell) => make("td", {}, cell)));
+  return make("tr", { id: listed.uid }, ...cells.map((cell) => make("td", {}, cell)));
 }
 
 const filtered = () => ({ search: search.value.trim(), group: group.value, ...FILTERS[enrolled.value] });
 
+const asManyAsShown = () => Math.min(Math.ceil(rows.children.length / PAGE) * PAGE || PAGE, MOST_ROWS);
+
 /** @param {number | null} from */
 async function load(from) {
   const query = filtered();
+  const limit = from === null && JSON.stringify(query) === listedWith ? asManyAsShown() : PAGE;
   /** @type {PeoplePage} */
-  const page = await get("people", { ...query, from, limit: PAGE });
+  const page = await get("people", { ...query, from, limit });
+  listedWith = JSON.stringify(query);
   if (from === null) {
     rows.replaceChildren();
     matching = query.search ? null : page.total;
@@ -116,7 +133,7 @@ function showCount() {
   $("p", "people-count").textContent = count;
 }
 
-export const showPeople = coalesced(filter, async () => {
+async function showTotals() {
   /** @type {[Status, Group[], PeoplePage]} */
   const [status, all, out] = await Promise.all([
     get("status"),
@@ -131,8 +148,22 @@ export const showPeople = coalesced(filter, async () => {
     ["", "All groups"],
     ...all.map((it) => [it.name, `${isolated(it.name)} (${number(it.people)})`]),
   ]);
+}
+
+export const showPeople = coalesced(filter, async () => {
+  await showTotals();
   await load(null);
   remark(filter, "");
+});
+
+/** Members join and leave by themselves. Rows and buttons stay, since she may be about to press one. */
+const showPhones = coalesced(filter, async () => {
+  if (filter.closest("[hidden]")) return;
+  await showTotals();
+  /** @type {PeoplePage} */
+  const page = await get("people", { ...filtered(), limit: asManyAsShown() });
+  for (const it of page.people)
+    document.getElementById(it.uid)?.querySelector(".standing")?.replaceWith(phoneOf(it));
 });
 
 act($("button", "add-person"), () => edit());
@@ -143,6 +174,10 @@ act($("button", "invite-all"), () => inviteEveryone(filtered()));
 act(more, () => load(next));
 act(filter, showPeople);
 filter.addEventListener("input", showPeople);
+addEventListener("enrolmentchange", showPhones);
+document.querySelector('nav a[href="#people"]')?.addEventListener("click", () => {
+  if (location.hash === "#people") showPeople();
+});
 // A notice is about her last action, and goes with her next.
 for (const kind of ["click", "input"])
   filter.closest("section")?.addEventListener(kind, () => notice.replaceChildren());

@@ -59,9 +59,9 @@ export function strayParts(opened, theirs, hers) {
 }
 
 /** Each detail that they changed. Where she changed it too there is a choice, with no answer chosen.
- * @param {Parts[]} versions as it was, theirs and hers @param {string[]} clashes
+ * @param {Parts[]} versions as it was, theirs, hers and as the form now has it @param {string[]} clashes
  * @param {(key: string, value: string) => void} choose */
-export function colleaguesChanges([was, theirs, hers], clashes, choose) {
+export function colleaguesChanges([was, theirs, hers, now], clashes, choose) {
   const row = (/** @type {string} */ key) => {
     const what = key.startsWith(GROUP) ? `Group ${key.slice(GROUP.length)}` : key.replace(FIELD, "");
     const words = (/** @type {Parts} */ it) =>
@@ -78,7 +78,7 @@ export function colleaguesChanges([was, theirs, hers], clashes, choose) {
     };
     if (clashes.includes(key))
       return [what, words(was), option(theirs, "Keep theirs"), option(hers, "Keep yours")];
-    return [what, words(was), words(theirs), "Now as theirs"];
+    return [what, words(was), words(theirs), now.get(key) === theirs.get(key) ? "Now as theirs" : words(now)];
   };
   return comparison(["Was", "Theirs", "Yours"], differing(was, theirs).map(row));
 }

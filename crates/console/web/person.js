@@ -176,7 +176,7 @@ async function refresh(now) {
   const advice =
     clashes.length > 0 &&
     "You both changed some details. Choose which to keep, or choose one and then change it.";
-  news.replaceChildren(...paragraphs([advice, colleaguesChanges([was, theirs, hers], clashes, choose)]));
+  news.replaceChildren(...paragraphs([advice, colleaguesChanges([was, theirs, hers, all], clashes, choose)]));
 }
 
 /** The box for a detail, which is added if the form lacks it. @param {string} field */

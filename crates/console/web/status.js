@@ -23,6 +23,8 @@ const REMEDIES = {
   deputies: ["#settings", "See deputies"],
 };
 const outage = $("div", "outage");
+/** @type {number | undefined} */
+let enrolled;
 
 /** Leaves unchanged words alone, so that a screen reader says them once.
  * @param {Element} element @param {string} text */
@@ -96,4 +98,6 @@ export const showStatus = coalesced(outage, async () => {
   showProblems(status.problems, status.sending);
   list($("div", "warnings"), "warning", status.warnings);
   showOutages(status.outages);
+  if (enrolled !== status.enrolled) dispatchEvent(new Event("enrolmentchange"));
+  enrolled = status.enrolled;
 });

@@ -258,6 +258,18 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
         // A slip in the old id must not add someone under the new one.
         person(client, &args.id)?;
     }
+    if !args.leave.is_empty() {
+        let groups: Vec<Group> = client.get("groups", &())?;
+        for name in &args.leave {
+            let exists = groups
+                .iter()
+                .any(|it| group_key(&it.name) == group_key(name));
+            ensure!(
+                exists,
+                "there is no group {name:?} to leave, so nothing was changed"
+            );
+        }
+    }
     let counts = edit(client, &args.id, args.naming, &args.answers, |person| {
         if let Some(id) = args.new_id {
             person.id = id;

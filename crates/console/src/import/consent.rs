@@ -8,8 +8,8 @@ use super::dates::{self, Date};
 use super::headings::{Consent, speaks_of_leaving};
 
 // These are as `simplify` leaves a value.
-const YES: &str = "yes y true t 1 x on si sí sim oui ja vrai wahr verdadero";
-const NO: &str = "no n false f 0 off non não nein nee faux falsch falso never";
+const YES: &str = "yes y true t 1 x on checked ticked si sí sim oui ja vrai wahr verdadero";
+const NO: &str = "no n false f 0 off unchecked unticked non não nein nee faux falsch falso never";
 const NOTHING: &str = "none na nil null";
 const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
 const BEFORE_DATES: &str = "asked confirmed checked since";

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 
 use super::headings::same;
 use super::layout::Layout;
-use super::rows::{Shape, is_code, shape};
+use super::rows::{Shape, is_code, is_unused, shape};
 use super::table::{Row, Table};
 use super::{cell, dates};
 
@@ -73,6 +73,7 @@ pub fn misfits(table: &Table, layout: &Layout) -> Vec<u32> {
     let is_entry = |row: &Row| {
         let id = row.cell(layout.id);
         (layout.headed == 1 || !row.is_lone() || is_code(id))
+            && !is_unused(*row)
             && header.is_none_or(|it| !same(id, it.cell(layout.id)))
     };
     let entries = table.rows().skip(layout.first).filter(is_entry);

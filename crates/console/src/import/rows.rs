@@ -25,6 +25,8 @@ const PROSE: &str = "is are was were be being by in up all per see please not fo
 const PARTICLES: &str = "and of the de del la las los le y e da do dos di van von der den al el \
     bin binti bint ibn ben abu ul ud ap ab af av du des ter ten te op het zu zum zur vom dal dei \
     della delle degli das lo li mac nic ní ó family household";
+/// What a checkbox that is not ticked is saved as.
+const UNTICKED: &str = "false faux falsch falso onwaar unchecked";
 
 pub enum Kind {
     Person,
@@ -153,6 +155,9 @@ impl<'a> Survey<'a> {
             return Ok(Kind::Person);
         }
         let label = row.filled().next().unwrap_or_default();
+        if is_unused(row) {
+            return Ok(Kind::Aside("it has only boxes that are not ticked".into()));
+        }
         if self.repeats_headings(row)? {
             return Ok(Kind::Aside("it has the headings again".into()));
         }
@@ -321,6 +326,11 @@ fn common_width(table: &Table, layout: &Layout) -> Option<usize> {
     let mut widths = rows.map(Row::width).peekable();
     let first = widths.next()?;
     (widths.peek().is_some() && widths.all(|it| it == first)).then_some(first)
+}
+
+/// Checkboxes often run on past the last person.
+pub fn is_unused(row: Row) -> bool {
+    row.filled().all(|it| is_among(&simplify(it), UNTICKED))
 }
 
 fn is_marked(text: &str) -> bool {

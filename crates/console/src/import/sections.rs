@@ -12,7 +12,7 @@ use lantern_agent::{Group, group_key, search_key};
 use super::cell;
 use super::headings::{same, speaks_of_leaving};
 use super::layout::Layout;
-use super::rows::{is_label, is_prose};
+use super::rows::{is_label, is_prose, is_unused};
 use super::table::{Row, Table};
 
 /// These set a section apart even in a list that is divided from the top.
@@ -54,11 +54,20 @@ impl<'a> Sections<'a> {
             |row: &Row| header.is_some_and(|it| same(it.cell(layout.id), row.cell(layout.id)));
         let (mut sections, mut has_people, mut is_divided) = (Vec::new(), false, false);
         let groups = HashSet::<_>::from_iter(groups.iter().map(|it| group_key(&it.name)));
-        let mut rows = table.rows().skip(layout.first).peekable();
+        let last_column = layout.names.iter().copied().fold(layout.id, usize::max);
+        let mut rows = table
+            .rows()
+            .skip(layout.first)
+            .filter(|it| !is_unused(*it))
+            .peekable();
         while let Some(row) = rows.next() {
             let heading = row.filled().next().unwrap_or_default();
             if row.is_exported() || !(row.is_lone() || heading.ends_with(':')) {
                 has_people = true;
+                continue;
+            }
+            // To the right of the id and the name, it is more of someone's details.
+            if (0..=last_column).all(|it| row.cell(it).is_empty()) {
                 continue;
             }
             let is_note = row.is_lone() && is_note(row, heading);

@@ -105,3 +105,20 @@ fn an_address_of_several_lines_and_a_span_of_years_are_fields() {
     let years = people("ID,Name,First,Last\n1,Ana,2019,2029\n", "");
     assert_eq!(years, ["1/Ana/First=2019/Last=2029"]);
 }
+
+#[test]
+fn checkboxes_are_read_and_their_unused_rows_are_nobody() {
+    for (ticked, unticked) in [("checked", ""), ("TRUE", "FALSE")] {
+        let unused = format!(",,{unticked},{unticked}\n");
+        let list = format!(
+            "ID,Name,Opted out,Paid\n1,Ana,{ticked},\n{unused}2,Bo Li,{unticked},\n{unused}"
+        );
+        assert_eq!(people(list, ""), ["1/Ana/opted out", "2/Bo Li"]);
+    }
+}
+
+#[test]
+fn a_detail_that_runs_on_to_the_next_row_heads_nothing() {
+    let list = format!("{TOP},,,,no dogs\n3,Cy Dale,2C,557,none\n");
+    assert_eq!(people(list, "").len(), 3);
+}

@@ -1,6 +1,7 @@
 //! Importing a roster. The quick cases are in `processes/console` and in the console's own tests.
 
 mod decisions;
+mod slips;
 mod tenants;
 
 use std::io::{Cursor, Write};

@@ -1,0 +1,42 @@
+//! Slips of the hand in ids and names of groups.
+
+use crate::support::organizer::{Organizer, org};
+
+fn succeeds(her: &Organizer, line: &str) -> bool {
+    org(&her.root, line).output().unwrap().status.success()
+}
+
+#[test]
+fn leaving_a_group_that_does_not_exist_is_refused() {
+    let her = Organizer::start();
+    her.run("add 1 --group North");
+    her.run("add 2 --group South");
+    assert!(!succeeds(&her, "add 1 --leave Nrth --group East"));
+    her.run("add 1 --leave south");
+    assert_eq!(her.person("1").person.groups, ["North".into()].into());
+}
+
+#[test]
+#[should_panic(expected = "open bug: id-in-another-case-is-added")]
+fn an_id_that_is_typed_in_another_case_adds_nobody_unasked() {
+    let her = Organizer::start();
+    her.run("add M-102 --name Ana");
+    succeeds(&her, "add m-102 --group North");
+    assert_eq!(her.count(), 1, "open bug: id-in-another-case-is-added");
+}
+
+#[test]
+#[should_panic(expected = "open bug: group-cannot-be-respelled")]
+fn a_group_can_be_renamed_to_another_spelling() {
+    let her = Organizer::start();
+    her.run("add 1 --group NORTH");
+    her.run("rename group NORTH west");
+    her.run("rename group west north");
+    assert!(her.person("1").person.groups.contains("north"));
+    succeeds(&her, "rename group north North");
+    let groups = her.person("1").person.groups;
+    assert!(
+        groups.contains("North"),
+        "open bug: group-cannot-be-respelled"
+    );
+}
