@@ -199,8 +199,8 @@ fn a_flipped_bit_in_the_index_hides_no_alert_and_frees_no_key() {
         bench.restart();
         assert_eq!(bench.alert(kept).text, "kept");
         assert!(bench.send(drafts[0].clone()).unwrap().repeat);
-        let reused = bench.send(drafts[1].clone());
-        assert!(matches!(reused, Err(Error::Conflict(_))), "{reused:?}");
+        let again = bench.send(drafts[1].clone()).unwrap();
+        assert_eq!((again.alert, again.repeat), (erased, true));
         bench.worker = None;
     }
 }
