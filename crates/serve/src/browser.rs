@@ -1,6 +1,8 @@
 //! What a browser needs beyond a phone: leave to read another site's answers, and WebSocket in place
 //! of a connection that has left HTTP.
 
+mod overhead;
+
 use std::io;
 
 use futures_util::{SinkExt, StreamExt};
@@ -13,6 +15,7 @@ use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use crate::shared::OWN_BYTES;
+use overhead::{Counted, Overhead};
 
 /// Everything here is public, so any site may read it. A browser that guesses a type holds a feed's start back.
 const HEADERS: [(&str, &str); 3] = [
@@ -91,12 +94,17 @@ impl WebSocket {
             .max_write_buffer_size(OWN_BYTES)
             .max_frame_size(Some(self.message_bytes))
             .max_message_size(Some(self.message_bytes));
+        let overhead = Overhead::new(self.message_bytes + 3 * BUFFER_BYTES);
+        let (reading, writing) = tokio::io::split(stream);
+        let stream = tokio::io::join(Counted(reading, &overhead), writing);
         let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let (mut sink, mut messages) = socket.split();
         let (inner, outer) = tokio::io::duplex(BUFFER_BYTES);
         let (mut said, mut heard) = tokio::io::split(outer);
         let inward = async {
-            while let Some(Ok(message)) = messages.next().await {
+            while let Some(Ok(message)) = messages.next().await
+                && overhead.handle_message(&message).is_ok()
+            {
                 if let Message::Binary(bytes) = message
                     && heard.write_all(&bytes).await.is_err()
                 {
@@ -122,5 +130,56 @@ impl WebSocket {
             ended = outward => ended,
             never = talk => never,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A client's frame, under a mask of zeros.
+    fn frame(first_byte: u8, payload: &[u8]) -> Vec<u8> {
+        [
+            &[first_byte, 0x80 | payload.len() as u8, 0, 0, 0, 0],
+            payload,
+        ]
+        .concat()
+    }
+
+    /// The bytes that a relay reads of `sent`, and those that it passes on.
+    async fn taken(sent: &[u8]) -> (usize, usize) {
+        let socket = WebSocket {
+            accept_key: String::new(),
+            message_bytes: OWN_BYTES,
+        };
+        let (mut unread, mut heard) = (sent, Vec::new());
+        let stream = tokio::io::join(&mut unread, tokio::io::sink());
+        let kept = &mut heard;
+        let talk = |mut it: DuplexStream| async move { _ = it.read_to_end(kept).await };
+        _ = socket.carry(stream, talk).await;
+        (sent.len() - unread.len(), heard.len())
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_frames_that_carry_no_request_ends_the_connection() {
+        let [ping, pong, text, empty, unfinished, fragment] = [0x89, 0x8a, 0x81, 0x82, 2, 0];
+        let floods = [ping, pong, text, empty].map(|it| (it, it));
+        for (first, rest) in floods.into_iter().chain([(unfinished, fragment)]) {
+            let sent = [frame(first, &[]), frame(rest, &[]).repeat(100_000)].concat();
+            let read = taken(&sent).await.0;
+            assert!(read < 3 * OWN_BYTES, "{read} bytes of {rest:#x}");
+        }
+    }
+
+    #[tokio::test]
+    async fn any_number_of_short_requests_and_a_few_pings_are_taken() {
+        let sent = [
+            frame(0x89, &[]).repeat(5),
+            frame(0x82, &[1, 0]).repeat(50_000),
+        ]
+        .concat();
+        let (read, heard) = taken(&sent).await;
+        assert_eq!(read, sent.len());
+        assert!(heard >= 100_000 - BUFFER_BYTES);
     }
 }
