@@ -1,6 +1,6 @@
 //! Waiting for the uplink, from any thread. The [`Dispatcher`] decides, and `fanout` drives it.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Instant;
@@ -15,6 +15,8 @@ pub(crate) struct Uplink {
     mesh_bytes: AtomicUsize,
     /// The part of those that subscriptions did not send, and have yet to make way for.
     ahead_bytes: AtomicUsize,
+    /// Of new pages for whole readers, since the start. The pacer must not wait for the lock either.
+    newest_bytes: AtomicU64,
     pub driver: Arc<Driver>,
     started: Instant,
 }
@@ -60,6 +62,7 @@ impl Uplink {
             dispatcher: Dispatcher::new(conditions, 0).into(),
             mesh_bytes: 0.into(),
             ahead_bytes: 0.into(),
+            newest_bytes: 0.into(),
             driver: Arc::default(),
             started: Instant::now(),
         }
@@ -75,7 +78,13 @@ impl Uplink {
             dispatcher.handle_mesh(bytes, self.now_us());
         }
         dispatcher.handle_handshakes_begun(self.driver.handshakes_begun.swap(0, Relaxed));
+        let counts = dispatcher.counts();
+        (self.newest_bytes).store(counts.served_bytes - counts.backlog_bytes, Relaxed);
         dispatcher
+    }
+
+    pub fn newest_bytes(&self) -> u64 {
+        self.newest_bytes.load(Relaxed)
     }
 
     pub fn wake_driver(&self) {

@@ -1,8 +1,8 @@
 //! Hands subscriptions' frames to their sockets on a clock, and no faster than the uplink takes them.
 //!
-//! Backlog makes way for the mesh, and nothing waits for whole reads.
-//! The dispatcher is told of them as it is of the mesh, and gives
-//! whole readers the rest. The clock also hides how long one share's sums took.
+//! Backlog makes way for the mesh and for whole readers' new pages. The dispatcher is told of all these
+//! frames as it is of the mesh, and gives whole readers the rest. The clock also hides how long one
+//! share's sums took.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +22,9 @@ const BURST_US: u64 = 4 * TICK_US;
 const MOST_BEHIND_US: f64 = 1_000_000.0;
 /// No more of the backlog is worked out while this much waits.
 const BACKLOG_BYTES: usize = 2 << 20;
+/// Each byte of backlog makes way for at most this many of whole readers' new pages. So a crowd of
+/// feeds cannot stop it either.
+const YIELD_PER_BYTE: f64 = 3.0;
 
 /// Frames of one rank keep their order, and go before all of a later rank.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,6 +48,19 @@ struct State {
     /// To phones, and to replicas.
     sent: [u64; 2],
     has_stopped: bool,
+}
+
+/// The pacer's account of the uplink's time.
+#[derive(Default)]
+struct Link {
+    now_us: f64,
+    byte_us: f64,
+    /// When it will have sent all that it was given here.
+    idle_at_us: f64,
+    /// The same with the bytes that backlog makes way for.
+    spare_at_us: f64,
+    /// How much longer backlog is willing to make way for whole readers.
+    yields_us: f64,
 }
 
 type Waiting = (Rank, Arc<Outbox>, Vec<u8>);
@@ -93,8 +109,7 @@ impl Pacer {
 
     /// Blocks until it is stopped.
     pub fn run(&self, shared: &Shared) {
-        // When the link will have sent all that it was given here, and that with the mesh's bytes.
-        let (mut idle_at_us, mut spare_at_us) = (0.0_f64, 0.0_f64);
+        let (mut link, mut newest_bytes) = (Link::default(), 0);
         while !self.has_stopped() {
             let is_idle =
                 |it: &mut State| it.ranks.iter().all(VecDeque::is_empty) && !it.has_stopped;
@@ -103,6 +118,7 @@ impl Pacer {
                 self.has_frames.wait_while(&mut state, is_idle);
                 // What the mesh sent meanwhile has gone.
                 shared.uplink.make_way_for_subscriptions(0);
+                newest_bytes = shared.uplink.newest_bytes();
             }
             drop(state);
             std::thread::sleep(Duration::from_micros(
@@ -111,32 +127,51 @@ impl Pacer {
             let now_us = shared.uplink.now_us() as f64;
             let byte_us = (shared.uplink_kbit())
                 .map_or(0.0, |kbit| 8000.0 / (UPLINK_PART * kbit.max(1) as f64));
-            idle_at_us = idle_at_us.max(now_us - BURST_US as f64);
-            spare_at_us = spare_at_us.max(idle_at_us);
-            let (mut state, mut due, mut wire_bytes) = (self.state.lock(), Vec::new(), 0);
-            while idle_at_us + wire_bytes as f64 * byte_us <= now_us
-                && let Some(waiting) =
-                    state.pop(spare_at_us + wire_bytes as f64 * byte_us <= now_us)
-            {
-                wire_bytes += match waiting {
-                    // These share their packets.
-                    (Rank::Small, ref outbox, ref bytes) if outbox.peer == Peer::Replica => {
-                        bytes.len()
-                    }
-                    (.., ref bytes) => egress::with_packets(bytes.len()),
-                };
-                due.push(waiting);
-            }
-            drop(state);
-            idle_at_us += wire_bytes as f64 * byte_us;
+            let (due, wire_bytes) = link.take(&mut self.state.lock(), now_us, byte_us);
             let mesh_bytes = shared.uplink.make_way_for_subscriptions(wire_bytes);
-            spare_at_us += (wire_bytes + mesh_bytes) as f64 * byte_us;
-            spare_at_us = spare_at_us.min(now_us + MOST_BEHIND_US);
+            let before = std::mem::replace(&mut newest_bytes, shared.uplink.newest_bytes());
+            link.make_way(mesh_bytes, (newest_bytes - before) as usize);
             self.has_room.notify_all();
             for (rank, outbox, bytes) in due {
                 outbox.push(bytes, rank == Rank::Backlog);
             }
         }
+    }
+}
+
+impl Link {
+    /// The frames that are due, and their bytes on the wire.
+    fn take(&mut self, state: &mut State, now_us: f64, byte_us: f64) -> (Vec<Waiting>, usize) {
+        (self.now_us, self.byte_us) = (now_us, byte_us);
+        self.idle_at_us = self.idle_at_us.max(now_us - BURST_US as f64);
+        self.spare_at_us = self.spare_at_us.max(self.idle_at_us);
+        let (mut due, mut all_bytes) = (Vec::new(), 0);
+        while self.idle_at_us <= now_us
+            && let Some(waiting) = state.pop(self.spare_at_us <= now_us)
+        {
+            let wire_bytes = match &waiting {
+                // These share their packets.
+                (Rank::Small, outbox, bytes) if outbox.peer == Peer::Replica => bytes.len(),
+                (.., bytes) => egress::with_packets(bytes.len()),
+            };
+            let time_us = wire_bytes as f64 * byte_us;
+            self.idle_at_us += time_us;
+            self.spare_at_us += time_us;
+            if waiting.0 == Rank::Backlog {
+                self.yields_us = MOST_BEHIND_US.min(self.yields_us + YIELD_PER_BYTE * time_us);
+            }
+            all_bytes += wire_bytes;
+            due.push(waiting);
+        }
+        (due, all_bytes)
+    }
+
+    /// For what the mesh has sent, and whole readers' new pages.
+    fn make_way(&mut self, mesh_bytes: usize, newest_bytes: usize) {
+        let yielded_us = self.yields_us.min(newest_bytes as f64 * self.byte_us);
+        self.yields_us -= yielded_us;
+        self.spare_at_us += yielded_us + mesh_bytes as f64 * self.byte_us;
+        self.spare_at_us = self.spare_at_us.min(self.now_us + MOST_BEHIND_US);
     }
 }
 
@@ -154,4 +189,21 @@ impl State {
         self.sent[usize::from(outbox.peer == Peer::Replica)] += bytes.len() as u64;
         Some((rank, outbox, bytes))
     }
+}
+
+#[test]
+fn an_endless_backlog_leaves_most_of_the_link_to_whole_readers_new_pages_and_still_moves() {
+    const LINK_BYTES: usize = 10_000_000;
+    let (pacer, outbox) = (Pacer::default(), Arc::new(Outbox::new(Peer::Phone)));
+    pacer.send((0..500).map(|_| (Rank::Backlog, &outbox, vec![0; LINK_BYTES / 500])));
+    let (mut link, mut backlog, mut whole) = (Link::default(), 0, 0);
+    // The link sends a byte each microsecond, and whole readers take all that is left of it.
+    for now_us in (0..LINK_BYTES).step_by(TICK_US as usize) {
+        backlog += (link.take(&mut pacer.state.lock(), now_us as f64, 1.0 / UPLINK_PART)).1;
+        let left = now_us.saturating_sub(backlog + whole);
+        link.make_way(0, left);
+        whole += left;
+    }
+    assert!(whole > LINK_BYTES * 7 / 10, "whole readers got {whole}");
+    assert!(backlog > LINK_BYTES / 5, "the backlog got {backlog}");
 }
