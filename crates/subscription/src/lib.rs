@@ -13,6 +13,7 @@ mod share;
 mod sharing;
 mod sums;
 mod table;
+mod wipe;
 pub mod wire;
 
 pub use lantern_protocol::answer::{SLOTS, answer_bytes};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::share::{Share, vector_bytes};
+use crate::wipe::wiping_stack;
 
 const PURPOSE: &str = "lantern sealing key";
 /// A key is erased this long after it was made, with every share that it opened.
@@ -31,7 +32,7 @@ pub struct Terms {
 
 /// A replica's secret. It is wiped on drop, and cannot be printed or stored.
 pub struct SealingKey {
-    secret: <X25519 as Kem>::PrivateKey,
+    secret: Box<<X25519 as Kem>::PrivateKey>,
     signed: SignedKey,
 }
 
@@ -72,7 +73,10 @@ impl SealingKey {
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Self {
-        let (secret, public) = X25519::gen_keypair_with_rng(rng);
+        let (secret, public) = wiping_stack(|| {
+            let (secret, public) = X25519::gen_keypair_with_rng(rng);
+            (Box::new(secret), public)
+        });
         let mut signed = SignedKey {
             relay,
             key: public.to_bytes().into(),
@@ -89,6 +93,10 @@ impl SealingKey {
 
     /// `directory` is any version with the terms' layout.
     pub fn open(&self, directory: &Directory, terms: &Terms, sealed: &Sealed) -> Option<Share> {
+        wiping_stack(|| self.unseal(directory, terms, sealed))
+    }
+
+    fn unseal(&self, directory: &Directory, terms: &Terms, sealed: &Sealed) -> Option<Share> {
         let plain = hpke::single_shot_open::<Aead, Kdf, X25519>(
             &OpModeR::Base,
             &self.secret,
@@ -105,7 +113,7 @@ impl SealingKey {
         fits.then(|| Share {
             bucket: terms.bucket,
             layout: terms.layout,
-            seed: Zeroizing::new(*seed),
+            seed: Box::new(Zeroizing::new(*seed)),
             vector: (!vector.is_empty()).then(|| vector.to_vec().into()),
         })
     }

@@ -6,7 +6,8 @@ use zeroize::Zeroizing;
 
 use crate::sums::add_stream;
 
-pub(crate) type Seed = Zeroizing<[u8; 32]>;
+/// In a box, so that moving a share leaves no copy behind.
+pub(crate) type Seed = Box<Zeroizing<[u8; 32]>>;
 
 /// It stands for a *vector*: a weight of 8 bytes for each channel, and then for each slot a bit for
 /// each channel. It is wiped on drop, and cannot be printed or stored.
@@ -54,14 +55,14 @@ impl Share {
             Some(vector) => out.copy_from_slice(vector),
             None => {
                 out.fill(0);
-                add_stream(Hash::of(&[b"lantern share\0", &*self.seed]).start(), out);
+                add_stream(Hash::of(&[b"lantern share\0", &self.seed[..]]).start(), out);
             }
         }
     }
 
     pub(crate) fn add_mask(&self, page: &Binding, answer: &mut [u8]) {
         let (label, number) = (b"lantern answer\0", page.number.0.to_be_bytes());
-        let key = Hash::of(&[label, &*self.seed, &page.head.0, &page.layout.0, &number]);
+        let key = Hash::of(&[label, &self.seed[..], &page.head.0, &page.layout.0, &number]);
         add_stream(key.start(), answer);
     }
 }

@@ -58,7 +58,7 @@ impl Sharing {
         let mut shares = Vec::from_iter((0..shares).map(|_| Share {
             bucket,
             layout,
-            seed: Zeroizing::new(rng.random()),
+            seed: Box::new(Zeroizing::new(rng.random())),
             vector: None,
         }));
         let mut expanded = Zeroizing::new(vec![0; vector.len()]);

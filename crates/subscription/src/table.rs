@@ -7,6 +7,7 @@ use zeroize::Zeroizing;
 use crate::field;
 use crate::share::{Binding, Share, vector_bytes, xor};
 use crate::sums::{self, BATCH, Rows};
+use crate::wipe::wiping_stack;
 
 /// It takes about as much memory as its page.
 pub struct Table {
@@ -85,13 +86,17 @@ impl Table {
     /// # Panics
     /// Unless it [answers](Self::answers) every share, and `out` has an answer's length for each.
     pub fn add_answers(&self, shares: &[&Share], out: &mut [u8]) {
+        wiping_stack(|| self.add_sums(shares, out));
+    }
+
+    fn add_sums(&self, shares: &[&Share], out: &mut [u8]) {
         assert!(shares.iter().all(|it| self.answers(it)));
         assert_eq!(out.len(), shares.len() * self.answer_bytes());
         let (channels, stride) = (self.hashes[0].len(), self.rows.sum_bytes());
         let mut words = Zeroizing::new(vec![0u64; vector_bytes(channels).div_ceil(8)]);
         let vector = &mut bytemuck::cast_slice_mut(&mut words)[..vector_bytes(channels)];
         let mut bits = Zeroizing::new(vec![[0; BATCH]; channels.div_ceil(8)]);
-        let mut rows = vec![0; BATCH * stride];
+        let mut rows = Zeroizing::new(vec![0; BATCH * stride]);
         let batches = out.chunks_mut(BATCH / SLOTS * self.answer_bytes());
         for (shares, out) in shares.chunks(BATCH / SLOTS).zip(batches) {
             for (nth, answer) in out.chunks_mut(self.answer_bytes()).enumerate() {

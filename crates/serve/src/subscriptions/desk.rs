@@ -11,6 +11,8 @@ use lantern_subscription::frames::Reply;
 use lantern_subscription::partner_frames::ToFront;
 use lantern_subscription::wire::Frame;
 use parking_lot::{Condvar, Mutex};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 
 use super::SubscriptionCounts;
 use super::gate::Gates;
@@ -57,8 +59,13 @@ impl Desk {
             partner: Side::new(Partner::new(me, identity.clone(), limit)).into(),
             has_work: Default::default(),
         };
-        desk.partner(|partner, now| partner.handle_time(now, &mut rand::rng()));
+        desk.tell_partner_the_time();
         desk
+    }
+
+    /// Its keys come straight from the kernel. A generator's state would give erased ones again.
+    pub fn tell_partner_the_time(&self) {
+        self.partner(|partner, now| partner.handle_time(now, &mut UnwrapErr(SysRng)));
     }
 
     pub fn moment(&self) -> Moment<'_> {

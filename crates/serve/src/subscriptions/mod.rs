@@ -257,7 +257,7 @@ async fn keep_time(desk: Arc<Desk>, mut news: mpsc::UnboundedReceiver<News>) {
                 News::Void(bucket) => desk.front(|front, now| front.handle_void(bucket, now)),
             },
             _ = clock.tick() => {
-                desk.partner(|partner, now| partner.handle_time(now, &mut rand::rng()));
+                desk.tell_partner_the_time();
                 desk.front(|front, now| front.handle_time(now));
             }
         }
