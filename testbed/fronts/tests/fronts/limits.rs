@@ -206,3 +206,19 @@ fn a_front_that_floods_a_partner_with_scans_waits_behind_one_that_asks_little() 
         "{answers} of the flood's 150,400 went first"
     );
 }
+
+#[test]
+#[should_panic(expected = "open bug: guards-one-address-fills-partners")]
+fn one_address_with_its_part_of_every_front_leaves_room_at_the_partners() {
+    let shard = &mut shard(1, 200);
+    let team = |front: usize| [0, 1, 2, 3].map(|it| (front + it) % 6);
+    for front in (0..6).cycle().take(6 * 150) {
+        Member::subscribe(shard, team(front), 0).hear(shard);
+    }
+    let heard = Member::subscribe(shard, team(0), 1).hear(shard);
+    assert_eq!(
+        heard,
+        pages([]),
+        "open bug: guards-one-address-fills-partners"
+    );
+}
