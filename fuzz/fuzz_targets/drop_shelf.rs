@@ -6,6 +6,8 @@
 #[path = "../../crates/serve/src/reply_drop/shelf.rs"]
 mod shelf;
 
+use std::time::{Duration, Instant};
+
 use lantern_feed::Network;
 use lantern_protocol::reply_drop::{BATCH_REPLIES, SEALED_BYTES};
 use shelf::Shelf;
@@ -19,11 +21,13 @@ libfuzzer_sys::fuzz_target!(|files: Vec<(i8, &[u8])>| {
         std::fs::write(folder.path().join(name), bytes).unwrap();
     }
     let (open, reply) = (
-        || Shelf::open(folder.path().into(), TODAY),
+        || Shelf::open(folder.path().into(), Instant::now()),
         [7; SEALED_BYTES],
     );
     let mut held = open().after(0, usize::MAX).replies;
-    open().add(reply, Network(0)).unwrap();
+    let mut shelf = open();
+    shelf.handle_time(Instant::now() + Duration::from_secs(TODAY * 86_400));
+    shelf.add(reply, Network(0)).unwrap();
     held.push(reply);
     held.truncate(BATCH_REPLIES);
     assert_eq!(open().after(0, usize::MAX).replies, held);

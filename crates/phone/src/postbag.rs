@@ -2,22 +2,26 @@
 //!
 //! The schedule follows only the member's own act and what relays answer. It never learns whether the
 //! organizer has confirmed, or a relay could keep a reply from chosen agents and watch who posts again.
+//! For the same reason every code is repeated alike, whether it joins or leaves.
 
 use lantern_notification::{Code, MemberCode};
-use lantern_protocol::reply_drop::Sealed;
-use lantern_protocol::{Directories, OrganizerId, PublicKey, RelayEntry, RelayId};
-use rand::CryptoRng;
+use lantern_protocol::reply_drop::{COPIES, Sealed};
+use lantern_protocol::{Directories, Identity, OrganizerId, PublicKey, RelayEntry, RelayId};
 use rand::seq::SliceRandom;
+use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
-/// The relays that are to hold each code.
-const COPIES: usize = 3;
 /// The most relays that one attempt asks.
 const ASKED: usize = 8;
 /// After an attempt that no relay answered, while none has the code. Such attempts never run out.
 const OFFLINE_GAP_MS: u64 = 30_000;
 /// After each other attempt that left copies to place.
 const GAPS_MS: [u64; 4] = [60_000, 600_000, 3_600_000, 21_600_000];
+/// Before each repeat, in case the drops or the organizer have lost the code. A wait is drawn from
+/// this to twice this, so that a relay cannot pair a phone's posts by their times.
+const REPEAT_DAYS: [u64; 3] = [3, 12, 48];
+const FIRST_REPEAT: usize = GAPS_MS.len() + 1;
+const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Postbag {
@@ -32,6 +36,7 @@ struct Letter {
     /// The key on the slip.
     device: Option<[u8; 32]>,
     holders: Vec<RelayId>,
+    /// The next attempt's place in the schedule. Those that are not needed are skipped.
     attempts: usize,
     /// When the last attempt was, and the wait for the next. `None` if there is to be none.
     next: Option<(u64, u64)>,
@@ -50,7 +55,7 @@ pub struct Posting {
 pub enum PostingState {
     /// No relay has answered yet. A running phone keeps trying.
     Waiting,
-    /// A relay has said that it holds the code, for seven days.
+    /// A relay has said that it holds the code, for at least seven days.
     Posted,
     /// The relays that answered would not take it, so it should be carried by hand.
     Refused,
@@ -64,6 +69,8 @@ pub struct Attempt {
     wanted: usize,
     takers: Vec<RelayId>,
     is_answered: bool,
+    /// What each of [`REPEAT_DAYS`] counts for in the wait after it.
+    day_ms: u64,
 }
 
 impl Attempt {
@@ -92,12 +99,9 @@ impl Postbag {
         self.by_hand
     }
 
+    /// Codes that were still to be posted wait until this is turned off.
     pub fn set_by_hand(&mut self, by_hand: bool) {
         self.by_hand = by_hand;
-        if by_hand {
-            self.letters.retain(|it| !it.holders.is_empty());
-            self.letters.iter_mut().for_each(|it| it.next = None);
-        }
     }
 
     /// A code that the member gives again starts afresh, since its drops may have let it go.
@@ -125,38 +129,45 @@ impl Postbag {
         };
         self.letters
             .iter()
-            .filter(|it| is_shown(&it.code))
+            .filter(|it| is_shown(&it.code) && !(self.by_hand && it.holders.is_empty()))
             .map(posting)
             .collect()
     }
 
     /// The attempts that are due. One that is never finished counts as unanswered.
+    /// A repeat of a code that `is_open` denies is sealed to a key that nobody has.
     pub fn begin(
         &mut self,
         directories: &Directories,
         is_reachable: impl Fn(&RelayEntry) -> bool,
+        is_open: impl Fn(&MemberCode) -> bool,
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
         let is_due = |it: &&mut Letter| {
-            it.next
-                .is_some_and(|(last, gap)| now_ms.abs_diff(last) >= gap)
+            !self.by_hand
+                && it
+                    .next
+                    .is_some_and(|(last, gap)| now_ms.abs_diff(last) >= gap)
         };
         let begin = |letter: &mut Letter| {
             letter.next = Some((now_ms, OFFLINE_GAP_MS));
             let mut relays = Vec::from_iter(directories.at_time(now_ms).working_relays());
-            relays.retain(|it| is_reachable(it) && !letter.holders.contains(&it.id));
+            let is_repeat = letter.attempts >= FIRST_REPEAT;
+            let holders = if is_repeat { &[][..] } else { &letter.holders };
+            relays.retain(|it| is_reachable(it) && !holders.contains(&it.id));
             relays.shuffle(rng);
-            let key = letter.key(directories);
+            let nobody = Identity::from_seed(&rng.random()).public_key();
+            let is_cover = is_repeat && !is_open(&letter.code);
+            let key = (letter.key(directories)).map(|hers| if is_cover { nobody } else { hers });
             let seal = |it: &RelayEntry| Some((it.clone(), letter.code.seal(&key?, rng).ok()?));
             let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
             Attempt {
                 code: letter.code.clone(),
-                wanted: COPIES
-                    .saturating_sub(letter.holders.len())
-                    .min(unasked.len()),
+                wanted: COPIES.saturating_sub(holders.len()).min(unasked.len()),
                 takers: Vec::new(),
                 is_answered: unasked.is_empty(),
+                day_ms: rng.random_range(DAY_MS..2 * DAY_MS),
                 unasked,
             }
         };
@@ -170,11 +181,22 @@ impl Postbag {
         };
         let is_short = attempt.takers.len() < attempt.wanted;
         letter.holders.extend(attempt.takers);
-        if attempt.is_answered || !letter.holders.is_empty() {
-            let gap = GAPS_MS.get(letter.attempts).filter(|_| is_short);
-            letter.next = gap.map(|gap| (now_ms, *gap));
-            letter.attempts += 1;
+        let is_repeat = letter.attempts >= FIRST_REPEAT;
+        if !attempt.is_answered && (is_repeat || letter.holders.is_empty()) {
+            return;
         }
+        let gap_ms = match GAPS_MS.get(letter.attempts).filter(|_| is_short) {
+            Some(gap_ms) => {
+                letter.attempts += 1;
+                Some(*gap_ms)
+            }
+            None => {
+                letter.attempts = FIRST_REPEAT.max(letter.attempts + 1);
+                let days = REPEAT_DAYS.get(letter.attempts - FIRST_REPEAT);
+                days.map(|days| days * attempt.day_ms)
+            }
+        };
+        letter.next = gap_ms.map(|gap_ms| (now_ms, gap_ms));
     }
 }
 

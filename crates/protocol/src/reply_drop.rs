@@ -2,9 +2,11 @@
 
 pub const PATH: &str = "/v1/drop";
 pub const SEALED_BYTES: usize = 160;
+/// The relays that are to hold each code. Fewer cannot hide one.
+pub const COPIES: usize = 3;
 /// The most replies that one relay holds: 8 MB.
 pub const CAPACITY: usize = 50_000;
-/// A reply is kept for this many days after the one on which it came.
+/// A reply is kept for at least this many days after the one on which it came.
 pub const KEPT_DAYS: u64 = 7;
 /// The most replies in one answer.
 pub const BATCH_REPLIES: usize = 1024;

@@ -2,13 +2,15 @@
 
 mod hold;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lantern_notification::{MemberCode, Reply, ReplyKey};
+use lantern_protocol::RelayId;
 use lantern_protocol::reply_drop::Batch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::WeakSender;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{Agent, aside, job, slices};
 use crate::links::drops::{Fetch, Fetched, Marks};
@@ -23,6 +25,8 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Relays see the stored marks at the next start. So a mark is stored only after it has waited this
 /// long, and not as soon as the work on its replies is done.
 const SAVING_GAP: Duration = Duration::from_secs(15);
+/// A drop that has not answered for this long has missed at least two fetches.
+const SILENCE: Duration = Duration::from_secs(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replies {
@@ -57,17 +61,24 @@ impl Collector {
     pub async fn run(self, mut fetched: Fetched, mut marks: Marks) -> Option<()> {
         let (mut saved, mut waiting) = (marks.clone(), marks.clone());
         let mut hold = Hold::default();
+        let (started, mut heard) = (Instant::now(), BTreeMap::new());
         let mut clock = interval(SAVING_GAP);
         clock.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
                 next = fetched.recv() => {
-                    self.receive(next?, &mut hold).await?;
+                    let fetch = next?;
+                    heard.insert(fetch.relay, fetch.ended);
+                    self.receive(fetch, &mut hold).await?;
                     if fetched.is_empty() {
                         self.release(&mut hold, &mut marks).await?;
                     }
                 }
                 _ = clock.tick() => {
+                    if started.elapsed() >= SILENCE && fetched.is_empty() {
+                        heard.retain(|_, at| at.elapsed() < SILENCE);
+                        self.report(heard.keys().copied().collect()).await?;
+                    }
                     let due = std::mem::replace(&mut waiting, marks.clone());
                     if std::mem::replace(&mut saved, due.clone()) != due {
                         self.insist(move |it| it.save_drop_marks(&due)).await?;
@@ -105,6 +116,14 @@ impl Collector {
             marks.0.insert(released.relay, released.mark);
         }
         Some(())
+    }
+
+    async fn report(&self, heard: BTreeSet<RelayId>) -> Option<()> {
+        self.insist(move |it| {
+            it.handle_heard_drops(heard.clone());
+            Ok(())
+        })
+        .await
     }
 
     /// Waits out a review or a full disk.

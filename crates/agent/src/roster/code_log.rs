@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use lantern_notification::{Leave, MemberCode};
 use serde::{Deserialize, Serialize};
 
+use super::early_leaves;
 use super::index::Roster;
 use super::person::Identified;
 use super::rows::{self, Record};
@@ -12,6 +13,7 @@ use crate::error::Error;
 use crate::store::{Row, Store, Table, unless_damaged};
 
 const LINES: usize = 1000;
+/// With more than this many, all move to rows of their own.
 const EARLY_LEAVES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,16 +75,30 @@ impl CodeLog {
     pub fn keep_early(&mut self, leave: &Leave) {
         if !self.early_leaves.contains(leave) {
             self.early_leaves.push_front(leave.clone());
-            self.early_leaves.truncate(EARLY_LEAVES);
         }
     }
 
-    pub fn early_leaves(&self, member: &[u8; 32]) -> Vec<Leave> {
-        let signer = (!self.early_leaves.is_empty()).then(|| Leave::signed_by(member));
-        let hers = (self.early_leaves.iter())
-            .filter(|it| signer.as_ref().is_some_and(|is_hers| is_hers(it)));
-        hers.cloned().collect()
+    pub fn early_leaves(&self, store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>, Error> {
+        let mut leaves = early_leaves::near(store, member)?;
+        leaves.extend(self.early_leaves.iter().cloned());
+        if !leaves.is_empty() {
+            leaves.retain(Leave::signed_by(member));
+        }
+        Ok(leaves)
     }
+}
+
+/// Keeps the log's own row short, since every code rewrites it.
+pub fn file_early_leaves(store: &Store) -> Result<(), Error> {
+    let mut log = CodeLog::load(store)?;
+    if log.early_leaves.len() <= EARLY_LEAVES {
+        return Ok(());
+    }
+    let leaves = std::mem::take(&mut log.early_leaves);
+    store.transaction(|| {
+        early_leaves::keep(store, leaves.iter())?;
+        store.put(0, &log)
+    })
 }
 
 impl Roster {

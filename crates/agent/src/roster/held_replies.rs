@@ -14,6 +14,8 @@ use crate::store::{Row, Store, Table, unless_damaged};
 
 /// Whoever has seen a slip can make any number of replies to it.
 const MOST_HELD: usize = 8;
+const CROWDED: &str =
+    " So many have answered that their own code may not be listed. Ask them for it.";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
@@ -198,12 +200,22 @@ impl Roster {
                 cut_offs = unless_damaged(store.find(0))?.flatten();
             }
             let doubts = held.doubts(store, number, &record, cut_offs.get_or_insert_default());
-            questions.extend(doubts.chunk_by(|a, b| a.0 == b.0).map(|alike| Question {
-                person: person.clone(),
-                phone_version: Self::phone_version(store, number, &record),
-                kind: alike[0].0,
-                text: alike[0].0.text().into(),
-                codes: alike.iter().map(|it| it.1.clone()).collect(),
+            questions.extend(doubts.chunk_by(|a, b| a.0 == b.0).map(|alike| {
+                Question {
+                    person: person.clone(),
+                    phone_version: Self::phone_version(store, number, &record),
+                    kind: alike[0].0,
+                    text: [
+                        alike[0].0.text(),
+                        if alike.len() >= MOST_HELD {
+                            CROWDED
+                        } else {
+                            ""
+                        },
+                    ]
+                    .concat(),
+                    codes: alike.iter().map(|it| it.1.clone()).collect(),
+                }
             }));
         }
         Ok(questions)

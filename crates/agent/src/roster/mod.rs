@@ -7,6 +7,7 @@ pub mod choices;
 mod code_log;
 mod cut_offs;
 pub mod departures;
+mod early_leaves;
 mod edit;
 mod enrolment;
 mod field_index;
@@ -34,7 +35,7 @@ pub mod uid;
 pub mod upsert;
 pub mod values;
 
-pub use code_log::{Happened, Movement};
+pub use code_log::{Happened, Movement, file_early_leaves};
 pub use edit::{Changes, Edit};
 pub use enrolment::{Inviter, rejected};
 pub use index::Roster;

@@ -172,7 +172,8 @@ impl Edit<'_> {
             let record = self.record(number)?.clone();
             self.held(number)?.tidy(&record);
             self.held(number)?.left_by = None;
-            for leave in self.code_log()?.early_leaves(&phone) {
+            let store = self.store;
+            for leave in self.code_log()?.early_leaves(store, &phone)? {
                 self.leave(&leave, desk)?;
             }
         }

@@ -43,6 +43,7 @@ pub enum Concern {
     BackupFailed,
     Deputies,
     Replies,
+    UnreadDrops,
 }
 
 impl Concern {

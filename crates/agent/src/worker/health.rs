@@ -1,6 +1,9 @@
 //! Whether the store works, and the record of the times when the links did not.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
+
+use lantern_protocol::RelayId;
 
 use crate::store::{Row, Store, Table};
 use crate::{Error, Outage};
@@ -27,6 +30,8 @@ pub struct Health {
     /// After a reload that failed, when to try the next.
     pub reload_at: Option<Instant>,
     pub after_reload: Option<Hook>,
+    /// The drops that have answered lately, once all have had time to.
+    pub heard_drops: Option<BTreeSet<RelayId>>,
     flushed: Instant,
 }
 
@@ -39,6 +44,7 @@ impl Health {
             outages: Vec::new(),
             reload_at: None,
             after_reload: None,
+            heard_drops: None,
             flushed: now,
         }
     }

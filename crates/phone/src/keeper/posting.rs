@@ -5,7 +5,7 @@ use lantern_protocol::{OrganizerId, RelayEntry};
 use rand::CryptoRng;
 
 use super::enrolment::EnrolmentState;
-use super::member::Left;
+use super::member::{Left, Member};
 use super::state::State;
 use crate::clock::Moment;
 use crate::error::Error;
@@ -20,15 +20,8 @@ impl State {
         Ok(left)
     }
 
-    /// Those of leave codes, and of replies that no organizer has been heard to accept.
     pub fn postings(&self) -> Vec<Posting> {
-        self.postbag.postings(|code| match code {
-            MemberCode::Leave(_) => true,
-            MemberCode::Reply(reply) => self.member.enrolments.iter().any(|it| {
-                it.answer.as_ref().is_some_and(|answer| answer.1 == *reply)
-                    && self.member.people.state(it.number) == EnrolmentState::Waiting
-            }),
-        })
+        self.postbag.postings(|code| is_open(&self.member, code))
     }
 
     pub fn begin_posting(
@@ -37,9 +30,10 @@ impl State {
         now: Moment,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
-        let attempts = self
-            .postbag
-            .begin(&self.directories, is_reachable, now.wall_ms, rng);
+        let is_open = |code: &MemberCode| is_open(&self.member, code);
+        let attempts =
+            self.postbag
+                .begin(&self.directories, is_reachable, is_open, now.wall_ms, rng);
         self.unsaved |= !attempts.is_empty();
         attempts
     }
@@ -49,5 +43,16 @@ impl State {
             self.postbag.finish(attempt, now.wall_ms);
             self.unsaved = true;
         }
+    }
+}
+
+/// True of leave codes, and of replies that no organizer has been heard to accept.
+fn is_open(member: &Member, code: &MemberCode) -> bool {
+    match code {
+        MemberCode::Leave(_) => true,
+        MemberCode::Reply(reply) => member.enrolments.iter().any(|it| {
+            it.answer.as_ref().is_some_and(|answer| answer.1 == *reply)
+                && member.people.state(it.number) == EnrolmentState::Waiting
+        }),
     }
 }

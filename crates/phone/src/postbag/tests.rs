@@ -45,9 +45,19 @@ fn posts(
     directories: &Directories,
     status: fn(u64) -> u16,
 ) -> Vec<(u64, RelayId, Sealed)> {
+    posts_at(0..86_400, (bag, true), directories, status)
+}
+
+/// The same at chosen seconds, for a code that is still open or is not.
+fn posts_at(
+    seconds: impl Iterator<Item = u64>,
+    (bag, is_open): (&mut Postbag, bool),
+    directories: &Directories,
+    status: fn(u64) -> u16,
+) -> Vec<(u64, RelayId, Sealed)> {
     let (rng, mut posts) = (&mut StdRng::seed_from_u64(3), Vec::new());
-    for second in 0..86_400 {
-        for mut attempt in bag.begin(directories, |_| true, second * 1000, rng) {
+    for second in seconds {
+        for mut attempt in bag.begin(directories, |_| true, |_| is_open, second * 1000, rng) {
             while let Some((relay, sealed)) = attempt.request() {
                 posts.push((second, relay.id, *sealed));
                 attempt.answer(status(second));
@@ -125,4 +135,56 @@ fn a_code_is_sealed_to_the_newest_key_that_the_slip_or_a_directory_has() {
                 .is_some()
         );
     }
+}
+
+fn hourly(days: std::ops::Range<u64>) -> impl Iterator<Item = u64> {
+    (days.start * 86_400..days.end * 86_400).step_by(3600)
+}
+
+fn opened_by(device: &Identity, posts: &[(u64, RelayId, Sealed)]) -> usize {
+    let key = ReplyKey::of(&SigningKey::from_bytes(device.seed()));
+    posts.iter().filter_map(|it| key.open(&it.2)).count()
+}
+
+#[test]
+fn a_code_is_repeated_three_times_and_relays_cannot_tell_whether_it_was_confirmed() {
+    let (local, directories) = federation();
+    let [open, confirmed] = [true, false].map(|is_open| {
+        posts_at(
+            hourly(0..400),
+            (&mut bag(None), is_open),
+            &directories,
+            |_| 200,
+        )
+    });
+    let seen = |it: &(u64, RelayId, Sealed)| (it.0, it.1);
+    assert!(open.iter().map(seen).eq(confirmed.iter().map(seen)));
+    let opened = [&open, &confirmed].map(|it| opened_by(&local.organizers[0], it));
+    assert_eq!(opened, [12, 3]);
+    for (index, days) in [3..=6, 12..=24, 48..=96].into_iter().enumerate() {
+        assert!(days.contains(&((open[3 * index + 3].0 - open[3 * index].0) / 86_400)));
+    }
+}
+
+#[test]
+fn a_repeat_waits_for_the_network_and_goes_to_the_key_that_the_organizer_has_by_then() {
+    let ((local, mut directories), mut bag) = (federation(), bag(None));
+    posts(&mut bag, &directories, |_| 200);
+    let new = Identity::from_seed(&[9; 32]);
+    let mut next = local.directory.successor(Round(100));
+    next.organizers[0].card = new.card();
+    (directories.add(next.sign(&local.federation).unwrap())).unwrap();
+    let status = |second| if second < 200 * 86_400 { 0 } else { 200 };
+    let later = posts_at(hourly(1..201), (&mut bag, true), &directories, status);
+    assert_eq!(opened_by(&new, &later[later.len().saturating_sub(3)..]), 3);
+    assert_eq!(later.last().map(|it| it.0), Some(200 * 86_400));
+}
+
+#[test]
+fn a_code_that_waited_while_she_carried_codes_is_posted_once_she_stops() {
+    let mut bag = bag(None);
+    bag.set_by_hand(true);
+    bag.set_by_hand(false);
+    let expected = (vec![(0, 3)], Some(PostingState::Posted));
+    assert_eq!(outcome(bag, |_| 200), expected);
 }

@@ -5,13 +5,12 @@ mod shelf;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use lantern_feed::{Class, Network, Refusal};
-use lantern_protocol::clock::now_ms;
 use lantern_protocol::reply_drop::{Batch, FEW_REPLIES, SEALED_BYTES, Sealed};
 use serde_json::json;
 use tokio::sync::Mutex;
@@ -21,7 +20,6 @@ use crate::response::{NO_STORE, Response, binary, json};
 use crate::shared::Shared;
 use shelf::{Refused, Shelf};
 
-const DAY_MS: u64 = 86_400_000;
 const UPLOAD_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct ReplyDrop(Option<Arc<Mutex<Shelf>>>);
@@ -29,7 +27,7 @@ pub(crate) struct ReplyDrop(Option<Arc<Mutex<Shelf>>>);
 impl ReplyDrop {
     /// Blocks on the disk.
     pub fn open(folder: Option<PathBuf>) -> Self {
-        Self(folder.map(|it| Arc::new(Shelf::open(it, now_ms() / DAY_MS).into())))
+        Self(folder.map(|it| Arc::new(Shelf::open(it, Instant::now()).into())))
     }
 
     pub async fn post(&self, body: Incoming, from: Network) -> Result<Response, Refusal> {
@@ -79,7 +77,7 @@ impl ReplyDrop {
             .ok_or(Refusal::NotFound("there is no drop here"))?;
         let mut shelf = shelf.lock_owned().await;
         let done = tokio::task::spawn_blocking(move || {
-            shelf.turn_to(now_ms() / DAY_MS);
+            shelf.handle_time(Instant::now());
             work(&mut shelf)
         });
         done.await.or(Err(Refusal::Overloaded))

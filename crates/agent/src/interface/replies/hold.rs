@@ -10,13 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{MemberCode, Reply};
 use lantern_protocol::RelayId;
-use lantern_protocol::reply_drop::{BATCH_REPLIES, CAPACITY};
+use lantern_protocol::reply_drop::{BATCH_REPLIES, CAPACITY, COPIES};
 use tokio::time::Instant;
 
 use crate::links::drops::Fetch;
 
-/// The drops that a phone posts to. Fewer than these cannot hide a reply.
-const COPIES: usize = 3;
 /// The periods of waiting for that many relays, if they do not answer and most others do.
 const SILENT_PERIODS: usize = 3;
 /// No wait is longer than it takes to read a full drop.

@@ -196,3 +196,45 @@ fn she_can_leave_and_then_join_with_the_slip_that_she_holds_but_another_phone_mu
         assert_eq!((ana.stage, ana.opted_out), (Stage::Enrolled, false));
     }
 }
+
+#[test]
+fn junk_does_not_push_out_a_leave_that_came_before_its_reply() {
+    let mut bench = Bench::new(0);
+    let [slip, other] = ["ana", "bo"].map(|id| bench.slip(id));
+    let [reply, leave] = bench.codes(&slip, 1);
+    // Half of it names her own phone.
+    let junk = Vec::from_iter((0..1200).map(|n| bench.codes(&other, 1 + (n % 2) as u8)[1].clone()));
+    bench.post(&junk[..300]);
+    bench.post(&[leave]);
+    junk[300..].chunks(150).for_each(|it| _ = bench.post(it));
+    bench.post(&[reply]);
+    assert!(bench.worker().person("ana").unwrap().opted_out);
+}
+
+#[test]
+fn an_owner_whose_answer_found_no_room_is_asked_after_and_can_be_enrolled() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let codes = Vec::from_iter((1..10).map(|phone| bench.codes(&slip, phone)[0].clone()));
+    let texts = Vec::from_iter(codes.iter().map(|it| Code::from(it.clone()).to_string()));
+    let rivals = Vec::from_iter(texts[..8].iter().map(|it| it.parse().unwrap()));
+    bench.worker().hold_rivals(&rivals).unwrap();
+    assert_eq!(bench.post(&codes), [(Doubt::TwoPhones, 8)]);
+    let question = bench.worker().questions(1).unwrap().remove(0);
+    assert!(question.text.contains("may not be listed"), "{question:?}");
+    bench.accept(&texts[8]);
+    assert_eq!(bench.worker().person("ana").unwrap().stage, Stage::Enrolled);
+}
+
+#[test]
+fn she_is_warned_while_the_drops_that_do_not_answer_could_hide_a_code() {
+    let mut bench = Bench::new(0);
+    let directory = bench.worker().listing.directories.latest().clone();
+    let mut is_warned = |silent| {
+        let heard = directory.relays.iter().skip(silent).map(|it| it.id);
+        bench.worker().handle_heard_drops(heard.collect());
+        bench.warning(crate::Concern::UnreadDrops).is_some()
+    };
+    let warned = [usize::MAX, 3, 2, 0].map(&mut is_warned);
+    assert_eq!(warned, [true, true, false, false]);
+}
