@@ -4,12 +4,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::feed::{MAX_NEWEST, RECENT_PAGES, SPAN_PAGES};
+use lantern_protocol::feed::pages_in_memory;
 
-/// A city's pages at the light pace are 110 kB, and this is over a minute of them.
-const MOST_BYTES: usize = 2 << 20;
-
-/// Up to [`RECENT_PAGES`] consecutive pages, or fewer large ones, ending with the newest.
+/// Up to [`pages_in_memory`] consecutive pages, ending with the newest.
 #[derive(Clone, Default)]
 pub struct Recent {
     first: u64,
@@ -29,8 +26,7 @@ impl Recent {
     /// Takes a newer page, or the one before the oldest. Returns whether it is now the newest.
     /// After a gap, only that page is left.
     pub fn insert(&mut self, number: u64, page: Bytes) -> bool {
-        let room = (MOST_BYTES / page.len().max(1)) as u64;
-        let room = room.clamp(MAX_NEWEST + SPAN_PAGES, RECENT_PAGES) as usize;
+        let room = pages_in_memory(page.len()) as usize;
         let end = self.held().end;
         if number < end {
             if number + 1 == self.first && self.pages.len() < room {

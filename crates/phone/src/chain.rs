@@ -6,7 +6,9 @@ mod page;
 use std::ops::RangeInclusive;
 
 use lantern_notification::{Era, LOOKBACK_PAGES};
-use lantern_protocol::{Bucket, Directories, Hash, Header, PageNumber, Round, SignedDirectory};
+use lantern_protocol::{
+    Bucket, Directories, DirectoryError, Hash, Header, PageNumber, Round, SignedDirectory,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Trouble;
@@ -51,6 +53,14 @@ fn named_by(directories: &Directories, page: &Header) -> Result<(SignedDirectory
             Era::of(directories, page.directory, shard),
         )),
     }
+}
+
+pub(crate) fn versions_before(
+    directories: &Directories,
+    version: u32,
+) -> Result<Directories, DirectoryError> {
+    let earlier = directories.iter().take_while(|it| it.version < version);
+    Directories::from_versions(earlier.cloned().map(Ok))
 }
 
 impl<T> Checked<T> {

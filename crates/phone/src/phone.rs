@@ -51,7 +51,8 @@ impl Phone {
     /// Sets a phone up in `folder`. It will read every page from now on, whenever it first runs.
     /// That is the member's word for the paces in `directories`, so show her [`Status::pace`] before it does.
     pub fn create(folder: &Path, directories: Directories, member: Member) -> Result<Self, Error> {
-        let state = State::new(directories, member, Record::new(None, Moment::now()));
+        let mut state = State::new(directories, member, Record::new(None, Moment::now()));
+        state.doubt_directories();
         let store = Some(Store::create(folder, &state)?);
         Ok(Self { state, store })
     }

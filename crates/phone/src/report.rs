@@ -16,6 +16,8 @@ use crate::transport::Source;
 pub(crate) struct Start {
     #[serde(serialize_with = "write_files", deserialize_with = "read_files")]
     pub directories: Directories,
+    /// The first of them that no relay has been seen to have.
+    pub unconfirmed: Option<u32>,
     pub bucket: Bucket,
     pub choices: Choices,
     pub cursor: Option<Cursor>,
@@ -90,6 +92,10 @@ pub(crate) enum Report {
     /// What follows is from the reader that has gone back for them.
     WentBack,
     Directory(SignedDirectory),
+    /// A relay has the same versions as the phone, up to this one.
+    Confirmed(u32),
+    /// More relays than may be faulty have this in the place of one of the phone's.
+    Rival(SignedDirectory),
     /// The federation has signed the next version in this record format, which this release does not know.
     LaterFormat(u8),
     Left(Source, Trouble),

@@ -21,6 +21,13 @@ pub const MAX_NEWEST: u64 = 5;
 pub const SPAN_PAGES: u64 = 3;
 /// A page that is this late is covered by a tick. Pages' times differ by less on a healthy shard.
 const TICK_LAG_MS: u64 = 300;
+/// A city's pages at the light pace are 110 kB, and this is over a minute of them.
+const MEMORY_BYTES: usize = 2 << 20;
+
+/// How many of a bucket's pages a feed can draw on: [`RECENT_PAGES`], or fewer large ones.
+pub fn pages_in_memory(page_bytes: usize) -> u64 {
+    ((MEMORY_BYTES / page_bytes.max(1)) as u64).clamp(MAX_NEWEST + SPAN_PAGES, RECENT_PAGES)
+}
 
 /// The query of `GET /v1/buckets/B/feed`.
 #[derive(Clone, Debug, PartialEq, Eq)]

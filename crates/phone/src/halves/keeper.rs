@@ -63,6 +63,7 @@ impl KeeperHalf {
     pub fn create(directories: Directories, member: Member, clocks: Clocks) -> Self {
         let time = Timekeeper::new(clocks);
         let mut state = State::new(directories, member, Record::new(None, time.now()));
+        state.doubt_directories();
         state.unsaved = true;
         Self::new(state, Rows::default(), time)
     }

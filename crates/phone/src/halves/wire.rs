@@ -31,6 +31,8 @@ pub(super) enum Sent {
     Dropped,
     WentBack,
     Directory(Bytes),
+    Confirmed(u32),
+    Rival(Bytes),
     LaterFormat(u8),
 }
 
@@ -54,6 +56,8 @@ impl Sent {
             Report::Contradiction(page) => Self::Contradiction(page.encoded()),
             Report::LaterFormat(format) => Self::LaterFormat(format),
             Report::Unplanned(version) => Self::Unplanned(version),
+            Report::Confirmed(version) => Self::Confirmed(version),
+            Report::Rival(directory) => Self::Rival(directory.file()),
             Report::Level => Self::Level,
             Report::Dropped => Self::Dropped,
             Report::WentBack => Self::WentBack,
@@ -79,6 +83,8 @@ impl Sent {
             Self::Contradiction(bytes) => Report::Contradiction(page(bytes)?),
             Self::LaterFormat(format) => Report::LaterFormat(format),
             Self::Unplanned(version) => Report::Unplanned(version),
+            Self::Confirmed(version) => Report::Confirmed(version),
+            Self::Rival(file) => Report::Rival(SignedDirectory::parse_for_phone(file)?),
             Self::Level => Report::Level,
             Self::Dropped => Report::Dropped,
             Self::WentBack => Report::WentBack,

@@ -9,6 +9,7 @@ mod entry;
 mod entry_id;
 mod erasure;
 mod event;
+mod handed;
 mod inbox;
 mod member;
 mod order;

@@ -148,25 +148,42 @@ impl State {
     /// Release 0.6.0 counted back to a phone's first page at the planned intervals, and so began too late
     /// if pages came faster than those. Such a phone reads the cursor's day again. Earlier days' keys are gone.
     pub(crate) fn doubt_first_page(&mut self) {
+        let interval = |it: &SignedDirectory| it.settings.page_rounds();
+        let [one, other] = self
+            .born_ms()
+            .map(|ms| interval(self.directories.at_time(ms)));
+        if self.forks.is_empty()
+            && self
+                .directories
+                .iter()
+                .any(|it| interval(it) < one.max(other))
+        {
+            self.read_all_again();
+        }
+    }
+
+    /// Has the next reader begin with the first page since the phone was set up that its keys still open.
+    pub(super) fn read_all_again(&mut self) {
+        let day_ms = self
+            .progress
+            .as_of_ms
+            .map_or(u64::MAX, |ms| ms - ms % RATCHET_MS);
+        let keys_ms = self.progress.cursor.and(self.member.first_day_ms());
+        let since_ms = keys_ms.map(|ms| ms.min(day_ms).max(self.born_ms()[0]));
+        self.record.owed.since_ms = since_ms.into_iter().chain(self.record.owed.since_ms).min();
+    }
+
+    /// The earliest and the latest that the phone was set up, by its clock and by the federation's.
+    fn born_ms(&self) -> [u64; 2] {
         let created = self.record.created;
         let corrected_ms = self.record.time.map_or(created.wall_ms, |(then_ms, then)| {
             let by_wall_ms = then.wall_ms.saturating_sub(created.wall_ms);
             then_ms.saturating_sub(then.since(created).unwrap_or(by_wall_ms))
         });
-        let interval = |it: &SignedDirectory| it.settings.page_rounds();
-        let planned = self.directories.at_time(created.wall_ms.max(corrected_ms));
-        let born_ms = created
+        let earliest_ms = created
             .wall_ms
             .min(corrected_ms)
             .saturating_sub(CLOCK_TOLERANCE_MS);
-        let planned = interval(planned).max(interval(self.directories.at_time(born_ms)));
-        if self.progress.cursor.is_some()
-            && self.forks.is_empty()
-            && self.directories.iter().any(|it| interval(it) < planned)
-        {
-            let day_ms = self.progress.as_of_ms.map(|ms| ms - ms % RATCHET_MS);
-            let keys_ms = day_ms.or(self.member.first_day_ms());
-            self.record.owed.since_ms = keys_ms.map(|ms| ms.max(born_ms));
-        }
+        [earliest_ms, created.wall_ms.max(corrected_ms)]
     }
 }

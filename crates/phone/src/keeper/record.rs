@@ -29,6 +29,8 @@ pub(super) struct Run {
     /// What the reader began with.
     pub choices: Choices,
     pub heard: Moment,
+    /// The least lead of uptime over the time of the cursor's page, and the uptime then.
+    pub gained: Option<(i64, u64)>,
     /// Whether the reader has told it the time.
     pub has_time: bool,
     /// The time by a source's clock at that moment.
@@ -100,6 +102,12 @@ pub(crate) struct Record {
     /// And this.
     #[serde(skip)]
     pub owed: Owed,
+    /// And the first version of the directory that no relay has been seen to have.
+    #[serde(skip)]
+    pub unconfirmed: Option<u32>,
+    /// And whether relays have another in the place of one that cannot give way, since it changed a key.
+    #[serde(skip)]
+    pub is_disputed: bool,
 }
 
 /// The part of the state that changes with every page.

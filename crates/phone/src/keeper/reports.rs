@@ -27,6 +27,10 @@ const CHECKPOINT_PAGES: u64 = 512;
 const MAX_FORKS: usize = 8;
 /// After so many, a run reads its backlog from the cursor.
 const MAX_STUCK_RUNS: u8 = 2;
+/// Less may be no more than one page's luck.
+const LEAST_GAIN_MS: i64 = 1000;
+/// A busy spell often ends within this, and a phone has left a relay that lags by then.
+const LATE_SPELL_MS: u64 = 30_000;
 
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
@@ -64,6 +68,8 @@ impl State {
         self.run.preview = Preview::default();
         self.member.forget_ahead();
         self.run.choices = self.choices();
+        self.run.gained = None;
+        self.follow_repairs(self.directories.latest().version, now);
         self.go_back_for_owed(now);
         Some(self.start(now))
     }
@@ -79,6 +85,7 @@ impl State {
             unsearched: self.pages_to_search(),
             held_to: self.lookback_held_to(),
             since_ms: self.record.owed.since_ms,
+            unconfirmed: self.record.unconfirmed,
             choices: self.run.choices.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
@@ -229,6 +236,8 @@ impl State {
                 self.unsaved = true;
                 events.extend(is_new.then_some(Event::Directory(directory)));
             }
+            Report::Confirmed(version) => self.confirm(version),
+            Report::Rival(directory) => self.set_aside_for(directory)?,
             Report::LaterFormat(format) => {
                 events.extend((!self.is_too_old()).then_some(Event::TooOld));
                 (self.record.needed_format, self.unsaved) = (format, true);
@@ -306,8 +315,8 @@ impl State {
         if self.is_between_readers() {
             return;
         }
+        self.note_gain(&page, now);
         self.window.push(page.clone());
-        self.run.heard = now;
         let number = page.header().number;
         if self.progress.cursor.is_some_and(|it| number < it.next) {
             let found = self.member.search(&self.window, Pass::Back);
@@ -321,7 +330,9 @@ impl State {
         self.keep(found, now, events);
         self.note_marks(&page);
         self.undo_drift(page.time_ms(), now);
-        self.forget_before(page.era(), number, page.time_ms(), now);
+        if self.is_confirmed(page.header().directory) {
+            self.forget_before(page.era(), number, page.time_ms(), now);
+        }
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()));
@@ -343,6 +354,22 @@ impl State {
         {
             self.record.told_before = number.next();
             events.push(Event::Page(page));
+        }
+    }
+
+    /// A run gets somewhere while its cursor gains on the present. Pages that all come equally late count only for a while.
+    fn note_gain(&mut self, page: &VerifiedPage, now: Moment) {
+        let lag_ms = now.uptime_ms as i64 - page.time_ms() as i64;
+        let follows = self
+            .window
+            .newest()
+            .is_some_and(|it| it.header().number < page.header().number);
+        self.run
+            .gained
+            .take_if(|(least_ms, _)| !follows || lag_ms + LEAST_GAIN_MS <= *least_ms);
+        let (_, gained_ms) = *self.run.gained.get_or_insert((lag_ms, now.uptime_ms));
+        if now.uptime_ms < gained_ms + LATE_SPELL_MS {
+            self.run.heard = now;
         }
     }
 

@@ -99,7 +99,7 @@ impl State {
                 ..mine.record
             };
             if mine.directories.latest().version > self.directories.latest().version {
-                self.directories = mine.directories;
+                self.directories = mine.directories.clone();
             }
             for (alert, got_ms) in mine.inbox.iter() {
                 if let Entry::Vacant(unshown) = self.member.shown.entry(alert.identity()) {
@@ -116,6 +116,7 @@ impl State {
                 *stored = Enrolment { blocks, ..scanned };
             }
         }
+        self.note_handed(&mine.directories);
         self.member.people.adopt(mine.member.people);
         self.name_alerts();
     }
@@ -139,14 +140,6 @@ impl State {
     pub fn note_damage(&mut self) {
         (self.record.checkpoint, self.progress) = <(Progress, Progress)>::default();
         (self.record.created, self.record.damaged) = (Default::default(), true);
-    }
-
-    /// All of them, or none.
-    pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
-        let mut directories = self.directories.clone();
-        (newer.iter()).try_for_each(|version| directories.add(version.clone()).map(drop))?;
-        self.directories = directories;
-        Ok(())
     }
 
     /// For the run that has begun, which otherwise goes by UTC.

@@ -150,7 +150,7 @@ impl State {
         let Some((reached_ms, Some(unmoved_ms))) = self.reached_by_any_run(now) else {
             return 0;
         };
-        if self.is_too_old() || self.has_declined() {
+        if self.is_too_old() || self.has_declined() || self.record.is_disputed {
             return 0;
         }
         let gap_ms = self.version_of_page_at(reached_ms).settings.page_gap_ms();

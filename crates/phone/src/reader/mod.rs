@@ -19,6 +19,7 @@ mod birth;
 mod clock;
 mod connections;
 mod edge;
+mod handed;
 mod order;
 mod paces;
 mod progress;

@@ -10,6 +10,7 @@ const NEEDED_FORMAT: Key = (11, 1);
 pub(crate) const ERASURE: Key = (11, 2);
 const STUCK_RUNS: Key = (11, 3);
 pub(crate) const OWED: Key = (11, 4);
+pub(crate) const UNCONFIRMED: Key = (11, 5);
 
 pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(RECORD, record);
@@ -19,6 +20,7 @@ pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(ERASURE, &record.erasure);
     rows.put(STUCK_RUNS, &record.stuck_runs);
     rows.put(OWED, &record.owed);
+    rows.put(UNCONFIRMED, &(record.unconfirmed, record.is_disputed));
 }
 
 /// All of `state` but her consent has been read.
@@ -32,6 +34,10 @@ pub(super) fn read(rows: &Rows, state: &mut State) {
         ..rows.get(RECORD).unwrap_or_default()
     };
     state.progress = state.record.checkpoint.clone();
+    match rows.get(UNCONFIRMED) {
+        Some(it) => (state.record.unconfirmed, state.record.is_disputed) = it,
+        None => state.doubt_directories(),
+    }
     match rows.get(OWED) {
         Some(owed) => state.record.owed = owed,
         None => state.doubt_first_page(),

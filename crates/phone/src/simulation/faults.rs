@@ -26,6 +26,8 @@ pub enum Fault {
     Crowded,
     /// Sends new pages, and none of the backlog that a feed asks for.
     WithholdsBacklog,
+    /// No fault. It holds as few large pages in memory as a real relay, and a new one pushes the oldest out before a feed has sent it.
+    Evicts,
     /// The same, but only for fetches that end over 32 pages back.
     WithholdsOldBacklog,
     /// Answers each of those 8 s after it was asked.

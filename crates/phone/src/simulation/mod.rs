@@ -31,6 +31,7 @@ mod repeated_warnings;
 mod replaced;
 mod replicas;
 mod restores;
+mod returns;
 mod scenarios;
 mod schedules;
 mod short_runs;
@@ -86,6 +87,8 @@ struct Trial {
     repaired: Option<(u64, World)>,
     /// When the keeper's queue is full.
     held_up_ms: Vec<Range<u64>>,
+    /// When the phone is stopped as a virtual machine is, with the reader's clock standing still.
+    pauses_ms: Vec<Range<u64>>,
     /// In order, each with its time.
     acts: Vec<(u64, Act)>,
     /// If it is `Some`, a new reader waits for such a step to begin, as in a real run.
@@ -149,6 +152,7 @@ impl Trial {
             updated_ms: None,
             repaired: None,
             held_up_ms: Vec::new(),
+            pauses_ms: Vec::new(),
             acts: Vec::new(),
             go_back_step_ms: None,
             link: Link::default(),
@@ -169,13 +173,16 @@ impl Trial {
 
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
-        let (mut true_ms, ahead_ms) = (online.start, self.phone_ahead_ms);
+        let (mut true_ms, mut ahead_ms) = (online.start, self.phone_ahead_ms);
         self.state.consent.behind_cache = self.link.cache.is_some();
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
         let mut reader = self.reader(start, &wires, true_ms);
         let (mut verdict, mut handed_over) = (Verdict::default(), None);
         while true_ms < online.end {
+            if let Some(pause) = self.pauses_ms.iter().find(|it| it.contains(&true_ms)) {
+                (ahead_ms, true_ms) = (ahead_ms - (pause.end - true_ms) as i64, pause.end);
+            }
             let now = skewed(true_ms, ahead_ms);
             wires.borrow_mut().now_ms = true_ms;
             if self.moves_ms.take_if(|at_ms| *at_ms <= true_ms).is_some() {
@@ -270,6 +277,7 @@ impl Trial {
             pages: world.pages.clone(),
             directories: world.directories.clone(),
             published_ms: world.published_ms.clone(),
+            rivals: self.link.rivals.clone(),
             identities: world.local.relays.clone(),
             later_file: self.later_file.clone(),
             periods: self.periods.clone(),

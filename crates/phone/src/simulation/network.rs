@@ -6,7 +6,7 @@ use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use lantern_protocol::{RelayEntry, RelayId};
+use lantern_protocol::{Directories, RelayEntry, RelayId};
 use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
@@ -40,6 +40,7 @@ pub struct Link {
     /// As in [`Replicas`].
     pub prunes: bool,
     pub notice_ms: u64,
+    pub rivals: HashMap<RelayId, Directories>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,

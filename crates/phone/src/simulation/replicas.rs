@@ -1,6 +1,6 @@
 //! What relays answer about a [`World`], each as well or as badly as it is told. Times are true ones.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -24,6 +24,8 @@ pub struct Replicas {
     pub directories: Directories,
     /// As in [`super::World`].
     pub published_ms: BTreeMap<u32, u64>,
+    /// Those that serve other versions than the true ones.
+    pub rivals: HashMap<RelayId, Directories>,
     pub identities: Vec<Identity>,
     /// Served in place of version 2, as by relays of a later release.
     pub later_file: Option<bytes::Bytes>,
@@ -153,7 +155,9 @@ impl Replicas {
     /// The backlog is sent at once, unless the relay withholds it.
     fn feed(&mut self, relay: RelayId, asked: &feed::Request) {
         let (now_ms, held, claimed) = (self.at_ms, self.held(relay), self.claimed(relay));
-        let first = claimed.start.max(held.end.saturating_sub(RECENT_PAGES));
+        let evicts = self.fault(relay, now_ms) == Some(Fault::Evicts);
+        let in_memory = feed::pages_in_memory(if evicts { self.pages[0].bytes.len() } else { 0 });
+        let first = claimed.start.max(held.end.saturating_sub(in_memory));
         let start = (held.end.saturating_sub(asked.newest).max(first)).max(asked.from.unwrap_or(0));
         let leaps = self.fault(relay, now_ms) == Some(Fault::Leaps);
         let start = start + 2 * u64::from(leaps);
@@ -170,7 +174,7 @@ impl Replicas {
             let skipped = asked.from.unwrap_or(start)..start;
             let backlog = skipped.rev().chain(asked.back.clone().rev());
             for page in backlog
-                .take_while(|page| *page >= first)
+                .take_while(|page| *page >= first + u64::from(evicts))
                 .filter(|page| *page < held.end)
             {
                 self.push_pages(relay, page..page + 1, 0);
@@ -277,6 +281,11 @@ impl Replicas {
                     file.ok_or(Trouble::Status(426))?,
                     Part::Bytes,
                 );
+            }
+            ["directory", version, ..] if self.rivals.contains_key(&relay) => {
+                let rival = self.rivals[&relay].version(number(version) as u32);
+                let file = rival.ok_or(Trouble::Status(404))?.file();
+                self.push(relay, now_ms, file, Part::Bytes);
             }
             ["directory", version, ..] if number(version) > self.latest_version().into() => {
                 return Err(Trouble::Status(404));

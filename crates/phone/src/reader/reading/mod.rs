@@ -24,6 +24,7 @@ use crate::options::Reads;
 use crate::pool::Pool;
 use crate::report::{Choices, Report, Start};
 use crate::transport::{Network, Request, Source};
+pub(super) use versions::directory_path;
 
 /// The status with which a source says that a version is in a format that this release does not know.
 pub(super) const LATER_FORMAT: u16 = 426;
@@ -56,6 +57,8 @@ pub(super) struct Reading {
     pub clock: Rc<Clock>,
     pub rng: Box<dyn Rng>,
     pub directories: Directories,
+    /// The first of them that no relay has been seen to have.
+    pub unconfirmed: Option<u32>,
     pub repairs: Repairs,
     pub timetable: Timetable,
     pub connections: Connections,
@@ -93,6 +96,7 @@ impl Reading {
             rng: resources.rng,
             repairs: Repairs::new(&start.directories, shard),
             directories: start.directories,
+            unconfirmed: start.unconfirmed,
             timetable: Timetable::new(start.trusts_clock, start.known_ms, past_ms),
             order: Order::default(),
             edge: Edge::default(),

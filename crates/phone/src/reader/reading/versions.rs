@@ -1,6 +1,6 @@
 //! Taking new versions of the directory, and waiting for those that a whole page names.
 
-use lantern_protocol::{Directories, SignedDirectory, sizing};
+use lantern_protocol::{Directories, DirectoryError, SignedDirectory, sizing};
 
 use super::{LATER_FORMAT, Reading};
 use crate::error::Trouble;
@@ -57,8 +57,12 @@ impl Reading {
             Err(Trouble::TooOld(format)) => self.report(Report::LaterFormat(format)),
             _ => {}
         }
-        (parsed?.into_iter()).try_for_each(|it| self.add_directory(it))?;
-        Ok(true)
+        let added = (parsed?.into_iter()).try_for_each(|it| self.add_directory(it));
+        // The relay that confirmed the phone's versions may have lied.
+        if let Err(Trouble::BadDirectory(DirectoryError::OtherHistory(_))) = added {
+            self.unconfirmed = self.directories.version(2).map(|it| it.version);
+        }
+        added.and(Ok(true))
     }
 
     fn add_directory(&mut self, directory: SignedDirectory) -> Result<(), Trouble> {
@@ -72,8 +76,12 @@ impl Reading {
     }
 
     pub fn take_offered_directories(&mut self, offered: &Directories) {
+        let first = self.directories.latest().version + 1;
         // Those that it has are refused.
         (offered.iter()).for_each(|version| _ = self.add_directory(version.clone()));
+        self.unconfirmed = self
+            .unconfirmed
+            .or(self.directories.version(first).and(Some(first)));
     }
 
     async fn get_next_directory(
@@ -90,13 +98,21 @@ impl Reading {
     }
 
     pub fn next_directory_path(&self, as_changes: bool) -> String {
-        let version = self.directories.latest().version + 1;
-        match as_changes {
-            true => format!(
-                "/v1/directory/{version}?changes=1&format={}",
-                sizing::FORMAT as u8
-            ),
-            false => format!("/v1/directory/{version}"),
-        }
+        directory_path(self.directories.latest().version + 1, as_changes)
+    }
+
+    /// Whether the newest page names a version that the relays may have otherwise.
+    pub fn names_unconfirmed(&self) -> bool {
+        (self.unconfirmed.zip(self.newest())).is_some_and(|(first, page)| first <= page.directory)
+    }
+}
+
+pub(in crate::reader) fn directory_path(version: u32, as_changes: bool) -> String {
+    match as_changes {
+        true => format!(
+            "/v1/directory/{version}?changes=1&format={}",
+            sizing::FORMAT as u8
+        ),
+        false => format!("/v1/directory/{version}"),
     }
 }

@@ -20,6 +20,7 @@ use std::rc::Rc;
 
 use lantern_protocol::feed::SPAN_PAGES;
 
+use super::handed::Handed;
 use super::order::Order;
 use super::progress::Progress;
 use super::reading::Reading;
@@ -41,6 +42,7 @@ pub(super) struct Scheduler {
     progress: Progress,
     signals: Rc<Signals>,
     mixed: Mixed,
+    handed: Handed,
     time: ByPages,
     search: Option<Box<Search>>,
     has_been_level: bool,
@@ -65,6 +67,7 @@ impl Scheduler {
             reading,
             progress,
             signals,
+            handed: Handed::new(),
             time: ByPages::default(),
             search: search.map(Box::new),
             has_been_level: false,
@@ -114,7 +117,7 @@ impl Scheduler {
         }
         if is_repaired || has_moved {
             // No sharing, key or doubt outlasts either, or it would link the phone's addresses.
-            self.mixed = Mixed::new(reading, progress);
+            (self.mixed, self.handed) = (Mixed::new(reading, progress), Handed::new());
             reading.connections.hang_up();
         }
         reading.order.forgive(reading.now_ms());
@@ -147,6 +150,7 @@ impl Scheduler {
                     .await
                     .and(Some(true))?,
             };
+            self.handed.go_on(&mut self.reading, &self.progress);
             let is_level = self.is_level(&live);
             let is_searching = self.search.is_some() && Box::pin(self.search(is_level)).await;
             if is_level
@@ -264,6 +268,7 @@ impl Scheduler {
         let (progress, next) = (&self.progress, self.progress.next());
         progress.is_placed()
             && !progress.is_ahead()
+            && !self.reading.names_unconfirmed()
             && match live {
                 Live::Fed(fed) => !self.time.is_asking() && fed.whole.is_level(next),
                 Live::Subscribed(_) => {

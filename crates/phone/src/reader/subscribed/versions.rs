@@ -49,6 +49,8 @@ impl Versions {
         let drawn = relays.sample(&mut reading.rng, 1 + SPARE_RELAYS);
         let drawn = drawn.filter(|_| !reading.setup.cached);
         self.tour = drawn.map(|it| Source::Relay(it.id)).collect();
+        // Those that have failed come last.
+        (self.tour.make_contiguous()).sort_by_key(|it| reading.order.record(*it).0);
         self.ask(reading, *self.tour.front().unwrap_or(&Source::Cache));
     }
 

@@ -3,7 +3,7 @@
 //! Masks prove that a page is the bucket's, and not that it is the newest. So a page that is overdue
 //! makes the phone [watch](crate::reader::watch) a majority, as with whole reads, unless their words explain it.
 
-use lantern_protocol::SignedDirectory;
+use lantern_protocol::{Header, SignedDirectory};
 
 use super::subscriber::Subscriber;
 use crate::reader::backoff::Backoff;
@@ -24,6 +24,8 @@ pub(in crate::reader) struct Vigil {
 
     /// No page counts as late before this.
     grace_ms: u64,
+    /// The newest page when the phone woke.
+    woke_with: Option<Header>,
     looks: Backoff,
     idle_looks: Backoff,
 }
@@ -34,6 +36,7 @@ impl Vigil {
             watch: Watch::new(),
 
             grace_ms: reading.now_ms() + WAKING_MS,
+            woke_with: reading.newest(),
             looks: LOOKS,
             idle_looks: IDLE_LOOKS,
         }
@@ -59,8 +62,15 @@ impl Vigil {
         if !is_late && !progress.is_contradicted() {
             self.looks.reset();
         } else if reading.clock.has_come(self.looks.at_ms) {
-            let is_long =
-                progress.is_contradicted() || reading.clock.has_come(late_ms + 2 * WAKING_MS);
+            // Her shard may have moved while she was away.
+            let is_deserted = reading.newest() == self.woke_with
+                && reading
+                    .replicas()
+                    .iter()
+                    .all(|it| reading.order.record(*it).0);
+            let is_long = is_deserted
+                || progress.is_contradicted()
+                || reading.clock.has_come(late_ms + 2 * WAKING_MS);
             match self.watch.behind(top) {
                 // After a repair the shard goes on from an earlier page.
                 Some(source) => subscriber.versions.ask(reading, source),

@@ -4,6 +4,7 @@
 //! takes it from the dates of small answers, once more replicas agree than may be faulty. The keeper
 //! is told at once if the clock is fast, and otherwise when a verified page has come on time by that reckoning.
 
+use std::cmp::Reverse;
 use std::task::Poll;
 
 use lantern_protocol::Header;
@@ -139,14 +140,19 @@ impl Question {
         };
         let agreed = (0..self.errors_ms.len())
             .map(near)
-            .max_by_key(|it| it.len())
+            .max_by_key(|it| (it.len(), Reverse(it[0].abs())))
             .unwrap_or_default();
-        if agreed.len() >= self.needed {
-            return Poll::Ready(Some(agreed[(agreed.len() - 1) / 2]));
-        }
         let is_hope =
             |it: &&(_, BufferedConnection)| !reading.clock.has_come(it.1.asked_ms + ANSWER_MS);
-        for _ in agreed.len() + self.asked.iter().filter(is_hope).count()..self.needed {
+        let hopes = self.asked.iter().filter(is_hope).count();
+        // One clock does not outweigh the phone's own while another can be heard.
+        let is_alone = matches!(self.errors_ms[..], [only] if only.abs() > AGREE_WITHIN_MS)
+            && hopes + self.unasked.len() > 0;
+        let needed = self.needed.max(1 + usize::from(is_alone));
+        if agreed.len() >= needed {
+            return Poll::Ready(Some(agreed[(agreed.len() - 1) / 2]));
+        }
+        for _ in agreed.len() + hopes..needed {
             let next = self.unasked.pop();
             (self.asked).extend(next.map(|source| (source, reading.get_on(None, source, "head"))));
         }

@@ -191,6 +191,9 @@ impl Feed {
             let column_bytes = page.directory().settings.column_bytes;
             self.highest = Some((Cursor::after(page.link()), column_bytes));
             self.highest_ms = now_ms;
+            // It may have pushed one that was announced out of the relay's memory.
+            let in_memory = feed::pages_in_memory(page.bytes());
+            self.first = self.first.max(number.next().0.saturating_sub(in_memory));
         } else if number.0 >= self.lowest {
             return Err(Trouble::WrongPage);
         }

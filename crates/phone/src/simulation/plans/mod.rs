@@ -5,6 +5,7 @@ mod first_page;
 mod life;
 mod paces;
 mod retention;
+mod set_aside;
 
 use lantern_protocol::{Directory, RecordFormat};
 
