@@ -74,6 +74,12 @@ impl Doubts {
         self.unheard.entry((front, partner)).or_default().0 = now_ms;
     }
 
+    /// The phone could not reach it either, so the fronts that lacked it may have it now.
+    pub fn has_returned(&mut self, partner: RelayId) {
+        let bars = self.unheard.iter_mut().filter(|(it, _)| it.1 == partner);
+        bars.for_each(|(_, (_, until_ms))| *until_ms = 0);
+    }
+
     pub fn front_served(&mut self) {
         self.troubled_ms = None;
     }

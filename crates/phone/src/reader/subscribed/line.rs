@@ -65,6 +65,8 @@ pub(super) struct Lines {
     failures: Backoff,
     /// The replicas whose last line failed before it brought any keys.
     unreached: BTreeSet<RelayId>,
+    /// Those that have answered again since a sharing was last planned.
+    pub returned: Vec<RelayId>,
 }
 
 impl LineId {
@@ -108,6 +110,10 @@ impl Line {
         self.send(&Request::End { sharing });
     }
 
+    fn outdate_keys(&mut self) {
+        self.keys_ms = self.keys_ms.and(Some(0));
+    }
+
     fn has_keys(&self, now_ms: u64) -> bool {
         self.keys_ms
             .is_some_and(|at_ms| now_ms < at_ms + KEYS_LAST_MS)
@@ -137,6 +143,7 @@ impl Lines {
             dials: 0,
             failures: FAILURES,
             unreached: BTreeSet::new(),
+            returned: Vec::new(),
         }
     }
 
@@ -215,12 +222,18 @@ impl Lines {
             reading.connections.note_dial(&line.connection);
             line.is_return = self.unreached.remove(&id.0);
             self.failures.reset();
+            if line.is_return {
+                self.returned.push(id.0);
+                let lacking = (self.open.values_mut())
+                    .filter(|it| !it.is_return && it.keys.iter().all(|key| key.relay != id.0));
+                lacking.for_each(Line::outdate_keys);
+            }
         }
     }
 
     /// For when one has proved to be gone. Each line is asked for them again before its next sharing.
     pub fn outdate_keys(&mut self) {
-        (self.open.values_mut().flat_map(|it| &mut it.keys_ms)).for_each(|at_ms| *at_ms = 0);
+        self.open.values_mut().for_each(Line::outdate_keys);
     }
 
     /// Hangs up, and rests the replica.

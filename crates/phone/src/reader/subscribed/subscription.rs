@@ -154,6 +154,7 @@ impl Subscription {
 
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
+        (relays.lines.returned.drain(..)).for_each(|it| relays.doubts.has_returned(it));
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
         let shares = relays.shares(reading)?;
         relays

@@ -168,3 +168,31 @@ fn a_change_of_replicas_ends_the_sharing() {
         assert!(last.at_ms >= changed_ms && !last.team.contains(&RelayId(0)));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: light-readers-await-newcomer")]
+fn a_light_reader_does_not_wait_for_a_new_replica_that_has_not_started() {
+    let mut world = World::with_organizers(2, &[3], 1, |settings| {
+        crate::simulation::world::pace_for_light(settings);
+        settings.replicas = 2;
+    });
+    publish(&mut world, 10);
+    let (successor, newcomer) = (Identity::generate(&mut world.rng), RelayId(2));
+    world.amend(|directory| {
+        let mut relay = directory.relays.remove(0);
+        (relay.id, relay.card) = (newcomer, successor.card());
+        directory.shards[0] = vec![RelayId(1), newcomer];
+        directory.relays.push(relay);
+    });
+    world.local.relays.push(successor);
+    publish(&mut world, 10);
+    let [whole, light] = [crate::Choice::WholeReads, crate::Choice::LightReads].map(|choice| {
+        let mut trial = Trial::new(&world, 0);
+        trial.state.agree(choice).unwrap();
+        trial.suffer(newcomer, Fault::Dead, BEGINS_MS..u64::MAX);
+        trial.run_to_the_last_page(&world);
+        trial.shown().len()
+    });
+    assert_eq!(whole, world.sent.len());
+    assert_eq!(light, whole, "open bug: light-readers-await-newcomer");
+}
