@@ -21,6 +21,25 @@ fn a_change_of_keys_is_never_said_to_be_withdrawn() {
 }
 
 #[test]
+fn a_relay_counts_no_more_peers_than_are_listed() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.init_relay(3);
+    world.ok("fed add-relay r3/request.json --in 600");
+    world.publish("");
+    world.hand_directories_to(3);
+    world.start_relay(3);
+    // Nothing shows when the newcomer has linked, so the count must stay right for a while.
+    let status = || said(&world.run("relay status --dir r0"));
+    world.wait_for("its peers", || {
+        status().contains("of 2 other relays answer")
+    });
+    for _ in 0..10 {
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(!status().contains("3 of 2"));
+    }
+}
+
+#[test]
 fn rebalance_does_not_wait_for_next_weeks_relay() {
     let mut world = World::founded_with(4, "--buckets 1");
     world.init_relay(4);
