@@ -90,8 +90,26 @@ pub enum Error {
     Unreadable,
     #[error("the last change may or may not have been made, so look before you repeat it: {0}")]
     InDoubt(String),
+    /// The request did what `done` says, and no more.
+    #[error("{cause}. But part of that was done: {done}")]
+    PartlyDone { done: String, cause: Box<Error> },
     #[error("the agent cannot use its disk: {0}")]
     Storage(String),
+}
+
+impl Error {
+    pub(crate) fn despite(self, done: impl Into<String>) -> Self {
+        let (done, cause) = (done.into(), Box::new(self));
+        Self::PartlyDone { done, cause }
+    }
+
+    /// For a request in slices, which has already done this to `count` things.
+    pub(crate) fn after(self, count: u64, done: &str) -> Self {
+        match count {
+            0 => self,
+            _ => self.despite(format!("{count} {done}")),
+        }
+    }
 }
 
 /// Why an alert was not accepted.

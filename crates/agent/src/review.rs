@@ -6,26 +6,31 @@ use serde::{Deserialize, Serialize};
 use crate::outbox::alert::AlertStatus;
 use crate::roster::person::Identified;
 
-/// What no backup can know of.
+/// What no backup can know of, and must be put right before anything is sent.
 pub(crate) const REDO: [&str; 5] = [
+    "Cut off again any phone that you cut off or replaced after the backup.",
     "Remove again anyone whom you removed after the backup, and opt out again anyone who opted out.",
-    "Cut off again any phone that you cut off or replaced after the backup, and invite its owner again.",
-    "Invite again anyone who enrolled after the backup, and import your latest list.",
-    "Remove again any login that you removed after the backup. If she was a deputy, and this \
-     device has had no new key since, run `lantern org new-key` after this review.",
-    "Write again any alert that you scheduled, edited or corrected after the backup. Alerts sent \
-     since then can no longer be corrected, so send a new one.",
+    "Import your latest list, and change again any groups that you changed by hand.",
+    "Remove again any login that you removed after the backup.",
+    "Cancel any open alert that you cancelled, edited or corrected after the backup.",
 ];
 
 /// The same where nothing says since when, as after a write that the disk lost.
 pub(crate) const CHECK: [&str; 5] = [
+    "Check that any phone that you cut off or replaced lately still is. If not, cut it off again.",
     "Check that anyone whom you removed lately is gone, and that anyone who opted out still is.",
-    "Check that any phone that you cut off or replaced lately still is. If not, cut it off again, \
-     and invite its owner again.",
-    "Check that those who enrolled lately still are, and import your latest list.",
+    "Import your latest list, and check any groups that you changed by hand.",
     "Check that any login that you removed lately is gone.",
-    "Check the text of each open alert, and write again any that is missing or out of date. A sent \
-     alert that is missing can no longer be corrected, so send a new one.",
+    "Check the text of each open alert, and cancel any that is out of date.",
+];
+
+/// What an agent refuses until it has been reviewed.
+pub(crate) const AFTERWARDS: [&str; 3] = [
+    "Invite again anyone whose enrolment is missing, and the owners of the phones that you cut off.",
+    "Write again any alert, edit or correction that is missing. A sent alert that is missing can \
+     no longer be corrected, so send a new one.",
+    "Name your deputies again. If you removed one, and this device has had no new key since, run \
+     `lantern org new-key`.",
 ];
 
 pub(crate) const NO_PROXY: &str = "No proxy is stored, so once you confirm, relays see this \
@@ -35,7 +40,9 @@ pub(crate) const NO_PROXY: &str = "No proxy is stored, so once you confirm, rela
 pub struct Review {
     /// `None` after a write that the disk lost, and for a backup or copy that does not say.
     pub backup_ms: Option<u64>,
+    /// What to do before confirming, since overdue alerts go at once.
     pub redo: Vec<String>,
+    pub afterwards: Vec<String>,
     /// The first of the alerts that were open.
     pub alerts: Vec<AlertStatus>,
     pub alerts_total: u64,

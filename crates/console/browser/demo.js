@@ -31,8 +31,8 @@ export async function startDemo() {
   const lantern = (...args) =>
     execFileSync(LANTERN, args, { cwd: root, env, encoding: "utf8", stdio: "pipe" }).trim();
   /** @param {string[]} options */
-  async function runRestored(...options) {
-    const args = ["org", "run", "--dir", "restored", "--listen", "127.0.0.1:0", ...options];
+  async function runRestored(options = [], address = "127.0.0.1:0") {
+    const args = ["org", "run", "--dir", "restored", "--listen", address, ...options];
     const agent = spawn(LANTERN, args, { cwd: root, env, stdio: ["ignore", "pipe", "inherit"] });
     await once(agent.stdout, "data");
     return { url: endpointOf(join(root, "restored")).url, stop: () => agent.kill() && once(agent, "exit") };
@@ -84,8 +84,8 @@ export async function startDemo() {
       lantern("org", "restore", backup, "--dir", "restored", ...options);
       return runRestored();
     },
-    /** Starts that agent again, as a service would after a reboot. */
-    reboot: () => runRestored("--locked"),
+    /** Starts that agent again, as a service would after a reboot. @param {string} [address] */
+    reboot: (address) => runRestored(["--locked"], address),
     stop() {
       for (const phone of phones) phone.kill();
       return demo.kill("SIGINT") && once(demo, "exit");

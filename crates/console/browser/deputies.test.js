@@ -112,6 +112,20 @@ step("the owner sees who unlocked, removes her, and is led to a new device key",
   await inspect("former-deputy");
 });
 
+step("Settings forgets that Lantern was locked", async () => {
+  await agent.stop();
+  agent = await demo.reboot(new URL(agent.url).host);
+  await see("Lantern is locked");
+  await page.getByLabel("Your name").fill("");
+  await page.getByLabel("Your passphrase").fill(PASSPHRASE);
+  await button("Log in").click();
+  await button("Download a backup").waitFor();
+  await page
+    .locator("#backups")
+    .getByText(/waiting for its passphrase|not answering/)
+    .waitFor({ state: "detached" });
+});
+
 step("after the next reboot only the owner unlocks it, and guesses are limited", async () => {
   await reboot();
   await isRefused("Maria", HERS);

@@ -231,6 +231,7 @@ step("in a review, a decision about an invitation follows its person", async () 
       await page.getByRole("group", { name: who }).getByRole("radio", { name }).check();
     swap("21", "22", "restored");
     await button("Confirm, and start sending").click();
+    await button("Yes, start sending").click();
     await page.waitForURL(/#sent$/);
     const isInvited = (/** @type {string} */ name) => listed(name, "restored").has_invitation;
     assert.deepEqual(["Quin", "Rosa"].filter(isInvited), ["Quin"]);

@@ -155,11 +155,18 @@ step("a restored agent sends nothing until each alert and invitation is decided"
     await inspect("review");
     await decide("Nina Berg", "Withdraw it");
     await button("Confirm, and start sending").click();
+    await page.getByRole("alertdialog").getByText("Cut off again any phone").waitFor();
+    assert.match(demo.lantern("org", "review", "--dir", "restored"), /Before you confirm.*\n- Cut off again/);
+    await button("Yes, start sending").click();
     await card("Cancelled since").getByText("Cancelled", { exact: true }).waitFor();
     await reaches("ada", "Wanted after all.");
     assert.doesNotMatch(demo.lantern("member", "inbox", "--dir", "ada"), /Cancelled since/);
     await go("People");
     await row("Nina Berg").getByText("Not invited").waitFor();
+    await page.reload();
+    await see("Invite again anyone whose enrolment is missing");
+    await button("I have done these").click();
+    await page.locator("#afterwards").waitFor({ state: "hidden" });
   } finally {
     await restored.stop();
     process.kill(demo.agentPid(), "SIGCONT");

@@ -23,6 +23,7 @@ const changed = () => dispatchEvent(new Event("deputieschange"));
 export async function removeDeputy(name) {
   const text = [
     "Her login goes too, and Lantern's files get a new key. With a very long list, alerts wait some seconds for that.",
+    "What she left unsent waits in Sent, for you to renew or cancel.",
     "If she could unlock, you will be shown how to make any copy that she kept useless for reading or sending alerts.",
   ];
   if (!(await confirmed(`Remove the deputy ${isolated(name)}?`, text, "Remove"))) return;

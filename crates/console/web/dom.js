@@ -53,7 +53,7 @@ export function complain(place, problem) {
 /** The same for previews and polling, which may end at any time and so never hide the answer to a press.
  * @param {Element} place @param {unknown} problem */
 export function remark(place, problem) {
-  if (alertAround(place) !== answer) complain(place, problem);
+  return alertAround(place) === answer ? null : complain(place, problem);
 }
 
 /** Runs `work` when a button is clicked or a form submitted, but never twice at once.
@@ -82,13 +82,18 @@ export function act(element, work) {
  * @param {Element} place @param {() => Promise<void>} work */
 export function coalesced(place, work) {
   let [running, wanted] = [false, false];
+  /** Its last failure's words, which its next success takes back. @type {ChildNode | null | undefined} */
+  let failure;
   return async () => {
     wanted = true;
     if (running) return;
     running = true;
     while (wanted) {
       wanted = false;
-      await work().catch((problem) => remark(place, problem));
+      await work().then(
+        () => failure?.remove(),
+        (problem) => (failure = remark(place, problem)?.firstChild),
+      );
       if (wanted) await new Promise((resume) => setTimeout(resume, 150));
     }
     running = false;

@@ -4,21 +4,38 @@
 /** @import {Alert, Identified, PeoplePage} from "./api.js" */
 import { get, post } from "./api.js";
 import { addressee } from "./audience.js";
+import { confirmed } from "./decide.js";
 import { $, act, coalesced, make, number, own, radioGroup } from "./dom.js";
 import { allTexts, wholeAudience } from "./sent.js";
 import { showStatus } from "./status.js";
 import { time } from "./time.js";
 
 /**
- * @typedef {{backup_ms: number | null, redo: string[], alerts: Alert[], alerts_total: number,
- *   invitations: Identified[], invitations_total: number}} Review
+ * @typedef {{backup_ms: number | null, redo: string[], afterwards: string[], alerts: Alert[],
+ *   alerts_total: number, invitations: Identified[], invitations_total: number}} Review
  */
 
 const ALERT_CHOICES = { send: "Send it", cancel: "Cancel it" };
 const INVITATION_CHOICES = { keep: "Keep it", withdraw: "Withdraw it" };
 const form = $("form", "review-form");
 const PAGE = 2000;
+/** What is left to do after a review, a step to a line. The words are the same for every organizer. */
+const AFTERWARDS = "lantern-after-review";
 let shown = "";
+
+/** @param {string[]} steps */
+const items = (steps) => steps.map((it) => make("li", {}, it));
+
+function showAfterwards() {
+  const steps = localStorage.getItem(AFTERWARDS);
+  $("div", "afterwards").hidden = !steps;
+  $("ul", "afterwards-list").replaceChildren(...items(steps?.split("\n") ?? []));
+}
+showAfterwards();
+act($("button", "afterwards-done"), () => {
+  localStorage.removeItem(AFTERWARDS);
+  showAfterwards();
+});
 
 /** @param {Alert} alert */
 async function alertChoice(alert) {
@@ -88,7 +105,7 @@ export const showReview = coalesced(form, async () => {
   $("p", "review-date").textContent = review.backup_ms
     ? `This backup or copy was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
     : "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.";
-  $("ul", "review-redo").replaceChildren(...review.redo.map((it) => make("li", {}, it)));
+  $("ul", "review-redo").replaceChildren(...items(review.redo));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
   fill("invitations", review.invitations.map(invitationChoice), review.invitations_total, INVITATION_CHOICES);
   for (const radio of form.querySelectorAll("input"))
@@ -105,7 +122,16 @@ act(form, async () => {
   for (const [name, choice] of answers)
     if (name.includes(" ")) lists[String(choice)].push(name.slice(name.indexOf(" ") + 1));
   const others = ["other_alerts", "other_invitations"].map((name) => [name, answers.get(name)]);
+  /** @type {Review} */
+  const { redo, afterwards } = JSON.parse(shown);
+  const question = [
+    "Overdue alerts go at once, to every phone that is on the list now.",
+    make("ul", { className: "bullets" }, ...items(redo)),
+  ];
+  if (!(await confirmed("Have you done all this?", question, "Yes, start sending"))) return;
   await post("review", { ...lists, ...Object.fromEntries(others) });
+  localStorage.setItem(AFTERWARDS, afterwards.join("\n"));
+  showAfterwards();
   await showStatus();
   location.hash = "sent";
 });

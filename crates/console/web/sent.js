@@ -17,6 +17,7 @@ const PAGE_OF_OPEN = 200;
 const LATE_MS = 30_000;
 const LEFT_OVER =
   "It fell due before this computer took over, so the old one may have sent, edited or cancelled it. Ask, and then renew or cancel it.";
+const ORPHANED = "The login that wrote it has been removed, so no more of it goes until the owner renews it.";
 const STATES = {
   scheduled: ["Scheduled", ""],
   queued: ["Queued", "waiting"],
@@ -89,8 +90,14 @@ async function cancel(seen) {
 
 /** @param {Alert} alert */
 async function renew(alert) {
-  const warning = "It goes even if it was cancelled on the old computer. What has gone cannot be taken back.";
-  if (!(await confirmed("Send it now?", [...(await inFull(alert)), warning], "Yes, send"))) return;
+  const how = alert.login_removed
+    ? "It goes in your name."
+    : "It goes even if it was cancelled on the old computer.";
+  const [title, warning] = [
+    alert.login_removed ? "Let it go?" : "Send it now?",
+    `${how} What has gone cannot be taken back.`,
+  ];
+  if (!(await confirmed(title, [...(await inFull(alert)), warning], "Yes, send"))) return;
   await post(`alerts/${alert.alert}/renew`);
   await showSent();
   notice.textContent = "Renewed. It goes as a new alert would.";
@@ -197,7 +204,8 @@ async function card(alert, quoted) {
   if (alert.state === "scheduled" && alert.recipients === 0 && !alert.corrects)
     element.append(make("p", { className: "warning" }, "Nobody that it is for is enrolled now. Edit it."));
   if (alert.held) element.append(heldTexts(alert.held));
-  if (alert.slowed) element.append(make("p", { className: "warning" }, LEFT_OVER));
+  if (alert.slowed)
+    element.append(make("p", { className: "warning" }, alert.login_removed ? ORPHANED : LEFT_OVER));
   if (alert.state === "queued") element.append(make("progress", { ariaLabel: "Saved so far" }));
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [

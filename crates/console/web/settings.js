@@ -40,7 +40,8 @@ let deputies = [];
 /** @param {string} login */
 async function remove(login) {
   if (deputies.includes(login)) return removeDeputy(login);
-  const text = "They are logged out at once. What they sent or scheduled stays.";
+  const text =
+    "They are logged out at once. What they left unsent waits in Sent, for you to renew or cancel.";
   if (!(await confirmed(`Remove the login ${isolated(login)}?`, text, "Remove"))) return;
   await post("logins", [login], "DELETE");
   await showLogins();

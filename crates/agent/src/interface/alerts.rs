@@ -131,9 +131,10 @@ impl Agent {
         self.call(move |worker| worker.alerts(&query)).await
     }
 
-    /// Starts the tries of a queued alert afresh, so that it goes as a new one would.
+    /// Lets an alert go that waits after a handover, or after its login's removal.
     pub async fn renew(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        self.ask(&self.queues.prompt, move |worker| worker.renew(id))
+        let is_owner = self.check_owner().is_ok();
+        self.ask(&self.queues.prompt, move |it| it.renew_as(id, is_owner))
             .await
     }
 

@@ -208,7 +208,7 @@ impl Agent {
         work: impl FnOnce(&mut Worker) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
         let right = self.right();
-        let (job, answer) = job(move |worker| right().and_then(|()| work(worker)));
+        let (job, answer) = job(move |worker| right().and_then(|()| worker.serve(work)));
         let _stopped = queue.send(job).await;
         answer.await.or(Err(Error::Stopped))?
     }

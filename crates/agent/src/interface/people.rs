@@ -8,7 +8,7 @@ use super::{Agent, aside, slices};
 use crate::roster::person::{check_batch, check_id, check_limit};
 use crate::roster::uid::Uid;
 use crate::roster::upsert::check_distinct;
-use crate::worker::Worker;
+use crate::worker::{Worker, once_each};
 use crate::{
     Affected, Answer, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named,
     Others, PeoplePage, PeopleQuery, Person, Print, ReplyOutcome, Roles, TakenBack, Tally, Upsert,
@@ -200,14 +200,21 @@ impl Agent {
             let limit = format!("a list of people to invite can have at most {ROW_SLICE} repeats");
             return Err(Error::Invalid(limit));
         }
-        let mut invited = Vec::new();
-        for slice in slices(ids, CURVE_SLICE) {
-            invited.extend(
-                self.call(move |worker| worker.hand_out(slice, renew))
-                    .await?,
-            );
+        let mut numbers = Vec::with_capacity(ids.len());
+        for slice in slices(ids.clone(), ROW_SLICE) {
+            numbers.extend(self.call(move |worker| worker.invitees(&slice)).await?);
         }
-        Ok(invited)
+        let (distinct, places) = once_each(ids, &numbers);
+        let mut invited = Vec::new();
+        for slice in slices(distinct, CURVE_SLICE) {
+            let more = self.call(move |worker| worker.hand_out(slice, renew)).await;
+            let done = "people at the head of the list were invited, and asking without renewing gives their invitations";
+            invited.extend(more.map_err(|it| it.after(invited.len() as u64, done))?);
+        }
+        Ok(match invited.len() == numbers.len() {
+            true => invited,
+            false => Vec::from_iter(places.iter().map(|it| invited[*it].clone())),
+        })
     }
 
     /// As [`Self::invite`], for slips that may fail to print.
@@ -235,13 +242,16 @@ impl Agent {
             });
             Ok(Vec::from_iter(found))
         };
-        let mut outcomes = Vec::new();
-        for slice in slices(aside(find).await?, CURVE_SLICE) {
+        let (all, mut outcomes) = (aside(find).await?, Vec::new());
+        if (all.iter().flatten()).any(|it| matches!(it.code, Ok(Code::Reply(_)))) {
+            self.call(|worker| worker.check_reviewed()).await?;
+        }
+        let done = "codes at the head of the list were dealt with, and can safely be given again";
+        for slice in slices(all, CURVE_SLICE) {
             let codes = slice.iter().flatten().cloned().collect();
-            let mut taken = self
-                .call(|worker| worker.take_codes(codes))
-                .await?
-                .into_iter();
+            let taken = self.call(|worker| worker.take_codes(codes)).await;
+            let taken = taken.map_err(|it| it.after(outcomes.len() as u64, done));
+            let mut taken = taken?.into_iter();
             outcomes.extend(slice.into_iter().filter_map(|found| match found {
                 Ok(_) => taken.next(),
                 Err(code) => {
@@ -252,14 +262,13 @@ impl Agent {
             }));
         }
         // A leave code may have come before its own reply code.
+        let count = outcomes.len() as u64;
         for answered in &mut outcomes {
             let mut codes = find_codes(&answered.code);
             codes.retain(|it| matches!(it.code, Ok(Code::Leave(_))));
             if !codes.is_empty() && matches!(answered.outcome, ReplyOutcome::Rejected { .. }) {
-                *answered = self
-                    .call(|worker| worker.take_codes(codes))
-                    .await?
-                    .remove(0);
+                let taken = self.call(|worker| worker.take_codes(codes)).await;
+                *answered = taken.map_err(|it| it.after(count, done))?.remove(0);
             }
         }
         Ok(outcomes)
@@ -268,8 +277,10 @@ impl Agent {
     /// Enrols people with no invitation, adding those who are not on the roster.
     pub async fn enrol(&self, enrolments: Vec<Enrolment>) -> Result<(), Error> {
         enrolments.iter().try_for_each(|each| check_id(&each.id))?;
-        for slice in slices(enrolments, ROW_SLICE) {
-            self.call(move |worker| worker.enrol(slice)).await?;
+        for (done, slice) in (0..).step_by(ROW_SLICE).zip(slices(enrolments, ROW_SLICE)) {
+            let enrolled = self.call(move |worker| worker.enrol(slice)).await;
+            enrolled
+                .map_err(|it| it.after(done, "people at the head of the list were enrolled"))?;
         }
         Ok(())
     }

@@ -59,6 +59,7 @@ impl Agent {
 
     /// What is to be decided, if the agent was restored and that has not been confirmed.
     pub async fn review(&self) -> Result<Option<Review>, Error> {
+        self.check_owner()?;
         self.call(|worker| worker.review()).await
     }
 
@@ -117,7 +118,8 @@ impl Agent {
             let erased;
             (erased, next) = self
                 .call(move |worker| worker.erase_before(before_ms, from))
-                .await?;
+                .await
+                .map_err(|it| it.after(total, "alerts were erased"))?;
             total += erased;
         }
         Ok(total)

@@ -108,6 +108,9 @@ pub struct AlertStatus {
     pub expected_ms: Option<u64>,
     /// It is scheduled, and after a handover waits to be renewed or cancelled.
     pub slowed: bool,
+    /// It is `slowed` because the login that wrote it has been removed.
+    #[serde(default)]
+    pub login_removed: bool,
     /// When it really went.
     pub first_saved_ms: Option<u64>,
     pub ended_ms: Option<u64>,

@@ -70,6 +70,7 @@ impl Checker<'_> {
             last_word: series.last_word(alert).map_or(alert.id, id),
             to_correct: series.to_correct(alert).map(|it| it.id),
             latest: series.latest().map(id),
+            login_removed: false,
             sent_by: alert.origin.login.clone(),
         })
     }

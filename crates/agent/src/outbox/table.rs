@@ -259,32 +259,24 @@ impl Outbox {
         self.open.numbers.clone()
     }
 
-    /// Erases alerts that have ended, and returns how many.
-    pub fn erase(
-        &mut self,
-        store: &Store,
-        alerts: impl IntoIterator<Item = (u32, Stored)>,
-    ) -> Result<u64, Error> {
-        self.flush(store)?;
-        store.transaction(|| {
-            // The stored list may still name one of them, and a start would miss its row.
-            store.put(0, &self.open)?;
-            let (mut erased, mut merged) = (0, RoaringBitmap::new());
-            for (number, alert) in alerts {
-                (alert.own_ids()).try_for_each(|id| store.unindex_alert(id.0))?;
-                ids::keep_key(store, number, &alert)?;
-                series::keep_trace(store, number, &alert)?;
-                delete(store, number)?;
-                // It may have been merged before an edit.
-                merged.extend((alert.merge || alert.origin.last_edit.is_some()).then_some(number));
-                erased += 1;
-            }
-            if !merged.is_empty() {
-                self.ended.take();
-                kept::erase(store, &merged)?;
-            }
-            Ok(erased)
-        })
+    /// Erases alerts that have ended, in the caller's transaction, which must follow a flush.
+    pub fn erase(&self, store: &Store, alerts: Vec<(u32, Stored)>) -> Result<(), Error> {
+        // The stored list may still name one of them, and a start would miss its row.
+        store.put(0, &self.open)?;
+        let mut merged = RoaringBitmap::new();
+        for (number, alert) in alerts {
+            (alert.own_ids()).try_for_each(|id| store.unindex_alert(id.0))?;
+            ids::keep_key(store, number, &alert)?;
+            series::keep_trace(store, number, &alert)?;
+            delete(store, number)?;
+            // It may have been merged before an edit.
+            merged.extend((alert.merge || alert.origin.last_edit.is_some()).then_some(number));
+        }
+        if !merged.is_empty() {
+            self.ended.take();
+            kept::erase(store, &merged)?;
+        }
+        Ok(())
     }
 
     pub fn holds_rows(&self) -> bool {

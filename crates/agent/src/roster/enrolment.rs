@@ -50,10 +50,15 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Her number, if she may be invited.
+    pub fn invitee(&mut self, id: &str) -> Result<u32, Error> {
+        let number = self.number(id)?;
+        self.check_willing(number).map(|()| number)
+    }
+
     /// An invitation that is still unanswered is given again, unless `renew` withdraws it.
     pub fn invite(&mut self, id: String, renew: bool, by: &Inviter) -> Result<Invited, Error> {
-        let number = self.number(&id)?;
-        self.check_willing(number)?;
+        let number = self.invitee(&id)?;
         if renew {
             self.withdraw(number)?;
         }

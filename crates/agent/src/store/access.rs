@@ -20,6 +20,8 @@ pub(super) struct Access {
     /// What can be read may not outlast a power cut.
     is_unsynced: Cell<bool>,
     syncs_witness: Cell<bool>,
+    commits: Cell<u64>,
+    write_failure: RefCell<Option<Error>>,
 }
 
 impl Store {
@@ -43,6 +45,26 @@ impl Store {
         self.access.fault.borrow_mut().get_or_insert(error).clone()
     }
 
+    /// How many transactions have been committed since it was opened.
+    pub fn commits(&self) -> u64 {
+        self.access.commits.get()
+    }
+
+    /// Why the disk refused a write, unless it has taken one since.
+    pub fn write_failure(&self) -> Option<Error> {
+        self.access.write_failure.borrow().clone()
+    }
+
+    /// Finds out whether the disk takes writes again, by a commit that changes no row.
+    pub fn try_writing(&self) -> Result<(), Error> {
+        self.begin()?;
+        self.end(Ok(()), true)
+    }
+
+    fn note_failure(&self, error: &Error) {
+        self.access.write_failure.replace(Some(error.clone()));
+    }
+
     /// Runs `work` as one transaction, which is on disk when this returns.
     pub fn transaction<T>(&self, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         self.begin()?;
@@ -59,13 +81,17 @@ impl Store {
 
     /// Commits if the work went well, and otherwise undoes it.
     pub fn finish<T>(&self, work: Result<T, Error>) -> Result<T, Error> {
+        // An answer that rests on unsynced rows, such as a repeat's, waits for a sync too.
+        self.end(work, self.access.is_unsynced.get())
+    }
+
+    fn end<T>(&self, work: Result<T, Error>, must_commit: bool) -> Result<T, Error> {
         let open = self.access.open.take();
         let outcome = work.and_then(|value| {
             self.fault().map_or(Ok(()), Err)?;
             let is_changed = open.transpose()? != Some(self.db.total_changes());
-            // An answer that rests on unsynced rows, such as a repeat's, waits for a sync too.
-            if is_changed || self.access.is_unsynced.get() {
-                self.commit()?;
+            if is_changed || must_commit {
+                self.commit().inspect_err(|it| self.note_failure(it))?;
             }
             Ok(value)
         });
@@ -81,6 +107,8 @@ impl Store {
         (self.commit_as(&tally)).or_else(|error| self.settle(before, &tally, error))?;
         self.tell_witness(tally.witnessed, self.access.syncs_witness.take());
         self.proof.borrow_mut().handle_commit(tally);
+        self.access.commits.update(|it| it + 1);
+        self.access.write_failure.take();
         Ok(())
     }
 
@@ -148,6 +176,7 @@ impl Store {
         // SQLite may have ended the transaction, and would commit each later write by itself.
         work(&self.db).map_err(|error| {
             let error = Error::from(error);
+            self.note_failure(&error);
             self.access.open.replace(Some(Err(error.clone())));
             match error {
                 Error::Unreadable => self.set_fault(error),

@@ -40,7 +40,13 @@ impl Written {
     }
 }
 
+fn check_is_there(folder: &Path) -> io::Result<()> {
+    let missing = || io::Error::other("there is no such folder; put its disk in, or make it");
+    folder.try_exists()?.then_some(()).ok_or_else(missing)
+}
+
 pub fn label(folder: &Path) -> io::Result<()> {
+    check_is_there(folder)?;
     if folder.join(file::NAME).exists() {
         return Err(io::Error::other(
             "it is Lantern's own folder, so they would be lost with it",
@@ -56,6 +62,7 @@ pub fn write(
     backup: &mut File,
     may_replace: impl FnOnce(Option<u64>) -> bool,
 ) -> io::Result<Option<Written>> {
+    check_is_there(folder)?;
     // A folder that release 0.3 chose has only its backups to show for it.
     let is_ours =
         |name: &str| name == LABEL || (name.starts_with("lantern-") && name.ends_with(".backup"));
@@ -70,6 +77,21 @@ pub fn write(
     }
     staging::save(backup, &path, true)?;
     Written::at(path).map(Some)
+}
+
+#[test]
+fn a_missing_folder_is_called_that() {
+    let parent = tempfile::TempDir::new().unwrap();
+    let (folder, backup) = (
+        parent.path().join("stick"),
+        &mut tempfile::tempfile().unwrap(),
+    );
+    for error in [
+        label(&folder).err(),
+        write(&folder, 1, backup, |_| true).err(),
+    ] {
+        assert!(error.unwrap().to_string().contains("no such folder"));
+    }
 }
 
 #[test]

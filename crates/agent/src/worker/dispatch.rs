@@ -89,7 +89,11 @@ impl Dispatch {
         let columns = self.sender.take_alert_columns();
         let start_ms = (self.sender.directory().settings).round_start_ms(receipt.round);
         self.columns_saved += columns;
-        self.last_column_ms = (self.last_column_ms).max((columns > 0).then_some(start_ms));
+        if columns > 0 {
+            // One that lies ahead is by clocks that have since been put right.
+            let earlier = self.last_column_ms.filter(|it| *it <= now_ms);
+            self.last_column_ms = earlier.max(Some(start_ms));
+        }
     }
 
     /// The sender finds some between receipts too.

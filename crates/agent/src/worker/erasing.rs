@@ -48,10 +48,12 @@ impl Erasing {
         };
         let days = profile.preferences.erase_after_days.unwrap_or(u16::MAX);
         let before_ms = now.reached_ms().saturating_sub(u64::from(days) * DAY_MS);
-        let (erased, next) = erase_slice((store, outbox), before_ms, self.next)?;
+        let (old, next) = old_slice((store, outbox), before_ms, self.next)?;
+        let has_any = !old.is_empty();
+        store.transaction(|| outbox.erase(store, old))?;
         self.next = next.unwrap_or(0);
         self.not_before = next.is_none().then(|| clock.instant() + ERASE_INTERVAL);
-        Ok(erased > 0)
+        Ok(has_any)
     }
 }
 
@@ -80,11 +82,14 @@ impl Compaction {
     }
 }
 
-pub(super) fn erase_slice(
+/// Some alerts with their numbers, and where to look for more.
+type Slice = (Vec<(u32, Stored)>, Option<u32>);
+
+pub(super) fn old_slice(
     (store, outbox): (&Store, &mut Outbox),
     before_ms: u64,
     from: u32,
-) -> Result<(u64, Option<u32>), Error> {
+) -> Result<Slice, Error> {
     outbox.flush(store)?;
     let (mut old, mut read, mut next) = (Vec::new(), 0, None);
     store.scan(from, |number, alert: Option<Stored>| {
@@ -97,5 +102,5 @@ pub(super) fn erase_slice(
         old.extend(alert.filter(is_old).map(|alert| (number, alert)));
         ControlFlow::Continue(())
     })?;
-    Ok((outbox.erase(store, old)?, next))
+    Ok((old, next))
 }

@@ -31,8 +31,12 @@ impl Stretch {
 }
 
 impl Worker {
-    /// Says when what is left of a queued alert will go.
+    /// Says when what is left of a queued alert will go, or that it waits for the owner.
     pub(super) fn forecast(&self, status: &mut AlertStatus) -> Result<(), Error> {
+        if status.state.is_open() && self.find_orphan(status.alert)?.is_some() {
+            (status.slowed, status.login_removed) = (true, true);
+            return Ok(());
+        }
         let now_ms = self.clock.wall_ms();
         let forecast = self.dispatch.sender.forecast(status.alert, now_ms);
         if let Some(it) = forecast.filter(|_| status.state == State::Queued) {

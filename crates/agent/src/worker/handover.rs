@@ -7,6 +7,7 @@ use roaring::RoaringBitmap;
 
 use super::Worker;
 use crate::outbox::Stored;
+use crate::outbox::inherited::Inherited;
 use crate::outbox::series::Version;
 use crate::status::{Concern, Finding};
 use crate::store::unless_damaged;
@@ -37,14 +38,11 @@ impl Worker {
     }
 
     /// What is overdue at a review, she decides there.
-    pub(super) fn note_review(&mut self) -> Result<(), Error> {
+    pub(super) fn inherited_after_review(&self) -> Inherited {
         let overdue = self.outbox.starts.range(..=(self.clock.now_ms(), u32::MAX));
         let mut inherited = self.inherited.clone();
         inherited.numbers -= RoaringBitmap::from_iter(overdue.map(|it| it.1));
-        self.outbox.note_review(&self.store)?;
-        self.store.put(0, &inherited)?;
-        self.inherited = inherited;
-        Ok(())
+        inherited
     }
 
     /// A recovery of the federation's key can give a device its place back. It takes over like a new one.
@@ -114,10 +112,13 @@ impl Worker {
 
     /// Keeps back a due alert that waits for her word, and returns whether it did.
     pub(super) fn hold_inherited(&mut self, number: u32, alert: &Stored) -> bool {
-        let is_held = self.inherited.was_overdue(number, alert.send_ms);
+        let is_inherited = self.inherited.was_overdue(number, alert.send_ms);
+        if is_inherited {
+            self.outbox.undecided.insert((alert.send_ms, number));
+        }
+        let is_held = is_inherited || self.is_orphan(number, alert);
         if is_held {
             self.outbox.starts.remove(&(alert.send_ms, number));
-            self.outbox.undecided.insert((alert.send_ms, number));
         }
         is_held
     }
@@ -139,10 +140,7 @@ impl Worker {
     fn adopt(&mut self, number: u32) -> Result<(), Error> {
         let after_ms = self.inherited.takeover_ms.map_or(0, |it| it + 1);
         let send_ms = self.clock.now_ms().max(after_ms);
-        self.outbox.change(&self.store, number, |alert| {
-            (alert.send_ms, alert.waits.send) = (send_ms, None);
-        })?;
-        self.outbox.flush(&self.store)
+        self.change_alert(number, |it| (it.send_ms, it.waits.send) = (send_ms, None))
     }
 
     pub(super) fn undecided(&self) -> Option<Finding> {

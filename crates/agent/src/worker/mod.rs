@@ -10,6 +10,7 @@ mod deadlines;
 mod dispatch;
 mod erasing;
 mod forecast;
+mod former_logins;
 mod handover;
 mod health;
 mod intake;
@@ -57,12 +58,13 @@ use backups::Backups;
 use clock::{Clock, Stopwatch};
 use dispatch::Dispatch;
 use erasing::{Compaction, Erasing};
+use former_logins::Orphans;
 use health::Health;
 use keys::Keys;
 use listing::Listing;
 use marks::Marks;
 use prints::Prints;
-pub use prints::{Print, TakenBack};
+pub use prints::{Print, TakenBack, once_each};
 pub use schedule::{Job, Queues, queues};
 
 /// How long the worker signs before it looks for new jobs.
@@ -88,6 +90,7 @@ pub struct Worker {
     listing: Listing,
     profile: Profile,
     inherited: Inherited,
+    orphans: Orphans,
     roster: Roster,
     ratchet: Ratchet,
     prints: Prints,
@@ -119,6 +122,7 @@ impl Worker {
             health: Health::new(clock.instant()),
             profile: device::profile(&store, &listing.directories, &listing.key)?,
             inherited: Inherited::default(),
+            orphans: Orphans::default(),
             ratchet: Ratchet::load(&store)?,
             prints: Prints::default(),
             vetting: None,
@@ -143,6 +147,7 @@ impl Worker {
         self.store.reconcile()?;
         self.inherited = Inherited::load(&self.store)?;
         self.outbox = Outbox::load(&self.store)?;
+        self.load_orphans()?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
         for number in &self.outbox.open.numbers {
@@ -226,6 +231,7 @@ impl Worker {
                 && (self.outbox.holds_rows()
                     || !self.dispatch.held_back.is_empty()
                     || self.keys.is_unwritten()
+                    || self.store.write_failure().is_some()
                     || self.health.store_error.is_some()))
     }
 
@@ -291,6 +297,9 @@ impl Worker {
         self.cancel_held_back();
         let flushed = (self.outbox.flush(&self.store)).and_then(|()| self.keys.flush(&self.store));
         let _unwritten = self.store.write_mended();
+        if flushed.is_ok() && self.store.write_failure().is_some() {
+            let _still_failing = self.store.try_writing();
+        }
         self.health.handle_flush(flushed, self.clock.instant());
         self.do_chore();
     }

@@ -8,8 +8,9 @@ use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
 use super::Worker;
-use crate::outbox::Stored;
+use crate::outbox::{Outbox, Stored};
 use crate::roster::{self, Changes, Edit, Inviter, import};
+use crate::store::Store;
 use crate::{
     Affected, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named, Others,
     PeoplePage, PeopleQuery, Person, Refusal, Roles, Tally, Upsert, Upserted,
@@ -77,6 +78,15 @@ impl Worker {
         &mut self,
         change: impl FnOnce(&mut Edit) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.edit_with(change, |_, _| Ok(()))
+    }
+
+    /// `also` writes in the same transaction.
+    pub(super) fn edit_with<T>(
+        &mut self,
+        change: impl FnOnce(&mut Edit) -> Result<T, Error>,
+        also: impl FnOnce(&Store, &Outbox) -> Result<(), Error>,
+    ) -> Result<T, Error> {
         self.advance_serials();
         let mut edit = Edit::new(&mut self.roster, &self.store);
         if self.profile.unreviewed.is_some() {
@@ -87,7 +97,7 @@ impl Worker {
         if edit.gives_a_phone() {
             self.outbox.flush(&self.store)?;
         }
-        let changes = edit.commit()?;
+        let changes = edit.commit_with(|| also(&self.store, &self.outbox))?;
         self.attempt(|worker| worker.roster_changed(&changes));
         Ok(outcome)
     }

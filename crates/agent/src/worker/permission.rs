@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 use super::Worker;
 use crate::interface::salvage::index_alerts;
 use crate::profile::Unreviewed;
-use crate::review::{CHECK, NO_PROXY, REDO};
+use crate::review::{AFTERWARDS, CHECK, NO_PROXY, REDO};
 use crate::roster::rows;
 use crate::sending::budget;
 use crate::store::unless_damaged;
@@ -20,7 +20,7 @@ use crate::{
 const LISTED: usize = 1_000;
 
 impl Worker {
-    pub(super) fn check_reviewed(&self) -> Result<(), Error> {
+    pub fn check_reviewed(&self) -> Result<(), Error> {
         (self.profile.unreviewed).map_or(Ok(()), |_| Err(Error::Refused(Refusal::NeedsReview)))
     }
 
@@ -121,6 +121,7 @@ impl Worker {
         Ok(Some(Review {
             backup_ms: unreviewed.backup_ms,
             redo: Vec::from_iter(redo.into_iter().chain(no_proxy).map(String::from)),
+            afterwards: AFTERWARDS.map(String::from).into(),
             alerts: self.alerts(&query)?.alerts,
             alerts_total: self.open_alerts()?.len(),
             invitations,
@@ -137,7 +138,7 @@ impl Worker {
         Ok(open)
     }
 
-    /// The review is marked as done last, so a crash on the way leaves it to be done again.
+    /// The decisions and the end of the review are one commit. What comes before it can be repeated.
     pub fn confirm(&mut self, given: Decisions) -> Result<(), Error> {
         if self.profile.unreviewed.is_none() {
             return Err(Error::Conflict("there is no restore to review".into()));
@@ -163,13 +164,33 @@ impl Worker {
         self.suspend_deputies()?;
         // She may have entered people since the restore, and they may have what was due.
         self.requeue()?;
-        self.note_review()?;
-        (cancelled.iter()).try_for_each(|number| self.end(number, State::Cancelled))?;
         self.outbox.flush(&self.store)?;
-        self.edit(|edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)))?;
         self.store.write_off_losses()?;
-        (self.profile).change(&self.store, |it| it.unreviewed = None)?;
-        self.requeue()
+        let (inherited, mut profile) = (self.inherited_after_review(), self.profile.clone());
+        profile.unreviewed = None;
+        let mut ended = Vec::new();
+        for number in &cancelled {
+            // This keeps the open row in memory, for `end` to take out of the counts.
+            let mut alert = self.outbox.get(&self.store, number)?.clone();
+            let ended_ms = self.ended_ms(&alert);
+            alert.end.get_or_insert((State::Cancelled, ended_ms));
+            ended.push((number, alert));
+        }
+        self.edit_with(
+            |edit| withdrawn.iter().try_for_each(|it| edit.withdraw(it)),
+            |store, outbox| {
+                ended.iter().try_for_each(|it| store.put(it.0, &it.1))?;
+                outbox.note_review(store)?;
+                store.put(0, &inherited)?;
+                store.put(0, &profile)
+            },
+        )?;
+        (self.inherited, self.profile) = (inherited, profile);
+        self.attempt(|worker| {
+            (cancelled.iter()).try_for_each(|number| worker.end(number, State::Cancelled))?;
+            worker.requeue()
+        });
+        Ok(())
     }
 }
 

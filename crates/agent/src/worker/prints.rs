@@ -11,7 +11,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Worker;
-use crate::roster::rows;
+use crate::roster::{Edit, rows};
 use crate::{Error, Flagged, Invited, Named};
 
 /// A print is taken back within minutes, if at all.
@@ -39,7 +39,27 @@ pub struct Prints {
     copies: HashMap<u64, usize>,
 }
 
+/// Each person's first id, and where among those each of `ids` has hers. Renewing twice would
+/// withdraw the first of her new invitations.
+pub fn once_each(ids: Vec<String>, numbers: &[u32]) -> (Vec<String>, Vec<usize>) {
+    let (mut known, mut distinct) = (HashMap::new(), Vec::new());
+    let places = Vec::from_iter(ids.into_iter().zip(numbers).map(|(id, number)| {
+        *known.entry(number).or_insert_with(|| {
+            distinct.push(id);
+            distinct.len() - 1
+        })
+    }));
+    (distinct, places)
+}
+
 impl Worker {
+    /// Their numbers. It fails where inviting them would be refused, and changes nothing.
+    pub fn invitees(&mut self, ids: &[String]) -> Result<Vec<u32>, Error> {
+        self.check_may_send(self.clock.wall_ms())?;
+        let mut edit = Edit::new(&mut self.roster, &self.store);
+        ids.iter().map(|id| edit.invitee(id)).collect()
+    }
+
     /// Gives out invitations for good.
     pub fn hand_out(&mut self, ids: Vec<String>, renew: bool) -> Result<Vec<Invited>, Error> {
         let invited = self.invite(ids, renew)?;
@@ -53,7 +73,10 @@ impl Worker {
 
     pub fn print(&mut self, ids: Vec<String>, renew: bool) -> Result<Print, Error> {
         let had = self.roster.invited();
-        let slips = self.invite(ids, renew)?;
+        let numbers = self.invitees(&ids)?;
+        let (distinct, places) = once_each(ids, &numbers);
+        let invited = self.invite(distinct, renew)?;
+        let slips = Vec::from_iter(places.iter().map(|it| invited[*it].clone()));
         let invitations = self.invitations_of(&slips)?;
         for (uid, invitation) in &invitations {
             if renew || !had.contains(self.roster.number(uid)?) {

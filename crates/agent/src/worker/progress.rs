@@ -33,8 +33,7 @@ impl Worker {
         if let Some((State::Expired, ended_ms)) = alert.end {
             // If it expired by false clocks, a repair would otherwise send it.
             let cancel = |it: &mut Stored| it.end = Some((State::Cancelled, ended_ms));
-            self.outbox.change(&self.store, number, cancel)?;
-            self.outbox.flush(&self.store)?;
+            self.change_alert(number, cancel)?;
         }
         // On disk first, so that what is listed as cancelled never goes after a restart.
         if alert.is_open() {
@@ -48,7 +47,9 @@ impl Worker {
             if written.is_err() && self.dispatch.held_back.insert(number, id) != Some(id) {
                 self.dispatch.sender.cancel(id, self.clock.wall_ms());
             }
-            written?;
+            written.map_err(|it| {
+                it.despite("the alert is held back, and is cancelled once the disk takes writes; until then a restart may send it")
+            })?;
         }
         self.dispatch.held_back.remove(&number);
         self.end(number, State::Cancelled)?;
@@ -56,6 +57,19 @@ impl Worker {
         // It would only narrow who may have it. The next flush reports a failure.
         let _unwritten = self.outbox.flush(&self.store);
         self.alert(id)
+    }
+
+    /// For a request: memory changes only once the disk has.
+    pub(super) fn change_alert(
+        &mut self,
+        number: u32,
+        change: impl FnOnce(&mut Stored),
+    ) -> Result<(), Error> {
+        self.outbox.flush(&self.store)?;
+        let mut changed = self.outbox.get(&self.store, number)?.clone();
+        change(&mut changed);
+        (self.store).marked_transaction(|| self.store.put(number, &changed))?;
+        self.outbox.change(&self.store, number, |it| *it = changed)
     }
 
     /// One that has since been edited or corrected is left to that.

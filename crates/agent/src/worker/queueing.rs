@@ -28,6 +28,7 @@ impl Worker {
     pub(super) fn enqueue(&mut self, number: u32, alert: &Stored) -> Result<(), Error> {
         if (alert.expires_ms).is_some_and(|it| (it, number) <= self.outbox.lapsed)
             || self.dispatch.held_back.get(&number) == Some(&alert.id)
+            || self.is_orphan(number, alert)
         {
             return Ok(());
         }

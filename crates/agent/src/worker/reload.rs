@@ -16,6 +16,20 @@ impl Worker {
         self.store.fault().map_or(Ok(()), Err)
     }
 
+    /// Does a caller's request. Its answer may be read from the store after its commit, so a fault
+    /// then must not pass for a refusal.
+    pub fn serve<T>(
+        &mut self,
+        request: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let commits = self.store.commits();
+        request(self).map_err(|error| match error {
+            Error::InDoubt(_) | Error::PartlyDone { .. } => error,
+            _ if self.store.commits() == commits || self.store.fault().is_none() => error,
+            _ => Error::InDoubt(error.to_string()),
+        })
+    }
+
     /// `hook` brings up to date whatever else was copied from the store.
     pub fn after_reload(&mut self, hook: impl Fn(&Self) + Send + 'static) {
         self.health.after_reload = Some(Box::new(hook));

@@ -108,6 +108,9 @@ impl Worker {
         let (mut drafts, mut senders, mut calls) = (Vec::new(), Vec::new(), Vec::new());
         for job in self.ready_jobs(jobs) {
             match job {
+                Job::Send(more, sender) if more.iter().any(|it| self.has_lost_login(it)) => {
+                    let _gone = sender.send(vec![Err(Error::LoggedOut); more.len()]);
+                }
                 Job::Send(more, sender) => {
                     senders.push((more.len(), sender));
                     drafts.extend(more);

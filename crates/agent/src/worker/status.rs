@@ -89,9 +89,10 @@ impl Worker {
             _ => {}
         }
         problems.extend(self.outdated());
-        problems.extend(self.health.store_error.as_ref().map(|error| {
+        let failure = (self.health.store_error.clone()).or_else(|| self.store.write_failure());
+        problems.extend(failure.map(|error| {
             let text = format!(
-                "The store is failing, so alerts may wait or go twice. {}",
+                "The store is failing, so changes are refused, and alerts may wait or go twice. {}",
                 sentence(error)
             );
             Finding::new(Concern::Store, text)
@@ -258,6 +259,7 @@ impl Worker {
             self.outgrown(),
             handover,
             self.undecided(),
+            self.orphan_warning(),
             held,
             held_back,
             self.damage(),

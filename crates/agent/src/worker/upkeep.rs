@@ -6,10 +6,12 @@ use lantern_budget::Ledger;
 
 use super::Worker;
 use super::backups::{Backups, Copied, Original};
-use super::erasing::{Erasing, erase_slice};
-use crate::outbox::Stored;
+use super::erasing::{Erasing, old_slice};
+use crate::outbox::{Outbox, Stored};
 use crate::profile::BackupMark;
-use crate::roster::TooSoon;
+use crate::roster::{Edit, TooSoon};
+use crate::sending::budget;
+use crate::store::Store;
 use crate::store::backup::Copying;
 use crate::{AlertId, Error, Preferences};
 
@@ -66,11 +68,17 @@ impl Worker {
         self.store.wrapped_key()
     }
 
-    fn outdate_backups(&mut self, is_removal: bool) -> Result<(), Error> {
-        self.edit(|edit| {
+    /// Commits a change outside the roster, and with it the note that backups lack it.
+    fn commit_other(
+        &mut self,
+        is_removal: bool,
+        write: impl FnOnce(&Store, &Outbox) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let note = |edit: &mut Edit| {
             edit.note_other_change(is_removal);
             Ok(())
-        })
+        };
+        self.edit_with(note, write)
     }
 
     pub fn begin_copy(&mut self) -> Result<Copying, Error> {
@@ -112,36 +120,54 @@ impl Worker {
         };
         let alerts: std::collections::BTreeMap<_, _> =
             ids.iter().map(find).collect::<Result<_, _>>()?;
-        let erased = self.outbox.erase(&self.store, alerts)?;
-        self.outdate_backups(true).map(|()| erased)
+        self.erase_found(alerts.into_iter().collect())
+    }
+
+    fn erase_found(&mut self, alerts: Vec<(u32, Stored)>) -> Result<u64, Error> {
+        let count = alerts.len() as u64;
+        if count > 0 {
+            self.outbox.flush(&self.store)?;
+            self.commit_other(true, |store, outbox| outbox.erase(store, alerts))?;
+        }
+        Ok(count)
     }
 
     /// For the organizer's own call. Returns how many were erased, and where to go on from.
     pub fn erase_before(&mut self, before_ms: u64, from: u32) -> Result<(u64, Option<u32>), Error> {
-        let (erased, next) = erase_slice((&self.store, &mut self.outbox), before_ms, from)?;
-        if erased > 0 {
-            self.outdate_backups(true)?;
-        }
-        Ok((erased, next))
+        let (old, next) = old_slice((&self.store, &mut self.outbox), before_ms, from)?;
+        Ok((self.erase_found(old)?, next))
     }
 
     /// Erases every row that cannot be read, so that backups work again.
     pub fn erase_damaged(&mut self) -> Result<(), Error> {
         self.store.find_damage()?;
+        let (mut open, mut profile) = (self.outbox.open.clone(), self.profile.clone());
         for number in self.store.damaged::<Stored>() {
-            self.outbox.open.numbers.remove(number);
+            open.numbers.remove(number);
         }
-        if self.profile.salvaged || !self.store.damaged::<Ledger>().is_empty() {
-            self.note_ledger_gap(None)?;
+        let has_gap =
+            std::mem::take(&mut profile.salvaged) || !self.store.damaged::<Ledger>().is_empty();
+        self.edit_with(
+            |edit| edit.erase_damaged(),
+            |store, _| {
+                if has_gap {
+                    budget::note_gap(store, None)?;
+                }
+                store.put(0, &open)?;
+                store.put(0, &profile)?;
+                store.erase_damaged()
+            },
+        )
+        // Rows that were written and then undone are damaged again.
+        .inspect_err(|_| drop(self.store.find_damage()))?;
+        (self.outbox.open.numbers, self.profile) =
+            (&self.outbox.open.numbers & open.numbers, profile);
+        if has_gap {
+            self.dispatch.claims.handle_gap();
         }
-        self.edit(|edit| edit.erase_damaged())?;
-        self.store.transaction(|| {
-            self.store.put(0, &self.outbox.open)?;
-            self.store.erase_damaged()
-        })?;
         self.store.forget_damage();
-        (self.profile).change(&self.store, |it| it.salvaged = false)?;
         self.upkeep.backups.try_again();
-        self.requeue()
+        self.attempt(Self::requeue);
+        Ok(())
     }
 }

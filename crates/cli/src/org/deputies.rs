@@ -44,6 +44,7 @@ pub fn run(command: Command, dir: &Path, json: bool) -> Result<ExitCode> {
     // The token changes when a deputy goes.
     let client = || Client::open(dir);
     let deputies = || anyhow::Ok(client()?.get::<Deputies>("deputies", &())?);
+    let is_removal = matches!(&command, Command::Logins { remove, .. } | Command::Deputies { remove, .. } if !remove.is_empty());
     match command {
         Command::Logins { add, remove } => {
             let before = deputies()?.deputies;
@@ -91,6 +92,11 @@ pub fn run(command: Command, dir: &Path, json: bool) -> Result<ExitCode> {
                 )
             })?;
         }
+    }
+    if is_removal {
+        remark(
+            "Any alert that she left scheduled or unsent waits for you to cancel or renew it. See `lantern org sent`.",
+        );
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -129,14 +129,26 @@ pub fn alert(status: &AlertStatus) -> String {
         .filter(|it| *it > status.send_ms + LATE_MS);
     let notes = [
         status.to.mix().map(|it| format!("To {it}.")),
-        (!status.missing.is_empty()).then(|| format!("It names what people no longer have: {}.", status.missing.join(", "))),
+        (!status.missing.is_empty()).then(|| {
+            format!(
+                "It names what people no longer have: {}.",
+                status.missing.join(", ")
+            )
+        }),
         late_ms.map(|it| format!("It went late, at {}.", time(it))),
         (status.recipients + status.dropped == 0).then(|| match status.state {
             State::Scheduled => "It is for nobody who is enrolled now.".into(),
             _ => "It was for nobody who is enrolled.".into(),
         }),
         status.slowed.then(|| {
-            format!("It fell due before this device took over. Cancel it, or to send it: lantern org renew {}", status.alert)
+            let why = match status.login_removed {
+                true => "Its login has been removed, so it waits for the owner",
+                false => "It fell due before this device took over",
+            };
+            format!(
+                "{why}. Cancel it, or to send it: lantern org renew {}",
+                status.alert
+            )
         }),
         status.held.as_ref().map(|it| format!("Held for {it}.")),
         (status.dropped > 0)
@@ -146,9 +158,16 @@ pub fn alert(status: &AlertStatus) -> String {
             .then(|| format!("Up to {} more may have it.", status.may_have)),
         status.corrects.map(|it| format!("It corrects {it}.")),
         status.corrected_by.map(|it| format!("Corrected by {it}.")),
-        (status.correction.filter(|it| status.corrected_by != Some(*it)))
-            .map(|it| format!("Its correction {it} is not saved for anyone.")),
-        (status.uncorrected > 0).then(|| format!("{} may have it with no correction.", count(status.uncorrected))),
+        (status
+            .correction
+            .filter(|it| status.corrected_by != Some(*it)))
+        .map(|it| format!("Its correction {it} is not saved for anyone.")),
+        (status.uncorrected > 0).then(|| {
+            format!(
+                "{} may have it with no correction.",
+                count(status.uncorrected)
+            )
+        }),
         status.sent_by.as_ref().map(|it| format!("Sent by {it}.")),
     ];
     let notes = notes

@@ -1,5 +1,6 @@
 //! Looking after a running agent: the review of a restore, settings and erasing.
 
+use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -130,6 +131,12 @@ fn confirm(client: &Client, verdicts: Verdicts, json: bool) -> Result<()> {
     ensure!(review.is_some(), "there is no restore to review");
     if !json {
         answer(&review, json, describe_review)?;
+        if stdin().is_terminal() {
+            eprint!("Overdue alerts go at once. Have you done all that must come before? [y/N] ");
+            let reply = stdin().lines().next().transpose()?.unwrap_or_default();
+            let is_yes = ["y", "yes"].contains(&&*reply.trim().to_lowercase());
+            ensure!(is_yes, "nothing was confirmed");
+        }
     }
     let confirmed = client.post("review", &decisions)?;
     answer(&confirmed, json, |_: &Value| {
@@ -149,10 +156,14 @@ fn describe_review(review: &Option<Review>) -> String {
         return "There is no restore to review.".into();
     };
     let mut lines = vec![match review.backup_ms {
-        Some(_) => backup_date(review.backup_ms) + " It knows of nothing later, so:",
+        Some(_) => backup_date(review.backup_ms) + " It knows of nothing later.",
         None => "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.".into(),
     }];
-    lines.extend(review.redo.iter().map(|it| format!("- {it}")));
+    let before = "Before you confirm, or alerts may reach the wrong phones:";
+    for (when, steps) in [(before, &review.redo), ("Afterwards:", &review.afterwards)] {
+        lines.push(format!("\n{when}"));
+        lines.extend(steps.iter().map(|it| format!("- {it}")));
+    }
     lines.push(format!("\nOpen alerts: {}", review.alerts_total));
     lines.extend(review.alerts.iter().map(show::alert));
     lines.push(format!(

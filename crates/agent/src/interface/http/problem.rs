@@ -57,6 +57,15 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let status = match &error {
+            Error::PartlyDone { cause, .. }
+                if matches!(**cause, Error::Refused(Refusal::DiskFull)) =>
+            {
+                let text = error.to_string();
+                return Self {
+                    error: text,
+                    ..Self::from(*cause.clone())
+                };
+            }
             Error::Refused(Refusal::OutboxFull { .. }) | Error::TooManyTries(_) => {
                 StatusCode::TOO_MANY_REQUESTS
             }

@@ -1,6 +1,8 @@
 //! Each read, write and sync of a piece of work fails in turn. The agent must then do what one
 //! that was restarted does.
 
+mod requests;
+
 use std::ops::Range;
 
 use rustix::io::Errno;

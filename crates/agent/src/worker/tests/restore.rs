@@ -1,6 +1,8 @@
 //! A restore gives exactly the backup or a refusal, and brings back nothing that was undone.
 
 mod deputies;
+mod former_logins;
+mod rollbacks;
 
 use rand::RngExt;
 
@@ -16,7 +18,7 @@ pub fn restored(backup: &[u8], device: Option<&Identity>) -> Result<TempDir, Err
     outcome.map(|_| dir)
 }
 
-fn restore(bench: &mut Bench, backup: &[u8], device: Option<&Identity>) {
+pub fn restore(bench: &mut Bench, backup: &[u8], device: Option<&Identity>) {
     (bench.worker, bench.dir) = (None, restored(backup, device).unwrap());
     bench.restart();
 }

@@ -39,23 +39,28 @@ impl Worker {
             is_removal = true;
             is_deputy |= holders.remove(&gone.name, self.clock.wall_ms());
         }
+        let orphans = self.orphans_under(&profile.logins)?;
         if is_deputy {
             removed();
         }
         self.store.sync_witness_next();
-        self.store.marked_transaction(|| {
+        self.commit_other(is_removal, |store, _| {
             if is_deputy {
-                self.store.put(0, &holders)?;
+                store.put(0, &holders)?;
             }
-            self.store.put(0, &profile)
+            store.put(0, &orphans)?;
+            store.put(0, &profile)
         })?;
-        self.profile = profile;
-        self.renew_key().map_err(|error| {
-            Error::Conflict(format!(
-                "she can no longer log in or unlock, but the store may still have the key that she had, and the agent will keep trying to change it: {error}"
-            ))
-        })?;
-        self.outdate_backups(is_removal)
+        (self.profile, self.orphans) = (profile, orphans);
+        self.attempt(Self::stop_orphans);
+        // Relays must hear of it before a change of key that may take long.
+        let _tried_again = self.store.marked_transaction(|| Ok(()));
+        match self.renew_key() {
+            Err(error) if is_deputy => Err(error.despite(
+                "she can no longer log in or unlock, but the store may still have the key that she had, and the agent will keep trying to change it",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Changes the store's key if someone who may have it can no longer unlock.
@@ -82,7 +87,7 @@ impl Worker {
             self.upkeep.compaction.not_before = Some(self.clock.instant() + pause);
             return changed;
         }
-        let _unwritten = self.outdate_backups(is_removal);
+        let _unwritten = self.commit_other(is_removal, |_, _| Ok(()));
         Ok(())
     }
 
@@ -113,7 +118,7 @@ impl Worker {
         let mut holders = self.store.keyholders()?;
         match holders.name(&login.ok_or_else(unknown)?.name, owner) {
             true => self.change_key(holders, |_| Ok(())),
-            false => (self.store.put(0, &holders)).and_then(|()| self.outdate_backups(false)),
+            false => self.commit_other(false, |store, _| store.put(0, &holders)),
         }
     }
 
@@ -140,8 +145,9 @@ impl Worker {
             ));
         }
         let Some(deputy) = holders.deputy(&old.name) else {
-            self.profile.change(&self.store, |it| *it = profile)?;
-            return self.outdate_backups(false);
+            self.commit_other(false, |store, _| store.put(0, &profile))?;
+            self.profile = profile;
+            return Ok(());
         };
         deputy.recipient = recipient;
         self.change_key(holders, |store| store.put(0, &profile))?;
@@ -207,8 +213,8 @@ impl Worker {
             request: Request::new(role, &identity).to_file(),
         };
         drop(versions);
-        self.store.put(0, &holders)?;
-        self.outdate_backups(false).map(|()| request)
+        self.commit_other(false, |store, _| store.put(0, &holders))?;
+        Ok(request)
     }
 
     pub fn forget_former_deputies(&mut self) -> Result<(), Error> {

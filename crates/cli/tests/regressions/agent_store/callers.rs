@@ -93,6 +93,21 @@ fn a_request_that_is_open_when_its_login_ends_does_nothing() {
 }
 
 #[test]
+fn only_the_owner_sees_the_review() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let bo = json!({"name": "Bo", "passphrase": PASSPHRASE});
+    client.post::<Value>("logins", &bo).unwrap();
+    let address = address(&world);
+    for (name, status) in [(None, "200"), (Some("Bo"), "403")] {
+        let request = head("review", &log_in(&address, name), "").replacen("POST", "GET", 1);
+        let answer = end(TcpStream::connect(&address).unwrap(), &request);
+        assert_eq!(&answer[9..12], status, "{answer}");
+    }
+    kill(agent);
+}
+
+#[test]
 fn strangers_hold_few_connections_and_not_for_long() {
     let world = World::new();
     let (agent, client) = world.start("first", &[]);

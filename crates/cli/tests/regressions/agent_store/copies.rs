@@ -97,10 +97,8 @@ fn a_copy_that_lacks_nothing_needs_no_review() {
     assert_eq!(after_start(&world), (false, true));
 }
 
-/// A limit, in docs/threat-model.md. It starts as it would have when the snapshot was taken, and
-/// heeds a proxy that it is given again.
 #[test]
-fn a_whole_disk_that_is_rolled_back_unheard_cannot_be_told_from_a_restart() {
+fn a_whole_disk_that_is_rolled_back_heeds_a_proxy_that_is_given_again() {
     let world = changed_unheard();
     roll_back(&world);
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -109,8 +107,18 @@ fn a_whole_disk_that_is_rolled_back_unheard_cannot_be_told_from_a_restart() {
     proxy.accept().unwrap();
     assert_eq!(status(&client).traffic.relays_linked, 0);
     kill(agent);
+}
+
+#[test]
+#[should_panic(expected = "open bug: disk-snapshot")]
+fn a_whole_disk_that_is_rolled_back_unheard_keeps_a_cut_off_or_asks() {
+    let world = changed_unheard();
     roll_back(&world);
-    assert_eq!(after_start(&world), (false, true));
+    let (needs_review, _) = after_start(&world);
+    let (agent, client) = world.start("first", &[]);
+    let enrolled = status(&client).enrolled;
+    kill(agent);
+    assert!(needs_review || enrolled == 0, "open bug: disk-snapshot");
 }
 
 #[test]

@@ -4,3 +4,4 @@ mod backups;
 mod callers;
 mod copies;
 mod device;
+mod requests;

@@ -18,7 +18,7 @@ impl Bench {
         self.worker().name_deputy(name, owner).unwrap();
     }
 
-    fn add_deputy(&mut self, name: &str) {
+    pub fn add_login(&mut self, name: &str) -> Result<(), Error> {
         let login = Credential {
             name: name.into(),
             verifier: Vec::new(),
@@ -27,7 +27,11 @@ impl Bench {
             all.push(login);
             Ok(())
         };
-        self.worker().change_logins(add, || ()).unwrap();
+        self.worker().change_logins(add, || ())
+    }
+
+    pub fn add_deputy(&mut self, name: &str) {
+        self.add_login(name).unwrap();
         self.name_deputy(name);
         self.choose_passphrase(name, 1).unwrap();
     }
@@ -40,7 +44,7 @@ impl Bench {
         worker.change_passphrase(&old.unwrap(), vec![secret], slot)
     }
 
-    fn remove_deputy(&mut self, name: &str) -> Result<(), Error> {
+    pub fn remove_deputy(&mut self, name: &str) -> Result<(), Error> {
         let remove = |all: &mut Vec<Credential>| {
             all.retain(|it| it.name != name);
             Ok(())
