@@ -1,6 +1,6 @@
 # The journal
 
-What was tried, what failed and why. Entries tell of their own day, so the [manual](../README.md#documentation) may differ. It lists [the bugs that are still open](../docs/known-issues.md).
+What was tried, what failed and why. Entries tell of their own day, so the [manual](../README.md#documentation) may differ. It lists [the bugs that are still open](../README.md#known-issues).
 
 ## Foundations and scale
 

@@ -47,7 +47,7 @@ The first working version, 2589a9d, was run once on its own workload, with `--pa
 
 ## Still open
 
-- [The known issues](../docs/known-issues.md). The worst are `restart-storm` and `many-cut-links`, which break the 10 s at the light pace.
+- [The known issues](known-issues-0.6.0.md). The worst are `restart-storm` and `many-cut-links`, which break the 10 s at the light pace.
 - A phone that reads a long alert newest page first dates it by its first page, which was once 16 s early. That has no test.
 - `lantern check`'s twins have not run in full on the lossy network.
 - No relay has had a full share of 41,667 connections.

@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: what went wrong, why, and what was done about it. Those still open are in [known issues](../../docs/known-issues.md). Design decisions are in [the journal](../README.md).
+One file for each bug: what went wrong, why, and what was done about it. Those still open are in [known issues](../../README.md#known-issues). Design decisions are in [the journal](../README.md).
 
 ## Imports and the roster
 

@@ -24,9 +24,8 @@ fn alerts_are_saved_and_shown_while_the_old_replicas_wait_for_a_newcomer() {
         world.deliver("ana", text);
     }
     world.wait_for("both to count as saved", || {
-        let listed = world.ok("org --dir ana --json alerts");
-        let listed: serde_json::Value = serde_json::from_str(&listed).unwrap();
-        (0..2).all(|nth| listed[nth]["state"] == "saved")
+        let listed = world.ok("org --dir ana --json sent");
+        listed.matches(r#""state":"saved""#).count() == 2
     });
     assert!(world.newest_page().unwrap().directory < plan.version);
 }

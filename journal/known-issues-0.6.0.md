@@ -1,12 +1,11 @@
-# Known issues
+# The known issues of 0.6.0
 
-Each bug here has a test that is expected to fail, and `git grep NAME` finds it. The [journal](../journal) has the causes, and [the glossary](architecture.md#glossary) the terms.
-What no design can prevent is in [the threat model](threat-model.md) and [replication's limits](replication.md#limits).
+The list as that release gave it, with the figures behind each line. It left out every loss. [The README](../README.md#known-issues) has those that are open now.
 
 | Stalls | Bug |
 | --- | --- |
 | A lying leader stops its shard until a repair if it gets three followers of six, or one of four, to sign a page that the rest drop. Among three or five replicas, or as a shard's replicas change, telling them different pages is enough | `stopped-by-a-liar` |
-| At the light pace, if all relays restart together, their returning phones can overload them and keep them so. In a test with 6,250 phones to a relay, many had no alerts for minutes. Restart relays [in waves](administrator.md#upgrade) | `restart-storm` |
+| At the light pace, if all relays restart together, their returning phones can overload them and keep them so. In a test with 6,250 phones to a relay, many had no alerts for minutes. Restart relays [in waves](../docs/administrator.md#upgrade) | `restart-storm` |
 | If two of a shard's three replicas reboot during a replacement, move or growth whose newcomer is down, the shard stops until that relay starts or is replaced | `reboots-await-successor` |
 | Once a majority's clocks have been ahead together and are mended, the shard stops until `lantern fed repair`, or until the time that they showed. `lantern fed status` says so | `clocks-ahead-together` |
 | A relay that is out of file descriptors refuses pages that are not in its memory | `old-pages-without-files` |
