@@ -8,4 +8,4 @@
 
 **Fix.** A replica that answers after being out of reach does not count as failed while its first keys last. So it is tried as a front first. The fronts that lacked it are no longer barred, either. Without that, a 110 s outage sent all phones to the three that came back, and a tenth found no room.
 
-**Test.** `replicas_that_return_from_an_outage_are_not_asked_directly`. A first attempt forgave the replica only until its first sharing began, and the phone then asked directly beside that sharing.
+**Test.** `replicas_that_return_from_an_outage_are_not_asked_directly` and `replicas_that_stayed_up_through_an_outage_are_fronts_again_when_it_ends`. A first attempt forgave the replica only until its first sharing began, and the phone then asked directly beside that sharing.

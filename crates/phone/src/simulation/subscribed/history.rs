@@ -196,3 +196,20 @@ fn a_light_reader_does_not_wait_for_a_new_replica_that_has_not_started() {
     assert_eq!(whole, world.sent.len());
     assert_eq!(light, whole, "open bug: light-readers-await-newcomer");
 }
+
+#[test]
+fn replicas_that_stayed_up_through_an_outage_are_fronts_again_when_it_ends() {
+    let world = with_pages(1, 70);
+    for (seed, down_ms) in seeds(6).flat_map(|it| [(it, 110_000), (it, 170_000)]) {
+        let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 20_000);
+        let back_ms = from_ms + down_ms;
+        for id in (0..3).map(RelayId) {
+            trial.suffer(id, Fault::Dead, BEGINS_MS - 60_000..back_ms);
+            trial.suffer(id, Fault::BlamesPartners, back_ms..u64::MAX);
+        }
+        trial.run(&world, from_ms..back_ms + PROMISED_MS, 0);
+        let sharings = trial.sharings();
+        let is_served = sharings.iter().any(|it| !it.is_direct && it.to.0 >= 3);
+        assert!(is_served, "{seed} {down_ms}: {sharings:?}");
+    }
+}

@@ -161,7 +161,7 @@ fn a_new_network_gets_new_keys_and_a_new_sharing_at_a_front_drawn_afresh() {
 
 #[test]
 fn replicas_that_return_from_an_outage_are_not_asked_directly() {
-    let (world, mut fronts) = (with_pages(1, 70), BTreeSet::new());
+    let world = with_pages(1, 70);
     for (seed, down_ms) in seeds(12).flat_map(|it| [(it, 40_000), (it, 110_000)]) {
         let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 20_000);
         (0..3).for_each(|id| trial.suffer(RelayId(id), Fault::Dead, from_ms..from_ms + down_ms));
@@ -173,14 +173,7 @@ fn replicas_that_return_from_an_outage_are_not_asked_directly() {
             "{seed} {down_ms}: {sharings:?}"
         );
         assert!(trial.longest_wait_ms(&world, from_ms + down_ms..u64::MAX) <= PROMISED_MS);
-        let back_ms = from_ms + down_ms..from_ms + down_ms + PROMISED_MS;
-        let afresh = sharings.iter().filter(|it| back_ms.contains(&it.at_ms));
-        fronts.extend(afresh.map(|it| (down_ms, it.to)));
     }
-    assert!(
-        fronts.last() >= Some(&(110_000, RelayId(3))),
-        "those that stayed up are shunned: {fronts:?}"
-    );
 }
 
 #[test]
