@@ -11,3 +11,5 @@
 **Cost.** On a link that whole readers fill, fetches get about a quarter of what they did. Whole readers who need over three quarters of what is spare can still be slowed.
 
 **Test.** `an_endless_backlog_leaves_most_of_the_link_to_whole_readers_new_pages_and_still_moves`.
+
+**On real processes.** 0.6.0 showed three alerts of three late, by up to 40 s or more. With the fix, 18 came within 0.9 s. An earlier run of the same build, while the machine's load was in the hundreds, had one of ten at 14 s.
