@@ -53,8 +53,10 @@ function hear(message) {
       localStorage.setItem(HAD_PHONE, "");
     }
   } else if (message.is === "inbox") {
-    hasInbox = true;
+    // If it cannot be drawn, the status must not say "up to date".
+    hasInbox = false;
     showInbox(message.inbox);
+    hasInbox = true;
     notices.announceNew(message.inbox);
   } else if (message.is === "standing") {
     notices.withdrawAllBut(message.alerts);

@@ -15,7 +15,15 @@ let language = known[0]?.startsWith("es") ? "es" : "en";
 export let words = LANGUAGES[language];
 
 /** With the browser's region, if it has one for the language. */
-const locale = () => navigator.languages.find((it) => it.startsWith(`${language}-`)) ?? language;
+function locale() {
+  const regional = navigator.languages.find((it) => it.startsWith(`${language}-`));
+  try {
+    return new Intl.Locale(regional ?? language);
+  } catch {
+    // Browsers pass on malformed tags, such as en-US@posix.
+    return language;
+  }
+}
 
 export function translatePage() {
   document.documentElement.lang = language;

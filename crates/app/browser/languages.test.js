@@ -1,0 +1,36 @@
+// A browser whose language the app does not expect.
+
+import assert from "node:assert/strict";
+import { after } from "node:test";
+import { startFederation } from "./federation.js";
+import { card, enrol, newPhone, startBrowser, status, step } from "./member.js";
+
+const browser = await startBrowser();
+const federation = await startFederation();
+after(() => Promise.all([browser.close(), federation.stop()]));
+const page = await (await newPhone(browser)).newPage();
+
+step("her alerts are kept from online translation", async () => {
+  await enrol(page, federation.link, federation.org);
+  await federation.send("you", "The hearing is at nine.");
+  const alert = card(page, "The hearing");
+  assert.equal(await alert.evaluate((/** @type {HTMLElement} */ it) => it.translate), false);
+  assert.equal(await page.locator("head meta[name=google][content=notranslate]").count(), 1);
+});
+
+step("a malformed language tag does not hide them", async () => {
+  await page.addInitScript(() => Object.defineProperty(navigator, "languages", { value: ["en-US@posix"] }));
+  await page.reload();
+  await card(page, "The hearing").waitFor();
+});
+
+step("an inbox that cannot be drawn is not called up to date", async () => {
+  await status(page, "Up to date");
+  await page.evaluate(() => {
+    addEventListener("error", (it) => it.preventDefault());
+    new BroadcastChannel("lantern /").addEventListener("message", function ({ data: { is, from } }) {
+      if (is === "alive") this.postMessage({ is: "inbox", inbox: [null], from });
+    });
+  });
+  await page.locator("#status", { hasNotText: "Up to date" }).waitFor();
+});
