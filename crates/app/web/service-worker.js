@@ -22,7 +22,9 @@ worker.addEventListener("activate", (event) => {
 worker.addEventListener("fetch", (event) => {
   const address = event.request.url.replace(/(index\.html)?([?#].*)?$/, "");
   if (!FILES.includes(address)) return;
-  event.respondWith(caches.match(address, { cacheName: CACHE }).then((kept) => kept ?? fetch(event.request)));
+  const kept = caches.match(address, { cacheName: CACHE });
+  // Browsers refuse a page that came by a redirect, and a copy has no trace of one.
+  event.respondWith(kept.then((it) => (it ? new Response(it.body, it) : fetch(event.request))));
 });
 
 worker.addEventListener("notificationclick", (event) => {

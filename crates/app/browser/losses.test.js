@@ -1,0 +1,68 @@
+// The browser takes its service worker or its database from an app that is open.
+
+import { after } from "node:test";
+import { startFederation, until } from "./federation.js";
+import { card, enrol, newPhone, notified, see, startBrowser, workerOf } from "./member.js";
+import { openBug, within } from "./open-bug.js";
+
+const PATIENCE_MS = 10_000;
+
+const browser = await startBrowser();
+const federation = await startFederation();
+after(() => Promise.all([browser.close(), federation.stop()]));
+
+openBug("reports-notifications-die-unseen", "she is notified, or told that she cannot be", async () => {
+  const phone = await newPhone(browser, { permissions: ["notifications"] });
+  const page = await phone.newPage();
+  await enrol(page, federation.link, federation.org);
+  await federation.send("you", "The first.", "--urgent");
+  await until("a notification", async () => (await notified(page)).includes("The first"));
+  await (await phone.newCDPSession(page)).send("Storage.clearDataForOrigin", {
+    origin: new URL(federation.link).origin,
+    storageTypes: "service_workers,cache_storage",
+  });
+  await until("the worker to go", () =>
+    page.evaluate(async () => !(await navigator.serviceWorker.getRegistration())),
+  );
+  await federation.send("you", "The second.", "--urgent");
+  await card(page, "The second").waitFor();
+  const isNotified = () =>
+    page.evaluate(async () => {
+      const all = await (await navigator.serviceWorker.getRegistration())?.getNotifications();
+      return all?.some((it) => it.body.includes("The second"));
+    });
+  return within(PATIENCE_MS, async () => (await isNotified()) || page.locator("#permission").isVisible());
+});
+
+/** On a disk that is really full, Chromium closes the database at the first write, and cannot open it again. */
+function fillDisk() {
+  const fail = () => {
+    throw new DOMException("the disk is full", "QuotaExceededError");
+  };
+  IDBFactory.prototype.open = fail;
+  IDBDatabase.prototype.transaction = function () {
+    this.close();
+    this.dispatchEvent(new Event("close"));
+    return fail();
+  };
+}
+
+openBug("clients-app-full-disk-stops", "alerts are shown from memory", async () => {
+  // A service worker would answer in the route's place.
+  const phone = await newPhone(browser, { serviceWorkers: "block" });
+  const page = await phone.newPage();
+  await enrol(page, await federation.org("invite", "full"), federation.org);
+  await phone.route("**/keeper.js", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: `(${fillDisk})();${await response.text()}` });
+  });
+  await (await workerOf(page, "keeper.js")).evaluate(fillDisk);
+  await federation.send("full", "The first.");
+  await see(page, /is not running|cannot store/);
+  await federation.send("full", "The second.");
+  const isShown = await within(PATIENCE_MS, () => card(page, "The second").isVisible());
+  await phone.unrouteAll({ behavior: "wait" });
+  await page.reload();
+  await card(page, "The second").waitFor();
+  return isShown;
+});
