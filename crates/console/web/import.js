@@ -21,7 +21,7 @@ const NAMED_TOGETHER = ["name", "groups"];
 /** Options that change what the columns are. */
 const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 /** How a problem points to one of the folded options. */
-const OPTION_WORDS = /encoding|separator|header row|repeats|bad rows|id digits/;
+const OPTION_WORDS = /encoding|separator|header row|repeats|bad rows|id digits|replace groups/;
 const CHANGED =
   "The list was changed while this was open, and nothing was imported. Check the preview again.";
 /** How many more entries of a list she gets at a time. */

@@ -1,5 +1,7 @@
 //! Looking an alert's audience up in the roster, and who reads which of its texts.
 
+use std::collections::HashMap;
+
 use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
@@ -10,6 +12,7 @@ use super::left_out::LeftOut;
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::Error;
+use crate::roster::names::value_key;
 
 impl Checker<'_> {
     /// For a draft, in which a name that leads to nobody is a mistake.
@@ -232,18 +235,23 @@ impl Checker<'_> {
         let Some(Texts { field, variants }) = texts else {
             return Ok(Readers::default());
         };
+        let (mut rest, mut all) = (people.clone(), vec![RoaringBitmap::new(); variants.len()]);
+        // Up to release 0.6.0, "01A" and "1A" could each be given a text.
+        let mut first = HashMap::new();
+        for (number, Variant { values, .. }) in variants.iter().enumerate() {
+            for value in values {
+                if *first.entry(value_key(value)).or_insert(number) != number {
+                    all[number] |= self.roster.exact_holders(self.store, field, value)? & &rest;
+                    rest -= &all[number];
+                }
+            }
+        }
         // Someone who is in two groups gets the first of their texts.
-        let mut rest = people.clone();
-        let holders = |it: &Variant| {
-            let readers = self.roster.holders(self.store, field, &it.values)? & &rest;
-            rest -= &readers;
-            Ok(readers)
-        };
-        variants
-            .iter()
-            .map(holders)
-            .collect::<Result<_, _>>()
-            .map(Readers)
+        for (readers, Variant { values, .. }) in all.iter_mut().zip(variants) {
+            *readers |= self.roster.holders(self.store, field, values)? & &rest;
+            rest -= &*readers;
+        }
+        Ok(Readers(all))
     }
 
     /// For an alert that starts, and has its recipients.

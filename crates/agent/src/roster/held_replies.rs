@@ -65,7 +65,7 @@ impl Doubt {
                 "More than one phone has answered this slip, so none is enrolled. Accept the code that their own phone shows, or hand over a new invitation."
             }
             Self::AfterLeaving => {
-                "They left on one phone, and another has answered their slip. If they want alerts on it, undo their opt-out, and then accept the code that it shows."
+                "They have left, and their slip was answered before or after that. If they want alerts, undo their opt-out, and then accept the code that their own phone shows."
             }
             Self::AnsweredAgain => {
                 "Their phone has answered a slip that it had already used, which enrols nobody. Unless it says that it is enrolled, undo any opt-out and hand over a new invitation."
@@ -148,7 +148,7 @@ impl HeldReplies {
         let doubt = |reply: &Reply| match is_open(reply, record) {
             true if cut_offs.bars(number, reply.member()) => Some(Doubt::CutOffPhone),
             true if record.pair.is_some() => Some(Doubt::NewPhone),
-            true if self.left_by.is_some() && !has_left(reply) => Some(Doubt::AfterLeaving),
+            true if self.left_by.is_some() => Some(Doubt::AfterLeaving),
             true if self.has_rival_of(reply) && !cut_offs.bars(number, &ANY_PHONE) => {
                 Some(Doubt::TwoPhones)
             }

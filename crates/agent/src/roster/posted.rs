@@ -71,7 +71,7 @@ impl Edit<'_> {
                 Ok(taken)
             }
             Code::Leave(leave) => {
-                let mut people = self.leave(leave, desk)?;
+                let mut people = self.leave_or_keep(leave, desk)?;
                 if let Some(number) = self.enter(MemberCode::Leave(leave.clone()))?
                     && people.is_empty()
                     && self.roster.opt_outs.present.contains(number)
@@ -93,11 +93,7 @@ impl Edit<'_> {
         match code {
             _ if self.code_log()?.line_of(tag).is_some() => {}
             MemberCode::Reply(reply) => self.take_posted_reply(reply, desk)?,
-            // Its reply may be in another relay's drop, or waiting for a decision.
-            MemberCode::Leave(leave) if self.leave(leave, desk)?.is_empty() => {
-                self.code_log()?.keep_early(leave)
-            }
-            MemberCode::Leave(_) => {}
+            MemberCode::Leave(leave) => drop(self.leave_or_keep(leave, desk)?),
         }
         Ok(())
     }
@@ -133,8 +129,9 @@ impl Edit<'_> {
             Some(_) => {
                 let is_alone = !self.held(number)?.has_rival_of(reply);
                 let cut_offs = self.cut_offs()?;
+                // No code says whether she answered before or after she left.
                 let is_first = is_alone
-                    && (is_her_phone || !record.opted_out)
+                    && !record.opted_out
                     && record.pair.is_none()
                     && !cut_offs.bars(number, &ANY_PHONE);
                 if (is_first || record.is_on(reply.member()))
@@ -178,6 +175,16 @@ impl Edit<'_> {
             }
         }
         Ok(taken)
+    }
+
+    /// If it matches nobody, its reply may still be in a drop, or waiting for a decision.
+    fn leave_or_keep(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
+        let people = self.leave(leave, desk)?;
+        let tag = tag(self.store, &MemberCode::Leave(leave.clone()));
+        if self.code_log()?.line_of(tag).is_none() {
+            self.code_log()?.keep_early(leave);
+        }
+        Ok(people)
     }
 
     fn leave(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::choices::ListChoices;
 use super::headings::{NameHeading, is_for_ids, name_heading};
 use super::listed_numbers::ListedNumbers;
-use super::names::{group_key, is_within, look_different};
+use super::names::{group_key, is_within, look_different, name_key};
 use super::person::{Listed, Person};
 use crate::error::Error;
 use crate::store::{Row, Table};
@@ -68,6 +68,14 @@ impl Roles {
     /// The headings that anyone's id has come from.
     pub fn of_ids(&self) -> impl Iterator<Item = &Heading> {
         self.headings.iter().filter(|it| it.meaning == Meaning::Id)
+    }
+
+    /// The key of each heading that has given groups, with theirs.
+    pub fn of_groups(&self) -> impl Iterator<Item = (&str, &BTreeSet<String>)> {
+        self.headings.iter().filter_map(|it| match &it.meaning {
+            Meaning::Groups(given) => Some((it.key.as_str(), given)),
+            _ => None,
+        })
     }
 
     /// Forgets what this heading meant, and notes any meaning that it has now.
@@ -157,17 +165,17 @@ impl Roles {
 
     /// Whether `value` says only what this heading stands for in her details.
     pub fn is_copy(&self, person: &Person, heading: &Heading, value: &str) -> bool {
-        let value = group_key(value);
+        let value = name_key(value);
         let given = match &heading.meaning {
-            Meaning::Id => return value == group_key(&person.id),
-            Meaning::Name => return value == group_key(&person.name),
+            Meaning::Id => return value == name_key(&person.id),
+            Meaning::Name => return value == name_key(&person.name),
             Meaning::NamePart => return false,
             Meaning::Groups(given) => given,
         };
         let view = self.view(person, &heading.key).unwrap_or_default();
         let hers = BTreeSet::from_iter(view.into_iter().map(group_key));
         let listed = BTreeSet::from_iter(value.split(", ").map(group_key));
-        let mut spellings = [listed, [value].into()].into_iter();
+        let mut spellings = [listed, [group_key(&value)].into()].into_iter();
         spellings.any(|it| it == hers || it == &hers & given)
     }
 
@@ -317,7 +325,7 @@ impl Roles {
             let count = old.split_whitespace().count();
             let is_old = |at: &usize| {
                 replacements[*at..at + count].iter().all(Option::is_none)
-                    && group_key(&words[*at..at + count].join(" ")) == group_key(old)
+                    && name_key(&words[*at..at + count].join(" ")) == name_key(old)
             };
             if let Some(at) = (0..(words.len() + 1).saturating_sub(count)).find(is_old) {
                 replacements[at..at + count].fill(Some(""));
@@ -439,6 +447,16 @@ mod tests {
         assert!(edited(same, &[("Member number", "8")]).is_err());
         let fields = roles().expand(mary()).fields;
         assert_eq!([&fields["block"], &fields["membernumber"]], ["Elm", "7"]);
+    }
+
+    #[test]
+    fn a_copy_has_the_spaces_of_her_name_and_may_list_several_groups() {
+        let (roles, mut mary) = (roles(), mary());
+        mary.groups.insert("Oak".into());
+        let mut heading = roles.find("Block").unwrap().clone();
+        assert!(roles.is_copy(&mary, &heading, "Elm, Oak"));
+        heading.meaning = Meaning::Name;
+        assert!(!roles.is_copy(&mary, &heading, "Mar Yann Lee"));
     }
 
     #[test]

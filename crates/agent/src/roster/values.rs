@@ -9,9 +9,9 @@ use indexmap::IndexMap;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::field_index::Field;
+use super::field_index::{self, Field};
 use super::index::Roster;
-use super::names::{group_key, value_key};
+use super::names::{group_key, name_key, search_key, value_key};
 use super::rows;
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
@@ -100,6 +100,28 @@ impl Roster {
             }
             found
         })
+    }
+
+    /// Those who have this value with the same spaces and zeros. It reads each holder's row.
+    pub fn exact_holders(
+        &self,
+        store: &Store,
+        field: &str,
+        value: &str,
+    ) -> Result<RoaringBitmap, Error> {
+        let spelling = |it: &str| search_key(&name_key(it));
+        let (key, wanted, mut found) = (group_key(field), spelling(value), RoaringBitmap::new());
+        for number in self.holders(store, field, &[value.into()])? {
+            if let Some(record) = unless_damaged(rows::record(store, number))? {
+                let hers = field_index::values(&self.roles, &record.person, &key);
+                found.extend(
+                    hers.iter()
+                        .any(|it| spelling(it.1) == wanted)
+                        .then_some(number),
+                );
+            }
+        }
+        Ok(found)
     }
 
     /// Those who have no value for the field.

@@ -214,6 +214,7 @@ impl Worker {
         if self.listing.has_left(self.clock.wall_ms()) {
             return Err(Error::Refused(Refusal::NotInDirectory));
         }
+        roster::file_early_leaves(&self.store)?;
         let taken: Vec<_> = self.edit(|edit| {
             let take = |found: &Found| match &found.code {
                 Ok(code) => edit.take_code(code, &desk),

@@ -62,6 +62,7 @@ enum Fit {
 struct Likeness {
     /// It leaves much blank that all of them fill.
     is_sparse: bool,
+    blank: usize,
     /// The cells in columns that have one sort of value, and those of them that have another.
     compared: usize,
     unlike: usize,
@@ -128,7 +129,10 @@ impl People {
     fn take_first(&mut self, layout: &Layout, block: &[Row]) -> Vec<u32> {
         let (mut misfits, mut odd, mut has_ended) = (Vec::new(), Vec::new(), false);
         for &row in block {
-            let (id, cells) = (cell::value(row.cell(layout.id)), self.compare(layout, row));
+            let (id, mut cells) = (cell::value(row.cell(layout.id)), self.compare(layout, row));
+            let is_nameless = layout.names.iter().any(|it| row.cell(*it).is_empty());
+            // Any member may lack one detail.
+            cells.is_sparse &= cells.blank > 1 || cells.unlike > 0 || is_nameless || has_ended;
             let is_odd = || {
                 has_ended
                     || cells.unlike > 1
@@ -191,6 +195,7 @@ impl People {
         }
         Likeness {
             is_sparse: blank > 0 && 2 * blank >= expected,
+            blank,
             compared,
             unlike,
         }
@@ -219,6 +224,7 @@ impl People {
             is_sparse,
             compared,
             unlike,
+            ..
         } = self.compare(layout, row);
         let is_slight = is_sparse || row.filled().count() <= FEW_CELLS;
         let is_full = !is_slight && unlike == 0;

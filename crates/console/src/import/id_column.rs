@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 
-use lantern_agent::{Agent, Person, Roles, group_key, is_within};
+use lantern_agent::{Agent, Person, Roles, group_key, is_within, name_key};
 
 use super::assigned::Source;
 use super::others::own_value;
@@ -139,7 +139,7 @@ impl Check<'_> {
 
     /// Whether her id is known to be from under this heading.
     fn came_by_it(&self, person: &Person) -> bool {
-        let is_copy = |value: &String| group_key(value) == group_key(&person.id);
+        let is_copy = |value: &String| name_key(value) == name_key(&person.id);
         let came_by = |key: &String| own_value(person, key).is_some_and(is_copy);
         match own_value(person, &self.key) {
             Some(value) => is_copy(value),
@@ -193,7 +193,7 @@ impl Check<'_> {
     }
 
     fn hash(&self, column: Option<usize>, value: &str) -> Option<u64> {
-        (!value.is_empty()).then(|| self.hasher.hash_one((column, group_key(value))))
+        (!value.is_empty()).then(|| self.hasher.hash_one((column, name_key(value))))
     }
 }
 

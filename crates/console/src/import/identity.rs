@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
 
-use lantern_agent::{Named, group_key, id_key, search_key};
+use lantern_agent::{Named, id_key, name_key, search_key};
 
 use super::cell::is_number;
 use super::{Error, List, quote};
@@ -125,7 +125,7 @@ fn check_zeros(old: &str, new: &str) -> Result<(), Error> {
 }
 
 fn name(person: &Named) -> Option<String> {
-    Some(group_key(&person.name)).filter(|it| !it.is_empty())
+    Some(name_key(&person.name)).filter(|it| !it.is_empty())
 }
 
 fn words(id: &str) -> Vec<String> {

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use lantern_agent::{Listed, Person, Stage, group_key, is_within};
+use lantern_agent::{Listed, Person, Stage, is_within, name_key};
 
 use super::layout::Layout;
 use super::list::field_key;
@@ -83,7 +83,7 @@ impl List {
     /// A field with new words that may be her name, or the part of it that the roster's lacks.
     fn other_name(&self, before: &Person, entry: &Entry, after: &Person) -> Option<[String; 2]> {
         // With no name to compare, any column of words may be the one that says who she is.
-        let is_her_name = |it: &String| group_key(it) == group_key(&before.name);
+        let is_her_name = |it: &String| name_key(it) == name_key(&before.name);
         let is_partial = self.layout.has_name_parts && self.layout.names.len() == 1;
         let is_compared = (!entry.person.name.is_empty() && !is_partial)
             || entry.person.fields.values().any(is_her_name);
@@ -125,10 +125,10 @@ impl List {
 /// With a key that is the same for its spellings.
 fn mark(value: &str) -> Option<(Mark, String)> {
     if value.contains('@') {
-        return Some((Mark::Email, group_key(value)));
+        return Some((Mark::Email, name_key(value)));
     }
     if may_be_a_part(value) && reads_as_a_name(value) {
-        return Some((Mark::Name, group_key(value)));
+        return Some((Mark::Name, name_key(value)));
     }
     let digits = value.replace(['+', '-', '(', ')', ' '], "");
     let end = digits.get(digits.len().checked_sub(PHONE_DIGITS)?..)?;

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key};
+use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key, name_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
 use super::Role;
@@ -170,7 +170,7 @@ impl List {
         }
         let (names, name) = (
             &self.index.opt_outs[&id_key(&person.id)],
-            group_key(&person.name),
+            name_key(&person.name),
         );
         name.is_empty() || names.contains(&name) || names.contains("")
     }
@@ -253,7 +253,7 @@ impl List {
         report.repeats += u64::from(index.ids.get(&person.id).is_some());
         if entry.opted_out {
             let names = index.opt_outs.entry(id_key(&person.id)).or_default();
-            names.insert(group_key(&person.name));
+            names.insert(name_key(&person.name));
         }
         for column in self.layout.with_role(Role::Groups) {
             let given = groups::split(cell::value(row.cell(column)));

@@ -24,6 +24,7 @@ mod layout;
 mod likeness;
 mod limits;
 mod list;
+mod movers;
 mod options;
 mod others;
 mod previews;

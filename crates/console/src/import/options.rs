@@ -34,6 +34,9 @@ pub struct Options {
     /// Take nobody out of a group.
     #[arg(long)]
     pub keep_groups: bool,
+    /// Take listed people out of every group that the file's columns of groups do not give them.
+    #[arg(long, conflicts_with = "keep_groups")]
+    pub replace_groups: bool,
     /// This id has another name, and is the same person: her phone stays.
     #[arg(long, value_name = "ID")]
     pub same_person: Vec<String>,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use lantern_agent::group_key;
+use lantern_agent::name_key;
 
 use super::table::Row;
 use super::{Entry, Error, List, Repeats, Role, headings, quote};
@@ -16,7 +16,7 @@ impl List {
         for row in self.later_rows(index) {
             let more = self.read(row)?;
             let opted_out = entry.opted_out || more.opted_out;
-            let names = [&entry.person.name, &more.person.name].map(|it| group_key(it));
+            let names = [&entry.person.name, &more.person.name].map(|it| name_key(it));
             // They may be two tenants, so the loser leaves only a wish not to be sent to.
             let are_two = names[0] != names[1] && !names.contains(&String::new());
             match (entry.conflict(&more), winner) {

@@ -4,12 +4,13 @@
 
 use lantern_agent::{
     Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Regrouping, Renamed,
-    Roles, Stage, group_key,
+    Roles, Stage, group_key, name_key,
 };
 
 use super::differences::{describe, describe_newcomer};
 use super::identity::Twins;
 use super::list::{Entry, List};
+use super::movers::Movers;
 use super::others::own_value;
 use super::previews::{Plan, Previews};
 use super::report::{Cause, Counted, CutOff, Missing, Rename, Unforeseen, Update};
@@ -40,6 +41,7 @@ struct Comparison<'a> {
     /// For each of the file's people, whether she has been found on the roster.
     is_known: Vec<bool>,
     twins: Twins,
+    movers: Movers<'a>,
     /// New people under old ids, who take room too.
     successors: u64,
 }
@@ -81,6 +83,7 @@ pub async fn import(
         earlier_plan: (list.options.since.as_ref()).and_then(|it| previews.find(it)),
         regrouping,
         ended_headings: ended.map(|it| &columns[it].heading).collect(),
+        movers: Movers::new(list, &earlier),
         earlier_roles: earlier,
         decided,
         undecided: None,
@@ -296,6 +299,7 @@ impl Comparison<'_> {
         let nobody = Person::default();
         let earlier = if is_successor { &nobody } else { before };
         self.regrouping.follow(earlier, &mut after)?;
+        self.movers.check(earlier, &after)?;
         after.check()?;
         if after == *before && !opts_out && !is_successor {
             self.report.changes.unchanged += 1;
@@ -382,7 +386,7 @@ impl Comparison<'_> {
         }
         // With another id and another name, nothing says that they are one person.
         let may_be_same =
-            !(is_moved && is_named && group_key(&before.name) != group_key(&after.name));
+            !(is_moved && is_named && name_key(&before.name) != name_key(&after.name));
         let names = doubt.unwrap_or_else(|| [before.name.clone(), after.name.clone()]);
         self.ask(Some(&before.id), &after.id, names, may_be_same)
     }
@@ -423,7 +427,7 @@ impl Comparison<'_> {
 
 /// An opt-out holds for its name, even if the organizer calls her someone new.
 fn stays_out(known: &Listed, new: &Person) -> bool {
-    known.opted_out && !new.name.is_empty() && group_key(&known.person.name) == group_key(&new.name)
+    known.opted_out && !new.name.is_empty() && name_key(&known.person.name) == name_key(&new.name)
 }
 
 fn check_room(added: u64, room: u64) -> Result<(), Error> {

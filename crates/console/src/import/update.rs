@@ -63,7 +63,7 @@ impl List {
     /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.
     fn replaces(&self, column: usize, group: &str) -> bool {
         let heading = &self.layout.columns[column].heading;
-        if headings::is_groups(heading) {
+        if self.options.replace_groups || headings::is_groups(heading) {
             return true;
         }
         let meaning = self.roles.find(heading).map(|it| &it.meaning);

@@ -162,3 +162,12 @@ fn rows_that_a_heading_sets_apart_are_questions_however_well_they_fit() {
         assert_eq!(people(file(first, second), "").len(), 8);
     }
 }
+
+#[test]
+fn a_last_member_who_lacks_one_detail_is_a_person_whatever_her_number() {
+    let list = rows("Name,Phone", IDS[1], 0..4);
+    for id in ["87", "9041", "T12"] {
+        let file = format!("ID,Name,Phone\n{list}{id},Zoe Young,\n");
+        assert_eq!(people(file, "").len(), 5);
+    }
+}

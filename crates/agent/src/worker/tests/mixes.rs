@@ -295,3 +295,17 @@ fn an_edit_keeps_someone_who_was_named_and_is_between_phones() {
     bench.drain_after(alert);
     assert_eq!(bench.texts("new"), ["due"]);
 }
+
+#[test]
+fn texts_that_an_earlier_release_took_for_two_spellings_keep_their_readers() {
+    let mut bench = bench(false);
+    for (id, flat) in ["01A", "1a", "1 A"].into_iter().enumerate() {
+        bench.change(id..=id, |it| {
+            it.fields = [("Language".into(), flat.into())].into()
+        });
+    }
+    let draft = translated(to_all("others"), &[("01A", "a"), ("1A", "b"), ("1 A", "c")]);
+    let (checker, people) = (bench.worker().checker(), (0..4).collect());
+    let readers = checker.readers(draft.texts.as_ref(), &people).unwrap();
+    assert_eq!([0, 1, 2, 3].map(|it| readers.text_of(it)), [0, 1, 2, 3]);
+}

@@ -170,7 +170,7 @@ fn a_second_code_from_her_phone_for_one_slip_is_not_taken_for_the_first() {
 }
 
 #[test]
-fn she_can_leave_and_then_join_with_the_slip_that_she_holds_but_another_phone_must_wait() {
+fn she_can_leave_and_then_join_with_the_slip_that_she_holds_once_the_organizer_agrees() {
     for (is_cut_off, phone) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
         let mut bench = Bench::new(0);
         let slip = bench.slip("ana");
@@ -184,13 +184,13 @@ fn she_can_leave_and_then_join_with_the_slip_that_she_holds_but_another_phone_mu
         assert!(bench.worker().person("ana").unwrap().opted_out);
         let new = bench.codes(&slip, phone);
         let questions = bench.post(&new[..1]);
+        assert_eq!(questions, [(Doubt::AfterLeaving, 1)]);
+        let code = Code::from(new[0].clone()).to_string();
         if phone == 2 {
-            assert_eq!(questions, [(Doubt::AfterLeaving, 1)]);
-            let code = Code::from(new[0].clone()).to_string();
             assert!(matches!(bench.accept(&code), ReplyOutcome::Rejected { .. }));
             bench.worker().opt_out(vec!["ana".into()], false).unwrap();
-            bench.accept(&code);
         }
+        bench.accept(&code);
         assert_eq!(bench.post(&old), []);
         let ana = bench.worker().person("ana").unwrap();
         assert_eq!((ana.stage, ana.opted_out), (Stage::Enrolled, false));
@@ -237,4 +237,26 @@ fn she_is_warned_while_the_drops_that_do_not_answer_could_hide_a_code() {
     };
     let warned = [usize::MAX, 3, 2, 0].map(&mut is_warned);
     assert_eq!(warned, [true, true, false, false]);
+}
+
+#[test]
+fn a_reply_from_before_she_left_does_not_undo_her_leaving() {
+    for leaves in [1, 2] {
+        let mut bench = Bench::new(0);
+        let slip = bench.slip("ana");
+        let [first, first_leave] = bench.codes(&slip, 1);
+        bench.post(&[first]);
+        let slip = bench.slip("ana");
+        let [second, second_leave] = bench.codes(&slip, 1);
+        for leave in [first_leave, second_leave].into_iter().take(leaves) {
+            bench.accept(&Code::from(leave).to_string());
+        }
+        bench.post(std::slice::from_ref(&second));
+        assert!(bench.worker().person("ana").unwrap().opted_out);
+        if leaves == 2 {
+            let outcome = bench.accept(&Code::from(second).to_string());
+            assert!(matches!(outcome, ReplyOutcome::OptedOut { .. }));
+        }
+        assert!(bench.worker().roster.enrolled().is_empty());
+    }
 }

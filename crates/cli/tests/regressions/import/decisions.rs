@@ -82,3 +82,33 @@ fn spaces_and_leading_zeros_do_not_change_who_gets_an_alert() {
         assert_eq!(preview["recipients"], count, "{draft}");
     }
 }
+
+#[test]
+fn groups_under_a_new_heading_are_added_or_replace_hers_as_the_organizer_says() {
+    let her = Organizer::start();
+    let blocks = "ID,Block\n1,Elm\n2,Elm\n3,Oak\n";
+    her.import(blocks, "--groups Block").unwrap();
+    // By the second list, the heading has given Oak and still not Elm.
+    for (id, answer, expected) in [("1", "replace", "Oak"), ("2", "keep", "Elm/Oak")] {
+        let list = format!("ID,Moved\n{id},Oak\n");
+        let complaint = her.import(&list, "--groups Moved").unwrap_err();
+        assert!(complaint.contains("replace groups"), "{complaint}");
+        assert_eq!(groups(&her, id), "Elm");
+        let options = format!("--groups Moved --{answer}-groups");
+        her.import(&list, &options).unwrap();
+        her.import(&list, "--groups Moved").unwrap();
+        assert_eq!(groups(&her, id), expected);
+    }
+}
+
+#[test]
+fn names_that_differ_in_their_spaces_may_be_two_people() {
+    let her = Organizer::start();
+    her.import("id,name,Tenant\na,Lin An,Lin An\n", "").unwrap();
+    her.enrol("a");
+    let complaint = her.import("id,Tenant\na,Li Nan\n", "").unwrap_err();
+    assert!(complaint.contains("same person"), "{complaint}");
+    let repeats = "id,name,Groups\nb,Lin An,Elm\nb,Li Nan,\n";
+    her.import(repeats, "--repeats last").unwrap();
+    assert_eq!(groups(&her, "b"), "");
+}

@@ -1,0 +1,76 @@
+//! Whether a column adds to someone's groups or moves her. "New block" may be `Block` under another
+//! heading, and "Committee" is not, but only the organizer knows.
+
+use std::collections::BTreeSet;
+
+use lantern_agent::{Meaning, Person, Roles, group_key};
+
+use super::{Error, List, Role, headings, quote};
+
+/// The columns of groups that may take the place of groups which they never gave.
+pub struct Movers<'a>(Vec<Doubted<'a>>);
+
+struct Doubted<'a> {
+    heading: &'a str,
+    /// The keys of the groups that it gives, now or earlier.
+    given: &'a BTreeSet<String>,
+    /// Those of other lists' headings that have one in common with it. `None` stands for all, if it is new.
+    rivals: Option<BTreeSet<&'a String>>,
+    /// Those that the file's columns speak of.
+    beside: Vec<&'a BTreeSet<String>>,
+}
+
+fn given<'a>(roles: &'a Roles, heading: &str) -> Option<&'a BTreeSet<String>> {
+    match &roles.find(heading)?.meaning {
+        Meaning::Groups(given) => Some(given),
+        _ => None,
+    }
+}
+
+impl<'a> Movers<'a> {
+    pub fn new(list: &'a List, earlier: &Roles) -> Self {
+        let columns = list.layout.with_role(Role::Groups);
+        let all = Vec::from_iter(columns.map(|it| list.layout.columns[it].heading.as_str()));
+        let is_answered = list.options.keep_groups || list.options.replace_groups;
+        if is_answered || all.iter().any(|it| headings::is_groups(it)) {
+            return Self(Vec::new());
+        }
+        let doubted = all.iter().filter_map(|&heading| {
+            let own = given(&list.roles, heading)?;
+            let rivals = (list.roles.of_groups())
+                .filter(|(key, theirs)| !headings::is_groups(key) && !theirs.is_disjoint(own));
+            Some(Doubted {
+                heading,
+                given: own,
+                rivals: given(earlier, heading).map(|_| rivals.flat_map(|it| it.1).collect()),
+                beside: all.iter().filter_map(|it| given(&list.roles, it)).collect(),
+            })
+        });
+        Self(doubted.collect())
+    }
+
+    /// Fails if she gains a group, and stays in one that it may be meant to replace.
+    pub fn check(&self, before: &Person, after: &Person) -> Result<(), Error> {
+        for column in &self.0 {
+            let mut gained = after.groups.difference(&before.groups);
+            let mut kept = after.groups.intersection(&before.groups);
+            if let Some(new) = gained.find(|it| column.given.contains(&group_key(it)))
+                && let Some(old) = kept.find(|it| column.may_replace(&group_key(it)))
+            {
+                let [heading, id, new, old] = [column.heading, &after.id, new, old].map(quote);
+                return Err(Error::Ambiguous(format!(
+                    "the column {heading} puts {id} in {new}, which may be as well as {old} or \
+                     instead; choose to keep groups or to replace groups"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Doubted<'_> {
+    fn may_replace(&self, key: &String) -> bool {
+        !self.beside.iter().any(|it| it.contains(key))
+            && self.rivals.as_ref().is_none_or(|it| it.contains(key))
+    }
+}
