@@ -94,6 +94,33 @@ step("a tab that is frozen in its turn does not keep back another's notification
   assert.match(await notified(page), /Thaw/);
 });
 
+// This fails once the bug is gone. A notification that is not listed can never be taken back.
+step("open bug: frozen-tab-strands-notification", async () => {
+  const tabs = [await phone.newPage(), await phone.newPage()];
+  for (const tab of tabs) {
+    await tab.goto(app);
+    // The two tabs must meet by chance, so each try is spared its wait for the frozen one.
+    await tab.evaluate("AbortSignal.timeout = () => AbortSignal.abort(); 0");
+  }
+  await page.evaluate(`new Promise((hasTurn) =>
+    navigator.locks.request("lantern notifications", () => new Promise((end) => hasTurn(self.endTurn = end))))`);
+  await tabs[0].evaluate(`import("./notices.js").then(async (it) => {
+    for (;;) await (it.withdrawQuestion(), it.raise([]));
+  }); 0`);
+  const isStranded = await tabs[1].evaluate(`import("./notices.js").then(async (it) => {
+    const registration = await navigator.serviceWorker.ready;
+    for (let nth = 0; nth < 1000; nth++) {
+      await it.raise([{ is: "unreachable", organizer: "Frost " + nth }]);
+      const [listed] = await registration.getNotifications({ tag: "organizer Frost " + nth });
+      if (!listed) return true;
+      listed.close();
+    }
+  })`);
+  for (const tab of tabs) await tab.close();
+  await page.evaluate("endTurn()");
+  assert.ok(isStranded, "frozen-tab-strands-notification no longer shows");
+});
+
 step("a disk that hangs on an alert starts no new reader, and is not taken for calm", async () => {
   const [keeper, workers] = [await workerOf(page, "keeper.js"), page.workers()];
   await keeper.evaluate(async () => {

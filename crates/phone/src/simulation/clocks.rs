@@ -538,3 +538,22 @@ fn an_old_alert_is_deleted_after_a_reboot_without_a_network() {
 fn the_time_for_which_a_phone_was_off_deletes_nothing_until_a_page_shows_it() {
     assert!(is_kept_after_a_reboot(10_000, 30 * RATCHET_MS));
 }
+
+#[test]
+#[should_panic(expected = "open bug: fast-clock-behind-cache")]
+fn a_fast_clock_does_not_cut_a_phone_off_behind_a_cache() {
+    let mut world = World::new(1, |_| {});
+    world.publish(60);
+    let says_cut_off = |ahead_ms| {
+        let mut trial = Trial::new(&world, 0);
+        let cache = world.local.directory.replicas(SHARD)[0];
+        (trial.reads, trial.link.cache) = (Reads::Poll, Some(cache));
+        trial.phone_ahead_ms = ahead_ms;
+        let end_ms = world.pages[55].saved_ms;
+        trial.run(&world, BEGINS_MS..end_ms, 0);
+        assert!(trial.state.next_page() >= Some(PageNumber(54)));
+        trial.state.status(skewed(end_ms, ahead_ms)).cut_off
+    };
+    assert!(!says_cut_off(0));
+    assert!(!says_cut_off(30_000), "open bug: fast-clock-behind-cache");
+}

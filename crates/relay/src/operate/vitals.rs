@@ -153,3 +153,39 @@ fn disk_days(directory: &Directory, disk: &Disk, pages_held: u64) -> Option<u64>
     let page_ms = settings.page_rounds() * u64::from(settings.round_ms);
     grows.then_some(pages.saturating_mul(page_ms) / DAY_MS)
 }
+
+#[cfg(test)]
+mod tests {
+    use lantern_protocol::{Identity, PaceFor, RelayEntry, Settings};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "open bug: operator-disk-says-room")]
+    fn small_pages_of_the_last_pace_do_not_count_as_room_for_large_ones() {
+        let key = Identity::from_seed(&[1; 32]);
+        let relay = RelayEntry::new(
+            RelayId(0),
+            "c".into(),
+            key.card(),
+            "r:1".into(),
+            "r:2".into(),
+        );
+        let mut whole = Settings::sized_for(1, 1_000);
+        let small_pages = DAY_MS / u64::from(whole.round_ms);
+        (whole.pace, whole.retention_rounds) = (1, Some(small_pages));
+        let mut directory = Directory::first("f".into(), &key, whole, vec![relay], Vec::new());
+        let disk = Disk {
+            free_bytes: Some(130_000_000),
+            buckets: 1,
+        };
+        assert_eq!(disk_days(&directory, &disk, 0), None);
+
+        // A day of these takes over 4 GB.
+        let light = &mut directory.settings;
+        (light.pace_for, light.page_rounds, light.pace) = (PaceFor::Light, Some(2), 1_000);
+        assert_eq!(disk_days(&directory, &disk, 0), Some(0));
+        let days = disk_days(&directory, &disk, small_pages);
+        assert!(days.is_some(), "open bug: operator-disk-says-room");
+    }
+}

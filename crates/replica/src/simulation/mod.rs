@@ -5,11 +5,13 @@
 
 mod administered;
 mod checker;
+mod copies;
 mod dropped;
 mod durability;
 mod even;
 mod faults;
 mod forgotten_swaps;
+mod late_deaths;
 mod liar;
 mod light;
 mod liveness;

@@ -404,3 +404,16 @@ fn pages_are_checked_after_an_outage_of_any_length() {
     let checked = World::new(6, 1).checked_after_gap(140, |_| {});
     assert!(checked > 0, "open bug: long-gaps-repeat");
 }
+
+#[test]
+#[should_panic(expected = "open bug: very-thin-link")]
+fn a_link_that_is_too_thin_for_her_smallest_offer_still_publishes_something() {
+    let published = |kbit| {
+        let mut world = World::new(6, 1);
+        world.uplink.kbit = Some(kbit);
+        world.run(600_000);
+        world.reported
+    };
+    assert!(published(100) > 0);
+    assert!(published(50) > 0, "open bug: very-thin-link");
+}

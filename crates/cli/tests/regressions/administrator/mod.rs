@@ -1,5 +1,6 @@
 //! The administrator's commands.
 
+mod certificates;
 mod clocks;
 mod dead_successors;
 mod light_reads;

@@ -1,5 +1,7 @@
 //! An alert's audience, time and corrections.
 
+mod typed;
+
 use std::path::Path;
 use std::process::{Child, Stdio};
 

@@ -44,8 +44,7 @@ fn three_of_five_publish_while_two_followers_are_cut_apart() {
     assert_a_star_publishes(World::founded_earlier(5, 5, "--buckets 1"));
 }
 
-#[test]
-fn an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader() {
+fn with_an_agent_that_reaches_only_one_follower() -> World {
     let mut world = World::founded_with(6, "--buckets 1");
     let (directory, proxy) = (world.newest(), TcpListener::bind("127.0.0.1:0").unwrap());
     let (replicas, address) = (directory.replicas(Shard(0)), proxy.local_addr().unwrap());
@@ -64,8 +63,27 @@ fn an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader() {
     world.wait_for("offers", || {
         world.run("org --dir ana status").status.success()
     });
+    world
+}
+
+#[test]
+fn an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader() {
+    let world = with_an_agent_that_reaches_only_one_follower();
+    let replicas = world.newest().replicas(Shard(0)).to_vec();
     world.wait_for("the first replica to lead", || {
         super::learner::role(&world, &format!("r{}", replicas[0].0)) == "leader"
     });
     world.deliver("ana", "detour");
+}
+
+#[test]
+#[should_panic(expected = "open bug: detour-counts-as-link")]
+fn her_status_tells_a_detour_from_a_link() {
+    let world = with_an_agent_that_reaches_only_one_follower();
+    let overstated = within(Duration::from_secs(120), || {
+        let status = String::from_utf8(world.run("org --dir ana status").stdout).unwrap();
+        let has_more = (2..=6).any(|it| status.contains(&format!("Linked to {it} of 6")));
+        (has_more && !status.contains("detour")).then_some(status)
+    });
+    assert_eq!(overstated, None, "open bug: detour-counts-as-link");
 }

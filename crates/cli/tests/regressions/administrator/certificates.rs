@@ -1,0 +1,59 @@
+//! The certificate that a relay shows to browsers.
+
+use std::fs;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use lantern_protocol::clock::now_ms;
+use rcgen::{Certificate, CertificateParams, KeyPair};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+use super::said;
+use crate::federation_world::World;
+
+const HOST: &str = "localhost";
+
+/// Whether a browser that trusts the certificate is shown one that has expired.
+fn shows_expired(address: &str, trusted: &Certificate) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add(trusted.der().clone()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let mut config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    let mut browser = ClientConnection::new(config.into(), HOST.try_into().unwrap()).unwrap();
+    let handshake = TcpStream::connect(address).and_then(|mut it| browser.complete_io(&mut it));
+    handshake.is_err_and(|it| it.to_string().contains("certificate expired"))
+}
+
+#[test]
+#[should_panic(expected = "open bug: reports-renewal-unread")]
+fn a_status_says_that_browsers_are_shown_an_expired_certificate() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let key = KeyPair::generate().unwrap();
+    let mut terms = CertificateParams::new([HOST.into()]).unwrap();
+    terms.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_millis(now_ms() + 3_000);
+    let certificate = terms.self_signed(&key).unwrap();
+    fs::write(world.path("chain.pem"), certificate.pem()).unwrap();
+    fs::write(world.path("key.pem"), key.serialize_pem()).unwrap();
+    world.kill("r0");
+    world.start(
+        "r0",
+        "relay --dir r0 run --web-certificate chain.pem --web-key key.pem",
+    );
+    world.wait_until_clean();
+
+    // This stands for a renewed key that only root may read, since tests may run as root.
+    fs::remove_file(world.path("key.pem")).unwrap();
+    let address = world.newest().relays[0].public_address.clone();
+    world.wait_for("the expiry", || shows_expired(&address, &certificate));
+    let statuses = ["relay --dir r0 status", "fed status"].map(|it| said(&world.run(it)));
+    let statuses = statuses.concat().to_lowercase();
+    assert!(
+        statuses.contains("certificate") || statuses.contains("browser"),
+        "open bug: reports-renewal-unread: {statuses}"
+    );
+}
