@@ -5,6 +5,7 @@ mod breaks;
 mod exclusion;
 mod fates;
 mod faults;
+mod floor;
 mod insiders;
 mod light;
 mod outages;
