@@ -17,7 +17,8 @@ Details cannot change while a list is vetted, and the commit vets it again if a 
 | Is scheduled or unsaved | Is a question: `keep` or `take_new` |
 | Is saved or has expired | Is kept from it, for repairs |
 | Already keeps another value | Does not bear on it. So mending the second ballot's code leaves the first ballot alone |
-| Has no value | Fills it in |
+| Has no value | Fills it in, unless the answer is `keep` |
+| Is scheduled for a group that she is not in yet | Follows the answer, if others have raised the question |
 
 A correction is a new text, which she previews, so it has today's values. An edit keeps what its alert kept.
 

@@ -23,5 +23,8 @@ A relay of 0.6.0 ends a link on the new frame, so relays are upgraded first.
 
 **What is left: `long-gaps-repeat`.** A receipt is given up 128 pages later, which is over four minutes. An agent that is away for that long within every run of one text still never calls it saved. Either paper option would end that.
 
+**On real processes** a model that had not written it cut the agent off for 18 s after every six pages. 0.6.0 showed a long text at 61 s, and had not called it saved at 180 s. With the fix it was saved at 61 s.
+It also found that a recalled receipt was compared only with the hash under her invite's version, so that her own offer passed for fakes [while a newcomer was late](late-newcomer.md). She now keeps both hashes.
+
 **Tests.** `so_it_is_however_far_apart_her_turns_are` and `a_long_text_ends_although_her_turns_are_far_apart` are as strict as in 0.5.0 again, with benches that stand in for the fetching.
 `missed_receipts_are_fetched_though_a_replica_withholds_them` and its neighbours play the real links. `pages_are_checked_after_an_outage_of_any_length` is expected to fail.

@@ -8,7 +8,8 @@
 
 **Fix.** The worker gives each alert a place when it is first queued, and both order equals by that. The queue alone would not do, since the writer already holds the next alert.
 
-**Cost.** A few bytes for each queued alert.
+**Cost.** A few bytes for each queued alert. A new phone now shares runs that a later change can void, and so may be sent a second copy, which it drops.
+The test of changing phones was first loosened for that. A second reader found that it would pass with any number of copies, so it now counts exactly one for each voided run.
 
 **Tests.** `an_alert_keeps_its_place_when_her_value_is_mended`, `a_new_phone_gets_her_alert_ahead_of_later_ones_for_her_neighbours`.
 

@@ -298,6 +298,7 @@ impl Links {
             let has_fakes = !matches!(fate, Some(Fate::Published(_)))
                 && self.held_of_hers(&certified).is_some();
             let recall = self.recalls.of(shard).expect("it has a follower");
+            recall.named = receipt.directory;
             let checked = recall.handle_newest(receipt.number, has_fakes);
             let (published, is_left_out) = match fate {
                 Some(Fate::Published(columns)) => (Published(columns), Some(false)),
@@ -402,7 +403,11 @@ impl Links {
         self.ration.limit.handle_offer(shard, round, relay);
         if let Some(turn) = Turn::of((relay, &offer), (directory, shard), &self.key) {
             if let Some(recall) = self.recalls.of(shard) {
-                recall.handle_offer(round, turn.hash);
+                let named = self.directories.version(recall.named);
+                recall.handle_offer(
+                    round,
+                    [Some(turn.hash), named.and_then(|it| turn.hash_under(it))],
+                );
             }
             self.invites.handle_turn((shard, round), turn);
         }

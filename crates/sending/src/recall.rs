@@ -24,8 +24,11 @@ pub(crate) struct Recall {
     pages: Range<u64>,
     /// Those of them whose receipts she has not seen.
     lacking: BTreeSet<u64>,
-    /// Her last offers, which are no fakes in the pages of their own rounds.
-    offers: VecDeque<(Round, Hash)>,
+    /// Her last offers, which are no fakes in the pages of their own rounds. Each is hashed under the
+    /// version of its invite, and under the one that pages then named.
+    offers: VecDeque<(Round, [Option<Hash>; 2])>,
+    /// The version of the newest receipt.
+    pub named: u32,
     /// Picks the replica. It moves on when one does not answer.
     choice: usize,
     asked: Option<PageNumber>,
@@ -79,8 +82,8 @@ impl Recalls {
 }
 
 impl Recall {
-    pub fn handle_offer(&mut self, round: Round, hash: Hash) {
-        self.offers.push_front((round, hash));
+    pub fn handle_offer(&mut self, round: Round, hashes: [Option<Hash>; 2]) {
+        self.offers.push_front((round, hashes));
         self.offers.truncate(LOOKBACK_PAGES as usize);
     }
 
@@ -110,7 +113,8 @@ impl Recall {
     pub fn handle_recalled(&mut self, (number, round): (PageNumber, Round), held: Option<Hash>) {
         self.asked.take_if(|it| *it == number);
         self.lacking.remove(&number.0);
-        if held.is_some_and(|hash| !self.offers.contains(&(round, hash))) {
+        let mut offers = self.offers.iter();
+        if held.is_some() && !offers.any(|it| it.0 == round && it.1.contains(&held)) {
             self.begin_at(number.0 + 1);
         }
     }

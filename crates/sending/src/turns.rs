@@ -132,10 +132,15 @@ impl Turn {
     /// Whether the pages have all of it, with each column in its place. They name an earlier version than
     /// her invite did while their shard puts off a change of relays.
     fn is_in(&self, certified: &CertifiedReceipt, named: &Directory) -> bool {
+        (self.hash_under(named)).is_some_and(|it| certified.own_offer() == Some(it))
+    }
+
+    /// What a receipt that names this version has for it. `None` if no such page can hold it.
+    pub fn hash_under(&self, named: &Directory) -> Option<Hash> {
         if named.version == self.directory.version {
-            return certified.own_offer() == Some(self.hash);
+            return Some(self.hash);
         }
-        named.differs_only_in_relays(&self.directory)
-            && certified.own_offer() == Some(self.columns.hash(named, self.shard, self.organizer))
+        (named.differs_only_in_relays(&self.directory))
+            .then(|| self.columns.hash(named, self.shard, self.organizer))
     }
 }

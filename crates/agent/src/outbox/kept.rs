@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
+use crate::group_key;
 use crate::roster::person::Person;
 use crate::roster::roles::Roles;
 use crate::roster::rows;
@@ -38,7 +39,14 @@ impl Kept {
     /// Her details as this alert merges them.
     pub fn details(&self, alert: u32, roles: &Roles, person: Person) -> Person {
         let mut person = roles.expand(person);
-        for ((_, field), value) in self.0.iter().filter(|it| it.0.0 == alert) {
+        let kept = || self.0.iter().filter(|it| it.0.0 == alert);
+        // An edit may spell a field in another way.
+        for ((_, field), value) in kept() {
+            let key = group_key(field);
+            let alike = person.fields.iter_mut().filter(|it| group_key(it.0) == key);
+            alike.for_each(|it| it.1.clone_from(value));
+        }
+        for ((_, field), value) in kept() {
             match field.as_str() {
                 "id" => person.id.clone_from(value),
                 "name" => person.name.clone_from(value),

@@ -12,6 +12,7 @@ use super::kept;
 use super::merge::{self, Template};
 use super::rewording::Merging;
 use super::stored::Stored;
+use crate::Audience;
 use crate::error::Error;
 use crate::roster::departures::{Naming, Watched};
 use crate::store::unless_damaged;
@@ -87,6 +88,7 @@ impl Stored {
             naming: self.naming(),
             fields: self.merged_fields().map(|it| it.0.into()).collect(),
             is_scheduled: self.state() == State::Scheduled,
+            may_grow: self.state() == State::Scheduled && !matches!(self.to, Audience::People(_)),
             unsent: match self.state() {
                 State::Scheduled => people.clone(),
                 State::Queued => self.unsaved().clone(),

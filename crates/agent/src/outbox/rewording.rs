@@ -27,6 +27,8 @@ pub struct Merging {
     /// Those of them to whom it is still to go.
     pub unsent: RoaringBitmap,
     pub is_scheduled: bool,
+    /// Anyone may have come into its audience by the time that it starts.
+    pub may_grow: bool,
 }
 
 #[derive(Default)]
@@ -170,8 +172,13 @@ impl Rewording {
         let noted = noted.filter_map(|it| Some((roster.number(&it.id).ok()?, (it, Vec::new()))));
         let mut noted = BTreeMap::from_iter(noted);
         let people = RoaringBitmap::from_iter(noted.keys());
+        let is_answered = !self.takes_new.is_empty() || !renamings.is_empty();
         for alert in alerts.alerts.values() {
-            for person in &people & &alert.people {
+            let reach = match alert.may_grow && is_answered {
+                true => &people,
+                false => &alert.people,
+            };
+            for person in &people & reach {
                 noted.entry(person).and_modify(|it| it.1.push(&**alert));
             }
         }
@@ -197,18 +204,22 @@ impl Rewording {
         for value @ NewValue { field, old, .. } in &noted.values {
             for alert in alerts.iter().filter(|it| it.fields.contains(field)) {
                 let place = (alert.number, field.clone());
-                // A missing value can be filled in, and one that is kept already is not the one that changes.
-                if let Some(old) = old
-                    && kept.0.get(&place).is_none_or(|it| it == old)
-                {
-                    let takes_new = match alert.unsent.contains(person) {
-                        true if value.is_renaming => Some(alert.is_scheduled),
-                        true => self.takes_new(field),
-                        false => Some(false),
-                    };
+                let (is_unsent, answer) = (alert.unsent.contains(person), self.takes_new(field));
+                let takes_new = match (is_unsent, alert.is_scheduled) {
+                    (false, false) => Some(old.is_none()),
+                    _ if value.is_renaming => Some(alert.is_scheduled || old.is_none()),
+                    (true, _) if old.is_some() => answer,
+                    // No question is about her: she lacks the value, or is not in the audience yet.
+                    _ => answer.or(Some(!kept.0.contains_key(&place))),
+                };
+                // A value that is kept already is not the one that changes, but a blank can be filled in.
+                if (kept.0.get(&place)).is_none_or(|it| Some(it) == old.as_ref() || it.is_empty()) {
                     match takes_new {
                         Some(true) => drop(kept.0.remove(&place)),
-                        Some(false) => drop(kept.0.insert(place.clone(), old.clone())),
+                        Some(false) => {
+                            (kept.0.entry(place.clone()))
+                                .or_insert(old.clone().unwrap_or_default());
+                        }
                         None if asked.insert(group_key(field)) => self.ask(noted, value, alert),
                         None => {}
                     }

@@ -1,5 +1,6 @@
 //! A merged text is the one that the organizer confirmed, unless she has said otherwise.
 
+use lantern_notification::AlertId;
 use serde_json::json;
 
 use super::steps::*;
@@ -78,6 +79,83 @@ fn mending_the_second_ballots_code_leaves_the_first_as_it_was_kept() {
         .unwrap();
     bench.drain();
     assert_eq!(bench.texts("2"), ["use rent2", "use board2"]);
+}
+
+fn in_north(person: Person) -> Change {
+    Change::Put(Person {
+        groups: ["North".into()].into(),
+        ..person
+    })
+}
+
+/// A ballot is scheduled for North. The next one's list, whose values it is not to take, has `1` there.
+fn after_next_ballots_list(earlier: Vec<Change>, before_list: fn(&mut Bench)) -> (Bench, AlertId) {
+    let mut bench = Bench::new(2);
+    let first = [in_north(having(0, "Code", "rent0"))]
+        .into_iter()
+        .chain(earlier);
+    bench.import(first.collect(), json!([])).unwrap();
+    before_list(&mut bench);
+    let alert = bench.sent(later(merged(to_group("North", "use {{code}}")), SOON_MS));
+    let next = (0..2).map(|id| in_north(having(id, "Code", &format!("board{id}"))));
+    bench
+        .import(next.collect(), json!([{"keep": true}]))
+        .unwrap();
+    (bench, alert)
+}
+
+#[test]
+fn whoever_the_next_list_moves_into_the_audience_keeps_her_value_or_her_blank() {
+    let had_code = vec![Change::Put(having(1, "Code", "rent1"))];
+    for (earlier, texts) in [(had_code, &["use rent1"][..]), (Vec::new(), &[])] {
+        let (mut bench, alert) = after_next_ballots_list(earlier, |_| {});
+        bench.skip_to(alert);
+        (0..10).for_each(|_| bench.round(|_| true));
+        assert_eq!(bench.texts("0"), ["use rent0"]);
+        assert_eq!(bench.texts("1"), texts);
+        let mended = vec![in_north(having(1, "Code", "rent1"))];
+        bench.import(mended, json!([{"take_new": true}])).unwrap();
+        bench.drain();
+        assert_eq!(bench.texts("1"), ["use rent1"]);
+    }
+}
+
+#[test]
+fn a_kept_value_stands_for_its_field_however_that_is_spelt() {
+    let (mut bench, alert) = after_next_ballots_list(Vec::new(), |_| {});
+    let worker = bench.worker();
+    let number = worker.store.alert_number(alert.0).unwrap();
+    let details = crate::outbox::kept::details((&worker.store, &worker.roles()), number, 0);
+    assert_eq!(details.unwrap().unwrap().fields["Code"], "rent0");
+}
+
+#[test]
+#[should_panic(expected = "open bug: newcomer-gets-next-value")]
+fn someone_new_in_the_next_list_does_not_get_its_value_in_the_earlier_alert() {
+    let remove = |it: &mut Bench| it.worker().remove(vec!["1".into()]).unwrap();
+    let (mut bench, alert) = after_next_ballots_list(Vec::new(), remove);
+    bench.enrol("1", "new");
+    bench.skip_to(alert);
+    (0..10).for_each(|_| bench.round(|_| true));
+    assert!(
+        bench.texts("new").is_empty(),
+        "open bug: newcomer-gets-next-value"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: correction-takes-next-value")]
+fn a_correction_does_not_take_unasked_the_values_that_its_original_was_kept_from() {
+    let (mut bench, alert) =
+        after_next_ballots_list(vec![in_north(having(1, "Code", "rent1"))], |_| {});
+    bench.drain_after(alert);
+    _ = bench.send(merged(correction(alert, "by Friday, use {{Code}}")));
+    bench.drain();
+    assert_eq!(
+        bench.phones_with("by Friday, use board0"),
+        0,
+        "open bug: correction-takes-next-value"
+    );
 }
 
 #[test]

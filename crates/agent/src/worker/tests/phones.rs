@@ -145,6 +145,11 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
         |it, id| _ = it.enrol(id, &format!("new {id}")),
     ];
     for (has_keys, stride) in [(false, 1), (false, 37), (true, 1), (true, 37)] {
+        // For each phone, its copies in runs that a change kept from saving anyone.
+        let mut voided = BTreeMap::<String, usize>::new();
+        let copies = |it: &Bench| {
+            BTreeMap::from_iter(it.phones.iter().map(|it| (it.0.clone(), it.1.inbox.len())))
+        };
         let mut bench = Bench::new(400);
         if has_keys {
             bench.options.key_delay = Some(Duration::ZERO);
@@ -157,8 +162,14 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
         let (alert, mut lost) = (bench.sent(to_all(&text)), Vec::new());
         for round in 0..50 {
             let pages = bench.offer(|_| true);
+            let before = copies(&bench);
             let receipts = bench.publish(pages);
             let id = staying.remove(round * (stride - 1) % staying.len());
+            let mut got = copies(&bench);
+            got.retain(|label, count| *count > before[label]);
+            for label in got.keys().filter(|_| got.contains_key(&id)) {
+                *voided.entry(label.clone()).or_default() += 1;
+            }
             lost.push((bench.texts(&id).len(), id.clone()));
             ways[round % 4](&mut bench, &id);
             bench.receive(receipts);
@@ -166,13 +177,6 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
         let have = staying.iter().filter(|id| !bench.texts(id).is_empty());
         let (have, all) = (have.count(), staying.len());
         assert!(2 * have > all, "{has_keys}, {stride}: {have} of {all}");
-        // So far a change has come before each receipt, and may have made a run save nobody.
-        let unsaved = BTreeMap::from_iter(
-            bench
-                .phones
-                .iter()
-                .map(|it| (it.0.clone(), it.1.inbox.len())),
-        );
         bench.drain();
         assert_eq!(bench.alert(alert).state, crate::State::Saved);
         assert!(staying.iter().all(|id| !bench.texts(id).is_empty()));
@@ -181,7 +185,7 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
             let label = format!("new {id}");
             if let Some(new) = bench.phones.get(&label).filter(|_| had == 0) {
                 assert_eq!(bench.unmarked(&label), [&text]);
-                assert!(new.inbox.len() <= unsaved[&label] + 1);
+                assert_eq!(new.inbox.len(), 1 + voided.get(&label).unwrap_or(&0));
             }
         }
     }

@@ -418,3 +418,28 @@ fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
     assert_eq!(bench.status().queued, 0);
     assert!(removal < 8 * start, "{removal:?} against {start:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug: pauses-restart-long-alert")]
+fn a_long_text_arrives_although_the_agent_is_paused_after_each_turn() {
+    let [steady, paused] = [true, false].map(|links_ran| {
+        let mut bench = Bench::new(1);
+        let text = noise(&mut bench, 4000);
+        bench.sent(to("0", &text));
+        for _ in 0..30 {
+            let pages = bench.offer_in([1, 1], |_| true);
+            let receipts = bench.publish(pages);
+            bench.receive(receipts);
+            let worker = bench.worker();
+            for second in 0..=60 {
+                if links_ran || second % 60 == 0 {
+                    worker.dispatch.handoff.handle_time(worker.clock.wall_ms());
+                }
+                worker.clock.advance(1000);
+            }
+        }
+        bench.phones_with(&text)
+    });
+    assert_eq!(steady, 1);
+    assert_eq!(paused, 1, "open bug: pauses-restart-long-alert");
+}
