@@ -9,6 +9,9 @@ It logged a round under the new one. That was committed once the dropped relay w
 
 **Fix.** Where only relays have changed, a leader names the new version only if it has heard a majority of that list in the last 2.5 s. If it hears neither, it refuses the round. A revocation still never waits.
 
-**Cost.** The rounds of those seconds, which could not have been certified in time anyway. A death in the last half second before a plan still stops the shard.
+**Cost.** The rounds of those seconds, which could not have been certified in time anyway.
+
+**Still open: `death-while-newcomer-is-late`.** A model testing this fix found that the other order stops the shard, as in 0.6.0. Pages move to the new version as soon as a bare majority of its list is heard, with or without the newcomer.
+If one of those then dies, the dropped relay's signature no longer counts. Staying until the newcomer itself is heard would cure that, and let a seized relay sign for longer. It has not been tried, and has an expected failure.
 
 **Test.** `a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment` failed for 7 seeds of 8. The older test replaces the leader itself, which is cut off and so commits nothing.

@@ -283,6 +283,20 @@ fn a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: death-while-newcomer-is-late")]
+fn a_majority_of_the_voters_goes_on_if_one_dies_after_the_plan_has_taken_effect() {
+    let mut world = running_among(3, 1);
+    world.network.drops_replaced = true;
+    world.replace(0, 0);
+    (0..=3).for_each(|index| world.spread_directories(index));
+    world.publish(10, 30_000).unwrap();
+    world.kill(1);
+    let went_on = world.publish(5, 45_000).is_ok();
+    world.settle().unwrap();
+    assert!(went_on, "open bug: death-while-newcomer-is-late");
+}
+
+#[test]
 fn a_revocation_never_waits_with_it() -> Outcome {
     let mut world = plan_before_deaths(3, 1)?;
     world.publish(2, 15_000)?;

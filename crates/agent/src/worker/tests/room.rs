@@ -431,12 +431,14 @@ fn a_long_text_arrives_although_the_agent_is_paused_after_each_turn() {
             let receipts = bench.publish(pages);
             bench.receive(receipts);
             let worker = bench.worker();
+            worker.dispatch.sender.handle_time(worker.clock.now());
             for second in 0..=60 {
                 if links_ran || second % 60 == 0 {
                     worker.dispatch.handoff.handle_time(worker.clock.wall_ms());
                 }
                 worker.clock.advance(1000);
             }
+            worker.dispatch.sender.handle_time(worker.clock.now());
         }
         bench.phones_with(&text)
     });
