@@ -106,7 +106,7 @@ impl Postbag {
 
     /// A code that the member gives again starts afresh, since its drops may have let it go.
     pub fn add(&mut self, organizer: OrganizerId, code: MemberCode, device: Option<PublicKey>) {
-        self.letters.retain(|it| it.code != code);
+        self.withdraw(&code);
         self.letters.extend((!self.by_hand).then(|| Letter {
             organizer,
             code,
@@ -115,6 +115,10 @@ impl Postbag {
             attempts: 0,
             next: Some((0, 0)),
         }));
+    }
+
+    pub fn withdraw(&mut self, code: &MemberCode) {
+        self.letters.retain(|it| it.code != *code);
     }
 
     pub fn postings(&self, is_shown: impl Fn(&MemberCode) -> bool) -> Vec<Posting> {

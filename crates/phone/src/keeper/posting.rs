@@ -13,7 +13,15 @@ use crate::postbag::{Attempt, Posting};
 
 impl State {
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
+        let before = replies(&self.member);
         let left = self.member.leave(organizer, only)?;
+        // A reply that was posted later, with no leave code after it, would enrol her again.
+        if self.postbag.is_by_hand() {
+            let kept = replies(&self.member);
+            for reply in before.iter().filter(|it| !kept.contains(it)) {
+                self.postbag.withdraw(reply);
+            }
+        }
         for code in left.iter().flat_map(|it| it.code.parse()) {
             self.postbag.add(organizer, MemberCode::Leave(code), None);
         }
@@ -44,6 +52,11 @@ impl State {
             self.unsaved = true;
         }
     }
+}
+
+fn replies(member: &Member) -> Vec<MemberCode> {
+    let answers = member.enrolments.iter().filter_map(|it| it.answer.as_ref());
+    answers.map(|it| MemberCode::Reply(it.1.clone())).collect()
 }
 
 /// True of leave codes, and of replies that no organizer has been heard to accept.

@@ -331,3 +331,22 @@ fn a_phone_that_loses_any_one_row_still_carries_its_codes() {
         assert!(!posts, "{key:?}");
     }
 }
+
+#[test]
+fn leaving_by_hand_takes_back_her_unposted_reply_and_no_other() {
+    let mut world = World::new(1, |_| {});
+    let (federation, rng) = (world.local.directory.federation.0, &mut world.rng);
+    let member = Member::new(lantern_notification::MemberKey::generate(rng));
+    let mut state = State::new(world.directories.clone(), member, Record::default());
+    let (who, now) = (Some(Who::SomeoneElse), at(BEGINS_MS));
+    for _ in 0..2 {
+        let slip = InvitationSecret::generate(ORGANIZER, federation, BEGINS_MS, rng);
+        state.join(slip.invitation(), who, now, rng).unwrap();
+    }
+    let hers = state.member.enrolments[0].number;
+    state.postbag.set_by_hand(true);
+    state.leave(ORGANIZER, Some(hers)).unwrap();
+    state.postbag.set_by_hand(false);
+    assert_eq!(state.postings().len(), 1);
+    assert_eq!(state.begin_posting(|_| true, now, rng).len(), 1);
+}
