@@ -18,6 +18,15 @@ impl Row for Orphans {
     const TABLE: Table = Table::Orphans;
 }
 
+impl Orphans {
+    /// One that the owner has edited is her own, whoever edits it next.
+    pub(super) fn adopt(&mut self, number: u32, alert: &Stored) {
+        if alert.origin.login.is_none() {
+            self.0.remove(number);
+        }
+    }
+}
+
 /// No `writer` is the owner.
 fn is_gone(writer: Option<&str>, logins: &[Credential]) -> bool {
     writer.is_some_and(|name| !logins.iter().any(|it| it.is_called(name)))
@@ -48,7 +57,16 @@ impl Worker {
         Ok(orphans)
     }
 
-    /// One that the owner has edited is her own.
+    /// For the transaction that writes `alert`. The list in memory follows once that is committed.
+    pub(super) fn store_adoption(&self, number: u32, alert: &Stored) -> Result<(), Error> {
+        if !self.orphans.0.contains(number) {
+            return Ok(());
+        }
+        let mut orphans = self.orphans.clone();
+        orphans.adopt(number, alert);
+        self.store.put(0, &orphans)
+    }
+
     pub(super) fn is_orphan(&self, number: u32, alert: &Stored) -> bool {
         self.orphans.0.contains(number) && alert.is_open() && alert.origin.login.is_some()
     }

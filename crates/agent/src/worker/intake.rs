@@ -61,6 +61,7 @@ impl Worker {
         match self.store.finish(outcomes) {
             Ok(outcomes) => {
                 for alert in written {
+                    self.orphans.adopt(alert.number, &alert.alert);
                     self.attempt(|worker| worker.admit(alert));
                 }
                 outcomes
@@ -137,6 +138,7 @@ impl Worker {
         }
         self.store.put(number, &alert)?;
         (alert.ids()).try_for_each(|id| self.store.index_alert(id.0, number))?;
+        self.store_adoption(number, &alert)?;
         self.dispatch.express = allowance;
         written.push(Written {
             number,

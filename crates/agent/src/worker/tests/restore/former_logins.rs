@@ -84,3 +84,25 @@ fn a_new_passphrase_holds_nothing() {
     bench.worker().change_logins(reset, || ()).unwrap();
     assert_eq!(bench.shown_after_some_rounds(), ["hall"]);
 }
+
+#[test]
+fn an_alert_that_the_owner_has_edited_stays_free_when_a_colleague_edits_it() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new(1);
+        bench.add_login("Cy").unwrap();
+        bench.add_login("Dee").unwrap();
+        let mut id = bench.sent_by("Dee", later(to_all("hers"), 60_000));
+        bench.remove_deputy("Dee").unwrap();
+        for (login, text) in [(None, "adopted"), (Some("Cy"), "mended")] {
+            let mut edit = Submission::edit(id, later(to_all(text), 60_000));
+            edit.sent_by = login.map(Into::into);
+            id = bench.worker().accept(vec![edit]).remove(0).unwrap().alert;
+        }
+        if restarts {
+            bench.restart();
+        }
+        bench.skip_to(id);
+        assert_eq!(bench.shown_after_some_rounds(), ["mended"]);
+        crate::worker::clock::SKIPPED_MS.set(0);
+    }
+}
