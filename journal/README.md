@@ -77,6 +77,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [What an agent sends and receives](traffic.md)
 - [A store is used only if it proves itself whole](whole-store.md)
 - [A witness that has no room costs a review](witness-without-room.md)
+- [An error means that nothing changed](one-commit.md)
 
 ## People, alerts and the console
 
@@ -95,6 +96,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Making "saved" mean that the right people can read it](right-recipients.md)
 - [A series of corrections is one thing](series.md)
 - [Who may have an alert](who-may-have-it.md)
+- [A merged alert keeps its values](kept-values.md)
 
 ## Replication
 
@@ -168,6 +170,9 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [What a hit shifts on a phone](phone-timing.md)
 - [Reading across changes of pace and layout](reading-across-paces.md)
 - [A reader that can be stepped](stepped-reader.md)
+- [Consent as terms](consent-as-terms.md)
+- [Pages are the truth, and the directory is a plan](pages-are-the-truth.md)
+- [A block begins and ends when she says so](when-a-block-begins.md)
 
 ## Administration
 
@@ -205,6 +210,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [The time that the tests take](test-time.md)
 - [Five tests that were weakened](weakened-tests.md)
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
+- [The known issues of 0.6.0](known-issues-0.6.0.md)
 
 ## Bugs
 

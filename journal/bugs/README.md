@@ -46,6 +46,31 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [The next tenant got the last one's phone under a heading with "Street"](street-in-heading.md)
 - [A valid address was refused, and a refusal gave a false reason](valid-cell-refused.md)
 - [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
+- ["Already enrolled" for a code that enrolled nobody](agent-already-enrolled-is-not.md)
+- [A used slip enrolled the phone that answered second](agent-later-answer-wins.md)
+- [`--renamed new` was ignored under an unchanged name](agent-new-tenant-keeps-old-phone.md)
+- [A refused renewal had withdrawn 200 slips](agent-refused-renewal-kills-slips.md)
+- [Notes right under the list became people](console-people-note-without-gap.md)
+- [A group cannot be renamed to another spelling of its name (open)](group-cannot-be-respelled.md)
+- [An id typed in another case adds a second person (open)](id-in-another-case-is-added.md)
+- [A reply that had waited was posted after she left](kept-reply-outlives-leave.md)
+- [A leave could be lost, and nobody was told](leave-lost-unnoticed.md)
+- [A leave can still be lost if every copy is (open)](leave-outlasted.md)
+- [Leaving a dead enrolment voided her new invitation](member-app-leave-voids-new-invitation.md)
+- [The last saved column lay in the future](record-repair-leaves-future-status.md)
+- [A dismissed answer was enrolled by its next copy](repeat-enrols-dismissed.md)
+- [`GET /review` answered any login](review-answers-any-login.md)
+- [A row landed on someone who was added by hand](row-lands-on-typed-number.md)
+- [Refusing text messages opted a member out of alerts](user-action-network-sms-opts-out.md)
+- [A column that she chose as a field opted a member out](user-field-column-opts-out.md)
+- [The row that lost kept its group](user-repeats-last-keeps-both-groups.md)
+- [The same import command erased groups made by hand](user-same-import-erases-own-groups.md)
+- [A new tenant with the same first name kept the old tenant's phone](user-two-surnames-keep-old-phone.md)
+- [Spaces and leading zeros changed who got an alert](user-values-keep-spaces-and-zeros.md)
+- [A last member with no phone stopped a clean import](vagent-last-member-is-doubted.md)
+- [A mover stayed in her old block](vagent-mover-stays-in-old-block.md)
+- [Lin An passed for Li Nan](vagent-other-name-same-letters.md)
+- [A reply from before she left undid her opt-out](vphone-earlier-reply-undoes-leave.md)
 
 ## Corrections, edits and scheduled alerts
 
@@ -71,6 +96,35 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A clean stop erased who may have a cancelled alert](stop-forgets-may-have.md)
 - [Corrections after restoring a backup from an unwritable disk](unnoted-correction.md)
 - [N34: a correction, cancel or edit replaced a colleague's version unseen](unseen-version.md)
+- [An alert that the owner had freed was held again](adopted-alert-held-again.md)
+- [`confirm` let a changed merged text through](agent-confirm-misses-merged-text.md)
+- [`dropped` counted someone who had a newer correction](agent-dropped-counts-corrected.md)
+- [A scheduled alert lost its merged field, and reached nobody](agent-merge-field-taken-unasked.md)
+- [A field's old name worked in a filter, and not in a text](agent-old-field-name-in-merge.md)
+- [Moving a scheduled correction made its old text the last word](clients-edit-outranks-newer-correction.md)
+- [Cancelling one expired alert hid that another had expired](clients-expired-warning-vanishes.md)
+- [A full outbox refused the correction of a saved alert](clients-full-outbox-refuses-correction.md)
+- [`recipients_of` a scheduled alert reached someone who had been taken out](clients-recipients-of-stale-audience.md)
+- [`send --wait` succeeded although someone was dropped](clients-wait-succeeds-with-dropped.md)
+- [Open: a scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
+- [A removed deputy's alert went out as the organizer's](guards-removed-deputy-still-sends.md)
+- [Five ways to the next ballot's code, despite "keep" (two open)](kept-values-have-holes.md)
+- [A repeated key got the id of a later edit](key-after-edit.md)
+- [Open: a correction that is written offline is dated by a wrong clock](offline-correction-wrong-clock.md)
+- [After a restore, a repeated correction passed for the last word](old-correction-again.md)
+- [An hour without its leading zero is refused (open)](one-digit-hour-refused.md)
+- [Mending a value sent her alert behind all later ones](record-edit-sends-alert-to-back.md)
+- [A time in seconds sends an alert at once (open)](send-time-in-seconds.md)
+- [A text that starts with a minus is refused (open)](text-with-a-minus-refused.md)
+- [A repair sent a saved alert again with today's values](tops-repair-remerges-saved.md)
+- [`confirm` let a changed date through](user-confirm-misses-changed-text.md)
+- [An edit of the text dropped the expiry](user-edit-drops-expiry.md)
+- [A repeated key got 409 after an erasure](user-erased-key-is-an-error.md)
+- [A ballot went with the next ballot's code](user-merged-ballot-takes-later-value.md)
+- [A standing alert was refused after a renaming](user-renamed-field-refused-in-text.md)
+- [An import blanked a scheduled alert's field](user-scheduled-merge-field-taken-away.md)
+- ["Yes" at the question sent nothing](user-yes-sends-nothing.md)
+- [Open: a whole thread is handed in again after a restore](whole-thread-again.md)
 
 ## The console
 
@@ -87,6 +141,18 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](stale-person.md)
 - [The console asked whom a correction was for, and hid the choices](stuck-correction-draft.md)
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
+- [A cancelled alert's warning stays on a new text (open)](cancelled-warning-stays.md)
+- [Answering a preview's question hid a colleague's changes](console-people-answer-hides-colleague.md)
+- [The open list did not show who had joined](console-people-list-stays-stale.md)
+- [Settings said "locked" after an unlock](console-people-settings-says-locked.md)
+- [Those who had the wrong text were corrected last](console-send-corrected-before-any-holder.md)
+- [A person's form took a scheduled alert's field away](console-send-merged-field-unwatched.md)
+- [A renamed column left a scheduled alert with the old values](console-send-renamed-column-stale.md)
+- [A named person who was cut off blocks an edit (open)](cut-off-person-blocks-edit.md)
+- [Typing in the Group menu selects nothing (open)](group-menu-ignores-typing.md)
+- [After a lost answer, the console does not say that the alert may have gone (open)](lost-answer-says-nothing.md)
+- [A preview calls people who opted out "not yet enrolled" (open)](opted-out-called-unenrolled.md)
+- [A second conflict shows no error (open)](second-conflict-unsaid.md)
 
 ## The agent: sending
 
@@ -124,6 +190,14 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [With a committee, a starved agent misses tries (closed)](starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](starved-agent.md)
 - [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
+- [A long queue's expiry held up urgent alerts](crowd-expiry-stalls-agent.md)
+- [After a crash, a new phone got an alert that was saved for the old one](guards-new-phone-gets-earlier-alert.md)
+- [An agent refuses a leader that once lost her offers (open)](mended-leader-refused.md)
+- [An agent that missed a receipt in each run never called its alert saved](missed-receipts.md)
+- [A long alert never arrives from an agent that keeps being paused (open)](pauses-restart-long-alert.md)
+- [At a budget's floor, an agent saves nothing for over 45 s (open)](stall-at-the-floor.md)
+- [An agent did not take its new key if there was a revocation before or after](tops-new-key-never-taken.md)
+- [A very thin link publishes nothing (open)](very-thin-link.md)
 
 ## The agent: its store and clock
 
@@ -149,6 +223,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Two starts at once on a damaged store lost confirmed writes](two-starts-lose-writes.md)
 - [Of two starts at once, often neither ran](two-starts-neither-runs.md)
 - [N12: receipts never pulled the agent's time back](uptime-ahead.md)
+- [An erasure that failed had been made](agent-failed-erasure-is-made.md)
+- [The status said nothing of a full disk](agent-full-disk-status-says-well.md)
+- [An alert went although its renewal was refused](agent-refused-renew-is-sent.md)
 
 ## Backups, restores and handovers
 
@@ -189,6 +266,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
 - [An unrelated change to the directory held a successor's scheduled alert](void-plan-holds-alerts.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](withdrawn-handover.md)
+- [A member whom a handover forgot still said "enrolled"](agent-handover-forgets-unnoticed.md)
+- [A reply was taken before relays had told of a rollback](agent-rollback-takes-reply-before-review.md)
+- [A restore was confirmed before cut-offs were repeated](console-people-restore-steps-order.md)
+- [A whole disk goes back, and no relay had heard of the change (open)](disk-snapshot.md)
+- [A missing backup folder gave "os error 2"](missing-backup-folder.md)
+- [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
+- [Open: a forgotten phone that misses the mark says "enrolled"](restore-mark-pruned.md)
 
 ## Phones: reading and showing alerts
 
@@ -218,6 +302,57 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A running phone never said UNREADABLE](run-never-says-unreadable.md)
 - [Short runs behind a cache never read their backlog](short-runs.md)
 - [A phone hid warnings and joined threads although its tokens said otherwise](tokens-overruled.md)
+- [The app stops on a disk that is really full](clients-app-full-disk-stops.md)
+- [The Python reader takes only a bare invitation](clients-reader-refuses-link.md)
+- [Under a budget, CUT OFF came late](core-budget-cut-off-late.md)
+- [A run that got every page late never ended](core-slow-syncs-no-verdict.md)
+- [After an outage every phone asked four replicas directly](crowd-direct-after-outage.md)
+- [Later alerts waited behind pages that she had not agreed to](declined-backlog.md)
+- [A first join agreed to light reads without always saying so](first-join-agrees-unsaid.md)
+- [Beside a frozen tab, a notification can stay for good (open)](frozen-tab-strands-notification.md)
+- [A join showed that it was for a new organizer](guards-join-shows-new-organizer.md)
+- [A light backlog waits for a restored relay to copy it (open)](light-backlog-waits-for-copy.md)
+- [A light reader needs a majority that each hold the page (open)](light-needs-four-holders.md)
+- [A first run shows a light reader's address to three replicas (open)](light-reader-shows-address.md)
+- [A long alert had too early a date](long-alert-dated-early.md)
+- [A phone that lost a row forgot `--by-hand`](lost-row-forgets-by-hand.md)
+- [A block lost earlier alerts, and an unblock brought blocked ones back](member-app-block-loses-earlier.md)
+- [Deleting her alert erased her housemate's](member-app-delete-takes-housemates.md)
+- [Anyone's join ended her block](member-app-join-lifts-block.md)
+- ["You have left" after she had joined again](member-app-left-after-rejoining.md)
+- [Once he had left, his alerts read as hers](member-app-names-vanish.md)
+- [A restore forgot a phone from before 0.6.0 unnoticed](old-phones-have-no-mark-key.md)
+- [A notice kept her word while its terms got weaker](operator-fewer-colluders-unasked.md)
+- [A new phone began after its first alert](operator-late-publish-new-phone-skips.md)
+- [A phone would not believe that pages were pruned](operator-late-publish-strands-phone.md)
+- [Pages of a pace that was withdrawn late could not be read](operator-late-withdrawal.md)
+- [A withdrawn plan stopped a phone](operator-withdrawn-interval-stops-phone.md)
+- [Small faults in People and imports](people-small-faults.md)
+- [Open: on a thin link a light reader's new alerts wait behind her backlog](phone-backlog-delays-new-alerts.md)
+- [Behind a cache, light pages were never read, and nothing said why](phone-cache-stops-at-light-pace.md)
+- [`--reads light` stuck after a crash](phone-light-flag-stuck-after-crash.md)
+- [A light reader whose replicas had all changed waited 13.5 s](phone-moved-shard-late.md)
+- [A plan for later hid weaker terms](phone-plan-hides-weaker-terms.md)
+- [Short runs on a thin link never moved a light reader's cursor](phone-short-runs-stand-still.md)
+- [A backlog that began at an earlier pace never came](phone-stuck-behind-light-pages.md)
+- [An undecided phone shared among two relays](phone-undecided-shares-anyway.md)
+- [A phone waited for a page that its feed had dropped](record-whole-reader-stalls-on-return.md)
+- [Alerts were open to online translation](reports-alerts-offered-for-translation.md)
+- [Retries go down connections that her router has forgotten](reports-dead-pooled-connections.md)
+- [Notifications stop unseen when the service worker is removed](reports-notifications-die-unseen.md)
+- [A malformed language tag emptied the inbox](reports-odd-language-tag.md)
+- [An app opened in mid-upload keeps half of each release](reports-opened-during-upgrade.md)
+- [A link with escaped colons opens, but cannot be pasted](reports-pasted-link-escaped.md)
+- [A redirect kept the app from opening again](reports-redirected-front-page.md)
+- [A tab that she had left kept the app's lock](reports-tab-left-keeps-lock.md)
+- [The command line refuses a link with a tracking parameter](reports-tracked-link-on-command-line.md)
+- [Files with fixed dates hid an upgrade](reports-upgrade-with-fixed-dates.md)
+- [Open: a version with the id of one that she deleted is dropped](same-id-as-deleted.md)
+- [The phone dropped the second of two versions with one id](same-id-twice.md)
+- [A phone kept a version that was never published](tops-phone-keeps-set-aside-version.md)
+- [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
+- [The app cannot join an organizer whose listing has yet to take effect](vphone-app-cannot-join-new-organizer.md)
+- [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
 
 ## Phones: clocks
 
@@ -232,6 +367,12 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Relays' slow disks made a right clock wrong](slow-disks-wrong-clock.md)
 - [After a reboot, a phone with a right clock judged alerts by a stale page](stale-page-silences.md)
 - [After an unblocking, a phone whose uptime had gained skipped new alerts](unblock-uptime-ahead.md)
+- [A phone that had been off erased new alerts as they came](clients-delete-after-erases-unseen.md)
+- [A light reader that was paused for hours stayed cut off](core-paused-light-reader-stays-cut-off.md)
+- [Behind a cache, a fast clock gives a false `CUT OFF` (open)](fast-clock-behind-cache.md)
+- [One relay's wrong clock cut off light readers](fast-relay-cuts-off-light.md)
+- [A fast clock and an announced change stopped all reading](phone-fast-clock-never-reads.md)
+- [One fast relay of two kept `run --once` from ending](phone-once-hangs-on-fast-relay.md)
 
 ## Phones: storage
 
@@ -267,6 +408,16 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](scattered-alerts.md)
 - [N18: after a power cut, the newest saved page was not served](served-page-after-power-cut.md)
 - [Returning streams are late beside pollers behind two addresses (open)](streams-beside-pollers.md)
+- [A wrong clock emptied a relay's drop](agent-wrong-clock-empties-drop.md)
+- [A relay that is cut off calls published pages unpublished (open)](core-stale-relay-says-unpublished.md)
+- [Relays see about how many organizers she follows (open)](front-counts-organizers.md)
+- [One address's backlog went ahead of others' new pages](guards-greedy-fetches-starve-whole-readers.md)
+- [One address keeps new subscribers out at the partners (open)](guards-one-address-fills-partners.md)
+- [Erased shares stayed in a relay's memory](guards-shares-stay-in-memory.md)
+- [One address's WebSocket pings stalled every subscriber](guards-websocket-pings-stall-front.md)
+- [A new layout fills the fronts (open)](new-layout-fills-fronts.md)
+- [A planned address was dialled too soon](operator-planned-move-cuts-partners.md)
+- [nginx's stock limit turns browsers away](reports-nginx-runs-out.md)
 
 ## Light reads, which subscriptions replaced
 
@@ -309,6 +460,15 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K22: one lying leader stops its shards until a repair (mended in part)](stopped-by-a-liar.md)
 - [N89: with committees and five relays, two wrong clocks stopped every shard](two-wrong-clocks.md)
 - [K15: a log from before committees took pages that none signed](unattested-until-the-first.md)
+- [Open: a lying leader can publish a revoked laptop's rounds late](backdated-rounds.md)
+- [A restarted replica says `current` while it lacks old pages (open)](core-current-with-holes.md)
+- [Two clocks that had once been fast stopped a shard before a planned revocation](core-past-fast-clocks-stop-shard.md)
+- [A needed replica that rebooted with a slow clock stopped its shard](core-reboot-with-slow-clock-stops-shard.md)
+- [Open: a leader that is slow on purpose keeps its shard](idling-leader.md)
+- [Slower pages that were published late shortened the retention](late-pace-prunes-early.md)
+- [A majority of lost disks used page numbers again](lost-majority.md)
+- [Open: a bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
+- [Open: a rollback that leaves no trace, beside a second bad disk, loses a saved page](unseen-rollbacks.md)
 
 ## Replication: replacing and adding relays
 
@@ -328,6 +488,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After reboots a shard waited for a dead successor, and the advice went in a circle (mended in part)](reboots-await-successor.md)
 - [N88: replacing a relay stopped pages for up to 36 s](replacement-stalls-pages.md)
 - [No alert was saved while a lone replica's successor copied the archive](unlisted-leader-publishes-filler.md)
+- [Agents refused every invite once all replicas had been replaced](all-replaced-silences-agents.md)
+- [A copy takes a third of a slow relay's uplink (open)](core-catch-up-fills-slow-uplink.md)
+- [A death just before a plan stops the shard (open)](death-just-before-a-plan.md)
+- [Light readers wait for a new replica that has not started (open)](light-readers-await-newcomer.md)
+- [A replacement stopped a shard that had a majority of its old replicas](plan-stops-shard.md)
+- [Relays that were replaced while down went on with the old log](tops-replaced-relays-return.md)
+- [A restored relay never rejoined if the others had moved or been replaced](tops-restored-relay-knows-nobody.md)
 
 ## Repairs and forks
 
@@ -360,6 +527,15 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N95: an organizer who held a version that was set aside could never send](set-aside-version.md)
 - [N69: the service undid a later proxy](unit-forgets-proxy.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](withdraw-key-change.md)
+- [Statuses count a detour as a link (open)](detour-counts-as-link.md)
+- [An organizer who was added again lost her members](operator-added-again-strands-members.md)
+- [A relay says that its disk has room, and it will fill (open)](operator-disk-says-room.md)
+- [Two small steps stopped every phone](operator-interval-in-two-steps.md)
+- [Retiring a relay stopped all light readers, unsaid](operator-retiring-stops-all-phones.md)
+- [A recovery let a revoked laptop back in](recover-forgets-revocation.md)
+- [An expired certificate shuts browsers out, and no status says so (open)](reports-renewal-unread.md)
+- [`fed set` signed web addresses that no browser can use](unusable-web-addresses.md)
+- ["3 of 2 other relays answer"](user-three-of-two-relays.md)
 
 ## Upgrades
 
@@ -381,6 +557,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [The upgrade refused a damaged store that 0.4.0 rebuilds](upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](upgrade-orphans-backup.md)
 - [After the upgrade, only a phone that held half an alert read the day again](upgrade-reads-again.md)
+- [The upgrade gave flat 1A the text for 01A](vagent-upgrade-swaps-texts.md)
 
 ## Tests and checks
 

@@ -126,6 +126,10 @@ impl HeldReplies {
             .retain(|(it, _)| is_open(it, record) || is_second(it, record));
     }
 
+    pub fn was_dismissed(&self, reply: &Reply) -> bool {
+        self.replies.iter().any(|it| it.1 && it.0 == *reply)
+    }
+
     /// Returns whether the reply was held.
     pub fn dismiss(&mut self, reply: &Reply) -> bool {
         let held = self.replies.iter_mut().find(|it| it.0 == *reply);

@@ -122,6 +122,9 @@ impl Edit<'_> {
         let Some(number) = self.slip_owner(reply) else {
             return Ok(());
         };
+        if self.held(number)?.was_dismissed(reply) {
+            return Ok(());
+        }
         let record = self.record(number)?.clone();
         let is_her_phone = record.is_on(reply.member()) || self.has_left(number, reply.member())?;
         match (record.invitation.as_ref()).filter(|it| it.id() == reply.invitation_id()) {

@@ -198,6 +198,26 @@ fn she_can_leave_and_then_join_with_the_slip_that_she_holds_once_the_organizer_a
 }
 
 #[test]
+fn a_dismissed_answer_is_not_enrolled_by_its_next_copy() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let hers = bench.codes(&slip, 1);
+    bench.post(&hers[..1]);
+    let slip = bench.slip("ana");
+    bench.post(&hers);
+    let strangers = bench.codes(&slip, 2);
+    assert_eq!(bench.post(&strangers[..1]), [(Doubt::AfterLeaving, 1)]);
+    let code = Code::from(strangers[0].clone()).to_string();
+    bench
+        .worker()
+        .dismiss_replies(&[code.parse().unwrap()])
+        .unwrap();
+    bench.worker().opt_out(vec!["ana".into()], false).unwrap();
+    assert_eq!(bench.post(&strangers[..1]), []);
+    assert_ne!(bench.worker().person("ana").unwrap().stage, Stage::Enrolled);
+}
+
+#[test]
 fn junk_does_not_push_out_a_leave_that_came_before_its_reply() {
     let mut bench = Bench::new(0);
     let [slip, other] = ["ana", "bo"].map(|id| bench.slip(id));

@@ -210,7 +210,7 @@ fn in_any_life_each_delivery_has_the_text_that_she_confirmed() {
         Office::restore,
     ];
     let acts = [&often.repeat(3)[..], &seldom].concat();
-    for seed in seeds("0..4") {
+    for seed in seeds("0..12") {
         println!("seed {seed}");
         let mut office = Office::new(seed);
         for _ in 0..STEPS {
