@@ -33,10 +33,6 @@ impl Peers {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.linked.lock().is_empty()
-    }
-
     /// The relays that are linked directly, and that datagrams do not reach.
     pub fn over_tcp(&self) -> usize {
         let direct = |peer: &Peer| (!peer.is_detour).then(|| peer.sender.clone());

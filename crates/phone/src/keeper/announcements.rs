@@ -69,7 +69,7 @@ impl Announcements {
 impl State {
     /// A correction is announced if anything that it corrects would be, whichever of them comes first.
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
-        if self.inbox.is_outdated(&self.member, &alert) {
+        if self.inbox.is_outdated(&self.member, &alert) || self.was_deleted_before_upgrade(&alert) {
             return;
         } else if self.may_be_blocked(&alert, now) {
             // If it is, a copy in another page may not be.

@@ -11,6 +11,7 @@ use lantern_protocol::{PageNumber, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
 use super::event::Event;
+use super::inbox::Alert;
 use super::record::Gap;
 use super::state::State;
 use super::time::CLOCK_TOLERANCE_MS;
@@ -21,6 +22,8 @@ use crate::clock::Moment;
 pub(crate) struct Owed {
     /// The phone's first page has yet to be shown to be no later than this.
     pub(super) since_ms: Option<u64>,
+    /// Release 0.6.0 had read up to this page.
+    pub(super) read_to: PageNumber,
     pub(super) declined: Option<Declined>,
     /// The version of a page past the cursor that waits for her word too.
     pub(super) unplanned: Option<u32>,
@@ -148,6 +151,12 @@ impl State {
     /// Release 0.6.0 counted back to a phone's first page at the planned intervals, and so began too late
     /// if pages came faster than those. Such a phone reads the cursor's day again. Earlier days' keys are gone.
     pub(crate) fn doubt_first_page(&mut self) {
+        let cursor = self
+            .progress
+            .cursor
+            .filter(|it| it.previous.is_some())
+            .map(|it| it.next);
+        self.record.owed.read_to = self.record.overflow.or(cursor).unwrap_or_default();
         let interval = |it: &SignedDirectory| it.settings.page_rounds();
         let [one, other] = self
             .born_ms()
@@ -160,6 +169,15 @@ impl State {
         {
             self.read_all_again();
         }
+    }
+
+    /// Release 0.6.0 dropped one person's second copy of an alert without a trace, so deleting the first covers it.
+    pub(super) fn was_deleted_before_upgrade(&self, alert: &Alert) -> bool {
+        let mut hers = self.member.people.of_same_person(alert.enrolment);
+        let is_deleted = |number| {
+            (self.inbox.deleted.iter()).any(|it| it.0 == (alert.organizer, number, alert.id))
+        };
+        alert.page < self.record.owed.read_to && hers.any(is_deleted)
     }
 
     /// Has the next reader begin with the first page since the phone was set up that its keys still open.

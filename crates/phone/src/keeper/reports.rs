@@ -173,6 +173,7 @@ impl State {
             Report::Placed(first, since_ms) => {
                 self.record.owed = Owed {
                     since_ms: Some(since_ms),
+                    read_to: self.record.owed.read_to,
                     ..Owed::default()
                 };
                 self.progress.cursor = Some(Cursor::starting_at(first));
@@ -212,8 +213,13 @@ impl State {
             Report::Pruned(pages, next_ms) => {
                 self.give_up_declined(events);
                 self.record.owed.since_ms = None;
-                self.member.people.note_missed(next_ms);
-                self.skip(pages, events)
+                let missed = pages.start.max(self.record.owed.read_to.0)..pages.end;
+                if missed.is_empty() {
+                    self.move_cursor(Cursor::starting_at(PageNumber(pages.end)));
+                } else {
+                    self.member.people.note_missed(next_ms);
+                    self.skip(missed, events);
+                }
             }
             Report::Dropped => {
                 (self.run.gap, self.run.hides_place) = (Some(Gap::Found), true);
@@ -274,6 +280,7 @@ impl State {
             .settings
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
+        self.record.owed.read_to = self.record.owed.read_to.min(repaired.next);
         self.forget_void_time(now);
         (self.member.enrolments.iter_mut()).for_each(|it| it.contact.forget_audience_keys());
         // Void pages may have given the time at which a block was lifted, or an alert came.

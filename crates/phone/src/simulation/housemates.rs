@@ -157,3 +157,17 @@ fn she_is_not_said_to_have_left_once_she_is_enrolled_again() {
     phone.read(again, said(7, Notice::Enrolled, 2, "Ana"));
     assert!(phone.status().left.is_empty());
 }
+
+#[test]
+fn reading_again_after_an_upgrade_brings_back_no_copy_of_what_she_had_deleted() {
+    let mut phone = ana_and_ben(same_as(ANA));
+    phone.read(ANA, alert(5, "3 May"));
+    phone.state.delete(&[AlertId(5)]).unwrap();
+    // The earlier release had passed the page with her second copy too.
+    let cursor = phone.state.progress.cursor;
+    phone.state.progress.cursor.as_mut().unwrap().next.0 += 10;
+    phone.state.doubt_first_page();
+    phone.state.progress.cursor = cursor;
+    phone.read(BEN, alert(5, "3 May"));
+    assert!(holders(&phone).is_empty());
+}

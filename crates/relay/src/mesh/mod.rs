@@ -75,13 +75,12 @@ impl Mesh {
     }
 
     /// To a relay that this one has dialled, once on each link: `given` is the last that the link carried.
-    /// A newcomer that nobody has admitted yet gives none, since its own may be unpublished.
+    /// One without pages gives none, since a newcomer's own may be unpublished. A link proves nothing: newcomers admit each other.
     fn give_version(&self, version: u32, given: &mut u32, sender: &Sender) {
         let mut held = self.shards.all().into_values();
-        let was_admitted =
-            !self.peers.is_empty() || held.any(|it| !it.replica.archive().pages().is_empty());
+        let has_pages = held.any(|it| !it.replica.archive().pages().is_empty());
         if let Some(next) = self.versions.get().version(version)
-            && was_admitted
+            && has_pages
             && version > *given
             && sender.push(IN_ORDER, encode(&Call::Directory(next.file())))
         {

@@ -181,6 +181,19 @@ fn next_frame<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Unreadable> {
     Ok(body)
 }
 
+/// Whether the frame at `start` breaks off into zeros that last to the end, from its own start or a
+/// sector's. That is a torn write too: the file's length reached the disk before its data.
+fn ends_unwritten(file: &[u8], start: usize) -> bool {
+    const SECTOR_BYTES: usize = 512;
+    let written = file
+        .iter()
+        .rposition(|it| *it != 0)
+        .map_or(0, |last| last + 1);
+    let sectors = file.get(start..written.next_multiple_of(SECTOR_BYTES));
+    written <= start
+        || sectors.is_some_and(|mut it| matches!(next_frame(&mut it), Err(Unreadable::Torn)))
+}
+
 /// Returns the longest readable prefix, marked as lost if anything flushed may be missing from it.
 fn replay(file: &[u8], anchor: Option<Stamp>, bookmark: Option<&Bookmark>) -> Option<Found> {
     let (found, mut bytes) = file.split_first_chunk()?;
@@ -192,6 +205,7 @@ fn replay(file: &[u8], anchor: Option<Stamp>, bookmark: Option<&Bookmark>) -> Op
         match next_frame(&mut bytes).map(|body| upgrade::update(version, body)) {
             Ok(Some(update)) if image.accepts(&update) => image.apply(update),
             Err(Unreadable::Torn) => break true,
+            Err(Unreadable::Corrupt) => break ends_unwritten(file, file.len() - bytes.len()),
             _ => break false,
         }
     };

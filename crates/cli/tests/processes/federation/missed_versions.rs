@@ -94,3 +94,21 @@ fn an_agent_takes_a_new_key_that_was_listed_between_two_revocations() {
     });
     world.deliver("ana", "after");
 }
+
+#[test]
+fn two_newcomers_that_start_early_publish_nothing() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.deliver("ana", "before");
+    for relay in [3, 4] {
+        world.init_relay(relay);
+    }
+    world.ok("fed add-relay r3/request.json r4/request.json --in 2 --yes");
+    for relay in [3, 4] {
+        world.hand_directories_to(relay);
+        world.start_relay(relay);
+    }
+    wait_until_in_force(&world);
+    // Each dials the others several times in this.
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    assert!((0..3).all(|relay| version_of(&world, relay) < world.newest().version));
+}

@@ -70,3 +70,20 @@ fn a_phone_that_an_earlier_release_began_too_late_goes_back_after_the_upgrade() 
         assert!(trial.read_ms.keys().all(|page| *page >= 210));
     }
 }
+
+#[test]
+fn pages_that_it_had_read_before_the_upgrade_are_not_called_missed() {
+    let mut world = World::light(1, &[3], |it| it.retention_rounds = Some(800));
+    world.publish(1);
+    world.amend(every(4));
+    world.publish(5);
+    let mut trial = Trial::joining(&world, 0, at(world.now_ms()));
+    trial.read_on(&mut world, 300);
+    let mut rows = Rows::of(&trial.state, 0);
+    rows.0.remove(&OWED).unwrap();
+    trial.state = rows.state().unwrap();
+    trial.first_held = world.first_kept_at(world.now_ms());
+    trial.read_on(&mut world, 5);
+    trial.assert_is_well(&world, &[]);
+    assert_eq!(trial.status(&world).pruned_pages, 0);
+}
