@@ -67,10 +67,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [The same import command erased groups made by hand](user-same-import-erases-own-groups.md)
 - [A new tenant with the same first name kept the old tenant's phone](user-two-surnames-keep-old-phone.md)
 - [Spaces and leading zeros changed who got an alert](user-values-keep-spaces-and-zeros.md)
-- [A last member with no phone stopped a clean import](vagent-last-member-is-doubted.md)
-- [A mover stayed in her old block](vagent-mover-stays-in-old-block.md)
-- [Lin An passed for Li Nan](vagent-other-name-same-letters.md)
-- [A reply from before she left undid her opt-out](vphone-earlier-reply-undoes-leave.md)
+- [A last member with no phone stopped a clean import](last-member-is-doubted.md)
+- [A mover stayed in her old block](mover-stays-in-old-block.md)
+- [Lin An passed for Li Nan](other-name-same-letters.md)
+- [A reply from before she left undid her opt-out](earlier-reply-undoes-leave.md)
 
 ## Corrections, edits and scheduled alerts
 
@@ -116,7 +116,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Mending a value sent her alert behind all later ones](record-edit-sends-alert-to-back.md)
 - [A time in seconds sends an alert at once (open)](send-time-in-seconds.md)
 - [A text that starts with a minus is refused (open)](text-with-a-minus-refused.md)
-- [A repair sent a saved alert again with today's values](tops-repair-remerges-saved.md)
+- [A repair sent a saved alert again with today's values](repair-remerges-saved.md)
 - [`confirm` let a changed date through](user-confirm-misses-changed-text.md)
 - [An edit of the text dropped the expiry](user-edit-drops-expiry.md)
 - [A repeated key got 409 after an erasure](user-erased-key-is-an-error.md)
@@ -196,7 +196,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An agent that missed a receipt in each run never called its alert saved](missed-receipts.md)
 - [A long alert never arrives from an agent that keeps being paused (open)](pauses-restart-long-alert.md)
 - [At a budget's floor, an agent saves nothing for over 45 s (open)](stall-at-the-floor.md)
-- [An agent did not take its new key if there was a revocation before or after](tops-new-key-never-taken.md)
+- [An agent did not take its new key if there was a revocation before or after](new-key-never-taken.md)
 - [A very thin link publishes nothing (open)](very-thin-link.md)
 
 ## The agent: its store and clock
@@ -349,9 +349,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Files with fixed dates hid an upgrade](reports-upgrade-with-fixed-dates.md)
 - [Open: a version with the id of one that she deleted is dropped](same-id-as-deleted.md)
 - [The phone dropped the second of two versions with one id](same-id-twice.md)
-- [A phone kept a version that was never published](tops-phone-keeps-set-aside-version.md)
+- [A phone kept a version that was never published](phone-keeps-set-aside-version.md)
 - [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
-- [The app cannot join an organizer whose listing has yet to take effect](vphone-app-cannot-join-new-organizer.md)
+- [The app cannot join an organizer whose listing has yet to take effect](app-cannot-join-new-organizer.md)
 - [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
 
 ## Phones: clocks
@@ -469,6 +469,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A majority of lost disks used page numbers again](lost-majority.md)
 - [Open: a bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
 - [Open: a rollback that leaves no trace, beside a second bad disk, loses a saved page](unseen-rollbacks.md)
+- [Two torn logs of three stopped a shard](torn-logs-stop-shard.md)
 
 ## Replication: replacing and adding relays
 
@@ -493,8 +494,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A death just before a plan stops the shard (open)](death-just-before-a-plan.md)
 - [Light readers wait for a new replica that has not started (open)](light-readers-await-newcomer.md)
 - [A replacement stopped a shard that had a majority of its old replicas](plan-stops-shard.md)
-- [Relays that were replaced while down went on with the old log](tops-replaced-relays-return.md)
-- [A restored relay never rejoined if the others had moved or been replaced](tops-restored-relay-knows-nobody.md)
+- [Relays that were replaced while down went on with the old log](replaced-relays-return.md)
+- [A restored relay never rejoined if the others had moved or been replaced](restored-relay-knows-nobody.md)
+- [Two new relays published their folder](two-newcomers-publish.md)
 
 ## Repairs and forks
 
@@ -557,7 +559,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [The upgrade refused a damaged store that 0.4.0 rebuilds](upgrade-of-a-damaged-store.md)
 - [The upgrade could leave an automatic backup that was never renewed](upgrade-orphans-backup.md)
 - [After the upgrade, only a phone that held half an alert read the day again](upgrade-reads-again.md)
-- [The upgrade gave flat 1A the text for 01A](vagent-upgrade-swaps-texts.md)
+- [The upgrade gave flat 1A the text for 01A](upgrade-swaps-texts.md)
+- [An upgrade brought back a deleted alert](upgrade-brings-back-deleted.md)
+- [An upgraded phone said that it had missed pages which it had read](upgrade-says-missed.md)
 
 ## Tests and checks
 

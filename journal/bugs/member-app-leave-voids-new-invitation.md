@@ -12,4 +12,4 @@
 
 **Cost.** Someone who has left can be listed as invited until her slip is withdrawn.
 
-**Tests.** `she_can_leave_and_then_join_with_the_slip_that_she_holds_once_the_organizer_agrees`. [A later fix](vphone-earlier-reply-undoes-leave.md) made her own phone's answer wait too.
+**Tests.** `she_can_leave_and_then_join_with_the_slip_that_she_holds_once_the_organizer_agrees`. [A later fix](earlier-reply-undoes-leave.md) made her own phone's answer wait too.

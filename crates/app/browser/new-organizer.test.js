@@ -14,7 +14,7 @@ let agent;
 after(() => Promise.all([browser.close(), agent?.kill(), federation.stop()]));
 const { lantern, root } = federation;
 
-openBug("vphone-app-cannot-join-new-organizer", "she can join a newly published organizer", async () => {
+openBug("app-cannot-join-new-organizer", "she can join a newly published organizer", async () => {
   const page = await (await newPhone(browser)).newPage();
   await enrol(page, federation.link, federation.org);
   await page.evaluate(`import("./connection.js").then((it) => it.ask({ do: "carry", by_hand: false }))`);
