@@ -211,6 +211,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Five tests that were weakened](weakened-tests.md)
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
 - [The known issues of 0.6.0](known-issues-0.6.0.md)
+- [What the first fixes after 0.6.0 cost](cost-of-the-first-fixes.md)
 
 ## Bugs
 

@@ -11,3 +11,5 @@
 **Cost.** Someone who leaves and then joins with her slip waits for the organizer. If only the first leave has arrived, an organizer who accepts the old reply without checking the phone still enrols it.
 
 **Tests.** `a_reply_from_before_she_left_does_not_undo_her_leaving`. The earlier fix's test now expects the question for her own phone too.
+
+**What the fix broke.** With her leave code pasted before her reply, both now say that she is opted out, and the console counted her twice. The browser test "a leave code is taken beside its reply code" caught that. The console now counts people by id.

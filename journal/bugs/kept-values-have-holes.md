@@ -13,3 +13,6 @@
 **Cost.** With `keep`, a scheduled alert to a group has a row for everyone whose value changes, and not only for the group.
 
 **Tests** are in the agent's `merged.rs`: `whoever_the_next_list_moves_into_the_audience_keeps_her_value_or_her_blank`, `a_kept_value_stands_for_its_field_however_that_is_spelt`, and an expected failure for each open way.
+
+A model testing these fixes found three more ways, which are open and have no test. `decide` keys by spelling, so a second `keep` after a respelling overrides the first. Nothing is kept for a person whom an edit names later. And `take_new` for the second ballot also fills the first one's kept blank.
+So many holes suggest that an alert should note which version of a field it has, rather than keep copies by person.

@@ -172,7 +172,9 @@ function showOutcomes(outcomes) {
   const of = (/** @type {string[]} */ ...kinds) => outcomes.filter((it) => kinds.includes(it.outcome));
   const rejected = of("rejected");
   const reasons = rejected.map((it) => `${it.code.slice(0, 26)}…: ${it.reason}`);
-  const leavers = of("opted_out").flatMap((it) => it.people.map((one) => names([one])));
+  // Her leave code and her reply code can both say that she is opted out.
+  const optedOut = of("opted_out").flatMap((it) => it.people);
+  const leavers = [...new Map(optedOut.map((one) => [one.id, names([one])])).values()];
   result.replaceChildren(
     ...paragraphs([
       summary("Enrolled", of("enrolled", "replaced").map(called)),

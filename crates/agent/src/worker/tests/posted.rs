@@ -218,6 +218,23 @@ fn a_dismissed_answer_is_not_enrolled_by_its_next_copy() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: repeat-enrols-waiting")]
+fn an_answer_that_waits_is_not_enrolled_by_its_next_copy() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let hers = bench.codes(&slip, 1);
+    bench.post(&hers[..1]);
+    let slip = bench.slip("ana");
+    bench.post(&hers);
+    let strangers = bench.codes(&slip, 2);
+    assert_eq!(bench.post(&strangers[..1]), [(Doubt::AfterLeaving, 1)]);
+    bench.worker().opt_out(vec!["ana".into()], false).unwrap();
+    bench.post(&strangers[..1]);
+    let stage = bench.worker().person("ana").unwrap().stage;
+    assert_ne!(stage, Stage::Enrolled, "open bug: repeat-enrols-waiting");
+}
+
+#[test]
 fn junk_does_not_push_out_a_leave_that_came_before_its_reply() {
     let mut bench = Bench::new(0);
     let [slip, other] = ["ana", "bo"].map(|id| bench.slip(id));

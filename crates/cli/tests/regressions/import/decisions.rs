@@ -112,3 +112,18 @@ fn names_that_differ_in_their_spaces_may_be_two_people() {
     her.import(repeats, "--repeats last").unwrap();
     assert_eq!(groups(&her, "b"), "");
 }
+
+#[test]
+#[should_panic(expected = "open bug: second-movers-stay")]
+fn a_second_list_of_movers_to_a_new_group_asks_or_moves_them() {
+    let her = Organizer::start();
+    her.import("ID,Block\n1,Elm\n2,Elm\n3,Oak\n", "--groups Block")
+        .unwrap();
+    her.import("ID,Moved\n1,Ash\n", "--groups Moved --replace-groups")
+        .unwrap();
+    let asks = her.import("ID,Moved\n2,Ash\n", "--groups Moved").is_err();
+    assert!(
+        asks || groups(&her, "2") == "Ash",
+        "open bug: second-movers-stay"
+    );
+}
