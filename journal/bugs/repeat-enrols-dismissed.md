@@ -10,6 +10,4 @@
 
 **Cost.** None.
 
-**Still open: `repeat-enrols-waiting`.** The fix was too narrow. A model testing it found that an answer which still waits is enrolled in the same way. `is_first` should be false for any reply that is held. That is untried, and has an expected failure.
-
-**Test.** `a_dismissed_answer_is_not_enrolled_by_its_next_copy`.
+The fix was too narrow, and left [repeat-enrols-waiting](repeat-enrols-waiting.md).

@@ -113,8 +113,13 @@ impl HeldReplies {
         self.replies.push((reply.clone(), false));
     }
 
+    /// Whether any answer to its slip is held, be it this one.
+    pub fn has_answer_like(&self, reply: &Reply) -> bool {
+        (self.replies.iter()).any(|it| it.0.invitation_id() == reply.invitation_id())
+    }
+
     /// Whether another phone has answered its slip, or may have and found no room here.
-    pub fn has_rival_of(&self, reply: &Reply) -> bool {
+    fn has_rival_of(&self, reply: &Reply) -> bool {
         let all = self.replies.iter().map(|it| &it.0);
         let mut answers = all.filter(|it| it.invitation_id() == reply.invitation_id());
         answers.clone().count() >= MOST_HELD || answers.any(|it| it.member() != reply.member())

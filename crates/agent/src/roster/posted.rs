@@ -130,7 +130,8 @@ impl Edit<'_> {
         match (record.invitation.as_ref()).filter(|it| it.id() == reply.invitation_id()) {
             Some(secret) if secret.accept(reply, &desk.device).is_err() => return Ok(()),
             Some(_) => {
-                let is_alone = !self.held(number)?.has_rival_of(reply);
+                // What she has been asked about is hers to decide, even once the reason has gone.
+                let is_alone = !self.held(number)?.has_answer_like(reply);
                 let cut_offs = self.cut_offs()?;
                 // No code says whether she answered before or after she left.
                 let is_first = is_alone

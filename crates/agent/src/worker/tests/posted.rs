@@ -218,7 +218,6 @@ fn a_dismissed_answer_is_not_enrolled_by_its_next_copy() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: repeat-enrols-waiting")]
 fn an_answer_that_waits_is_not_enrolled_by_its_next_copy() {
     let mut bench = Bench::new(0);
     let slip = bench.slip("ana");
@@ -231,7 +230,7 @@ fn an_answer_that_waits_is_not_enrolled_by_its_next_copy() {
     bench.worker().opt_out(vec!["ana".into()], false).unwrap();
     bench.post(&strangers[..1]);
     let stage = bench.worker().person("ana").unwrap().stage;
-    assert_ne!(stage, Stage::Enrolled, "open bug: repeat-enrols-waiting");
+    assert_ne!(stage, Stage::Enrolled);
 }
 
 #[test]
