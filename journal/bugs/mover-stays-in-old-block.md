@@ -12,4 +12,4 @@
 
 **Tests.** `groups_under_a_new_heading_are_added_or_replace_hers_as_the_organizer_says`.
 
-**Still open: `second-movers-stay`.** A model testing this fix found that a second list asks nothing if its movers go to a new group, or if the roster came from a `Groups` column. `Movers::new` needs a group in common, and the earlier answer is not kept. No fix has been tried, and it has an expected failure.
+It left [second-movers-stay](second-movers-stay.md).

@@ -6,6 +6,7 @@ use roaring::RoaringBitmap;
 use super::alert::State;
 use super::checker::Checker;
 use super::correction::check_seen;
+use super::kept::View;
 use super::revision::Revision;
 use super::stored::{Origin, Stored};
 use super::submission::{Example, Merges, Submission};
@@ -56,13 +57,14 @@ impl Checker<'_> {
         if self.is_due(&alert) {
             self.note_left_out(&mut alert)?;
         }
+        let view = self.view(&submission)?;
         let holds = |it: &Merges| it.hold(self.outbox.details_stamp, alert.recipients());
         let mut merges = Some(submission.merges).filter(holds).unwrap_or_default();
         let edited = original.as_ref().filter(|_| submission.edits.is_some());
         if alert.merge {
             merges.try_on(
                 (self.store, &self.roster.roles),
-                edited.map(|it| it.0),
+                &view,
                 alert.all_texts(),
                 alert.readers(),
                 alert.recipients(),
@@ -118,21 +120,30 @@ impl Checker<'_> {
         let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
         let recipients = &slice & self.roster.enrolled();
         let (variants, own) = (self.texts_of(draft), self.text_of(draft, &draft.text));
+        let view = self.view(submission);
         let merges = &mut submission.merges;
         merges.stamp.get_or_insert(self.outbox.details_stamp);
         let tried = self
             .readers(variants.as_ref(), &recipients)
             .and_then(|readers| {
-                let edited = submission
-                    .edits
-                    .map_or(Ok(None), |it| self.store.alert_number(it.0))?;
                 let (roster, texts) = (
                     (self.store, &self.roster.roles),
                     texts::all(variants.as_ref(), &own),
                 );
-                merges.try_on(roster, edited, texts, &readers, &recipients)
+                merges.try_on(roster, &view?, texts, &readers, &recipients)
             });
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
+    }
+
+    /// An edit or a correction has the editions of its series.
+    fn view(&self, submission: &Submission) -> Result<View, Error> {
+        let original = submission.edits.or(submission.draft.corrects);
+        let Some(id) = original.filter(|_| submission.draft.merge) else {
+            return Ok(View::default());
+        };
+        let (number, original) = self.outbox.find(self.store, id)?;
+        let series = original.place.series.unwrap_or(number);
+        View::load(self.store, series, submission.edits.and(Some(number)))
     }
 
     /// The alert with no recipients yet, its original, and its audience, enrolled or not.

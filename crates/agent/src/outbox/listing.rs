@@ -6,7 +6,6 @@ use sha2::{Digest, Sha256};
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
 use super::checker::Checker;
-use super::kept;
 use super::merge::Template;
 use super::series::Version;
 use super::stored::Stored;
@@ -98,8 +97,8 @@ impl Checker<'_> {
                 Some(record) => {
                     let text = alert.text(alert.readers().text_of(person));
                     let template = Template::parse(text)?;
-                    let details =
-                        kept::details((self.store, &self.roster.roles), Some(number), person)?;
+                    let view = alert.view(self.store, number)?;
+                    let details = view.details((self.store, &self.roster.roles), person)?;
                     let reason = match details.map(|it| template.fill(&it)) {
                         None => "their entry is damaged".into(),
                         Some(Ok(_)) => "about to go".into(),

@@ -8,14 +8,15 @@ use roaring::RoaringBitmap;
 
 use super::alert::State;
 use super::checker::Checker;
-use super::kept;
+use super::editions::Editions;
+use super::kept::View;
 use super::merge::{self, Template};
-use super::rewording::Merging;
+use super::mergings::{Merging, Mergings};
 use super::stored::Stored;
-use crate::Audience;
 use crate::error::Error;
 use crate::roster::departures::{Naming, Watched};
-use crate::store::unless_damaged;
+use crate::store::{Store, unless_damaged};
+use crate::{Audience, group_key};
 
 enum Need<'a> {
     /// It takes the group in, or leaves it out.
@@ -32,6 +33,7 @@ pub struct Ended {
     alerts: BTreeMap<u32, Arc<Merging>>,
     unread_from: u32,
     were_open: RoaringBitmap,
+    erasures: u64,
 }
 
 impl Stored {
@@ -82,9 +84,15 @@ impl Stored {
         Arc::new(Naming { id, text, send_ms })
     }
 
+    /// Where its texts take their values from, if it has this number.
+    pub fn view(&self, store: &Store, number: u32) -> Result<View, Error> {
+        View::load(store, self.place.series.unwrap_or(number), Some(number))
+    }
+
     fn merging(&self, number: u32, people: RoaringBitmap) -> Arc<Merging> {
         Arc::new(Merging {
             number,
+            series: self.place.series.unwrap_or(number),
             naming: self.naming(),
             fields: self.merged_fields().map(|it| it.0.into()).collect(),
             is_scheduled: self.state() == State::Scheduled,
@@ -100,6 +108,13 @@ impl Stored {
 }
 
 impl Ended {
+    pub fn note_erasure(&mut self) {
+        *self = Self {
+            erasures: self.erasures + 1,
+            ..Self::default()
+        };
+    }
+
     fn note(&mut self, number: u32, alert: &Stored) {
         if alert.merge && matches!(alert.state(), State::Saved | State::Expired) {
             (self.alerts).insert(number, alert.merging(number, alert.recipients().clone()));
@@ -112,6 +127,8 @@ impl Ended {
 impl Checker<'_> {
     pub fn watched(&self) -> Result<Watched, Error> {
         let mut watched = Watched::default();
+        let erasures = self.outbox.ended.borrow().erasures;
+        watched.merged = Mergings::new(Editions::all(self.store)?, erasures);
         self.watch_ended(&mut watched)?;
         for number in &self.outbox.watching | &self.outbox.merging {
             let Some(alert) = unless_damaged(self.outbox.read(self.store, number))? else {
@@ -159,11 +176,16 @@ impl Checker<'_> {
         }
         let recipients = self.audience_now(alert)? & self.roster.enrolled();
         let readers = (self.readers(alert.texts.as_ref(), &recipients)?).split(&recipients);
-        let (number, mut unfilled) = (self.store.alert_number(alert.id.0)?, BTreeSet::new());
+        let number = self.store.alert_number(alert.id.0)?;
+        let view = number.map(|it| alert.view(self.store, it)).transpose()?;
+        let (view, mut unfilled) = (view.unwrap_or_default(), BTreeSet::new());
         let fields = alert.merged_fields().filter(|it| !merge::is_built_in(it.0));
         for (field, text) in BTreeSet::from_iter(fields) {
-            for person in self.roster.blank(self.store, field)? & &readers[text] {
-                let details = kept::details((self.store, &self.roster.roles), number, person)?;
+            let edition = view.editions.of(&group_key(field));
+            let others = edition.map(|it| it.may_lack(&readers[text]));
+            let blank = self.roster.blank(self.store, field)? & &readers[text];
+            for person in blank | others.unwrap_or_default() {
+                let details = view.details((self.store, &self.roster.roles), person)?;
                 if details.is_some_and(|it| merge::value(&it, field).is_none()) {
                     unfilled.insert(format!("the field {field:?}"));
                     break;

@@ -6,36 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use lantern_protocol::fresh;
+use rand::RngExt;
 use roaring::RoaringBitmap;
 
-use super::kept::Kept;
+use super::editions::{Edition, EditionId, Editions};
+use super::kept::{Copied, Kept, Values};
 use super::merge;
+use super::mergings::{Merging, Mergings};
 use crate::error::{Affected, Error};
 use crate::roster::Roster;
-use crate::roster::departures::{Departure, DepartureKind, Naming};
+use crate::roster::departures::{Departure, DepartureKind};
 use crate::roster::renamings::Renamings;
 use crate::store::{Store, unless_damaged};
 use crate::{Answer, Label, Person, Roles, group_key};
-
-/// An alert whose texts may yet be made.
-pub struct Merging {
-    pub number: u32,
-    pub naming: Arc<Naming>,
-    /// As its texts name them.
-    pub fields: BTreeSet<String>,
-    pub people: RoaringBitmap,
-    /// Those of them to whom it is still to go.
-    pub unsent: RoaringBitmap,
-    pub is_scheduled: bool,
-    /// Anyone may have come into its audience by the time that it starts.
-    pub may_grow: bool,
-}
-
-#[derive(Default)]
-pub struct Mergings {
-    alerts: BTreeMap<u32, Arc<Merging>>,
-    fields: BTreeSet<String>,
-}
 
 /// What one change to the roster does to merged values.
 #[derive(Default)]
@@ -46,6 +30,11 @@ pub struct Rewording {
     noted: Vec<Noted>,
     /// By the field's key.
     open: BTreeMap<String, Departure>,
+    /// By the field's key, the edition that alerts get in place of the roster's values.
+    closed: BTreeMap<String, EditionId>,
+    /// Whose blanks are kept.
+    blanks: BTreeMap<EditionId, RoaringBitmap>,
+    newcomers: u32,
 }
 
 struct Noted {
@@ -60,34 +49,10 @@ struct NewValue {
     field: String,
     old: Option<String>,
     new: Option<String>,
+    /// `old` under every spelling.
+    present: Values,
     /// The answers' renamings account for it.
     is_renaming: bool,
-}
-
-impl Mergings {
-    pub(super) fn add(&mut self, alert: Arc<Merging>) {
-        self.fields.extend(alert.fields.iter().cloned());
-        self.alerts.insert(alert.number, alert);
-    }
-
-    pub fn fields(&self) -> impl Iterator<Item = &String> {
-        self.fields.iter()
-    }
-
-    /// Each field of each scheduled alert.
-    pub fn scheduled(&self) -> impl Iterator<Item = (&String, &Arc<Naming>)> {
-        let alerts = self.alerts.values().filter(|it| it.is_scheduled);
-        alerts.flat_map(|alert| alert.fields.iter().map(|it| (it, &alert.naming)))
-    }
-
-    /// Whether it has all that `other` has.
-    pub fn covers(&self, other: &Self) -> bool {
-        other.alerts.iter().all(|(number, theirs)| {
-            self.alerts.get(number).is_some_and(|ours| {
-                ours.naming.id == theirs.naming.id && theirs.people.is_subset(&ours.people)
-            })
-        })
-    }
 }
 
 impl Rewording {
@@ -114,6 +79,7 @@ impl Rewording {
     pub fn restart(&mut self) {
         self.noted.clear();
         self.open.clear();
+        self.newcomers = 0;
     }
 
     /// Takes one person's details, and what headings stand for, before the change and after it.
@@ -123,8 +89,11 @@ impl Rewording {
         (before, old_roles): (&Person, &Roles),
         (after, new_roles): (&Person, &Roles),
     ) {
-        if alerts.fields.is_empty() || before.id.is_empty() {
+        if alerts.fields().next().is_none() {
             return;
+        }
+        if before.id.is_empty() {
+            return self.note_newcomer((alerts, renamings), (after, new_roles));
         }
         let mut renamed = Some(before).filter(|_| !renamings.is_empty()).cloned();
         renamed.take_if(|it| renamings.apply(new_roles, before, it).is_err());
@@ -141,6 +110,7 @@ impl Rewording {
                 is_renaming: renamed
                     .as_ref()
                     .is_some_and(|it| merge::value(it, today) == new),
+                present: Values::of(&was, &group_key(field)),
                 old: old.map(String::from),
                 new: new.map(String::from),
             })
@@ -162,6 +132,47 @@ impl Rewording {
         }
     }
 
+    /// She has no number yet, and so no copies: an edition has her values or it does not.
+    fn note_newcomer(
+        &mut self,
+        (alerts, renamings): (&Mergings, &Renamings),
+        (person, roles): (&Person, &Roles),
+    ) {
+        self.newcomers += 1;
+        let mut asked = BTreeSet::new();
+        for field in alerts.fields() {
+            let new = merge::value(person, renamings.field(field).unwrap_or(field));
+            let Some(new) = new.filter(|_| !roles.says_who_she_is(field)) else {
+                continue;
+            };
+            let key = group_key(field);
+            let lacks_her = |alert: &&Arc<Merging>| {
+                let edition = alerts.edition(alert, &key);
+                alert.fields.contains(field) && edition.is_some_and(|it| alerts.is_latest(it))
+            };
+            match self.takes_new(field) {
+                Some(false) => drop(self.close(alerts, key)),
+                Some(true) => {}
+                None => {
+                    if let Some(alert) = alerts.growing.iter().find(lacks_her)
+                        && asked.insert(key)
+                    {
+                        let reason = format!("is new, and has {new:?}");
+                        let people = &mut self.question(field, alert).people;
+                        people.add(&person.id, &person.name, reason);
+                    }
+                }
+            }
+        }
+    }
+
+    fn close(&mut self, alerts: &Mergings, key: String) -> EditionId {
+        *self.closed.entry(key).or_insert_with(|| EditionId {
+            rank: (alerts.editions.keys().next_back()).map_or(0, |it| it.rank + 1),
+            nonce: fresh::rng().random(),
+        })
+    }
+
     /// Holds those who have been noted against the alerts. Returns the rows to save before the change is made.
     pub fn settle(
         &mut self,
@@ -172,86 +183,172 @@ impl Rewording {
         let noted = noted.filter_map(|it| Some((roster.number(&it.id).ok()?, (it, Vec::new()))));
         let mut noted = BTreeMap::from_iter(noted);
         let people = RoaringBitmap::from_iter(noted.keys());
-        let is_answered = !self.takes_new.is_empty() || !renamings.is_empty();
         for alert in alerts.alerts.values() {
-            let reach = match alert.may_grow && is_answered {
-                true => &people,
-                false => &alert.people,
-            };
-            for person in &people & reach {
+            for person in &people & &alert.people {
                 noted.entry(person).and_modify(|it| it.1.push(&**alert));
             }
         }
         let mut rows = Vec::new();
-        for (person, (noted, alerts)) in noted {
+        for (person, (noted, hers)) in noted {
             // Her texts are held while that row is damaged.
-            if let Some(before) = unless_damaged(Kept::load(store, person))? {
-                let kept = self.decide((person, &noted), &alerts, renamings, before.clone());
-                rows.extend((kept != before).then_some((person, kept)));
+            let Some(before) = unless_damaged(Kept::load(store, person))? else {
+                continue;
+            };
+            let (mut kept, mut asked) = (before.clone(), BTreeSet::new());
+            (kept.editions).retain(|it, _| alerts.editions.contains_key(it));
+            for value in &noted.values {
+                self.copy_for_editions(alerts, (person, value), &mut kept);
             }
+            for value in &noted.values {
+                for alert in hers.iter().filter(|it| it.fields.contains(&value.field)) {
+                    let text = (person, value, *alert);
+                    if !self.copy_for_text((alerts, renamings), text, &mut kept)
+                        && asked.insert(group_key(&value.field))
+                    {
+                        self.ask(&noted, value, alert);
+                    }
+                }
+            }
+            rows.extend((kept != before).then_some((person, kept)));
         }
         Ok(rows)
     }
 
-    fn decide(
+    /// Every edition keeps her value, whoever its alerts are for, unless the organizer mends that edition.
+    fn copy_for_editions(
         &mut self,
-        (person, noted): (u32, &Noted),
-        alerts: &[&Merging],
-        renamings: &Renamings,
-        mut kept: Kept,
-    ) -> Kept {
-        let mut asked = BTreeSet::new();
-        for value @ NewValue { field, old, .. } in &noted.values {
-            for alert in alerts.iter().filter(|it| it.fields.contains(field)) {
-                let place = (alert.number, field.clone());
-                let (is_unsent, answer) = (alert.unsent.contains(person), self.takes_new(field));
-                let takes_new = match (is_unsent, alert.is_scheduled) {
-                    (false, false) => Some(old.is_none()),
-                    _ if value.is_renaming => Some(alert.is_scheduled || old.is_none()),
-                    (true, _) if old.is_some() => answer,
-                    // No question is about her: she lacks the value, or is not in the audience yet.
-                    _ => answer.or(Some(!kept.0.contains_key(&place))),
-                };
-                // A value that is kept already is not the one that changes, but a blank can be filled in.
-                if (kept.0.get(&place)).is_none_or(|it| Some(it) == old.as_ref() || it.is_empty()) {
-                    match takes_new {
-                        Some(true) => drop(kept.0.remove(&place)),
-                        Some(false) => {
-                            (kept.0.entry(place.clone()))
-                                .or_insert(old.clone().unwrap_or_default());
-                        }
-                        None if asked.insert(group_key(field)) => self.ask(noted, value, alert),
-                        None => {}
-                    }
+        alerts: &Mergings,
+        (person, value): (u32, &NewValue),
+        kept: &mut Kept,
+    ) {
+        let (key, answer) = (group_key(&value.field), self.takes_new(&value.field));
+        let mut keeping = Vec::new();
+        for edition in alerts.editions.values().filter(|it| it.key == key) {
+            let other = kept.other(edition, person, &value.present);
+            // A blank that she had the edition take is filled in like any other.
+            let is_open =
+                value.old.is_none() && kept.editions.get(&edition.id) == Some(&Copied::Present);
+            let is_mended = answer.unwrap_or(is_open) && alerts.is_latest(edition);
+            let copy = match (other, &value.new) {
+                (None, _) if is_mended || value.is_renaming => Copied::Present,
+                (None, _) => {
+                    keeping.push(edition.id);
+                    continue;
                 }
-                if let Some(new_name) = renamings.field(field).filter(|_| alert.is_scheduled)
-                    && let Some(value) = kept.0.get(&place).cloned()
+                (Some(it), Some(new)) if it.is_blank() && is_mended && !value.is_renaming => {
+                    Copied::Awaited(new.clone())
+                }
+                (Some(it), _) => Copied::Fixed(it.clone()),
+            };
+            kept.editions.insert(edition.id, copy);
+        }
+        if answer == Some(false) && !value.is_renaming && alerts.has_present(&key) {
+            keeping.push(self.close(alerts, key));
+        }
+        for id in keeping {
+            (kept.editions).insert(id, Copied::Fixed(value.present.clone()));
+            if value.present.is_blank() {
+                self.blanks.entry(id).or_default().insert(person);
+            }
+        }
+    }
+
+    /// A text that has gone stays as it was. Returns false if only the organizer can say what hers is to be.
+    fn copy_for_text(
+        &self,
+        (alerts, renamings): (&Mergings, &Renamings),
+        (person, value, alert): (u32, &NewValue, &Merging),
+        kept: &mut Kept,
+    ) -> bool {
+        let (key, present) = (group_key(&value.field), &value.present);
+        let edition = alerts.edition(alert, &key);
+        let other = edition.and_then(|it| kept.other(it, person, present));
+        let id = edition.map(|it| &it.id).or(self.closed.get(&key));
+        let is_in_edition = renamings.field(&value.field).is_none()
+            && matches!(
+                id.and_then(|it| kept.editions.get(it)),
+                Some(Copied::Fixed(_))
+            );
+        let (place, answer) = ((alert.number, key), self.takes_new(&value.field));
+        if !alert.is_scheduled && (value.is_renaming || !alert.unsent.contains(person)) {
+            let values = other.unwrap_or(present).clone();
+            if !is_in_edition && !values.is_blank() {
+                kept.texts.entry(place).or_insert(values);
+            }
+            return true;
+        }
+        let has_other = other.is_some() || kept.texts.get(&place).is_some_and(|it| it != present);
+        if has_other || value.is_renaming {
+            return true;
+        }
+        if answer == Some(true) {
+            kept.texts.remove(&place);
+        }
+        let is_settled = |it| !(is_in_edition && alerts.is_latest(it));
+        answer.is_some() || edition.map_or(value.old.is_none(), is_settled)
+    }
+
+    /// The editions that the change gives or alters, by series, to be saved in its commit.
+    pub fn editions(
+        &self,
+        (alerts, renamings): (&Mergings, &Renamings),
+        (first_new, roles): (u32, &Roles),
+    ) -> BTreeMap<u32, Editions> {
+        let mut all = alerts.series.clone();
+        for alert in alerts.alerts.values() {
+            for field in &alert.fields {
+                let (key, editions) = (group_key(field), all.entry(alert.series).or_default());
+                if let Some(&id) = self.closed.get(&key)
+                    && editions.of(&key).is_none()
                 {
-                    kept.0.insert((alert.number, new_name.clone()), value);
+                    let end = match roles.says_who_she_is(field) {
+                        true => u32::MAX,
+                        false => first_new,
+                    };
+                    editions.0.push(Edition {
+                        id,
+                        key,
+                        people: std::iter::once(0..end).collect(),
+                        blanks: RoaringBitmap::new(),
+                    });
                 }
             }
         }
-        kept
+        for edition in all.values_mut().flat_map(|it| &mut it.0) {
+            let is_mended = self.takes_new(&edition.key) == Some(true) && alerts.is_latest(edition);
+            if is_mended && self.newcomers > 0 {
+                edition.people.push(first_new..first_new + self.newcomers);
+            }
+            if let Some(blanks) = self.blanks.get(&edition.id) {
+                edition.blanks |= blanks;
+            }
+            if let Some(name) = renamings.field(&edition.key) {
+                edition.key = group_key(name);
+            }
+        }
+        all.retain(|series, it| !it.0.is_empty() && alerts.series.get(series) != Some(it));
+        all
     }
 
-    fn ask(&mut self, noted: &Noted, value: &NewValue, alert: &Merging) {
+    fn question(&mut self, field: &str, alert: &Merging) -> &mut Departure {
         let first = || Departure {
             kind: DepartureKind::Merged,
             about: Label::Field {
-                field: value.field.clone(),
+                field: field.into(),
             },
             renamed_to: None,
             people: Affected::default(),
             others: 0,
             candidates: Vec::new(),
             existing: Vec::new(),
-            alert: Naming::clone(&alert.naming),
+            alert: (*alert.naming).clone(),
             text: String::new(),
         };
-        let open = self
-            .open
-            .entry(group_key(&value.field))
-            .or_insert_with(first);
+        self.open.entry(group_key(field)).or_insert_with(first)
+    }
+
+    fn ask(&mut self, noted: &Noted, value: &NewValue, alert: &Merging) {
+        let open = self.question(&value.field, alert);
         let words =
             |it: &Option<String>| it.as_ref().map_or("blank".into(), |it| format!("{it:?}"));
         let reason = format!("{} becomes {}", words(&value.old), words(&value.new));

@@ -259,6 +259,11 @@ pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<(
     }
 }
 
+/// Whether a series of several alerts has any that is not erased.
+pub(super) fn is_stored(store: &Store, series: u32) -> Result<bool, Error> {
+    Ok(store.number_before::<Versions>(series + 1)? == Some(series))
+}
+
 /// After a repair, no erased version counts as saved for those in its shard. Nothing says when it was saved.
 pub fn unsave_erased(store: &Store, is_there: impl Fn(&u32) -> bool) -> Result<(), Error> {
     let mut changed = Vec::new();

@@ -8,7 +8,7 @@ use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
 use super::alert::State;
-use super::kept::{self, Kept};
+use super::kept::Kept;
 use super::merge::Template;
 use super::table::{Outbox, encode};
 use crate::error::Error;
@@ -245,11 +245,18 @@ impl<'a> Source<'a> {
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
         let kept = BTreeMap::from_iter(self.read(run, Kept::load)?);
+        let view = {
+            let (mut outbox, store) = (self.outbox.lock(), &self.store.lock());
+            outbox.get(store, number.0)?.view(store, number.0)?
+        };
         for (to, (person, pair)) in self.enrolled(run)? {
             let Some(kept) = kept.get(&to).filter(|_| !self.hold_if_stranded(to, &pair)) else {
                 continue;
             };
-            let person = kept.details(to.alert, &self.roster.roles, person);
+            let Some(person) = view.apply(&self.roster.roles, (to.person, kept), person) else {
+                self.hold(to);
+                continue;
+            };
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)
                 && shared.alert.takes(&fields, self.layout)
@@ -282,8 +289,9 @@ impl<'a> Source<'a> {
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();
+        let view = alert.view(store, number)?;
         for person in sampled.filter(|it| self.roster.bucket(*it).is_some()) {
-            let person = kept::details((store, &self.roster.roles), Some(number), person)?;
+            let person = view.details((store, &self.roster.roles), person)?;
             sample.extend(person.and_then(|it| template.coded_values(&it)));
         }
         let merged = Alert::merged(content, &template.pieces(), &sample, self.layout);

@@ -11,9 +11,10 @@ use sha2::{Digest, Sha256};
 
 use super::alert::Draft;
 use super::audience::Audience;
+use super::express;
+use super::kept::View;
 use super::merge::Template;
 use super::texts::{Readers, Texts, check_text};
-use super::{express, kept};
 use crate::error::{Affected, Error};
 use crate::roster::roles::Roles;
 use crate::store::Store;
@@ -150,14 +151,14 @@ impl Merges {
     pub fn try_on<'a>(
         &mut self,
         roster: (&Store, &Roles),
-        edited: Option<u32>,
+        view: &View,
         texts: impl Iterator<Item = &'a str>,
         readers: &Readers,
         recipients: &RoaringBitmap,
     ) -> Result<(), Error> {
         let templates: Vec<_> = texts.map(Template::parse).collect::<Result<_, _>>()?;
         for number in recipients - &self.tried {
-            let details = kept::details(roster, edited, number)?;
+            let details = view.details(roster, number)?;
             self.tried.insert(number);
             let Some(person) = details else {
                 continue;

@@ -13,6 +13,7 @@ use super::alert::State;
 use super::behind::Behind;
 use super::clock_setting::ClockSetting;
 use super::doubts::Doubts;
+use super::editions::Editions;
 use super::lately::Lately;
 use super::needs::Ended;
 use super::series::{self, Series, Version};
@@ -269,11 +270,14 @@ impl Outbox {
             ids::keep_key(store, number, &alert)?;
             series::keep_trace(store, number, &alert)?;
             delete(store, number)?;
+            let first = alert.place.series.unwrap_or(number);
+            let had_editions = !series::is_stored(store, first)? && Editions::erase(store, first)?;
             // It may have been merged before an edit.
-            merged.extend((alert.merge || alert.origin.last_edit.is_some()).then_some(number));
+            let had_copies = had_editions || alert.merge || alert.origin.last_edit.is_some();
+            merged.extend(had_copies.then_some(number));
         }
         if !merged.is_empty() {
-            self.ended.take();
+            self.ended.borrow_mut().note_erasure();
             kept::erase(store, &merged)?;
         }
         Ok(())

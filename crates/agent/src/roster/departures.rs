@@ -16,8 +16,10 @@ use super::person::Person;
 use super::renamings::{Answer, Label, Renamings};
 use super::roles::Roles;
 use crate::error::{Affected, Error};
+use crate::outbox::editions::Editions;
 use crate::outbox::kept::Kept;
-use crate::outbox::rewording::{Mergings, Rewording};
+use crate::outbox::mergings::Mergings;
+use crate::outbox::rewording::Rewording;
 use crate::store::Store;
 
 /// How many possible new names are counted for one question, and how many of those are offered.
@@ -341,6 +343,12 @@ impl Regrouping {
         store: &Store,
     ) -> Result<Vec<(u32, Kept)>, Error> {
         (self.rewording).settle((&self.watched.merged, &self.renamings), (roster, store))
+    }
+
+    /// The rows to save in the change's commit, by series.
+    pub(crate) fn editions(&self, roster: &Roster) -> BTreeMap<u32, Editions> {
+        let alerts = (&self.watched.merged, &self.renamings);
+        (self.rewording).editions(alerts, (roster.end(), &self.after))
     }
 
     /// Fails with the questions that are open once it is [settled](Self::settle). `roster` is as it was before the change.

@@ -27,6 +27,8 @@ pub struct Roles {
     headings: Vec<Heading>,
     pub lists: ListChoices,
     pub numbers: ListedNumbers,
+    /// The keys of headings whose groups may be meant to replace others, since she has never said that they add.
+    pub may_move: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -88,6 +90,7 @@ impl Roles {
             is_field,
         }));
         all.drain(..all.len().saturating_sub(MOST_HEADINGS));
+        (self.may_move).retain(|key| all.iter().any(|it| it.key == *key));
     }
 
     /// Whether the heading with this key stands for groups, and for nothing else.
@@ -197,6 +200,13 @@ impl Roles {
 
     fn is_part(&self, field: &str) -> bool {
         self.is_remembered_part(field) || name_heading(field).is_some()
+    }
+
+    /// Whether the field has her id, her name or her groups, which are no one list's as a ballot's code is.
+    pub(crate) fn says_who_she_is(&self, field: &str) -> bool {
+        matches!(&*group_key(field), "id" | "name" | "groups")
+            || self.find(field).is_some()
+            || self.is_part(field)
     }
 
     /// The parts of her name that had one value and have another.

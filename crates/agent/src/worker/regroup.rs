@@ -54,9 +54,10 @@ impl Worker {
         self.look_up_scheduled()?;
         let alerts = self.renamed_alerts(&regrouping)?;
         let all = Renamings::clone(&self.roster.renamings).then(&regrouping.renamings);
-        let store = &self.store;
+        let (store, editions) = (&self.store, regrouping.editions(&self.roster));
         import::commit(&mut self.roster, store, || {
             (alerts.iter()).try_for_each(|(number, alert)| store.put(*number, alert))?;
+            (editions.iter()).try_for_each(|(series, it)| store.put(*series, it))?;
             match regrouping.renamings.is_empty() {
                 true => Ok(()),
                 false => store.put(0, &all),

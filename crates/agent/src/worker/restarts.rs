@@ -147,11 +147,12 @@ impl Worker {
             .all_texts()
             .map(Template::parse)
             .collect::<Result<_, _>>()?;
-        let mut changed = RoaringBitmap::new();
+        let (view, mut changed) = (alert.view(&self.store, number)?, RoaringBitmap::new());
         for person in &changes.details & alert.unsaved() {
             let template = &templates[alert.readers().text_of(person)];
             let kept = unless_damaged(Kept::load(&self.store, person))?.unwrap_or_default();
-            let text = |it: Person| template.fill(&kept.details(number, &self.roster.roles, it));
+            let details = |it: Person| view.apply(&self.roster.roles, (person, &kept), it);
+            let text = |it| details(it).map(|it| template.fill(&it));
             let before = changes.former_details.get(&person).cloned().map(text);
             let now = unless_damaged(rows::record(&self.store, person))?.map(|it| text(it.person));
             changed.extend((before != now).then_some(person));

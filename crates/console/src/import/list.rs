@@ -100,6 +100,7 @@ impl List {
                     _ => given,
                 }
             });
+            super::movers::note_headings(&mut list, roles, &known);
         }
         for entry in list.entries() {
             let person = entry?.person;

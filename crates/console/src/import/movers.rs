@@ -16,6 +16,8 @@ struct Doubted<'a> {
     given: &'a BTreeSet<String>,
     /// Those of other lists' headings that have one in common with it. `None` stands for all, if it is new.
     rivals: Option<BTreeSet<&'a String>>,
+    /// She has yet to say that it adds to the groups which were there before it.
+    may_move: bool,
     /// Those that the file's columns speak of.
     beside: Vec<&'a BTreeSet<String>>,
 }
@@ -24,6 +26,22 @@ fn given<'a>(roles: &'a Roles, heading: &str) -> Option<&'a BTreeSet<String>> {
     match &roles.find(heading)?.meaning {
         Meaning::Groups(given) => Some(given),
         _ => None,
+    }
+}
+
+/// A heading is in doubt from when it first comes beside groups that its file does not speak of, until she
+/// keeps those. `known` has the keys of the roster's groups.
+pub fn note_headings(list: &mut List, earlier: &Roles, known: &BTreeSet<String>) {
+    let columns = list.layout.with_role(Role::Groups);
+    let all = Vec::from_iter(columns.map(|it| list.layout.columns[it].heading.as_str()));
+    let spoken = all.iter().filter_map(|it| given(&list.roles, it));
+    let has_others = !known.is_subset(&spoken.flatten().cloned().collect());
+    for heading in all {
+        if list.options.keep_groups {
+            list.roles.may_move.remove(&group_key(heading));
+        } else if has_others && (list.options.replace_groups || given(earlier, heading).is_none()) {
+            list.roles.may_move.insert(group_key(heading));
+        }
     }
 }
 
@@ -43,6 +61,7 @@ impl<'a> Movers<'a> {
                 heading,
                 given: own,
                 rivals: given(earlier, heading).map(|_| rivals.flat_map(|it| it.1).collect()),
+                may_move: list.roles.may_move.contains(&group_key(heading)),
                 beside: all.iter().filter_map(|it| given(&list.roles, it)).collect(),
             })
         });
@@ -54,8 +73,10 @@ impl<'a> Movers<'a> {
         for column in &self.0 {
             let mut gained = after.groups.difference(&before.groups);
             let mut kept = after.groups.intersection(&before.groups);
+            let mut lost = before.groups.difference(&after.groups);
+            let has_moved = lost.any(|it| column.given.contains(&group_key(it)));
             if let Some(new) = gained.find(|it| column.given.contains(&group_key(it)))
-                && let Some(old) = kept.find(|it| column.may_replace(&group_key(it)))
+                && let Some(old) = kept.find(|it| column.may_replace(&group_key(it), has_moved))
             {
                 let [heading, id, new, old] = [column.heading, &after.id, new, old].map(quote);
                 return Err(Error::Ambiguous(format!(
@@ -69,8 +90,10 @@ impl<'a> Movers<'a> {
 }
 
 impl Doubted<'_> {
-    fn may_replace(&self, key: &String) -> bool {
+    /// `has_moved` says that she loses another of this column's groups.
+    fn may_replace(&self, key: &String, has_moved: bool) -> bool {
+        let is_rival = self.rivals.as_ref().is_none_or(|it| it.contains(key));
         !self.beside.iter().any(|it| it.contains(key))
-            && self.rivals.as_ref().is_none_or(|it| it.contains(key))
+            && (is_rival || (self.may_move && !has_moved))
     }
 }

@@ -1,5 +1,7 @@
 //! A merged text is the one that the organizer confirmed, unless she has said otherwise.
 
+mod editions;
+
 use lantern_notification::AlertId;
 use serde_json::json;
 
@@ -125,37 +127,29 @@ fn a_kept_value_stands_for_its_field_however_that_is_spelt() {
     let (mut bench, alert) = after_next_ballots_list(Vec::new(), |_| {});
     let worker = bench.worker();
     let number = worker.store.alert_number(alert.0).unwrap();
-    let details = crate::outbox::kept::details((&worker.store, &worker.roles()), number, 0);
+    let view = crate::outbox::kept::View::load(&worker.store, number.unwrap(), number).unwrap();
+    let details = view.details((&worker.store, &worker.roles()), 0);
     assert_eq!(details.unwrap().unwrap().fields["Code"], "rent0");
 }
 
 #[test]
-#[should_panic(expected = "open bug: newcomer-gets-next-value")]
 fn someone_new_in_the_next_list_does_not_get_its_value_in_the_earlier_alert() {
     let remove = |it: &mut Bench| it.worker().remove(vec!["1".into()]).unwrap();
     let (mut bench, alert) = after_next_ballots_list(Vec::new(), remove);
     bench.enrol("1", "new");
     bench.skip_to(alert);
     (0..10).for_each(|_| bench.round(|_| true));
-    assert!(
-        bench.texts("new").is_empty(),
-        "open bug: newcomer-gets-next-value"
-    );
+    assert!(bench.texts("new").is_empty());
 }
 
 #[test]
-#[should_panic(expected = "open bug: correction-takes-next-value")]
 fn a_correction_does_not_take_unasked_the_values_that_its_original_was_kept_from() {
     let (mut bench, alert) =
         after_next_ballots_list(vec![in_north(having(1, "Code", "rent1"))], |_| {});
     bench.drain_after(alert);
     _ = bench.send(merged(correction(alert, "by Friday, use {{Code}}")));
     bench.drain();
-    assert_eq!(
-        bench.phones_with("by Friday, use board0"),
-        0,
-        "open bug: correction-takes-next-value"
-    );
+    assert_eq!(bench.phones_with("by Friday, use board0"), 0);
 }
 
 #[test]

@@ -114,7 +114,6 @@ fn names_that_differ_in_their_spaces_may_be_two_people() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: second-movers-stay")]
 fn a_second_list_of_movers_to_a_new_group_asks_or_moves_them() {
     let her = Organizer::start();
     her.import("ID,Block\n1,Elm\n2,Elm\n3,Oak\n", "--groups Block")
@@ -122,8 +121,20 @@ fn a_second_list_of_movers_to_a_new_group_asks_or_moves_them() {
     her.import("ID,Moved\n1,Ash\n", "--groups Moved --replace-groups")
         .unwrap();
     let asks = her.import("ID,Moved\n2,Ash\n", "--groups Moved").is_err();
-    assert!(
-        asks || groups(&her, "2") == "Ash",
-        "open bug: second-movers-stay"
-    );
+    assert!(asks || groups(&her, "2") == "Ash");
+}
+
+#[test]
+fn a_heading_is_asked_about_until_she_has_said_that_it_adds() {
+    let her = Organizer::start();
+    her.import("ID,Groups\n1,Elm\n2,Elm\n", "").unwrap();
+    let import = |id, more| {
+        let options = format!("--groups Team{more}");
+        her.import(&format!("ID,Team\n{id},Repairs\n"), &options)
+    };
+    import("3", "").unwrap();
+    assert!(import("1", "").unwrap_err().contains("replace groups"));
+    import("1", " --keep-groups").unwrap();
+    import("2", "").unwrap();
+    assert_eq!(groups(&her, "2"), "Elm/Repairs");
 }

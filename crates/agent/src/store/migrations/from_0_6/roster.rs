@@ -64,7 +64,19 @@ fn roles(old: &[u8], numbers: &ListedNumbers) -> Option<Vec<u8>> {
     }
     keep_latest(&mut headings, |it| it.0.clone());
     keep_latest(&mut lists, |it| it.0.clone());
-    postcard::to_stdvec(&(headings, lists, numbers)).ok()
+    let may_move = may_move(&headings, &lists);
+    postcard::to_stdvec(&(&headings, &lists, numbers, may_move)).ok()
+}
+
+/// The headings of groups, unless they have all been in one list.
+fn may_move<'a>(headings: &'a [Heading], lists: &[List]) -> BTreeSet<&'a String> {
+    let of_groups = (headings.iter()).filter(|it| matches!(it.1, Meaning::Groups(_)));
+    let keys = BTreeSet::from_iter(of_groups.map(|it| &it.0));
+    let has_all = |list: &List| keys.iter().all(|it| list.0.contains(*it));
+    match keys.len() < 2 || lists.iter().any(has_all) {
+        true => BTreeSet::new(),
+        false => keys,
+    }
 }
 
 fn keep_latest<T, Key: Ord>(all: &mut Vec<T>, key: impl Fn(&T) -> Key) {

@@ -23,6 +23,8 @@ struct Ballot {
     words: String,
     /// For each person, the codes that she may be shown.
     codes: Vec<BTreeSet<String>>,
+    /// The serial of the first list that it was kept from, or the highest of all.
+    edition: usize,
 }
 
 struct Office {
@@ -76,9 +78,15 @@ impl Office {
         match self.bench.send(draft) {
             Ok(accepted) => {
                 let codes = seen.into_iter().map(|it| [it].into()).collect();
-                self.belief
-                    .ballots
-                    .insert(accepted.alert, Ballot { words, codes });
+                let edition = usize::MAX;
+                (self.belief.ballots).insert(
+                    accepted.alert,
+                    Ballot {
+                        words,
+                        codes,
+                        edition,
+                    },
+                );
             }
             Err(error) => assert_ne!(seen, self.belief.codes, "{error}"),
         }
@@ -104,7 +112,12 @@ impl Office {
             assert!(matches!(error, Error::Departures(_)), "{error}");
             let answer = match self.rng.random_range(0..3) {
                 0 => return,
-                1 => "keep",
+                1 => {
+                    for ballot in self.belief.ballots.values_mut() {
+                        ballot.edition = ballot.edition.min(self.serial);
+                    }
+                    "keep"
+                }
                 _ => {
                     self.take_new(&codes);
                     "take_new"
@@ -116,7 +129,8 @@ impl Office {
     }
 
     fn take_new(&mut self, codes: &[String]) {
-        let ballots = self.belief.ballots.iter_mut();
+        let latest = self.belief.ballots.values().map(|it| it.edition).max();
+        let ballots = (self.belief.ballots.iter_mut()).filter(|it| Some(it.1.edition) == latest);
         for (id, ballot) in ballots.filter(|it| self.bench.alert(*it.0).state.is_open()) {
             for (person, allowed) in ballot.codes.iter_mut().enumerate() {
                 if allowed.contains(&self.belief.codes[person]) {

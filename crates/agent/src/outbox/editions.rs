@@ -1,0 +1,81 @@
+//! Fields as they were before a list whose values the organizer kept from her alerts.
+//!
+//! An edition is of the whole field, whoever the audience is, and belongs to a whole series. So no edit or
+//! correction reaches a later list's value. See journal/kept-values.md.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::error::Error;
+use crate::store::{Row, Store, Table};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EditionId {
+    /// Higher for a later edition.
+    pub rank: u32,
+    /// A list that is refused leaves copies behind, which no later edition may take for its own.
+    pub nonce: u64,
+}
+
+/// A person's value in it is her [copy](super::kept), or else the roster's, which has not changed since.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Edition {
+    pub id: EditionId,
+    /// The key of the field's present name.
+    pub key: String,
+    /// The numbers of the people in it. Anyone else came later, and has a blank unless she has a copy.
+    pub people: Vec<Range<u32>>,
+    /// Those for whom a list had it keep a blank.
+    pub blanks: RoaringBitmap,
+}
+
+/// A series' editions, under the number of its first alert. Its other fields are as on the roster.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Editions(pub Vec<Edition>);
+
+impl Row for Editions {
+    const TABLE: Table = Table::Editions;
+}
+
+impl Edition {
+    pub fn has(&self, person: u32) -> bool {
+        self.people.iter().any(|it| it.contains(&person))
+    }
+
+    /// Those of `people` who may lack a value in it, although they have one on the roster.
+    pub fn may_lack(&self, people: &RoaringBitmap) -> RoaringBitmap {
+        let mut later = people.clone();
+        for range in &self.people {
+            later.remove_range(range.clone());
+        }
+        later | (&self.blanks & people)
+    }
+}
+
+impl Editions {
+    /// By series. One whose row is damaged has no texts made, and is left out.
+    pub fn all(store: &Store) -> Result<BTreeMap<u32, Self>, Error> {
+        let mut all = BTreeMap::new();
+        store.scan(0, |series, row: Option<Self>| {
+            all.extend(row.map(|it| (series, it)));
+            ControlFlow::Continue(())
+        })?;
+        Ok(all)
+    }
+
+    /// Returns whether the series had any.
+    pub fn erase(store: &Store, series: u32) -> Result<bool, Error> {
+        let has_any = store.number_before::<Self>(series + 1)? == Some(series);
+        if has_any {
+            store.delete::<Self>(series..=series)?;
+        }
+        Ok(has_any)
+    }
+
+    pub fn of(&self, key: &str) -> Option<&Edition> {
+        self.0.iter().find(|it| it.key == key)
+    }
+}
