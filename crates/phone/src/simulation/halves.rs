@@ -63,8 +63,7 @@ impl Browser {
             wires.borrow_mut().now_ms = now_ms;
             let (reports, wake_ms) = reader.step(now_ms);
             reports.inspect(|it| keeper.give(it, now_ms));
-            let news_ms = std::mem::replace(&mut wires.borrow_mut().news_ms, u64::MAX);
-            let mut next_ms = news_ms.min(wake_ms).min(open_ms.end);
+            let mut next_ms = wires.borrow_mut().wait(wake_ms.min(open_ms.end));
             if !self.busy_ms.contains(&now_ms) {
                 self.keep(&mut keeper);
             }

@@ -241,8 +241,8 @@ impl Trial {
                 store.update(&mut self.state, true, |_| Ok(())).unwrap();
             }
             (self.events).extend(events.into_iter().map(|event| (true_ms, event)));
-            let news_ms = std::mem::replace(&mut wires.borrow_mut().news_ms, u64::MAX);
-            let next_ms = news_ms.min(wake_ms.saturating_add_signed(-ahead_ms));
+            let wake_ms = wake_ms.saturating_add_signed(-ahead_ms);
+            let next_ms = wires.borrow_mut().wait(wake_ms.min(online.end));
             while true_ms < next_ms.min(online.end) {
                 let (said, holds_ms) = verdict.review(&self.state, skewed(true_ms, ahead_ms));
                 self.verdicts.extend(said.map(|event| (true_ms, event)));
@@ -291,6 +291,7 @@ impl Trial {
         };
         Wires {
             replicas,
+            fronts: Default::default(),
             link: std::mem::take(&mut self.link),
             requests: Vec::new(),
             now_ms: 0,

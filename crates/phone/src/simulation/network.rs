@@ -10,11 +10,12 @@ use lantern_protocol::{Directories, RelayEntry, RelayId};
 use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
-use super::fronts::{Front, TLS_RECORD_BYTES};
+use super::fronts::Fronts;
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
 
+const TLS_RECORD_BYTES: usize = 22;
 const SYN_ACK_BYTES: usize = 60;
 const HANDSHAKE_BYTES: usize = 1940;
 /// With the request that follows it.
@@ -71,6 +72,7 @@ pub struct Request {
 
 pub struct Wires {
     pub replicas: Replicas,
+    pub fronts: Fronts,
     pub link: Link,
     pub requests: Vec<Request>,
     pub now_ms: u64,
@@ -88,7 +90,6 @@ struct Wire {
     /// The request on its way, and when it arrives.
     asked: Option<(u64, String)>,
     answer: Answer,
-    front: Front,
     dial: usize,
     is_upgraded: bool,
     /// When the segment that is crossing the link will have come.
@@ -109,7 +110,6 @@ impl Network for Simulated {
             relay,
             asked: None,
             answer: Answer::new(),
-            front: Front::new(relay),
             dial: wires.link.dials.len(),
             is_upgraded: false,
             segment_ms: None,
@@ -120,6 +120,12 @@ impl Network for Simulated {
 }
 
 impl Wires {
+    /// Lets time pass until the phone has news, or else to `wake_ms`. Returns that time.
+    pub fn wait(&mut self, wake_ms: u64) -> u64 {
+        let until_ms = std::mem::replace(&mut self.news_ms, u64::MAX).min(wake_ms);
+        self.fronts.run(&mut self.replicas, until_ms)
+    }
+
     /// Whether the time has come. If not, the reader is woken then.
     fn has_come(&mut self, at_ms: u64) -> bool {
         if at_ms > self.now_ms {
@@ -144,6 +150,7 @@ impl Drop for Wire {
         let wires = &mut *self.wires.0.borrow_mut();
         let unsent_ms = self.segment_ms.unwrap_or(0).saturating_sub(wires.now_ms);
         wires.busy_until_ms -= unsent_ms;
+        wires.fronts.hang_up(self.dial);
     }
 }
 
@@ -168,7 +175,8 @@ impl Connection for Wire {
                         .frames
                         .push((wires.now_ms, self.relay, request.clone()));
                     wires.link.frame_dials.push(self.dial);
-                    self.front.requests.push_back((at_ms, request));
+                    let call = wires.fronts.call(self.dial, self.relay);
+                    call.requests.push_back((at_ms, request));
                 }
                 return;
             }
@@ -211,6 +219,9 @@ impl Connection for Wire {
                     .pop_back_if(|it| matches!(it.1, Part::End))
                     .is_some();
             }
+            if self.is_upgraded {
+                (wires.fronts).upgrade(&mut wires.replicas, (self.dial, self.relay), wires.now_ms);
+            }
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));
             let ahead_ms = wires.link.relays_ahead_ms.get(&self.relay).unwrap_or(&0);
             let date_ms = at_ms.saturating_add_signed(*ahead_ms) / 1000 * 1000;
@@ -221,10 +232,18 @@ impl Connection for Wire {
             }
         }
         if self.is_upgraded {
-            let wake_ms = self
-                .front
-                .go_on(&mut wires.replicas, wires.now_ms, &mut self.answer);
-            wires.has_come(wake_ms);
+            wires.fronts.catch_up(&mut wires.replicas, wires.now_ms);
+            let call = wires.fronts.call(self.dial, self.relay);
+            let records = (call.replies.drain(..)).flat_map(|it| {
+                [
+                    Part::Overhead(TLS_RECORD_BYTES),
+                    Part::Bytes(it.encode().into()),
+                ]
+            });
+            let reset = call
+                .is_reset
+                .then_some(Part::Fails(io::ErrorKind::ConnectionReset));
+            (self.answer).extend(records.chain(reset).map(|it| (wires.now_ms, it)));
         }
         while let Some((at_ms, part)) = self.answer.front_mut() {
             if !wires.has_come(*at_ms) {

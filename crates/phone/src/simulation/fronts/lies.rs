@@ -1,0 +1,177 @@
+//! How a replica that lies alters what its honest front and partner hear and say.
+
+use std::collections::BTreeMap;
+
+use lantern_front::Replica;
+use lantern_protocol::{CertifiedPage, RelayId};
+use lantern_subscription::frames::{Answer, Reply, Request, Run, SharingNumber, Trouble};
+use lantern_subscription::partner_frames::{NO_END, ToFront, ToPartner};
+use lantern_subscription::{KEY_LIFE_MS, SealingKey};
+
+use super::view::View;
+use crate::simulation::faults::Fault;
+
+/// Fetches that end so far back count as old.
+const OLD_PAGES: u64 = 32;
+const DELAY_MS: u64 = 8000;
+
+/// On one phone's connection.
+#[derive(Default)]
+pub(super) struct Liar {
+    /// Fetches that the front has not been given, each with the time at which it came.
+    withheld: Vec<(u64, Request)>,
+    /// Each sharing's next new page, and whether the phone was sent the one before.
+    pushed: BTreeMap<SharingNumber, (u64, bool)>,
+}
+
+impl Liar {
+    /// Returns the requests that the front gets now, and the replies that are made up.
+    pub fn hear(
+        &mut self,
+        view: &View,
+        come: impl Iterator<Item = Request>,
+    ) -> (Vec<Request>, Vec<Reply>) {
+        let (now_ms, mut requests, mut replies) = (view.now().ms, Vec::new(), Vec::new());
+        let withheld = std::mem::take(&mut self.withheld).into_iter();
+        for (came_ms, request) in withheld.chain(come.map(|it| (now_ms, it))) {
+            let Request::Fetch { sharing, ref pages } = request else {
+                if let Request::End { sharing: ended } = request {
+                    let its = self.withheld.extract_if(
+                        ..,
+                        |it| matches!(it.1, Request::Fetch { sharing, .. } if sharing == ended),
+                    );
+                    replies.extend(its.map(|it| unanswered(&it.1)));
+                }
+                requests.push(request);
+                continue;
+            };
+            let (page, is_old) = (pages.start, pages.end + OLD_PAGES < view.held.end);
+            let is_withheld = match view.fault {
+                Some(Fault::NamesVersionOfBacklog(directory)) if page < view.held.end => {
+                    replies.push(Reply::Trouble {
+                        sharing,
+                        relay: view.relay,
+                        fetch: Some(page),
+                        trouble: Trouble::OtherLayout { page, directory },
+                    });
+                    replies.push(unanswered(&request));
+                    continue;
+                }
+                Some(Fault::WithholdsBacklog | Fault::SkipsAPage) => true,
+                Some(Fault::WithholdsOldBacklog) => is_old,
+                Some(Fault::DelaysOldBacklog) => is_old && now_ms < came_ms + DELAY_MS,
+                _ => false,
+            };
+            match is_withheld {
+                true => self.withheld.push((came_ms, request)),
+                false => requests.push(request),
+            }
+        }
+        (requests, replies)
+    }
+
+    pub fn tell(&mut self, view: &View, mut reply: Reply) -> Reply {
+        match (&mut reply, view.fault) {
+            (Reply::Keys { keys, .. }, Some(Fault::GivesOldKeys)) => {
+                let federation = &view.directories.latest().federation;
+                for key in keys.iter_mut().filter(|it| it.relay != view.relay) {
+                    let signer = (key.relay, view.identity(key.relay));
+                    let made_ms = view.now().ms - KEY_LIFE_MS - 3_600_000;
+                    let old = SealingKey::generate(federation, signer, made_ms, &mut view.coins());
+                    *key = *old.signed();
+                }
+            }
+            (
+                Reply::Keys { held, .. } | Reply::Following { held, .. },
+                Some(Fault::ClaimsMorePages),
+            ) => held.pages.end = u64::MAX,
+            (Reply::Tick { next, .. }, Some(Fault::ClaimsMorePages)) => *next = u64::MAX,
+            _ => {}
+        }
+        self.push(view, reply)
+    }
+
+    /// One that skips pages ticks in place of every third.
+    fn push(&mut self, view: &View, reply: Reply) -> Reply {
+        let (sharing, (number, follows_on)) = match &reply {
+            Reply::Run(run) if run.is_pushed => (run.sharing, (run.header.number.0, true)),
+            Reply::Next { sharing, .. } => (*sharing, self.pushed[sharing]),
+            _ => return reply,
+        };
+        let skips = view.fault == Some(Fault::SkipsAPage) && number % 3 == 0;
+        self.pushed.insert(sharing, (number + 1, !skips));
+        match reply {
+            _ if skips => Reply::Tick {
+                next: number,
+                words: Vec::new(),
+            },
+            Reply::Next { answer, .. } if !follows_on => {
+                let page = view.replicas.pages[number as usize].bytes.clone();
+                Reply::Run(Run {
+                    sharing,
+                    is_pushed: true,
+                    header: CertifiedPage::decode(page).unwrap().page.header,
+                    answers: vec![Answer {
+                        rounds: 0,
+                        ..answer
+                    }],
+                })
+            }
+            reply => reply,
+        }
+    }
+}
+
+fn unanswered(fetch: &Request) -> Reply {
+    let Request::Fetch { sharing, pages } = fetch else {
+        panic!("only a fetch has such an end");
+    };
+    Reply::Fetched {
+        sharing: *sharing,
+        answered: pages.start..pages.start,
+    }
+}
+
+/// Whether a front acts as if this had not come.
+pub(super) fn ignores(view: &View, partner: RelayId, frame: &ToFront) -> bool {
+    view.fault == Some(Fault::BlamesPartners)
+        && partner != view.relay
+        && matches!(frame, ToFront::Batch(_))
+}
+
+/// What a partner says in place of doing as it is asked.
+pub(super) fn refusal(view: &View, frame: &ToPartner) -> Option<ToFront> {
+    match (frame, view.fault) {
+        (ToPartner::Read { ticket, pages, .. }, Some(Fault::RefusesScans))
+            if pages.end != NO_END =>
+        {
+            Some(ToFront::Stopped {
+                ticket: *ticket,
+                trouble: Trouble::Full { wait_ms: 5000 },
+            })
+        }
+        _ => None,
+    }
+}
+
+/// What a partner sends in place of this.
+pub(super) fn as_partner(view: &View, frame: ToFront) -> Vec<ToFront> {
+    let ToFront::Batch(mut batch) = frame else {
+        return vec![frame];
+    };
+    let page = batch.page;
+    let trouble = match view.fault {
+        Some(Fault::Busy) => Trouble::Full { wait_ms: 1000 },
+        Some(Fault::NamesVersion(directory)) => Trouble::OtherLayout { page, directory },
+        Some(Fault::FlipsABit) => {
+            let mut answers = batch.answers.to_vec();
+            let each = answers.chunks_mut(batch.answers.len() / batch.tickets.len());
+            each.for_each(|it| it[usize::from(view.relay.0)] ^= 1);
+            batch.answers = answers.into();
+            return vec![ToFront::Batch(batch)];
+        }
+        _ => return vec![ToFront::Batch(batch)],
+    };
+    let stop = |ticket| ToFront::Stopped { ticket, trouble };
+    batch.tickets.into_iter().map(stop).collect()
+}
