@@ -130,11 +130,6 @@ impl Watch {
         }
     }
 
-    /// Whether a replica says that it has page `top`.
-    pub fn is_ahead(&self, reading: &Reading, top: u64) -> bool {
-        self.witnesses.iter().any(|it| it.is_ahead(reading, top))
-    }
-
     /// A replica that says it has page `top`, with its idle connection.
     pub fn take_ahead(
         &mut self,

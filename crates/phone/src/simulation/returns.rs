@@ -120,7 +120,6 @@ fn a_phone_does_not_wait_for_large_pages_that_have_left_its_feeds_memory() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: phone-backlog-delays-new-alerts")]
 fn on_a_thin_link_a_light_readers_new_alerts_pass_her_backlog() {
     let mut world = World::light(1, &[3; 5], |_| {});
     (1..5).for_each(|id| world.follow(OrganizerId(id)));
@@ -134,8 +133,5 @@ fn on_a_thin_link_a_light_readers_new_alerts_pass_her_backlog() {
     trial.link.bytes_per_s = Some(8000);
     trial.run(&world, back_ms..world.now_ms(), 0);
     let wait_ms = trial.longest_alert_wait_ms(&world);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: phone-backlog-delays-new-alerts: {wait_ms} ms"
-    );
+    assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
 }

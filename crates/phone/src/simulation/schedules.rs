@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use lantern_protocol::RelayId;
@@ -192,35 +191,28 @@ fn every_alert_is_shown_once_and_in_time_under_any_schedule() {
     assert!(longest_ms > 0, "no page was covered by the promise");
 }
 
-/// The longest wait for a page under each schedule. Any other fault panics.
-static SUBSCRIBERS_WAITS_MS: LazyLock<Vec<u64>> = LazyLock::new(|| {
-    let reads = Reads::Light(Light::default());
-    let world = World::read_by(reads, |_| {}).made_busy(ROUNDS, 0.15);
-    Vec::from_iter(super::seeds(100).map(|seed| {
-        let mut schedule = Schedule::draw(&world, seed);
-        schedule.trial.reads = reads;
-        schedule.play(&world);
-        let verdict = schedule.judge(&world);
-        verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}"))
-    }))
-});
-
 #[test]
-#[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn a_subscriber_shows_every_alert_once_and_under_nine_schedules_in_ten_none_is_late() {
-    let late = SUBSCRIBERS_WAITS_MS.iter().filter(|ms| **ms > PROMISED_MS);
-    assert!(10 * late.count() <= SUBSCRIBERS_WAITS_MS.len());
-}
-
-#[test]
-#[should_panic(expected = "open bug: two-faulty-partners")]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_subscriber_is_in_time_under_any_schedule() {
-    let wait_ms = *SUBSCRIBERS_WAITS_MS.iter().max().unwrap();
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: two-faulty-partners, {wait_ms} ms"
-    );
+    let play = |seeds: &[u64]| {
+        let reads = Reads::Light(Light::default());
+        let world = World::read_by(reads, |_| {}).made_busy(ROUNDS, 0.15);
+        for &seed in seeds {
+            let mut schedule = Schedule::draw(&world, seed);
+            schedule.trial.reads = reads;
+            schedule.play(&world);
+            let verdict = schedule.judge(&world);
+            let wait_ms = verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            assert!(
+                wait_ms <= PROMISED_MS,
+                "seed {seed}: a page took {wait_ms} ms"
+            );
+        }
+    };
+    let seeds = Vec::from_iter(super::seeds(250));
+    std::thread::scope(|scope| {
+        (seeds.chunks(seeds.len().div_ceil(10))).for_each(|it| _ = scope.spawn(|| play(it)))
+    });
 }
 
 #[test]

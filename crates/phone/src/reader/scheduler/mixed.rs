@@ -13,6 +13,7 @@ use super::unplanned::Unplanned;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
+use crate::reader::edge::Edge;
 use crate::reader::paces::{Hint, Paces, may_name};
 use crate::reader::progress::Progress;
 use crate::reader::pull::Pull;
@@ -132,6 +133,8 @@ impl Mixed {
                     }
                 }
                 Step::Withheld(teller) => {
+                    // A false claim must not make true pages count as gone.
+                    reading.edge = Edge::default();
                     let trouble = reading.withheld();
                     match teller {
                         Teller::Asked(source) => reading.blame(source, trouble),

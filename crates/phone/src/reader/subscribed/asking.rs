@@ -2,7 +2,7 @@
 
 use lantern_protocol::{RelayId, SignedDirectory};
 use lantern_subscription::frames::{Request, SharingNumber};
-use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, SLOTS, Sealed, Sharing, SignedKey};
+use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, KeyId, SLOTS, Sealed, Sharing, SignedKey};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -21,8 +21,8 @@ const EARLY_MS: std::ops::Range<u64> = 60_000..1_200_000;
 
 pub(super) struct Asking {
     sharing: Sharing,
-    /// With the number of each one's share. Those who were replaced stay.
-    holders: Vec<(RelayId, usize)>,
+    /// With the number of each one's share, and the key that it was sealed to. Those who were replaced stay.
+    holders: Vec<(RelayId, usize, KeyId)>,
     /// The version whose replicas they are.
     directory: SignedDirectory,
     pub began_ms: u64,
@@ -45,6 +45,12 @@ impl Asking {
         plan: &Plan,
         lines: &[LineId],
     ) -> Result<(Self, Vec<Leg>), Lack> {
+        let mut asked = plan.team.iter().zip(lines.iter().cycle());
+        if let Some((&relay, &line)) =
+            asked.find(|it| relays.lines.open[it.1].key_of(*it.0).is_none())
+        {
+            return Err(Lack { line, relay });
+        }
         // Its own coins, so that the reader's next ones are the same whichever slots are unused.
         let rng = &mut StdRng::from_rng(&mut reading.rng);
         let channels = channels(reading, index, layout, rng);
@@ -105,7 +111,7 @@ impl Asking {
         }
         let key = keys.iter().find(|it| it.relay == relay)?;
         let sealed = self.sharing.seal(share, (&self.directory, key), rng).ok()?;
-        self.holders.push((relay, share));
+        self.holders.push((relay, share, key.id()));
         Some(sealed)
     }
 
@@ -117,7 +123,7 @@ impl Asking {
         old: RelayId,
         stand_ins: &[RelayId],
     ) -> Option<RelayId> {
-        let (_, share) = *self.holders.iter().find(|it| it.0 == old)?;
+        let (_, share, _) = *self.holders.iter().find(|it| it.0 == old)?;
         let rng = &mut StdRng::from_rng(&mut reading.rng);
         let seal =
             |new: &RelayId| Some((*new, self.seal(reading, (*new, share), &line.keys, rng)?));
@@ -131,8 +137,9 @@ impl Asking {
         Some(new)
     }
 
-    pub fn has_given_share(&self, relay: RelayId) -> bool {
-        self.holders.iter().any(|it| it.0 == relay)
+    /// The last key of this replica's to which a share was sealed.
+    pub fn key_of(&self, relay: RelayId) -> Option<KeyId> {
+        Some(self.holders.iter().rfind(|it| it.0 == relay)?.2)
     }
 
     /// `None` if the check fails.

@@ -1,13 +1,13 @@
 //! One sharing in use: checking its answers, and judging whether it still serves.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lantern_protocol::SignedDirectory;
-use lantern_subscription::frames::{self, MAX_RUN_PAGES, Reply, Run, SILENT_WITHIN_MS};
+use lantern_subscription::frames::{self, Reply, Run, SILENT_WITHIN_MS};
 
 use super::asking::Asking;
-use super::doubts::{MAY_BE_FAULTY, Plan};
+use super::deadline::{Backlog, Deadlines};
+use super::doubts::Plan;
 use super::leg::{AGAIN_MS, Following, Leg, Sum, Wants};
 use super::relays::{Claim, Claimant, Draw, Relays};
 use super::sums::Sums;
@@ -19,11 +19,12 @@ use crate::report::Report;
 
 /// An honest front may say nothing for this long after a page, while it waits for a partner.
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
-/// For an answer that is owed, after so many sharings in a row were too slow. Two replicas may be
-/// faulty, but if a third is slow too, the network is full and sharing afresh only adds to that.
-const PATIENCE_MS: [u64; 5] = [SILENCE_MS + 400, SILENCE_MS + 400, 12_000, 30_000, 120_000];
-/// The same for older pages. An honest front starts their scan within 8 s, or says that it is full.
-const SCAN_PATIENCE_MS: [u64; 3] = [8300, 30_000, 120_000];
+/// What a new sharing gets for a page that is late already. Its front can name a silent partner in that time.
+const FIRST_ANSWER_MS: u64 = SILENT_WITHIN_MS / 2 + 400;
+/// The most that it gets on top of that, on a slow path.
+const SLOW_PATH_MS: u64 = 4000;
+/// A sharing that has lasted so long has served.
+const SERVED_MS: u64 = 30_000;
 
 /// What an attempt is for.
 pub(super) struct Purpose {
@@ -33,8 +34,7 @@ pub(super) struct Purpose {
     pub layout: SignedDirectory,
     pub wants: Wants,
     pub draw: Draw,
-    /// Sharings in a row that were too slow with new pages, and with the backlog.
-    pub strikes: [usize; 2],
+    pub deadlines: Deadlines,
 }
 
 pub(super) struct Attempt {
@@ -44,15 +44,16 @@ pub(super) struct Attempt {
     pub legs: Vec<Leg>,
     /// The phone no longer counts on it, but takes its answers until another has given one.
     pub is_spent: bool,
+    /// It is spent only for being late, and counts again if it is on time before another is made.
+    pub is_late: bool,
     /// Nothing more is asked or checked under it.
     pub is_over: bool,
     sums: Sums,
     /// The page after the last that it pushed, while it goes on from there.
     pushes: Option<u64>,
-    /// Since when it has owed new pages, and the backlog.
-    owed_ms: [Option<u64>; 2],
-    /// Pages of the backlog since that wait last began afresh.
-    fetched: usize,
+    /// Its front says that the next new page exists, or has not begun to follow.
+    pub owes_page: bool,
+    backlog: Backlog,
 }
 
 impl Attempt {
@@ -62,11 +63,12 @@ impl Attempt {
             asking,
             legs,
             is_spent: false,
+            is_late: false,
             is_over: false,
             sums: Sums::default(),
             pushes: None,
-            owed_ms: [None; 2],
-            fetched: 0,
+            owes_page: false,
+            backlog: Backlog::default(),
         }
     }
 
@@ -81,12 +83,16 @@ impl Attempt {
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, purpose: &mut Purpose) {
         let (wants, now_ms) = (&purpose.wants, reading.now_ms());
         let (mut owes_new, mut silent) = (false, Vec::new());
+        let room = relays
+            .lines
+            .pipe
+            .room(super::subscriber::count(reading) * self.legs.len());
         for leg in &mut self.legs {
             let Some(line) = relays.lines.open.get_mut(&leg.line) else {
                 self.is_over = true;
                 return;
             };
-            leg.ask(reading, line, wants);
+            leg.ask(reading, line, wants, room);
             owes_new |=
                 wants.follows && (leg.following != Following::Yes || line.next > wants.next);
             let silent_ms =
@@ -99,38 +105,47 @@ impl Attempt {
             }
         }
         self.pushes.take_if(|_| !wants.follows);
-        self.is_spent |= !silent.is_empty() || self.asking.is_due_for_renewal(reading);
+        self.is_late |= !silent.is_empty();
+        self.is_spent |= self.is_late || self.asking.is_due_for_renewal(reading);
         (silent.into_iter()).for_each(|source| reading.blame(source, timed_out()));
-        let is_scan = (wants.fetches.iter()).all(|it| wants.is_scan(it));
-        let for_backlog: &[u64] = if is_scan {
-            &SCAN_PATIENCE_MS
-        } else {
-            &PATIENCE_MS
+        self.owes_page = owes_new;
+        let page_ms = owes_new.then(|| purpose.deadlines.of_page(wants, now_ms));
+        let backlog_ms = purpose
+            .deadlines
+            .of_backlog(&mut self.backlog, wants, now_ms);
+        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms().min(SLOW_PATH_MS);
+        let is_missed = |at_ms: u64| {
+            reading
+                .clock
+                .has_come(at_ms.max(self.asking.began_ms + first_ms))
         };
-        for (kind, owes) in [owes_new, !wants.fetches.is_empty()]
-            .into_iter()
-            .enumerate()
-        {
-            self.owed_ms[kind] = owes.then(|| self.owed_ms[kind].unwrap_or(now_ms));
-            let patience_ms = patience_ms([&PATIENCE_MS, for_backlog][kind], purpose.strikes[kind]);
-            if !self.is_spent
-                && self.owed_ms[kind].is_some_and(|ms| reading.clock.has_come(ms + patience_ms))
-            {
-                purpose.strikes[kind] += 1;
-                self.give_up(reading);
+        if self.is_spent {
+            return;
+        }
+        if page_ms.is_some_and(is_missed) || (self.lags(reading, relays, wants) && is_missed(0)) {
+            self.is_late = true;
+            self.give_up(reading);
+        } else if backlog_ms.is_some_and(is_missed) {
+            if self.asking.has_passed || !wants.follows {
+                purpose.deadlines.note_slow_front();
             }
+            self.give_up(reading);
         }
     }
 
-    /// For when another replica says that it has a page which this one owes.
-    pub fn lags(&mut self, reading: &mut Reading, purpose: &mut Purpose) {
-        if !self.is_spent
-            && (reading.clock)
-                .has_come(self.asking.began_ms + patience_ms(&PATIENCE_MS, purpose.strikes[0]))
-        {
-            purpose.strikes[0] += 1;
-            self.give_up(reading);
-        }
+    /// Whether another replica says that it has a page which is overdue here.
+    fn lags(&self, reading: &Reading, relays: &Relays, wants: &Wants) -> bool {
+        let overdue = relays
+            .overdue
+            .filter(|page| wants.follows && wants.next <= *page);
+        overdue.is_some_and(|page| {
+            (relays.lines.witnesses(reading, page)).any(|it| Some(it) != self.plan.front)
+        })
+    }
+
+    /// Whether it has brought the last new page.
+    pub fn keeps_up(&self, wants: &Wants) -> bool {
+        self.pushes == Some(wants.next)
     }
 
     fn give_up(&mut self, reading: &mut Reading) {
@@ -168,7 +183,7 @@ impl Attempt {
                     relay,
                 };
                 if relay != claimant.front
-                    && !(self.plan.front.is_some() && self.asking.has_given_share(relay))
+                    && !(self.plan.front.is_some() && self.asking.key_of(relay).is_some())
                 {
                     return Err(Trouble::Malformed);
                 }
@@ -219,18 +234,15 @@ impl Attempt {
             {
                 self.give_up(reading);
             }
-            if self.pushes <= Some(number) {
-                (self.pushes, self.owed_ms[0]) = (Some(number + 1), None);
-            }
+            self.pushes = self.pushes.max(Some(number + 1));
             wants.next = wants.next.max(number + 1);
         }
         if let Some(pages) = wants.fetches.iter_mut().find(|it| it.start == number) {
-            (pages.start, self.fetched) = (number + 1, self.fetched + 1);
-            // One page now and then must not hold the phone.
-            if pages.is_empty() || self.fetched >= MAX_RUN_PAGES {
-                (self.fetched, self.owed_ms[1]) = (0, None);
-                wants.fetches.retain(|it| !it.is_empty());
-            }
+            pages.start += 1;
+            wants.fetches.retain(|it| !it.is_empty());
+            purpose
+                .deadlines
+                .note_old_page(&mut self.backlog, reading.now_ms());
         }
     }
 
@@ -287,8 +299,8 @@ impl Attempt {
             }
             _ if !is_own => self.replace(reading, relays, purpose, claimant),
             // Its partners have a page that it lacks, as when its disk is full.
-            Silent if fetch.is_none() && !self.is_spent && purpose.strikes[0] < MAY_BE_FAULTY => {
-                purpose.strikes[0] += 1;
+            Silent if fetch.is_none() && !self.is_spent => {
+                self.is_late = true;
                 self.give_up(reading);
             }
             _ if !trouble.ends_sharing(fetch.is_none()) => {}
@@ -300,14 +312,15 @@ impl Attempt {
                         reading.blame(source, Trouble::Busy(Duration::from_millis(wait_ms.into())))
                     }
                     // A sharing that has served is ended for good reasons too, as when the replicas change.
-                    _ if was_pushing && now_ms > self.asking.began_ms + PATIENCE_MS[3] => {}
+                    _ if was_pushing && now_ms > self.asking.began_ms + SERVED_MS => {}
                     _ => reading.blame(source, Trouble::Refused(trouble)),
                 }
             }
         }
     }
 
-    /// Seals a partner's seed to another, if one is left whose cooperative has had no share.
+    /// Seals a partner's seed to another, if one is left whose cooperative has had no share. One that has
+    /// restarted may get it again, under its new key.
     fn replace(
         &mut self,
         reading: &mut Reading,
@@ -319,26 +332,27 @@ impl Attempt {
         if !self.plan.team.contains(&old) {
             return;
         }
-        relays.doubts.not_heard(front, old, now_ms);
+        let leg = &mut self.legs[0];
+        let offered = (relays.lines.open.get(&leg.line)).and_then(|it| it.key_of(old));
+        let has_new_key = offered.is_some_and(|it| Some(it.id()) != self.asking.key_of(old));
+        match has_new_key {
+            true => relays.doubts.was_busy(front, old, now_ms),
+            false => relays.doubts.not_heard(front, old, now_ms),
+        }
         let replicas = relays.candidates(reading, purpose.index, purpose.draw);
-        let (stand_ins, leg) = (
-            relays.doubts.stand_ins(&replicas, front, now_ms),
-            &mut self.legs[0],
-        );
-        let line = relays.lines.open.get_mut(&leg.line);
-        match line.and_then(|line| {
-            self.asking
-                .replace(reading, (line, leg.sharing), old, &stand_ins)
-        }) {
+        let stand_ins = relays.doubts.stand_ins(&replicas, front, now_ms);
+        let new = relays.lines.open.get_mut(&leg.line).and_then(|line| {
+            // The stand-in's key may be hours old. If it is gone, the new one comes before word of that.
+            line.ask_for_keys(now_ms);
+            (self.asking).replace(reading, (line, leg.sharing), old, &stand_ins)
+        });
+        match new {
             Some(new) => {
-                self.plan.team = &self.plan.team ^ &BTreeSet::from([old, new]);
-                (leg.follow_ms, self.owed_ms) = (0, [None; 2]);
+                self.plan.team.remove(&old);
+                self.plan.team.insert(new);
+                leg.follow_ms = 0;
             }
-            None => self.is_spent = true,
+            None => (self.is_late, self.is_spent) = (self.is_late || !self.is_spent, true),
         }
     }
-}
-
-fn patience_ms(by_strikes: &[u64], strikes: usize) -> u64 {
-    by_strikes[strikes.min(by_strikes.len() - 1)]
 }

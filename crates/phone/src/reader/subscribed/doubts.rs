@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::RelayId;
+use lantern_subscription::{KeyId, SignedKey};
 
 pub(super) const MAY_BE_FAULTY: usize = 2;
 /// How long a failed check counts against those who answered.
@@ -16,8 +17,8 @@ const WRONG_MS: u64 = 3_600_000;
 const DOUBTED_MS: u64 = 180_000;
 /// How long that outweighs older doubts. In a run of faults, nearly every replica has one of those.
 const FRESH_MS: u64 = 10_000;
-/// How long that front is not given it at all. This grows while no front serves the phone.
-const BARRED_MS: [u64; 2] = [20_000, 600_000];
+/// How long that front is not given it at all, unless it has been away since.
+const BARRED_MS: u64 = 20_000;
 
 /// The replicas that hold the shares of one sharing.
 pub(super) type Team = BTreeSet<RelayId>;
@@ -30,6 +31,8 @@ pub(super) struct Candidate {
     pub rests_until_ms: u64,
     /// A dial to it is taking long.
     pub is_slow: bool,
+    /// It says that it lacks a page which is owed.
+    pub is_behind: bool,
     /// It has failed the phone lately.
     pub has_failed: bool,
     /// How many of the phone's other subscriptions have it as their front.
@@ -53,8 +56,8 @@ pub(super) struct Doubts {
     wrong: Vec<(Team, u64)>,
     /// By front and partner: when the one did not hear the other, and when it may be tried again.
     unheard: BTreeMap<(RelayId, RelayId), (u64, u64)>,
-    /// When a front first lacked a partner, since one last brought a page.
-    troubled_ms: Option<u64>,
+    /// By front and partner: the key that the one last offered for the other.
+    offered: BTreeMap<(RelayId, RelayId), KeyId>,
 }
 
 impl Doubts {
@@ -64,9 +67,8 @@ impl Doubts {
     }
 
     pub fn not_heard(&mut self, front: RelayId, partner: RelayId, now_ms: u64) {
-        let troubled_ms = now_ms - *self.troubled_ms.get_or_insert(now_ms);
-        let until_ms = now_ms + troubled_ms.clamp(BARRED_MS[0], BARRED_MS[1]);
-        self.unheard.insert((front, partner), (now_ms, until_ms));
+        self.unheard
+            .insert((front, partner), (now_ms, now_ms + BARRED_MS));
     }
 
     /// It comes after the others, and that front may still be given it.
@@ -74,14 +76,21 @@ impl Doubts {
         self.unheard.entry((front, partner)).or_default().0 = now_ms;
     }
 
-    /// The phone could not reach it either, so the fronts that lacked it may have it now.
-    pub fn has_returned(&mut self, partner: RelayId) {
-        let bars = self.unheard.iter_mut().filter(|(it, _)| it.1 == partner);
-        bars.for_each(|(_, (_, until_ms))| *until_ms = 0);
-    }
-
-    pub fn front_served(&mut self) {
-        self.troubled_ms = None;
+    /// A partner that a front offers again, or with a new key, is back from whatever made it silent.
+    pub fn note_keys(&mut self, front: RelayId, replicas: &[RelayId], keys: &[SignedKey]) {
+        for &partner in replicas {
+            let key = keys
+                .iter()
+                .find(|it| it.relay == partner)
+                .map(SignedKey::id);
+            let before = self.offered.remove(&(front, partner));
+            self.offered.extend(key.map(|it| ((front, partner), it)));
+            if key.is_some() && key != before {
+                self.unheard
+                    .entry((front, partner))
+                    .and_modify(|(_, until_ms)| *until_ms = 0);
+            }
+        }
     }
 
     pub fn forget_old(&mut self, now_ms: u64) {
@@ -99,8 +108,9 @@ impl Doubts {
             .unheard
             .keys()
             .filter(|(front, partner)| [*front, *partner].contains(&it.id));
-        4 * usize::from(it.rests_until_ms > 0 || self.was_just_silent(it.id, now_ms))
-            + 2 * usize::from(it.has_failed || it.is_slow)
+        4 * usize::from(
+            it.rests_until_ms > 0 || it.is_behind || self.was_just_silent(it.id, now_ms),
+        ) + 2 * usize::from(it.has_failed || it.is_slow)
             + quarrels.count()
     }
 
@@ -125,9 +135,10 @@ impl Doubts {
         })
     }
 
-    fn wrong_ms(&self, team: &Team) -> u64 {
+    /// When its check last failed, if that was after `since_ms`.
+    fn wrong_ms(&self, team: &Team, since_ms: u64) -> Option<u64> {
         let wrong = self.wrong.iter().find(|(it, _)| it == team);
-        wrong.map_or(0, |(_, at_ms)| *at_ms)
+        wrong.map(|(_, at_ms)| *at_ms).filter(|it| *it > since_ms)
     }
 
     /// The fronts that have said that they lack partners.
@@ -157,11 +168,13 @@ impl Doubts {
                 .iter()
                 .filter(move |it| Team::contains(team, &it.id))
         };
-        let risk = |team| {
-            let doubted = members(team)
-                .map(|it| self.doubt(it, now_ms))
-                .sum::<usize>();
-            (doubted, Reverse(suspects.difference(team).count()))
+        let doubts = BTreeMap::from_iter(replicas.iter().map(|it| (it.id, self.doubt(it, now_ms))));
+        // An old lie must not outweigh who is silent now. Only one team is without two given replicas.
+        let just_wrong_ms = |team| self.wrong_ms(team, now_ms.saturating_sub(FRESH_MS));
+        let risk = |team: &Team| {
+            let doubted = team.iter().map(|it| doubts[it]).sum::<usize>();
+            let left_out = Reverse(suspects.difference(team).count());
+            (doubted, (self.wrong_ms(team, 0), left_out))
         };
         let luck = |team| members(team).map(|it| u64::from(it.draw)).sum::<u64>();
         let fronts = replicas.iter().enumerate();
@@ -177,7 +190,7 @@ impl Doubts {
                 let slow = members(team).filter(|it| it.is_slow).count();
                 let failed = members(team).filter(|it| it.has_failed).count();
                 (
-                    self.wrong_ms(team),
+                    just_wrong_ms(team),
                     slow,
                     rest_ms(team),
                     failed,
@@ -194,10 +207,10 @@ impl Doubts {
         }
         let ((_, front), team) = choices.min_by_key(|((place, front), team)| {
             let is_tried = trying.iter().any(|it| it.front == Some(front.id));
-            let reach = (front.is_slow, front.rests_until_ms);
+            let reach = (front.is_slow, front.rests_until_ms, front.is_behind);
             (
-                self.wrong_ms(team),
                 reach,
+                just_wrong_ms(team),
                 is_tried,
                 risk(team),
                 front.load,

@@ -85,7 +85,8 @@ impl Leg {
         }
     }
 
-    pub fn ask(&mut self, reading: &Reading, line: &mut Line, wants: &Wants) {
+    /// No more than `room` pages of the backlog are asked for at a time.
+    pub fn ask(&mut self, reading: &Reading, line: &mut Line, wants: &Wants, room: u64) {
         let (sharing, from, newest) = (self.sharing, wants.next, self.newest);
         match (wants.follows, self.following) {
             (true, Following::Paused) if line.fetches < MAX_FETCHES && self.fetches.is_empty() => {
@@ -113,7 +114,11 @@ impl Leg {
         for pages in wants.fetches.iter().cloned() {
             let is_asked = overlaps(&self.fetches, &pages) || overlaps(&self.answered, &pages);
             if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(self.fetch_ms) {
-                self.fetch(line, pages);
+                let asked: u64 = self.fetches.iter().map(|it| it.end - it.start).sum();
+                if asked > 0 && asked + (pages.end - pages.start) > room {
+                    break;
+                }
+                self.fetch(line, pages.start..pages.end.min(pages.start + room));
             }
         }
     }

@@ -1,4 +1,7 @@
 //! The connections that carry subscriptions. Sharings at one replica use one, while it has room.
+//!
+//! A replica that is busy makes a phone wait for its keys, and no sharing is made without fresh ones. So
+//! she keeps her place, in no more queues than it takes to have an honest replica's among them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -9,6 +12,8 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{MAX_SHARINGS, Reply, Request, SharingNumber};
 use lantern_subscription::wire::Frame;
 
+use super::doubts::MAY_BE_FAULTY;
+use super::pipe::Pipe;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
@@ -21,16 +26,27 @@ use crate::transport::{self, Source};
 const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
-/// Without a sign of life, and with one. A replica that comes back must be dialled again within 10 s.
-const GIVE_UP_MS: [u64; 2] = [5500, 10_000];
-/// Older keys are asked for again, which also shows that the connection still works.
-const KEYS_LAST_MS: u64 = 10_000;
+/// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
+const UNREACHED_MS: u64 = 5500;
+/// For one that the replica's machine has taken.
+const QUEUED_MS: u64 = 30_000;
+/// For a line that has brought keys before.
+const SILENT_MS: u64 = 10_000;
+/// Older keys are asked for again, which also shows that the replica has room.
+const KEYS_LAST_MS: u64 = 4000;
+/// While a page is late, so long after each answer.
+const ASK_EVERY_MS: u64 = 2000;
+/// A replica that has not answered in this time is no witness, and another is asked too.
+const ANSWER_MS: u64 = 1200;
+/// When a stall ends, the phone's own front gets this long to bring the page. Otherwise every phone
+/// whose question fell in that moment would move.
+const OWN_FRONT_MS: u64 = 500;
 /// How long one without a sharing is kept.
 const SPARE_MS: u64 = 8000;
 /// Room for those that are planned together.
 const SPARE_SHARINGS: usize = 3;
-/// For dials that fail, since the phone's own network may be down.
-const FAILURES: Backoff = Backoff::new(3, 300, 1000);
+/// For all dials to replicas that were out of reach or full, since a page last came on time. Three must fit in 10 s.
+const REDIALS: Backoff = Backoff::new(1, 1000, 2000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct LineId(pub RelayId, u64);
@@ -39,14 +55,23 @@ pub(super) struct Line {
     pub connection: BufferedConnection,
     /// As the replica gave them: unverified.
     pub keys: Vec<SignedKey>,
-    /// When they came. `None` while they are asked for.
-    keys_ms: Option<u64>,
+    /// When they came, and how long they took. `None` until the first have.
+    answered: Option<(u64, u64)>,
+    /// One of them has proved to be gone.
+    is_outdated: bool,
     /// The replica was out of reach until those came.
     is_return: bool,
-    asked_ms: u64,
+    /// Since when keys have been awaited.
+    asked_ms: Option<u64>,
     used_ms: u64,
     /// The page that it last said is still to come.
     pub next: u64,
+    /// From when that counts against other fronts.
+    heeded_ms: u64,
+    /// When the last reply ended.
+    replied_ms: u64,
+    /// When the first bytes came of what may be a fetch's answer, and its pages so far.
+    burst: Option<(u64, u64)>,
     /// A reply that waits for a version of the directory.
     pub held_back: Option<Reply>,
     /// So that a replica which floods the phone cannot starve the others.
@@ -62,11 +87,12 @@ pub(super) struct Line {
 pub(super) struct Lines {
     pub open: BTreeMap<LineId, Line>,
     dials: u64,
-    failures: Backoff,
+    redials: Backoff,
+    pub pipe: Pipe,
     /// The replicas whose last line failed before it brought any keys.
     unreached: BTreeSet<RelayId>,
-    /// Those that have answered again since a sharing was last planned.
-    pub returned: Vec<RelayId>,
+    /// Something in this pass waits for keys. Otherwise the phone gives up its places in queues.
+    pub is_seeking: bool,
 }
 
 impl LineId {
@@ -80,19 +106,59 @@ impl Line {
         request.append_to(&mut self.unsent);
     }
 
-    pub fn read(&mut self, reading: &Reading) -> Poll<Result<Reply, Trouble>> {
+    pub fn read(&mut self, reading: &Reading, pipe: &mut Pipe) -> Poll<Result<Reply, Trouble>> {
         if let Some(reply) = self.held_back.take() {
             return Poll::Ready(Ok(reply));
         }
-        let reply = self.connection.reply(reading.now_ms());
-        let limit_ms = GIVE_UP_MS[usize::from(self.connection.heard_ms > 0)];
-        let has_hung = self.keys_ms.is_none()
-            && !self.connection.is_excused()
-            && (reading.clock).has_come(self.asked_ms.max(self.connection.excused_ms) + limit_ms);
-        if has_hung {
+        let now_ms = reading.now_ms();
+        let reply = self.connection.reply(now_ms);
+        if self.has_hung(reading) {
             return Poll::Ready(Err(timed_out()));
+        } else if self.connection.heard_ms > self.replied_ms {
+            self.burst.get_or_insert((now_ms, 0));
         }
-        Poll::Ready(ready!(reply)?.ok_or(io::Error::from(ErrorKind::UnexpectedEof).into()))
+        let reply = ready!(reply)?.ok_or(io::Error::from(ErrorKind::UnexpectedEof))?;
+        let (began_ms, pages) = self.burst.take().unwrap_or((now_ms, 0));
+        match &reply {
+            Reply::Run(run) if !run.is_pushed => {
+                self.burst = Some((began_ms, pages + run.answers.len() as u64))
+            }
+            Reply::Fetched { .. } => pipe.carried(pages, now_ms - began_ms),
+            _ => {}
+        }
+        self.replied_ms = now_ms;
+        Poll::Ready(Ok(reply))
+    }
+
+    fn has_hung(&self, reading: &Reading) -> bool {
+        let Some(asked_ms) = self.asked_ms.filter(|_| !self.connection.is_excused()) else {
+            return false;
+        };
+        let since_ms = asked_ms.max(self.connection.excused_ms);
+        reading
+            .clock
+            .has_come(match (self.answered, self.connection.heard_ms) {
+                (None, 0) => since_ms + UNREACHED_MS,
+                (None, _) => since_ms + QUEUED_MS,
+                (Some(_), heard_ms) => since_ms.max(heard_ms) + SILENT_MS,
+            })
+    }
+
+    pub fn key_of(&self, relay: RelayId) -> Option<&SignedKey> {
+        self.keys.iter().find(|it| it.relay == relay)
+    }
+
+    pub fn note_next(&mut self, next: u64, now_ms: u64) {
+        if std::mem::replace(&mut self.next, next) < next && self.answered.is_some() {
+            self.heeded_ms = now_ms + OWN_FRONT_MS;
+        }
+    }
+
+    pub fn ask_for_keys(&mut self, now_ms: u64) {
+        if self.asked_ms.is_none() {
+            self.asked_ms = Some(now_ms);
+            self.send(&Request::Keys);
+        }
     }
 
     pub fn new_sharing(&mut self) -> SharingNumber {
@@ -111,12 +177,16 @@ impl Line {
     }
 
     fn outdate_keys(&mut self) {
-        self.keys_ms = self.keys_ms.and(Some(0));
+        self.is_outdated = true;
     }
 
     fn has_keys(&self, now_ms: u64) -> bool {
-        self.keys_ms
-            .is_some_and(|at_ms| now_ms < at_ms + KEYS_LAST_MS)
+        !self.is_outdated && (self.answered).is_some_and(|(at_ms, _)| now_ms < at_ms + KEYS_LAST_MS)
+    }
+
+    /// Whether the replica has shown that it is there, and makes the phone wait for its keys.
+    fn is_queued(&self) -> bool {
+        (self.asked_ms).is_some_and(|asked_ms| self.connection.heard_ms >= asked_ms)
     }
 
     /// Whether its keys take so long that another replica should be tried too.
@@ -126,13 +196,16 @@ impl Line {
             excused_ms,
             ..
         } = self.connection;
-        let since_ms = self.asked_ms.max(excused_ms);
+        let Some(asked_ms) = self.asked_ms.filter(|_| !self.has_keys(reading.now_ms())) else {
+            return false;
+        };
+        let since_ms = asked_ms.max(excused_ms);
         let slow_ms = match (self.connection.is_excused(), heard_ms) {
-            (true, _) => self.asked_ms + HANDSHAKE_MS,
+            (true, _) => asked_ms + HANDSHAKE_MS,
             (false, 0) => since_ms + HEAD_START_MS,
             (false, _) => heard_ms.clamp(since_ms, since_ms + HANDSHAKE_MS) + HANDSHAKE_MS,
         };
-        self.keys_ms.is_none() && reading.clock.has_come(slow_ms)
+        reading.clock.has_come(slow_ms)
     }
 }
 
@@ -141,9 +214,10 @@ impl Lines {
         Self {
             open: BTreeMap::new(),
             dials: 0,
-            failures: FAILURES,
+            redials: REDIALS,
+            pipe: Pipe::default(),
             unreached: BTreeSet::new(),
-            returned: Vec::new(),
+            is_seeking: false,
         }
     }
 
@@ -153,9 +227,79 @@ impl Lines {
             .find(|(id, line)| id.0 == relay && line.sharings.len() + SPARE_SHARINGS < MAX_SHARINGS)
     }
 
+    /// Whether its keys are slow to come, or it may not be dialled yet.
     pub fn is_slow(&self, reading: &Reading, relay: RelayId) -> bool {
-        self.with_room(relay)
-            .is_some_and(|(_, line)| line.is_slow(reading))
+        match self.with_room(relay) {
+            Some((_, line)) => line.is_slow(reading),
+            None => !self.may_dial(reading, relay),
+        }
+    }
+
+    /// Whether more replicas make the phone wait than can be faulty. Another would be no quicker.
+    pub fn is_crowded(&self) -> bool {
+        let queued = self.open.iter().filter(|(_, line)| line.is_queued());
+        BTreeSet::from_iter(queued.map(|(id, _)| id.0)).len() > MAY_BE_FAULTY
+    }
+
+    fn may_dial(&self, reading: &Reading, relay: RelayId) -> bool {
+        !self.is_crowded()
+            && (!self.unreached.contains(&relay) || reading.clock.has_come(self.redials.at_ms))
+    }
+
+    /// The replicas that say that they have this page.
+    pub fn witnesses(&self, reading: &Reading, page: u64) -> impl Iterator<Item = RelayId> {
+        let has = move |it: &Line| it.next > page && reading.clock.has_come(it.heeded_ms);
+        (self.open.iter()).filter_map(move |(id, line)| has(line).then_some(id.0))
+    }
+
+    /// Whether it has just said that it lacks this page, which another says it has.
+    pub fn is_behind(&self, reading: &Reading, relay: RelayId, page: u64) -> bool {
+        let lacks = |it: &Line| it.has_keys(reading.now_ms()) && it.next <= page;
+        self.with_room(relay).is_some_and(|(_, line)| lacks(line))
+            && self.witnesses(reading, page).next().is_some()
+    }
+
+    /// What the quickest replica took to give its keys.
+    pub fn path_ms(&self) -> u64 {
+        let answered = self.open.values().filter_map(|it| it.answered);
+        answered.map(|(_, took_ms)| took_ms).min().unwrap_or(0)
+    }
+
+    /// Whether every replica that has answered dated that as the phone would have.
+    pub fn bear_out_clock(&self, reading: &Reading) -> bool {
+        let ahead_ms = reading.now_ms() as i64 - reading.federation_ms() as i64;
+        let mut answered = self.open.values().filter(|it| it.answered.is_some());
+        answered.all(|line| {
+            (line.connection.lead).is_some_and(|it| (it.least_ms..=it.most_ms).contains(&ahead_ms))
+        })
+    }
+
+    /// Keeps a majority asked for their keys, which come with their newest page. Any saved page is on one of them.
+    pub fn watch(&mut self, reading: &mut Reading) {
+        let (now_ms, mut asked) = (reading.now_ms(), BTreeSet::new());
+        self.is_seeking = true;
+        for (id, line) in &mut self.open {
+            line.used_ms = now_ms;
+            if (line.answered)
+                .is_some_and(|(at_ms, _)| reading.clock.has_come(at_ms + ASK_EVERY_MS))
+            {
+                line.ask_for_keys(now_ms);
+            }
+            let counts = (line.asked_ms).is_none_or(|ms| !reading.clock.has_come(ms + ANSWER_MS));
+            asked.extend(counts.then_some(id.0));
+        }
+        let replicas = reading.replicas();
+        for source in &replicas {
+            if let Source::Relay(relay) = *source
+                && asked.len() <= replicas.len() / 2
+                && self.open.keys().all(|it| it.0 != relay)
+                && reading.clock.has_come(reading.order.record(*source).1)
+                && self.may_dial(reading, relay)
+            {
+                self.dial(reading, relay);
+                asked.insert(relay);
+            }
+        }
     }
 
     /// Whether it answers again after being out of reach. That lasts only as long as its first keys.
@@ -165,28 +309,33 @@ impl Lines {
     }
 
     pub fn are_keys_awaited(&self) -> bool {
-        self.open.values().any(|it| it.keys_ms.is_none())
+        self.open.values().any(|it| it.asked_ms.is_some())
     }
 
     /// A line to `relay` that has room and fresh keys. If there is none, it sets about getting one.
     pub fn prepare(&mut self, reading: &mut Reading, relay: RelayId) -> Option<LineId> {
         let now_ms = reading.now_ms();
         let Some((id, _)) = self.with_room(relay) else {
-            if reading.clock.has_come(self.failures.at_ms) {
+            self.is_seeking = true;
+            if self.may_dial(reading, relay) {
                 self.dial(reading, relay);
             }
             return None;
         };
         let line = self.open.get_mut(&id)?;
         line.used_ms = now_ms;
-        if !line.has_keys(now_ms) && line.keys_ms.take().is_some() {
-            line.asked_ms = now_ms;
-            line.send(&Request::Keys);
+        if line.has_keys(now_ms) {
+            return Some(id);
         }
-        line.keys_ms.map(|_| id)
+        self.is_seeking = true;
+        line.ask_for_keys(now_ms);
+        None
     }
 
     fn dial(&mut self, reading: &mut Reading, relay: RelayId) {
+        if self.unreached.contains(&relay) {
+            self.redials.note_try(reading);
+        }
         self.dials += 1;
         let (id, request) = (
             LineId(relay, self.dials),
@@ -200,11 +349,15 @@ impl Lines {
                 request,
             ),
             keys: Vec::new(),
-            keys_ms: None,
+            answered: None,
+            is_outdated: false,
             is_return: false,
-            asked_ms: reading.now_ms(),
+            asked_ms: Some(reading.now_ms()),
             used_ms: reading.now_ms(),
             next: 0,
+            heeded_ms: 0,
+            replied_ms: 0,
+            burst: None,
             held_back: None,
             batch: Batch::default(),
             fetches: 0,
@@ -217,13 +370,13 @@ impl Lines {
 
     pub fn take_keys(&mut self, reading: &mut Reading, id: LineId, keys: Vec<SignedKey>) {
         if let Some(line) = self.open.get_mut(&id) {
-            (line.keys, line.keys_ms) = (keys, Some(reading.now_ms()));
-            line.used_ms = reading.now_ms();
+            let now_ms = reading.now_ms();
+            let took_ms = line.asked_ms.take().map_or(0, |asked_ms| now_ms - asked_ms);
+            (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
+            (line.is_outdated, line.used_ms) = (false, now_ms);
             reading.connections.note_dial(&line.connection);
             line.is_return = self.unreached.remove(&id.0);
-            self.failures.reset();
             if line.is_return {
-                self.returned.push(id.0);
                 let lacking = (self.open.values_mut())
                     .filter(|it| !it.is_return && it.keys.iter().all(|key| key.relay != id.0));
                 lacking.for_each(Line::outdate_keys);
@@ -236,11 +389,14 @@ impl Lines {
         self.open.values_mut().for_each(Line::outdate_keys);
     }
 
+    pub fn saw_timely_page(&mut self) {
+        self.redials.reset();
+    }
+
     /// Hangs up, and rests the replica.
     pub fn fail(&mut self, reading: &mut Reading, id: LineId, trouble: Trouble) {
         if let Some(line) = self.open.remove(&id) {
             self.unreached.extend(line.keys.is_empty().then_some(id.0));
-            self.failures.note_try(reading);
             reading.connections.note_end(id.source(), &line.connection);
             reading.blame(id.source(), trouble);
         }
@@ -248,10 +404,11 @@ impl Lines {
 
     /// Sends what the pass has asked, and closes the lines that nothing needs.
     pub fn flush(&mut self, reading: &mut Reading) {
+        let is_seeking = std::mem::take(&mut self.is_seeking);
         self.open.retain(|_, line| {
             !line.sharings.is_empty()
-                || line.keys_ms.is_none()
-                || !reading.clock.has_come(line.used_ms + SPARE_MS)
+                || (is_seeking && line.asked_ms.is_some())
+                || (line.answered.is_some() && !reading.clock.has_come(line.used_ms + SPARE_MS))
         });
         for line in self.open.values_mut().filter(|it| !it.unsent.is_empty()) {
             line.connection

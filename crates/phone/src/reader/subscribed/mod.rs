@@ -7,8 +7,8 @@
 //! | [`subscription`] | When two slots are shared afresh |
 //! | [`doubts`] | Among whom |
 //! | [`asking`] | What each of them is sent. Nothing else knows a slot's channel |
-//! | [`attempt`] | Whether a sharing still serves |
-//! | [`line`], [`leg`] | What goes on a connection |
+//! | [`attempt`], [`deadline`] | Whether a sharing still serves |
+//! | [`line`], [`leg`], [`pipe`] | What goes on a connection |
 //! | [`sums`], [`parts`] | When a page is complete |
 //!
 //! Every decision follows from public data, the clock, the phone's coins and the verdict of the check,
@@ -16,10 +16,12 @@
 
 mod asking;
 mod attempt;
+mod deadline;
 mod doubts;
 mod leg;
 mod line;
 mod parts;
+mod pipe;
 mod relays;
 mod subscriber;
 mod subscription;

@@ -22,6 +22,8 @@ pub(super) struct Relays {
     pub claims: Vec<Claim>,
     /// A page came late or a key ended early, by the time that the phone takes it to be.
     pub doubts_clock: bool,
+    /// The next new page, if it is overdue and no majority has said that it does not exist.
+    pub overdue: Option<u64>,
 }
 
 /// Why a replica gave no answer for a page, on its word.
@@ -61,6 +63,7 @@ impl Relays {
             parts: Vec::new(),
             claims: Vec::new(),
             doubts_clock: false,
+            overdue: None,
         }
     }
 
@@ -101,6 +104,8 @@ impl Relays {
                     0
                 },
                 is_slow: self.lines.is_slow(reading, id),
+                is_behind: (self.overdue)
+                    .is_some_and(|page| self.lines.is_behind(reading, id, page)),
                 has_failed: has_failed && !self.lines.is_back(id),
                 load: self.fronts.iter().filter(is_load).count(),
                 draw,

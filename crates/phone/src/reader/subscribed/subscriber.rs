@@ -131,7 +131,7 @@ impl Subscriber {
 
     /// Stops following, and keeps the sharings.
     pub fn pause(&mut self, reading: &mut Reading, time: &mut ByDates, for_ms: u64) {
-        self.followed = None;
+        (self.followed, self.relays.overdue) = (None, None);
         for subscription in self
             .subscriptions
             .iter_mut()
@@ -179,12 +179,16 @@ impl Subscriber {
             .any(|it| !it.keys.is_empty())
     }
 
-    /// `page` is one that is overdue, if some replica says that it has it.
-    pub fn note_witness(&mut self, page: Option<u64>) {
-        for subscription in &mut self.subscriptions {
-            let wants = &subscription.purpose.wants;
-            subscription.is_behind = wants.follows && page.is_some_and(|page| wants.next <= page);
+    /// While there is an `overdue` page, a majority is asked whether it exists.
+    pub fn watch(&mut self, reading: &mut Reading, overdue: Option<u64>) {
+        self.relays.overdue = overdue;
+        if overdue.is_some() {
+            self.relays.lines.watch(reading);
         }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.relays.lines.is_crowded()
     }
 
     /// Hangs up on a source, which ends the sharings there.
@@ -243,7 +247,7 @@ impl Subscriber {
             && reading.heed_repair().is_ok()
             && line.batch.has_room(reading)
             && progress.batch.has_room(reading)
-            && let Poll::Ready(reply) = line.read(reading)?
+            && let Poll::Ready(reply) = line.read(reading, &mut self.relays.lines.pipe)?
         {
             reading.tell_the_date(line.connection.lead);
             if needed_version(id, &reply) > reading.directories.latest().version {
@@ -253,15 +257,19 @@ impl Subscriber {
             }
             line.batch.count_frame();
             if let Reply::Keys { held, .. } | Reply::Following { held, .. } = &reply {
-                line.next = held.pages.end;
+                line.note_next(held.pages.end, reading.now_ms());
                 if held.directory > reading.directories.latest().version {
                     self.versions.ask(reading, id.source());
                 }
             }
             match reply {
-                Reply::Keys { keys, .. } => self.relays.lines.take_keys(reading, id, keys),
+                Reply::Keys { keys, .. } => {
+                    let replicas = self.relays.directory(reading).replicas(reading.setup.shard);
+                    self.relays.doubts.note_keys(id.0, replicas, &keys);
+                    self.relays.lines.take_keys(reading, id, keys)
+                }
                 Reply::Tick { next, words } => {
-                    line.next = next;
+                    line.note_next(next, reading.now_ms());
                     words.into_iter().for_each(|word| self.vouched.add(word));
                 }
                 Reply::Following { sharing, .. }
@@ -331,13 +339,16 @@ impl Subscriber {
             )?;
             if reading.newest().is_none_or(|it| it.number < header.number) {
                 is_late = !time.saw(reading, &header);
-                (self.subscriptions.iter_mut().filter(|_| !is_late))
-                    .for_each(Subscription::saw_timely_page);
+                if !is_late {
+                    self.relays.lines.saw_timely_page();
+                    (self.subscriptions.iter_mut()).for_each(Subscription::saw_timely_page);
+                }
             }
             progress.batch.count(&page);
             progress.add(reading, source, page)?;
         }
-        self.relays.doubts_clock |= is_late && self.is_level();
+        self.relays.doubts_clock |=
+            is_late && self.is_level() && !self.relays.lines.bear_out_clock(reading);
         Ok(())
     }
 
@@ -371,7 +382,8 @@ impl Subscriber {
     }
 }
 
-fn count(reading: &Reading) -> usize {
+/// Of the subscriptions under each layout.
+pub(super) fn count(reading: &Reading) -> usize {
     reading
         .setup
         .choices

@@ -8,6 +8,7 @@ use lantern_subscription::frames::{Reply, SharingNumber};
 
 use super::asking::{Asking, Lack};
 use super::attempt::{Attempt, Purpose};
+use super::deadline::Deadlines;
 use super::doubts::Plan;
 use super::leg::{Following, Wants};
 use super::line::LineId;
@@ -22,7 +23,7 @@ use crate::transport::Source;
 const HEAD_START_MS: u64 = 1000;
 const MAX_SPENT: usize = 2;
 /// For sharings since a page last came on time. The first can try every four of six replicas.
-const RETRIES: Backoff = Backoff::new(15, 1000, 5000);
+const RETRIES: Backoff = Backoff::new(15, 1000, 2500);
 /// For those that only look for a page which nobody says exists. The shard may be stalled.
 const TOUR: Backoff = Backoff::new(1, 10_000, 80_000);
 /// For going back to the front that the phone would have chosen. Each time costs a sharing.
@@ -35,8 +36,8 @@ pub(super) struct Subscription {
     pub ahead_ms: Option<u64>,
     /// When it last had a use.
     pub used_ms: u64,
-    /// Some replica says that it has the next new page.
-    pub is_behind: bool,
+    /// Some replica had failed the phone when it last shared, so its front may not be its first choice.
+    is_displaced: bool,
     /// Oldest first.
     pub attempts: Vec<Attempt>,
     retries: Backoff,
@@ -55,11 +56,11 @@ impl Subscription {
                 layout,
                 wants: Wants::default(),
                 draw: Draw::new(reading),
-                strikes: [0; 2],
+                deadlines: Deadlines::default(),
             },
             ahead_ms: None,
             used_ms: reading.now_ms(),
-            is_behind: false,
+            is_displaced: false,
             attempts: Vec::new(),
             retries: RETRIES,
             tour: TOUR,
@@ -84,8 +85,17 @@ impl Subscription {
     }
 
     pub fn saw_timely_page(&mut self) {
-        let has_backlog = !self.purpose.wants.fetches.is_empty();
-        self.purpose.strikes = [0, self.purpose.strikes[1] * usize::from(has_backlog)];
+        let Purpose {
+            wants, deadlines, ..
+        } = &mut self.purpose;
+        if wants.fetches.is_empty() {
+            deadlines.end_backlog();
+        }
+        if self.attempts.iter().all(|it| it.is_spent)
+            && let Some(it) = (self.attempts.iter_mut()).find(|it| it.is_late && it.keeps_up(wants))
+        {
+            (it.is_spent, it.is_late) = (false, false);
+        }
         self.retries.reset();
         self.tour.reset();
     }
@@ -111,9 +121,6 @@ impl Subscription {
     ) -> Result<(), Trouble> {
         let attempt = &mut self.attempts[place];
         if attempt.hear((reading, relays, &mut self.purpose), leg, reply)? && !attempt.is_spent {
-            if attempt.plan.front.is_some() {
-                relays.doubts.front_served();
-            }
             (self.attempts.iter_mut().enumerate())
                 .for_each(|(other, it)| it.is_over |= other != place);
         }
@@ -126,9 +133,6 @@ impl Subscription {
         let is_idle = !self.is_wanted();
         let mut spent = self.attempts.iter().filter(|it| it.is_spent).count();
         for attempt in &mut self.attempts {
-            if self.is_behind {
-                attempt.lags(reading, &mut self.purpose);
-            }
             attempt.go_on(reading, relays, &mut self.purpose);
             attempt.is_over |= attempt
                 .asking
@@ -138,6 +142,10 @@ impl Subscription {
             }
         }
         self.sweep(relays);
+        let is_paid = !self.attempts.is_empty() && self.attempts.iter().all(|it| !it.owes_page);
+        if is_paid || !self.purpose.wants.follows {
+            self.purpose.deadlines.forget_page();
+        }
         if !is_idle
             || self
                 .ahead_ms
@@ -154,7 +162,6 @@ impl Subscription {
 
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
-        (relays.lines.returned.drain(..)).for_each(|it| relays.doubts.has_returned(it));
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
         let shares = relays.shares(reading)?;
         relays
@@ -176,8 +183,9 @@ impl Subscription {
         let (order, suspects) = (reading.replicas(), relays.doubts.suspects(&[]));
         let place = |id| order.iter().position(|it| *it == Source::Relay(id));
         let is_better = |new: &RelayId| {
-            (self.attempts[0].plan.front)
-                .is_none_or(|old| place(*new) < place(old) && !suspects.contains(new))
+            (self.attempts[0].plan.front).is_none_or(|old| {
+                self.is_displaced && place(*new) < place(old) && !suspects.contains(new)
+            })
         };
         match plan.and_then(|it| it.front).filter(is_better) {
             Some(better) if relays.lines.prepare(reading, better).is_none() => return,
@@ -199,6 +207,7 @@ impl Subscription {
             return;
         }
         let mut trying = Vec::from_iter(hopes().map(|it| it.plan.clone()));
+        relays.lines.is_seeking |= trying.is_empty();
         let is_stranded = self.has_stranded_front(reading, relays);
         let tries_all = is_stranded
             && hopes().any(|it| reading.clock.has_come(it.asking.began_ms + HEAD_START_MS));
@@ -273,6 +282,10 @@ impl Subscription {
                     .attempts
                     .push_mut(Attempt::new(plan.clone(), asking, legs));
                 attempt.go_on(reading, relays, &mut self.purpose);
+                self.is_displaced = reading
+                    .replicas()
+                    .iter()
+                    .any(|it| reading.order.record(*it).0);
                 self.purpose.draw = Draw::new(reading);
                 self.retries.note_try(reading);
                 return true;
@@ -288,9 +301,7 @@ impl Subscription {
     /// Whether anyone says that a page which it wants exists.
     fn lacks_pages(&self, relays: &Relays) -> bool {
         let wants = &self.purpose.wants;
-        self.is_behind
-            || !wants.fetches.is_empty()
-            || relays.lines.open.values().any(|it| it.next > wants.next)
+        !wants.fetches.is_empty() || relays.lines.open.values().any(|it| it.next > wants.next)
     }
 
     fn has_stranded_front(&self, reading: &Reading, relays: &Relays) -> bool {

@@ -1,7 +1,7 @@
 //! What a phone does while a subscription's page is late, or new pages wait for the member's word.
 //!
 //! Masks prove that a page is the bucket's, and not that it is the newest. So a page that is overdue
-//! makes the phone [watch](crate::reader::watch) a majority, as with whole reads, unless their words explain it.
+//! makes the phone ask a majority, on lines that can then carry a sharing, unless their words explain it.
 
 use lantern_protocol::{Header, SignedDirectory};
 
@@ -10,9 +10,8 @@ use crate::reader::backoff::Backoff;
 use crate::reader::progress::Progress;
 use crate::reader::reading::Reading;
 use crate::reader::time::by_dates::ByDates;
-use crate::reader::watch::Watch;
 
-/// What a phone that has just woken gives its first answer.
+/// What a phone that has just woken, or found a replica again, gives its first answer.
 const WAKING_MS: u64 = 4500;
 /// For a directory that no page names. All the replicas that the phone knows may have been replaced.
 const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
@@ -20,10 +19,11 @@ const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
 const IDLE_LOOKS: Backoff = Backoff::new(0, 8000, 600_000);
 
 pub(in crate::reader) struct Vigil {
-    watch: Watch,
-
+    had_line: bool,
     /// No page counts as late before this.
     grace_ms: u64,
+    /// When a replica last answered a phone that had lost all its lines.
+    found_ms: u64,
     /// The newest page when the phone woke.
     woke_with: Option<Header>,
     looks: Backoff,
@@ -33,9 +33,9 @@ pub(in crate::reader) struct Vigil {
 impl Vigil {
     pub fn new(reading: &Reading) -> Self {
         Self {
-            watch: Watch::new(),
-
+            had_line: false,
             grace_ms: reading.now_ms() + WAKING_MS,
+            found_ms: 0,
             woke_with: reading.newest(),
             looks: LOOKS,
             idle_looks: IDLE_LOOKS,
@@ -49,16 +49,20 @@ impl Vigil {
         subscriber: &mut Subscriber,
     ) {
         let top = (reading.newest()).map_or(progress.top(), |it| it.number.next().0);
+        let has_line = subscriber.has_line();
+        if !std::mem::replace(&mut self.had_line, has_line)
+            && has_line
+            && reading.newest() != self.woke_with
+        {
+            self.found_ms = reading.now_ms();
+        }
         let late_ms = reading.timetable.overdue_ms().max(self.grace_ms);
         let is_late = reading
             .clock
             .has_come(subscriber.vouched.put_off(reading, top, late_ms));
-        // A phone with no line is dialling the replicas anyway.
-        match is_late && (subscriber.has_line() || self.watch.is_on()) {
-            true => self.watch.run(reading, subscriber.has_line()),
-            false => self.watch.end(reading),
-        }
-        subscriber.note_witness(self.watch.is_ahead(reading, top).then_some(top));
+        // A phone with no line is dialling the replicas anyway. After an outage, so are all the others.
+        let watches = is_late && has_line && reading.clock.has_come(self.found_ms + WAKING_MS);
+        subscriber.watch(reading, watches.then_some(top));
         if !is_late && !progress.is_contradicted() {
             self.looks.reset();
         } else if reading.clock.has_come(self.looks.at_ms) {
@@ -71,12 +75,10 @@ impl Vigil {
             let is_long = is_deserted
                 || progress.is_contradicted()
                 || reading.clock.has_come(late_ms + 2 * WAKING_MS);
-            match self.watch.behind(top) {
-                // After a repair the shard goes on from an earlier page.
-                Some(source) => subscriber.versions.ask(reading, source),
-                None if is_long => subscriber.versions.ask_any(reading),
-                None => return,
+            if !is_long || subscriber.is_crowded() {
+                return;
             }
+            subscriber.versions.ask_any(reading);
             // A shard that is too small for a sharing grows only by a version that no page will show her.
             let in_force = reading.directories.at_time(reading.federation_ms());
             if lantern_subscription::shares(in_force, reading.setup.shard).is_none() {
@@ -88,7 +90,7 @@ impl Vigil {
 
     /// A later version may go back to a pace that the member has agreed to.
     pub fn wait(&mut self, reading: &mut Reading, time: &mut ByDates, subscriber: &mut Subscriber) {
-        self.watch.end(reading);
+        subscriber.watch(reading, None);
         // To a fast clock a change has begun that is only announced.
         if !reading.timetable.has_told() && self.idle_looks.at_ms == 0 {
             time.doubt(reading);

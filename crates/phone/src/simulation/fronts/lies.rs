@@ -6,7 +6,9 @@ use lantern_front::Replica;
 use lantern_protocol::{CertifiedPage, RelayId};
 use lantern_subscription::frames::{Answer, Reply, Request, Run, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ToFront, ToPartner};
-use lantern_subscription::{KEY_LIFE_MS, SealingKey};
+use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, SealingKey};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use super::view::View;
 use crate::simulation::faults::Fault;
@@ -76,8 +78,9 @@ impl Liar {
                 let federation = &view.directories.latest().federation;
                 for key in keys.iter_mut().filter(|it| it.relay != view.relay) {
                     let signer = (key.relay, view.identity(key.relay));
-                    let made_ms = view.now().ms - KEY_LIFE_MS - 3_600_000;
-                    let old = SealingKey::generate(federation, signer, made_ms, &mut view.coins());
+                    let made_ms = (view.now().ms - KEY_LIFE_MS) / KEY_OFFERED_MS * KEY_OFFERED_MS;
+                    let rng = &mut StdRng::seed_from_u64(made_ms + u64::from(key.relay.0));
+                    let old = SealingKey::generate(federation, signer, made_ms, rng);
                     *key = *old.signed();
                 }
             }

@@ -215,15 +215,11 @@ fn links_that_are_cut_between_replicas_lose_no_alert() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: many-cut-links")]
 fn links_that_are_cut_between_replicas_make_no_page_late() {
     let world = with_pages(1, 20);
-    for seed in 0..16 {
+    for seed in seeds(16) {
         let wait_ms = among_cut_links(&world, seed).longest_wait_ms(&world, 0..u64::MAX);
-        assert!(
-            wait_ms <= PROMISED_MS,
-            "open bug: many-cut-links, {wait_ms} ms"
-        );
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
     }
 }
 
@@ -355,8 +351,8 @@ fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
             trial.assert_has_all_once(&world);
             assert!(trial.longest_wait_ms(&world, BEGINS_MS + 30_000..u64::MAX) < 1000);
             assert!(
-                trial.sharings().len() <= 3
-                    && trial.link.dials.iter().all(|it| it.0 < BEGINS_MS + 500_000),
+                trial.sharings().len() <= 2
+                    && trial.link.dials.iter().all(|it| it.0 < BEGINS_MS + 30_000),
                 "{detour_ms} {:?} {:?}",
                 trial.sharings(),
                 trial.link.dials
@@ -383,10 +379,9 @@ fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: hasty-waves")]
 fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
     let world = with_pages(1, 20);
-    for seed in 0..60 {
+    for seed in seeds(60) {
         let mut trial = Trial::new(&world, seed);
         for relay in (0..6).map(RelayId) {
             let from_ms = FAILS_MS + seed * 997 % 4000 + u64::from(relay.0 / 2) * 5000;
@@ -395,10 +390,7 @@ fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
         }
         trial.run_through(&world);
         let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
-        assert!(
-            wait_ms <= PROMISED_MS,
-            "open bug: hasty-waves, {wait_ms} ms with seed {seed}"
-        );
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
     }
 }
 

@@ -36,13 +36,9 @@ fn a_front_that_withholds_old_pages_does_not_make_them_late() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: dawdling-front")]
 fn nor_does_one_that_answers_just_in_time() {
     let wait_ms = longest_backlog_wait_ms(Fault::DelaysOldBacklog, 2000);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: dawdling-front, {wait_ms} ms"
-    );
+    assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
 }
 
 #[test]
