@@ -47,7 +47,7 @@ impl Admission {
 
     /// Only one task may call this.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Place> {
-        let network = self.key.hash_one(network_of(address)) as usize % COUNTS;
+        let network = self.key.hash_one(prefix_of(address)) as usize % COUNTS;
         let kept = match self.by_network[network].load(Relaxed) < FEW_CONNECTIONS {
             true => 0,
             false => self.limit / 4,
@@ -74,8 +74,11 @@ impl Drop for Place {
     }
 }
 
+/// Whether it is of IPv6, and its bits.
+pub(crate) type Prefix = (bool, u128);
+
 /// One subscriber has an IPv4 address, or up to 48 bits' prefix of IPv6.
-fn network_of(address: IpAddr) -> (bool, u128) {
+pub(crate) fn prefix_of(address: IpAddr) -> Prefix {
     match address.to_canonical() {
         IpAddr::V4(address) => (false, address.to_bits().into()),
         IpAddr::V6(address) => (true, address.to_bits() >> 80),

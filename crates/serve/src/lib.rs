@@ -11,6 +11,7 @@ mod cache;
 mod directory;
 mod fanout;
 mod listen;
+mod lobby;
 mod reply_drop;
 mod response;
 mod routes;
@@ -22,6 +23,7 @@ mod uplink;
 mod uploads;
 
 pub use lantern_feed::Unavailable;
+pub use lobby::Lobby;
 pub use server::{Limits, Server, Stats};
 pub use source::Source;
 pub use subscriptions::SubscriptionCounts;

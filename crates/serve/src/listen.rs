@@ -1,6 +1,7 @@
 //! Admits connections, and turns the one that asks for a stream into a subscriber.
 //!
-//! Every wait has a deadline, and a phone past the limit is told when to come back.
+//! Every wait has a deadline, and a phone past the limit is told when to come back. Partners have room
+//! of their own and wait behind no phone, since no subscriber can be served without them.
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -18,21 +19,27 @@ use lantern_feed::route::RESPONSE_HEAD_BYTES;
 use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
+use rustls::ServerConfig;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::admission::{Admission, Place};
 use crate::browser::Extras;
 use crate::fanout::{Fanout, Subscriber, Subscription};
-use crate::response::{NO_STORE, binary, date, refusing};
+use crate::lobby::Lobby;
+use crate::response::{NO_STORE, Response, binary, date, refusing};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// A phone that lost its turn would dial again, and wait behind all who came since.
+const TURN_LIMIT: Duration = Duration::from_secs(60);
+/// Connections past the limit whose first message is awaited, since it may be a partner's.
+const UNHEARD: usize = 256;
 /// A socket with unread bytes is always ready, so a hang-up behind them has to be looked for.
 const HANG_UP_CHECK: Duration = Duration::from_millis(500);
 /// The kernel ends a connection that accepts no bytes for this long.
@@ -51,9 +58,11 @@ const JOIN_PAGES: u64 = 32;
 const TURNED_AWAY: Network = Network(u32::MAX);
 
 type Stream = TlsStream<TcpStream>;
+/// A connection whose first message has been read.
+type Hello = StartHandshake<TcpStream>;
 
 pub(crate) struct Listener {
-    pub tls: TlsAcceptor,
+    pub tls: Arc<ServerConfig>,
     pub admission: Arc<Admission>,
     pub routes: Routes,
     pub fanout: Fanout,
@@ -73,6 +82,7 @@ pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener
 impl Listener {
     pub async fn accept(self: Arc<Self>, socket: TcpListener) {
         let turning_away = Arc::new(Semaphore::new(TURNING_AWAY));
+        let mut unheard = Lobby::new(UNHEARD);
         loop {
             let (socket, address) = match socket.accept().await {
                 Ok(accepted) => accepted,
@@ -82,19 +92,37 @@ impl Listener {
                     continue;
                 }
             };
-            if let Some(place) = self.admission.admit(address.ip()) {
-                tokio::spawn(serve(socket, self.clone(), place));
-            } else {
-                self.routes.shared.count_shed();
-                // Waiting for a permit would keep out those for whom there is room.
-                if let Ok(permit) = turning_away.clone().try_acquire_owned() {
-                    tokio::spawn(timeout(
-                        TURN_AWAY_LIMIT,
-                        turn_away(socket, self.clone(), permit),
-                    ));
-                }
+            let place = self.admission.admit(address.ip());
+            let has_place = place.is_some();
+            let greeting = tokio::spawn(self.clone().greet(socket, place, turning_away.clone()));
+            if !has_place {
+                unheard.enter(address.ip(), greeting.abort_handle());
             }
         }
+    }
+
+    /// Reads the first message, and starts the task for that kind of caller.
+    async fn greet(
+        self: Arc<Self>,
+        socket: TcpStream,
+        place: Option<Place>,
+        turning_away: Arc<Semaphore>,
+    ) -> io::Result<()> {
+        let limit = place.as_ref().map_or(TURN_AWAY_LIMIT, |_| HANDSHAKE_LIMIT);
+        let hello = timeout(limit, LazyConfigAcceptor::new(Default::default(), socket)).await??;
+        let as_partner = (hello.client_hello().server_name())
+            .and_then(|name| self.routes.subscriptions.answer_knock(name));
+        if let Some(permit) = as_partner {
+            tokio::spawn(timeout(HANDSHAKE_LIMIT, link(hello, self, permit)));
+        } else if let Some(place) = place {
+            tokio::spawn(serve(Box::new(hello), self, place));
+        } else {
+            self.routes.shared.count_shed();
+            if let Ok(permit) = turning_away.try_acquire_owned() {
+                tokio::spawn(timeout(TURN_AWAY_LIMIT, turn_away(hello, self, permit)));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -107,14 +135,43 @@ fn http() -> http1::Builder {
     builder
 }
 
+/// A knock can be copied, so it gets nothing but the chance to ask for a link.
+async fn link(
+    hello: Hello,
+    listener: Arc<Listener>,
+    _dial: OwnedSemaphorePermit,
+) -> io::Result<()> {
+    let subscriptions = &listener.routes.subscriptions;
+    let mut stream = hello.into_stream(listener.tls.clone()).await?;
+    let answer = |request: Request<Incoming>| {
+        std::future::ready(match subscriptions.admit_partner(request.headers()) {
+            Ok(partner) => Answer::Subscriptions(partner),
+            Err(refusal) => Answer::Response(closing(&refusal), Class::Newest),
+        })
+    };
+    match exchange(&mut stream, answer).await {
+        Some((Answer::Subscriptions(partner), _)) => {
+            subscriptions.take_over(partner, Box::new(stream), None)
+        }
+        _ => stream.shutdown().await,
+    }
+}
+
+/// A refusal that ends its connection.
+fn closing(refusal: &Refusal) -> Response {
+    let mut response = refusing(refusal, true);
+    (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+    response
+}
+
 async fn turn_away(
-    socket: TcpStream,
+    hello: Hello,
     listener: Arc<Listener>,
     _: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     // All who are turned away share one network's part of the link.
     listener.routes.shared.uplink.handshake(TURNED_AWAY).await;
-    let stream = TokioIo::new(listener.tls.accept(socket).await?);
+    let stream = TokioIo::new(hello.into_stream(listener.tls.clone()).await?);
     let service = service_fn(|request: Request<Incoming>| async move {
         let mut response = refusing(&Refusal::Overloaded, true);
         Extras::for_request(request.headers()).add_to(response.headers_mut());
@@ -124,20 +181,23 @@ async fn turn_away(
     connection.await.map_err(io::Error::other)
 }
 
-async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::Result<()> {
+async fn serve(hello: Box<Hello>, listener: Arc<Listener>, place: Place) -> io::Result<()> {
     let (shared, accepted) = (&listener.routes.shared, Instant::now());
-    timeout(
-        HANDSHAKE_LIMIT,
-        await_turn(&socket, shared, place.network()),
-    )
-    .await??;
-    let mut stream = timeout(HANDSHAKE_LIMIT, listener.tls.accept(socket)).await??;
+    timeout(TURN_LIMIT, await_turn(&hello.io, shared, place.network())).await??;
+    let mut stream = timeout(HANDSHAKE_LIMIT, hello.into_stream(listener.tls.clone())).await??;
     // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));
-    let Some((takeover, extras)) =
-        exchange(&mut stream, &listener, place.network(), &allowance).await
-    else {
+    let answer = |request| async {
+        paced_answer(
+            &listener,
+            request,
+            place.network(),
+            &mut *allowance.lock().await,
+        )
+        .await
+    };
+    let Some((takeover, extras)) = exchange(&mut stream, answer).await else {
         return stream.shutdown().await;
     };
     let (bucket, subscription) = match takeover {
@@ -165,7 +225,11 @@ async fn serve(socket: TcpStream, listener: Arc<Listener>, place: Place) -> io::
             (bucket, Subscription::Stream { next, chained_from })
         }
         Answer::Subscriptions(caller) => {
-            return (listener.routes.subscriptions).take_over(caller, Box::new(stream), place);
+            return (listener.routes.subscriptions).take_over(
+                caller,
+                Box::new(stream),
+                Some(place),
+            );
         }
         Answer::Response(..) => return stream.shutdown().await,
     };
@@ -196,16 +260,14 @@ fn stream_head(extras: Extras) -> String {
 }
 
 /// Answers requests until the connection ends, or one of them wants the socket for itself.
-async fn exchange(
+async fn exchange<F: Future<Output = Answer>>(
     stream: &mut Stream,
-    listener: &Listener,
-    from: Network,
-    allowance: &Mutex<Allowance>,
+    answer: impl Fn(Request<Incoming>) -> F,
 ) -> Option<(Answer, Extras)> {
     let (wants_socket, mut socket_wanted) = mpsc::channel(1);
     let service = service_fn(|request: Request<Incoming>| async {
         let extras = Extras::for_request(request.headers());
-        match paced_answer(listener, request, from, &mut *allowance.lock().await).await {
+        match answer(request).await {
             Answer::Response(mut response, _) => {
                 extras.add_to(response.headers_mut());
                 Ok::<_, Infallible>(response)
@@ -234,9 +296,7 @@ async fn paced_answer(
         && listener.admission.is_nearly_full()
     {
         routes.shared.count_shed();
-        let mut response = refusing(&Refusal::Overloaded, true);
-        (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
-        return Answer::Response(response, Class::Newest);
+        return Answer::Response(closing(&Refusal::Overloaded), Class::Newest);
     }
     let (shared, is_head) = (&routes.shared, request.method() == Method::HEAD);
     let (response, class) = match routes.answer(request, from).await {

@@ -99,7 +99,7 @@ async fn route(
             binary(body?, IMMUTABLE)
         }
         (&Method::POST, ["v1", "directory"]) => {
-            uploads.accept(body).await?;
+            uploads.accept(body, from).await?;
             json(&json!({ "version": source.directories().latest().version }))
         }
         (&Method::POST, ["v1", "drop"]) => routes.drop.post(body, from).await?,

@@ -97,7 +97,7 @@ impl Server {
         let identity = credentials.identity().clone();
         let subscriptions = Subscriptions::new(shared.clone(), identity, limits.subscriptions);
         let listener = Arc::new(Listener {
-            tls: credentials.public_server().into(),
+            tls: credentials.public_server(),
             admission,
             routes: Routes::new(shared, subscriptions),
             fanout,

@@ -1,8 +1,8 @@
 //! Directories on their way in.
 //!
 //! Anyone may post one, and it cannot be verified until it is whole. So uploads share a little memory
-//! of their own, and when that is full the oldest gives way. A stalled upload then blocks nobody: to
-//! push out the administrator's, a client must send all of that memory while hers is under way.
+//! of their own, and when that is full the oldest of the network with the most gives way. So one address
+//! can neither block the administrator's upload nor push it out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use lantern_feed::Refusal;
+use lantern_feed::{Network, Refusal};
 use lantern_protocol::SignedDirectory;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::lobby::gives_way;
 use crate::source::Source;
 
 const ROOM_BYTES: usize = 3 * SignedDirectory::MAX_BYTES;
@@ -31,7 +32,7 @@ pub(crate) struct Uploads {
 #[derive(Default)]
 struct Files {
     /// Oldest first.
-    partial: BTreeMap<u64, Vec<u8>>,
+    partial: BTreeMap<u64, (Network, Vec<u8>)>,
     begun: u64,
     /// Their capacity together.
     bytes: usize,
@@ -52,8 +53,8 @@ impl Uploads {
         }
     }
 
-    pub async fn accept(&self, body: Incoming) -> Result<(), Refusal> {
-        let upload = Upload::begin(&self.files);
+    pub async fn accept(&self, body: Incoming, from: Network) -> Result<(), Refusal> {
+        let upload = Upload::begin(&self.files, from);
         let too_slow = |_| Refusal::BadRequest("the upload took too long".into());
         timeout(UPLOAD_LIMIT, upload.receive(body))
             .await
@@ -77,11 +78,11 @@ impl Uploads {
 }
 
 impl<'a> Upload<'a> {
-    fn begin(files: &'a Mutex<Files>) -> Self {
+    fn begin(files: &'a Mutex<Files>, from: Network) -> Self {
         let mut all = files.lock();
         all.begun += 1;
         let id = all.begun;
-        all.partial.insert(id, Vec::new());
+        all.partial.insert(id, (from, Vec::new()));
         Self { files, id }
     }
 
@@ -105,21 +106,50 @@ impl Drop for Upload<'_> {
 impl Files {
     /// `None` if the upload has had to give way.
     fn extend(&mut self, id: u64, data: &[u8]) -> Option<()> {
-        let file = self.partial.get_mut(&id)?;
+        let (_, file) = self.partial.get_mut(&id)?;
         let before = file.capacity();
         file.reserve_exact((file.len() + data.len()).next_power_of_two() - file.len());
         file.extend_from_slice(data);
         self.bytes += file.capacity() - before;
         while self.bytes > ROOM_BYTES {
-            let (_, oldest) = self.partial.pop_first()?;
-            self.bytes -= oldest.capacity();
+            self.make_room()?;
         }
         Some(())
     }
 
+    /// Frees much at once, so that a flood of tiny uploads is not counted again for each.
+    fn make_room(&mut self) -> Option<()> {
+        let mut holdings = (self.partial.values()).map(|(from, file)| (*from, file.capacity()));
+        let (largest, _) = holdings.nth(gives_way(holdings.clone())?)?;
+        self.partial.retain(|_, (from, file)| {
+            let stays = *from != largest || self.bytes <= ROOM_BYTES - ROOM_BYTES / 16;
+            self.bytes -= if stays { 0 } else { file.capacity() };
+            stays
+        });
+        Some(())
+    }
+
     fn remove(&mut self, id: u64) -> Option<Vec<u8>> {
-        let file = self.partial.remove(&id)?;
+        let (_, file) = self.partial.remove(&id)?;
         self.bytes -= file.capacity();
         Some(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_address_pushes_out_only_its_own_uploads() {
+        let (files, long) = (Mutex::default(), vec![0; SignedDirectory::MAX_BYTES]);
+        let hers = Upload::begin(&files, Network(0));
+        files.lock().extend(hers.id, b"first");
+        let flood = [(); 5].map(|()| Upload::begin(&files, Network(1)));
+        for upload in &flood {
+            files.lock().extend(upload.id, &long);
+            assert!(files.lock().bytes <= ROOM_BYTES);
+        }
+        assert_eq!(files.lock().remove(hers.id).unwrap(), b"first");
     }
 }

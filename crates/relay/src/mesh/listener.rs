@@ -1,7 +1,8 @@
 //! The mesh listener: admits the keys that the directory lists, with one link for each.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,21 +10,22 @@ use lantern_link::{Acceptor, GoBetween, Link, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, Directory, PublicKey, RelayId};
 use lantern_relay_core::Input;
+use lantern_serve::Lobby;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, Id, JoinSet};
-use tokio::time::error::Elapsed;
 use tokio::time::{interval, sleep, timeout};
 
 use super::unlisted::{self, VISIT};
 use super::{Mesh, agent, peer};
 use crate::rounds::Arrival;
 
-/// Past this the oldest handshake is dropped, so that idle strangers cannot lock members out.
 const MAX_HANDSHAKES: usize = 1024;
 /// How often the links are compared with the directory in force.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// Links at once from keys that were never listed. Each may fill memory with a directory's length.
 const MAX_STRANGERS: usize = 2;
+/// Links that come through other relays count as one network's.
+const BY_DETOUR: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
@@ -42,13 +44,13 @@ struct Listener {
     mesh: Arc<Mesh>,
     acceptor: Acceptor,
     go_between: GoBetween,
-    handshakes: JoinSet<io::Result<Link>>,
-    oldest_first: VecDeque<AbortHandle>,
+    handshakes: JoinSet<(io::Result<Link>, IpAddr)>,
+    shaking: Lobby,
     sessions: JoinSet<PublicKey>,
     admitted: HashMap<PublicKey, Admitted>,
     /// One at a time for each key that was once listed.
     farewells: HashMap<PublicKey, AbortHandle>,
-    strangers: JoinSet<Result<io::Result<()>, Elapsed>>,
+    strangers: Lobby,
     reviewed_version: u32,
 }
 
@@ -63,29 +65,29 @@ pub async fn listen(
         go_between,
         mesh,
         handshakes: JoinSet::new(),
-        oldest_first: VecDeque::new(),
+        shaking: Lobby::new(MAX_HANDSHAKES),
         sessions: JoinSet::new(),
         admitted: HashMap::new(),
         farewells: HashMap::new(),
-        strangers: JoinSet::new(),
+        strangers: Lobby::new(MAX_STRANGERS),
         reviewed_version: 0,
     };
     let mut review = interval(REVIEW_PERIOD);
     loop {
         tokio::select! {
             accepted = socket.accept() => match accepted {
-                Ok((stream, _)) => listener.shake_hands(stream),
+                Ok((stream, from)) => listener.shake_hands(stream, from.ip()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a link");
                     sleep(ACCEPT_RETRY).await;
                 }
             },
             Some(shaken) = listener.handshakes.join_next() => {
-                if let Ok(Ok(link)) = shaken {
-                    listener.admit(link).await;
+                if let Ok((Ok(link), from)) = shaken {
+                    listener.admit(link, from).await;
                 }
             }
-            link = listener.go_between.accept() => listener.admit(link).await,
+            link = listener.go_between.accept() => listener.admit(link, BY_DETOUR).await,
             Some(ended) = listener.sessions.join_next_with_id() => {
                 if let Ok((task, key)) = ended {
                     listener.forget(task, key).await;
@@ -97,21 +99,16 @@ pub async fn listen(
 }
 
 impl Listener {
-    fn shake_hands(&mut self, stream: TcpStream) {
-        self.oldest_first.retain(|task| !task.is_finished());
-        if self.oldest_first.len() >= MAX_HANDSHAKES {
-            self.oldest_first.pop_front().inspect(|task| task.abort());
-        }
+    fn shake_hands(&mut self, stream: TcpStream, from: IpAddr) {
         let acceptor = self.acceptor.clone();
-        let handshake = async move { acceptor.accept(stream).await };
-        self.oldest_first
-            .push_back(self.handshakes.spawn(handshake));
+        let handshake = async move { (acceptor.accept(stream).await, from) };
+        self.shaking.enter(from, self.handshakes.spawn(handshake));
     }
 
-    async fn admit(&mut self, mut link: Link) {
+    async fn admit(&mut self, mut link: Link, from: IpAddr) {
         let key = link.peer;
         let Some(caller) = identify(&self.mesh, &self.mesh.versions.get(), &key) else {
-            self.exchange_versions(link);
+            self.exchange_versions(link, from);
             return tracing::debug!(%key, "refused a key that is not in the directory");
         };
         link.carry(match caller {
@@ -151,7 +148,7 @@ impl Listener {
 
     /// A caller that was off when it left the directory has no other way to learn of that. And one
     /// that was never listed may be in a version that this relay has missed.
-    fn exchange_versions(&mut self, link: Link) {
+    fn exchange_versions(&mut self, link: Link, from: IpAddr) {
         let (key, mesh, directories) = (link.peer, self.mesh.clone(), self.mesh.versions.get());
         let mut newest_first = directories.iter().rev();
         let farewell = match newest_first.find_map(|it| listed_as(it, &key)) {
@@ -163,10 +160,10 @@ impl Listener {
                 tokio::spawn(timeout(VISIT, unlisted::receive(mesh, link, true)))
             }
             None => {
-                while self.strangers.try_join_next().is_some() {}
-                if self.strangers.len() < MAX_STRANGERS {
+                if self.strangers.has_room_for(from) {
                     let visit = unlisted::receive(mesh, link, false);
-                    self.strangers.spawn(timeout(VISIT, visit));
+                    let visit = tokio::spawn(timeout(VISIT, visit));
+                    self.strangers.enter(from, visit.abort_handle());
                 }
                 return;
             }

@@ -13,6 +13,7 @@ use lantern_subscription::wire::Frame;
 use parking_lot::{Condvar, Mutex};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
+use tokio::sync::Semaphore;
 
 use super::SubscriptionCounts;
 use super::gate::Gates;
@@ -28,6 +29,8 @@ pub(super) struct Desk {
     pub gates: Gates,
     /// When each partner last linked.
     pub linked_at_ms: Mutex<HashMap<RelayId, u64>>,
+    /// Each partner's places for dials that have knocked, and are no link yet.
+    pub dials: Mutex<HashMap<RelayId, Arc<Semaphore>>>,
     front: Mutex<Side<Front>>,
     partner: Mutex<Side<Partner>>,
     has_work: [Condvar; Lane::ALL.len()],
@@ -55,6 +58,7 @@ impl Desk {
             pacer: Pacer::default(),
             gates: Gates::default(),
             linked_at_ms: Mutex::default(),
+            dials: Mutex::default(),
             front: Side::new(Front::new(me, limit)).into(),
             partner: Side::new(Partner::new(me, identity.clone(), limit)).into(),
             has_work: Default::default(),

@@ -1,8 +1,7 @@
 //! The links between fronts and partners: one each way between any two replicas of a shard.
 //!
 //! The partner dials. So TLS proves the front to it, and its batches leave by a socket whose buffer
-//! grows with the path, which an accepted one's does not. It proves itself with a signature that only
-//! that front sees, and no other takes.
+//! grows with the path, which an accepted one's does not.
 
 use std::collections::HashMap;
 use std::io;
@@ -15,9 +14,10 @@ use hyper_util::rt::TokioIo;
 use lantern_feed::Refusal;
 use lantern_front::{Replica, fellow_replicas};
 use lantern_link::{dial, tls};
-use lantern_protocol::{RelayEntry, RelayId, Signature};
+use lantern_protocol::{RelayEntry, RelayId};
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
 use lantern_subscription::wire::Frame;
+use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -26,12 +26,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::desk::Desk;
+use super::knock::{IN_REQUEST, KNOCK};
 use super::outbox::{Outbox, Peer, read_frame, switch};
-use crate::admission::Place;
 
-/// The partner's id, a space, and its signature of the front's key in hex.
 const PARTNER_HEADER: &str = "lantern-partner";
-const PURPOSE: &str = "partner of this front";
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 /// A new link has the front ask again for all that the partner owes.
 const RELINK_AFTER_MS: u64 = 250;
@@ -77,19 +75,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
 /// The fellow replica that made this request.
 pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<RelayId, Refusal> {
     let now = desk.moment();
-    let prove = || {
-        let (id, signature) = headers
-            .get(PARTNER_HEADER)?
-            .to_str()
-            .ok()?
-            .split_once(' ')?;
-        let signature = Signature(hex::FromHex::from_hex(signature).ok()?);
-        let partner = *fellow_replicas(now.directories(), desk.me, now.now().unix_ms)
-            .get(&id.parse().ok()?)?;
-        (partner.card.signing)
-            .verifies(PURPOSE, &desk.identity.public_key().0, &signature)
-            .then_some(partner.id)
-    };
+    let prove = || IN_REQUEST.check(desk, headers.get(PARTNER_HEADER)?.to_str().ok()?);
     let partner = prove().ok_or(Refusal::NotFound(
         "only a replica of one of this relay's shards is its partner",
     ))?;
@@ -105,7 +91,6 @@ pub(super) async fn accept(
     desk: Arc<Desk>,
     partner: RelayId,
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    _place: Place,
 ) -> io::Result<()> {
     switch(&mut stream).await?;
     be_front(desk, partner, stream).await
@@ -140,13 +125,13 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
     let socket = dial::tcp(&front.public_address, None, CONNECT_LIMIT).await?;
     tune(&socket)?;
     let connector = TlsConnector::from(tls::anonymous_client(front.card.signing));
-    let stream = TokioIo::new(connector.connect(tls::server_name(), socket).await?);
-    let signature = hex::encode(desk.identity.sign(PURPOSE, &front.card.signing.0).0);
+    let knock = ServerName::try_from(KNOCK.make(desk, front)).map_err(io::Error::other)?;
+    let stream = TokioIo::new(connector.connect(knock, socket).await?);
     let request = Request::get("/v1/partner")
         .header(HOST, "lantern")
         .header(CONNECTION, "upgrade")
         .header(UPGRADE, lantern_subscription::frames::UPGRADE)
-        .header(PARTNER_HEADER, format!("{} {signature}", desk.me));
+        .header(PARTNER_HEADER, IN_REQUEST.make(desk, front));
     let request = request.body(String::new()).map_err(io::Error::other)?;
     let upgrade = async {
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;

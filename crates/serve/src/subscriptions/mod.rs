@@ -6,6 +6,7 @@
 
 mod desk;
 mod gate;
+mod knock;
 mod links;
 mod outbox;
 mod pacer;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::Place;
@@ -32,6 +33,8 @@ use crate::shared::Shared;
 use desk::Desk;
 
 const TIME_EVERY: Duration = Duration::from_millis(100);
+/// A partner dials once at a time, but the front may not have noticed that earlier dials died.
+const DIALS_OF_A_PARTNER: usize = 4;
 const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
 
 /// None depends on what is real, or on what a share selects. All but the first five are since the start.
@@ -111,16 +114,26 @@ impl Subscriptions {
         Ok(Caller::Phone(bucket, WebSocket::asked_by(headers)))
     }
 
+    /// A place outside the phones' limit, if the server name is a partner's knock.
+    pub fn answer_knock(&self, server_name: &str) -> Option<OwnedSemaphorePermit> {
+        let desk = self.desk().ok()?;
+        let partner = knock::KNOCK.check(&desk, server_name)?;
+        let mut dials = desk.dials.lock();
+        let places =
+            (dials.entry(partner)).or_insert_with(|| Semaphore::new(DIALS_OF_A_PARTNER).into());
+        places.clone().try_acquire_owned().ok()
+    }
+
     pub fn admit_partner(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {
         links::admit(&*self.desk()?, headers).map(Caller::Partner)
     }
 
-    /// Moves the connection to the thread for its kind.
+    /// Moves the connection to the thread for its kind. A partner needs no place, since it has one link.
     pub fn take_over(
         &self,
         caller: Caller,
         mut stream: Box<TlsStream<TcpStream>>,
-        place: Place,
+        place: Option<Place>,
     ) -> io::Result<()> {
         let State::Running(Running {
             desk,
@@ -143,19 +156,17 @@ impl Subscriptions {
                 .try_clone_to_owned()?
                 .into(),
         )?;
-        match caller {
-            Caller::Phone(bucket, None) => {
+        match (caller, place) {
+            (Caller::Phone(..), None) => return Ok(()),
+            (Caller::Phone(bucket, None), Some(place)) => {
                 runtime.spawn(phone::serve(desk.clone(), bucket, stream, place))
             }
-            Caller::Phone(bucket, Some(socket)) => runtime.spawn(phone::serve_browser(
-                desk.clone(),
-                bucket,
-                (socket, stream),
-                place,
-            )),
-            Caller::Partner(relay) => {
+            (Caller::Phone(bucket, Some(socket)), Some(place)) => runtime.spawn(
+                phone::serve_browser(desk.clone(), bucket, (socket, stream), place),
+            ),
+            (Caller::Partner(relay), _) => {
                 links::tune(stream.get_ref().0)?;
-                runtime.spawn(links::accept(desk.clone(), relay, stream, place))
+                runtime.spawn(links::accept(desk.clone(), relay, stream))
             }
         };
         Ok(())

@@ -274,3 +274,17 @@ fn whole_pages_that_memory_has_no_room_for_are_refused() {
         },
     );
 }
+
+#[test]
+fn partners_reach_a_front_whose_connections_are_all_taken() {
+    let limits = Limits {
+        connections: 1,
+        ..Limits::default()
+    };
+    run(limits, async |servers| {
+        until(|| (0..REPLICAS).all(|it| servers.get(it).subscriptions().partners == 5)).await;
+        let mut member = servers.follower().await;
+        servers.publish();
+        assert_eq!(member.pages(&servers.archive, &[], 1).await, [0]);
+    });
+}
