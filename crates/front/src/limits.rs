@@ -23,6 +23,10 @@ const LEAST_PAGE_US: u64 = 20;
 pub(crate) const FOLLOW_WITHIN: u64 = 16;
 pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
 
+/// Around a change of layout, each phone has sharings for both. Only one layout has new pages, and so
+/// takes the uplink. So the limits on shares are for each layout, and all together get this many times that.
+pub(crate) const LAYOUTS: usize = 2;
+
 /// A relay counts as full for this long after it had no room for a share.
 const FULL_FOR_MS: u64 = 60_000;
 
@@ -75,13 +79,18 @@ fn answer_ns(replica: &impl Replica) -> u64 {
 /// No more than `most`, nor than there is memory for, nor than the uplink carries if every other replica
 /// is the front of as many.
 pub(crate) fn subscriptions(most: usize, replica: &impl Replica) -> usize {
-    let most = most.min(replica.share_bytes() / longest_share(replica));
+    let most = most.min(long_shares(replica));
     let in_force = replica.directories().at_time(replica.now().unix_ms);
     let each_ns = most_shares(replica) as u64 * answer_ns(replica);
     let carried = (1_000_000 * in_force.settings.page_gap_ms()).checked_div(each_ns);
     carried.map_or(most, |carried| {
         most.min((UPLINK_PART * carried as f64) as usize)
     })
+}
+
+/// As many as there is memory for.
+pub(crate) fn long_shares(replica: &impl Replica) -> usize {
+    replica.share_bytes() / longest_share(replica)
 }
 
 /// The answers that a front has under way for fetches of one kind: what the uplink carries in half a

@@ -30,6 +30,8 @@ pub struct Ticket(pub u32);
 pub enum ToPartner {
     /// Answers [`ToFront::Here`], so that the partner notices a dead link.
     Heard,
+    /// If the partner is full, the front closes the share, or opens it again for the room that is kept for
+    /// small networks.
     Open {
         share: ShareId,
         terms: Terms,
@@ -47,6 +49,11 @@ pub enum ToPartner {
     },
     Cancel {
         ticket: Ticket,
+    },
+    /// The `Open` that follows is a small network's. Only for the front's own relay, whose long share it
+    /// does not keep for a second try.
+    Urge {
+        share: ShareId,
     },
 }
 
@@ -106,6 +113,7 @@ impl Frame for ToPartner {
                 pages,
             } => wire::put!(out, 4, ticket, share, pages),
             Self::Cancel { ticket } => wire::put!(out, 5, ticket),
+            Self::Urge { share } => wire::put!(out, 6, share),
         }
     }
 
@@ -130,6 +138,7 @@ impl Frame for ToPartner {
                 }
             ),
             5 => wire::take!(body, Self::Cancel { ticket }),
+            6 => wire::take!(body, Self::Urge { share }),
             _ => return Err(Malformed),
         })
     }

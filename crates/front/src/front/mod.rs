@@ -5,6 +5,7 @@
 
 mod adding;
 mod backlog;
+mod overload;
 mod partners;
 mod readings;
 mod requests;
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use lantern_feed::Network;
-use lantern_protocol::{Bucket, RelayId, Shard};
+use lantern_protocol::{Bucket, LayoutId, RelayId, Shard};
 use lantern_subscription::frames::{Reply, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{ShareId, Ticket, ToPartner};
 use lantern_subscription::{Sealed, SignedKey, Terms};
@@ -26,6 +27,9 @@ use backlog::Backlog;
 
 /// Scans of the disk that one front has under way, whatever number of phones share each.
 const SCANS: usize = 8;
+
+/// The last quarter of the subscriptions is kept for networks with fewer than this.
+const FEW_SUBSCRIPTIONS: usize = 128;
 
 /// One connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,12 +78,16 @@ pub struct Front {
     heard: Vec<RelayId>,
     /// Phones that asked for keys while too few partners were heard, with the time at which they get what there is.
     awaiting_keys: BTreeMap<PhoneId, u64>,
+    /// Phones that asked for keys while the front was overloaded, each with the time.
+    queue: BTreeMap<PhoneId, u64>,
+    is_overloaded: bool,
     recent: Backlog,
     scans: Backlog,
     /// The replicas that hold up a scan past its lease. They are asked for no more scans meanwhile, or all
     /// would grow too late to be used.
     overloaded: BTreeSet<RelayId>,
     subscribed: Tally,
+    by_layout: HashMap<LayoutId, Tally>,
     /// Answers of fetches that have begun, and that their phones have not taken.
     untaken: Tally,
     layouts: Layouts,
@@ -123,6 +131,8 @@ struct Holder {
     sealed: Option<Sealed>,
     /// Whether it has gone on the present link.
     is_sent: bool,
+    /// Whether it has gone a second time, for the room that the partner keeps for small networks.
+    is_urged: bool,
     /// Why sending it again is of no use.
     refusal: Option<Trouble>,
 }
@@ -144,6 +154,8 @@ struct Reading {
     adding: Adding,
     /// Since when it has waited: a fetch for its turn or its answers, and a following for a partner.
     since_ms: Option<u64>,
+    /// The published page that a following was last seen to lack, and since when.
+    lacks: Option<(u64, u64)>,
     /// The replicas that the phone has been told of in this wait.
     named: Vec<RelayId>,
     /// The first page that a replica has refused, with which one and why.
@@ -201,6 +213,7 @@ impl Holder {
             relay,
             sealed: Some(sealed),
             is_sent: false,
+            is_urged: false,
             refusal: None,
         }
     }
@@ -218,10 +231,13 @@ impl Front {
             links: BTreeMap::new(),
             heard: Vec::new(),
             awaiting_keys: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            is_overloaded: false,
             recent: Backlog::new(usize::MAX),
             scans: Backlog::new(SCANS),
             overloaded: BTreeSet::new(),
             subscribed: Tally::default(),
+            by_layout: HashMap::new(),
             untaken: Tally::default(),
             layouts: Layouts::default(),
             versions: (0, 0),
@@ -243,8 +259,27 @@ impl Front {
     }
 
     pub fn fill(&self, replica: &impl Replica) -> Fill {
-        let limit = limits::subscriptions(self.most_subscriptions, replica);
-        Fill::of(&[(self.subscribed.total, limit)], self.refused_ms, replica)
+        let [each, all] = self.limits(replica);
+        let fullest = self
+            .by_layout
+            .values()
+            .map(|it| it.total)
+            .fold(0, usize::max);
+        let held = [(fullest, each), (self.subscribed.total, all)];
+        Fill::of(&held, self.refused_ms, replica)
+    }
+
+    fn is_small(&self, network: Network) -> bool {
+        self.subscribed.of(network) <= FEW_SUBSCRIPTIONS
+    }
+
+    /// On the subscriptions of one layout, and on all.
+    fn limits(&self, replica: &impl Replica) -> [usize; 2] {
+        let each = limits::subscriptions(self.most_subscriptions, replica);
+        [
+            each,
+            limits::long_shares(replica).min(limits::LAYOUTS * each),
+        ]
     }
 
     /// A connection that has none may be closed for being idle.

@@ -43,7 +43,7 @@ impl Front {
                 .flat_map(|it| &mut it.holders);
             holders
                 .filter(|it| it.relay == partner)
-                .for_each(|it| it.is_sent = false);
+                .for_each(|it| (it.is_sent, it.is_urged) = (false, false));
         }
     }
 
@@ -166,6 +166,25 @@ impl Front {
         }
     }
 
+    /// Offers a share again without closing it, which asks for the room that is kept for small networks.
+    fn urge(&mut self, partner: RelayId, share: ShareId) {
+        self.send_shares(share);
+        let Subscription {
+            following, fetches, ..
+        } = &self.subscriptions[&share];
+        let mut tickets = fetches.clone();
+        tickets.retain(|it| {
+            self.readings[it]
+                .fetch
+                .as_ref()
+                .is_some_and(|it| it.has_begun)
+        });
+        if let Following::Yes(ticket) = following {
+            tickets.push(*ticket);
+        }
+        tickets.into_iter().for_each(|it| self.ask(it, partner));
+    }
+
     fn lose_holder(
         &mut self,
         partner: RelayId,
@@ -176,6 +195,8 @@ impl Front {
         if partner == self.me {
             return self.unsubscribe(share, Some(trouble));
         }
+        let is_small = (self.subscriptions.get(&share))
+            .is_some_and(|it| self.is_small(self.phones[&it.phone].network));
         let Some(Subscription {
             phone,
             sharing,
@@ -193,11 +214,16 @@ impl Front {
         else {
             return;
         };
+        let is_full = matches!(trouble, Trouble::Full { .. });
+        holder.is_sent = false;
+        holder.is_urged = is_full && is_small && !holder.is_urged;
+        if holder.is_urged {
+            return self.urge(partner, share);
+        }
         // It may be word of an earlier seed, and the partner may hold the one that replaced it.
         self.outputs
             .push(Output::Partner(partner, ToPartner::Close { share }));
-        holder.is_sent = false;
-        holder.refusal = Some(trouble).filter(|it| !matches!(it, Trouble::Full { .. }));
+        holder.refusal = Some(trouble).filter(|_| !is_full);
         let (asker, following, fetches) = ((*phone, *sharing), *following, fetches.clone());
         match following {
             Following::Yes(ticket) => self.stop(ticket, &[(partner, trouble)], replica),

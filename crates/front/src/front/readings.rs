@@ -292,6 +292,7 @@ impl Front {
                 adding,
                 since_ms,
                 named,
+                lacks: None,
                 stops: None,
                 fetch,
             },

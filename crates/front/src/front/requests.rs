@@ -10,14 +10,11 @@ use lantern_subscription::frames::{
 use lantern_subscription::partner_frames::{ShareId, ToPartner};
 use lantern_subscription::{Sealed, Terms, answer_bytes};
 
-use super::{Cost, Following, Front, Holder, Output, Phone, PhoneId, Subscription};
+use super::{
+    Cost, FEW_SUBSCRIPTIONS, Following, Front, Holder, Output, Phone, PhoneId, Subscription, Tally,
+};
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US};
 use crate::replica::{Replica, holds};
-
-/// The last quarter of the subscriptions is kept for networks with fewer than this.
-const FEW_SUBSCRIPTIONS: usize = 128;
-/// Partners dial a front that has just started within this time.
-const KEYS_WAIT_MS: u64 = 1000;
 
 impl Front {
     /// A phone has connected.
@@ -41,6 +38,7 @@ impl Front {
             self.unsubscribe(share, None);
         }
         self.awaiting_keys.remove(&id);
+        self.queue.remove(&id);
         if let Some(phone) = self.phones.remove(&id) {
             self.untaken
                 .subtract(phone.network, phone.untaken.iter().sum());
@@ -103,7 +101,7 @@ impl Front {
         self.follow_directory(replica);
         let (sharing, outcome) = match request {
             Request::Keys => {
-                return self.offer_keys(phone, replica.now().ms + KEYS_WAIT_MS, replica);
+                return self.ask_for_keys(phone, replica);
             }
             Request::Fetch { sharing, pages } => {
                 self.fetch((phone, sharing), pages, replica);
@@ -244,17 +242,19 @@ impl Front {
         }
         let directory = self.layouts.find(terms.layout, replica);
         let answer_bytes = answer_bytes(&directory.ok_or(Trouble::Unopened)?.settings);
-        let limit = limits::subscriptions(self.most_subscriptions, replica);
         if sharings.len() >= MAX_SHARINGS {
             return Err(FULL);
         }
-        if !limits::fits(
-            (self.subscribed.total, limit),
-            (self.subscribed.of(network), FEW_SUBSCRIPTIONS),
-        ) {
+        let [each, all] = self.limits(replica);
+        let fits = |held: &Tally, limit| {
+            limits::fits((held.total, limit), (held.of(network), FEW_SUBSCRIPTIONS))
+        };
+        let of_layout = self.by_layout.entry(terms.layout).or_default();
+        if !fits(of_layout, each) || !fits(&self.subscribed, all) {
             self.refused_ms = Some(replica.now().ms);
             return Err(FULL);
         }
+        of_layout.add(network, 1);
         let (share, following, fetches) = (ShareId(self.fresh_number()), Following::No, Vec::new());
         self.subscriptions.insert(
             share,
@@ -269,6 +269,10 @@ impl Front {
             },
         );
         self.subscribed.add(network, 1);
+        if self.is_small(network) {
+            self.outputs
+                .push(Output::Partner(self.me, ToPartner::Urge { share }));
+        }
         self.phone(phone).sharings.push((sharing, share));
         self.send_shares(share);
         Ok(())
@@ -353,7 +357,13 @@ impl Front {
 
     /// Forgets a subscription. The phone is told if there is a `trouble`.
     pub(super) fn unsubscribe(&mut self, share: ShareId, trouble: Option<Trouble>) {
-        let Some(&Subscription { phone, sharing, .. }) = self.subscriptions.get(&share) else {
+        let Some(&Subscription {
+            phone,
+            sharing,
+            terms,
+            ..
+        }) = self.subscriptions.get(&share)
+        else {
             return;
         };
         trouble
@@ -373,7 +383,9 @@ impl Front {
         }
         self.subscriptions.remove(&share);
         self.phone(phone).sharings.retain(|(_, it)| *it != share);
-        self.subscribed.subtract(self.phones[&phone].network, 1);
+        let network = self.phones[&phone].network;
+        self.subscribed.subtract(network, 1);
+        (self.by_layout.entry(terms.layout)).and_modify(|it| it.subtract(network, 1));
     }
 }
 

@@ -50,6 +50,7 @@ impl Front {
         for (phone, until_ms) in std::mem::take(&mut self.awaiting_keys) {
             self.offer_keys(phone, until_ms, replica);
         }
+        self.let_phones_in(replica);
         if now.ms < self.watched_at_ms + WATCH_EVERY_MS {
             return;
         }
@@ -61,6 +62,7 @@ impl Front {
             waits.for_each(|since_ms| *since_ms = now.ms);
         }
         self.watch_readings(replica);
+        self.is_overloaded = self.finds_overload(replica);
         self.send_ticks(replica);
         self.recent.handle_time(now.ms);
         self.scans.handle_time(now.ms);
@@ -209,7 +211,7 @@ impl Front {
             .is_some_and(|it| now_ms < it.answered_at_ms + BUSY_MS)
     }
 
-    fn is_level(&self, relay: RelayId, bucket: Bucket, replica: &impl Replica) -> bool {
+    pub(super) fn is_level(&self, relay: RelayId, bucket: Bucket, replica: &impl Replica) -> bool {
         let shard = replica.directories().latest().settings.shard_of(bucket);
         (self.links.get(&relay).zip(shard))
             .is_some_and(|(it, shard)| it.level_shards.contains(&shard))

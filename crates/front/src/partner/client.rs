@@ -1,10 +1,10 @@
 //! What a partner holds for one front.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use lantern_protocol::{Bucket, RelayId};
+use lantern_protocol::{Bucket, LayoutId, RelayId};
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{KeyId, Share, Terms};
 
@@ -13,6 +13,10 @@ use super::job::{Lane, Spot, Unopened};
 pub(super) struct Client {
     pub front: RelayId,
     pub shares: BTreeMap<ShareId, Held>,
+    /// How many of those each layout has.
+    pub by_layout: HashMap<LayoutId, usize>,
+    /// Shares for which there was no room, and which the front has not closed.
+    pub refused: BTreeSet<ShareId>,
     pub readings: BTreeMap<Ticket, Reading>,
     /// In order of arrival. Some may have been closed since.
     pub unopened: VecDeque<Unopened>,
@@ -49,6 +53,8 @@ impl Client {
         Self {
             front,
             shares: BTreeMap::new(),
+            by_layout: HashMap::new(),
+            refused: BTreeSet::new(),
             readings: BTreeMap::new(),
             unopened: VecDeque::new(),
             fetches: BTreeMap::new(),
@@ -56,13 +62,17 @@ impl Client {
         }
     }
 
+    pub fn hold(&mut self, share: ShareId, held: Held) {
+        *self.by_layout.entry(held.terms.layout).or_default() += 1;
+        self.refused.remove(&share);
+        self.shares.insert(share, held);
+    }
+
     pub fn close(&mut self, share: ShareId) {
-        for ticket in self
-            .shares
-            .remove(&share)
-            .map_or(Vec::new(), |it| it.tickets)
-        {
-            self.readings.remove(&ticket);
+        self.refused.remove(&share);
+        if let Some(Held { terms, tickets, .. }) = self.shares.remove(&share) {
+            self.by_layout.entry(terms.layout).and_modify(|it| *it -= 1);
+            tickets.iter().for_each(|it| _ = self.readings.remove(it));
         }
     }
 

@@ -6,6 +6,7 @@
 mod client;
 mod job;
 mod keys;
+mod room;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,7 +18,7 @@ use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, To
 use lantern_subscription::{Sealed, Terms};
 use rand::CryptoRng;
 
-use crate::limits::{self, FOLLOW_WITHIN, FULL, Fill, OPEN_US, RECENT_PAGES};
+use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
 use crate::replica::{Layouts, Replica, holds};
 use client::{Client, Held, Reading};
 pub use job::{Done, Job, Lane, Prepared};
@@ -101,16 +102,6 @@ impl Partner {
         self.refusals
     }
 
-    pub fn fill(&self, replica: &impl Replica) -> Fill {
-        let each = limits::subscriptions(self.most_subscriptions, replica);
-        let shares = || self.clients.values().map(|it| it.shares.len());
-        let held = [
-            (shares().sum(), each * limits::most_shares(replica)),
-            (shares().fold(0, usize::max), self.most_subscriptions),
-        ];
-        Fill::of(&held, self.refused_ms, replica)
-    }
-
     /// Frames to send, in order.
     pub fn poll(&mut self) -> Vec<(RelayId, ToFront)> {
         std::mem::take(&mut self.outputs)
@@ -135,6 +126,10 @@ impl Partner {
         };
         match frame {
             ToPartner::Heard => {}
+            ToPartner::Urge { share } if front == self.me => {
+                _ = self.client(link).refused.insert(share)
+            }
+            ToPartner::Urge { .. } => {}
             ToPartner::Close { share } => self.client(link).close(share),
             ToPartner::Cancel { ticket } => self.client(link).cancel(ticket),
             ToPartner::Open {
@@ -282,18 +277,13 @@ impl Partner {
             .find(terms.layout, replica)
             .ok_or(Trouble::Unopened)?
             .clone();
-        let each = limits::subscriptions(self.most_subscriptions, replica);
-        let (limit, own) = (each * limits::most_shares(replica), client.shares.len());
-        let total = self.clients.values().map(|it| it.shares.len()).sum();
-        if own.max(client.unopened.len()) >= self.most_subscriptions
-            || !limits::fits((total, limit), (own, limit / self.clients.len()))
-        {
+        if !self.has_room(client, (id, terms.layout), replica) {
             self.refused_ms = Some(replica.now().ms);
             return Err(FULL);
         }
         self.charge(front, OPEN_US, replica.now().ms)?;
         let (client, share, tickets) = (self.client(link), None, Vec::new());
-        client.shares.insert(
+        client.hold(
             id,
             Held {
                 terms,
@@ -320,6 +310,10 @@ impl Partner {
         replica: &impl Replica,
     ) -> Result<(), Trouble> {
         let (client, now_ms) = (&self.clients[&link], replica.now().ms);
+        // The front has been told, and asks again if it offers the share again.
+        if client.refused.contains(&share) {
+            return Ok(());
+        }
         let held = client.shares.get(&share).ok_or(Trouble::Unopened)?;
         let (bucket, follows) = (held.terms.bucket, pages.end == NO_END);
         if pages.is_empty()
@@ -335,7 +329,7 @@ impl Partner {
         let (lane, time_us) = match follows {
             true if pages.start.abs_diff(end) > FOLLOW_WITHIN => return Err(Trouble::Lacking),
             true => (Lane::New, back * limits::newest_page_us(replica)),
-            false if client.readings.len() >= self.most_subscriptions + FETCHES => {
+            false if client.readings.len() >= self.most_of_a_front().saturating_add(FETCHES) => {
                 return Err(FULL);
             }
             false if back <= RECENT_PAGES => (Lane::Recent, 0),
@@ -437,8 +431,13 @@ impl Partner {
     }
 
     fn drop_share(&mut self, link: LinkId, share: ShareId, trouble: Trouble) {
-        self.client(link).close(share);
-        self.refusals += u64::from(trouble == FULL);
+        let (most, client) = (self.most_of_a_front(), self.client(link));
+        let was_refused = client.refused.contains(&share);
+        client.close(share);
+        if trouble == FULL && client.refused.len() < most {
+            client.refused.insert(share);
+        }
+        self.refusals += u64::from(trouble == FULL && !was_refused);
         self.outputs.push((
             self.clients[&link].front,
             ToFront::Dropped { share, trouble },

@@ -208,7 +208,6 @@ fn a_front_that_floods_a_partner_with_scans_waits_behind_one_that_asks_little() 
 }
 
 #[test]
-#[should_panic(expected = "open bug: guards-one-address-fills-partners")]
 fn one_address_with_its_part_of_every_front_leaves_room_at_the_partners() {
     let shard = &mut shard(1, 200);
     let team = |front: usize| [0, 1, 2, 3].map(|it| (front + it) % 6);
@@ -216,9 +215,48 @@ fn one_address_with_its_part_of_every_front_leaves_room_at_the_partners() {
         Member::subscribe(shard, team(front), 0).hear(shard);
     }
     let heard = Member::subscribe(shard, team(0), 1).hear(shard);
-    assert_eq!(
-        heard,
-        pages([]),
-        "open bug: guards-one-address-fills-partners"
-    );
+    assert_eq!(heard, pages([]));
+}
+
+#[test]
+fn a_small_network_reads_through_partners_that_refuse_a_large_one() {
+    let shard = &mut shard(5, 400);
+    for front in (0..6).cycle().take(6 * 290) {
+        let mut team = [front, 0, 1, 2];
+        team[1..]
+            .iter_mut()
+            .filter(|it| **it == front)
+            .for_each(|it| *it = 3);
+        Member::subscribe(shard, team, 0).hear(shard);
+    }
+    let (_, refusals) = Member::subscribe(shard, [0, 1, 2, 4], 0).hear(shard);
+    assert!(refusals.iter().any(|it| it.1 == FULL));
+    let mut member = Member::subscribe(shard, [0, 1, 2, 4], 1);
+    shard.send(member.phone, member.subscriber.follow(5));
+    member.fetch(shard, 0..5);
+    assert_eq!(member.hear(shard), pages(0..5));
+    shard.publish(&[]);
+    assert_eq!(member.hear(shard), pages([5]));
+}
+
+#[test]
+fn phones_queue_for_keys_only_while_no_team_keeps_up() {
+    for (slow, is_overload) in [(&[1, 2][..], false), (&[1, 2, 3], true), (&[0], true)] {
+        let shard = &mut shard(1, 200);
+        (0..64).for_each(|_| _ = Member::following(shard));
+        shard.frozen.extend(slow);
+        shard.publish(&[]);
+        shard.wait(1300);
+        let crowd = Vec::from_iter((0..100).map(|_| shard.connect(0, 0)));
+        let other = shard.connect(0, 1);
+        (crowd.iter().chain([&other])).for_each(|it| shard.send(*it, Request::Keys));
+        shard.wait(100);
+        let served =
+            |shard: &mut Simulation| crowd.iter().flat_map(|it| shard.receive(*it)).count();
+        let first = served(shard);
+        assert_eq!((first < 100, shard.receive(other).len()), (is_overload, 1));
+        shard.frozen.clear();
+        shard.wait(500);
+        assert_eq!(first + served(shard), 100);
+    }
 }

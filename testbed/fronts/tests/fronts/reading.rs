@@ -269,7 +269,6 @@ fn a_fronts_planned_address_is_dialled_only_once_it_is_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: new-layout-fills-fronts")]
 fn sharings_for_the_next_layout_leave_room_at_a_front_that_is_half_full() {
     let shard = &mut shard(1, 20);
     let members = Vec::from_iter((0..11).map(|_| Member::following(shard)));
@@ -282,5 +281,5 @@ fn sharings_for_the_next_layout_leave_room_at_a_front_that_is_half_full() {
     let is_full = troubles
         .iter()
         .any(|it| matches!(it.1, Trouble::Full { .. }));
-    assert!(!is_full, "open bug: new-layout-fills-fronts");
+    assert!(!is_full);
 }
