@@ -18,13 +18,13 @@ A run that is published waits for its pages to be checked, and is then saved wit
 | Count a repeat as saved whatever it spans | A liar could hide both runs |
 | **Fetch in the background, two at a time** | Chosen |
 
-**Cost.** After an outage an agent fetches up to 128 receipts for each shard, and a relay works each old one out from its archive. None is asked for while her link is crowded.
+**Cost.** After an outage an agent fetches the receipts that it missed, and a relay works each old one out from its archive. None is asked for while her link is crowded.
 A relay of 0.6.0 ends a link on the new frame, so relays are upgraded first.
 
-**What is left: `long-gaps-repeat`.** A receipt is given up 128 pages later, which is over four minutes. An agent that is away for that long within every run of one text still never calls it saved. Either paper option would end that.
+At first a receipt was given up 128 pages later, which left [long-gaps-repeat](long-gaps-repeat.md).
 
 **On real processes** a model that had not written it cut the agent off for 18 s after every six pages. 0.6.0 showed a long text at 61 s, and had not called it saved at 180 s. With the fix it was saved at 61 s.
 It also found that a recalled receipt was compared only with the hash under her invite's version, so that her own offer passed for fakes [while a newcomer was late](late-newcomer.md). She now keeps both hashes.
 
 **Tests.** `so_it_is_however_far_apart_her_turns_are` and `a_long_text_ends_although_her_turns_are_far_apart` are as strict as in 0.5.0 again, with benches that stand in for the fetching.
-`missed_receipts_are_fetched_though_a_replica_withholds_them` and its neighbours play the real links. `pages_are_checked_after_an_outage_of_any_length` is expected to fail.
+`missed_receipts_are_fetched_though_a_replica_withholds_them` and its neighbours play the real links.

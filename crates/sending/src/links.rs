@@ -130,7 +130,7 @@ impl Links {
             invites: Invites::new(key, settings.shards),
             ration: Ration::new(settings),
             followers: Followers::new(settings, key),
-            recalls: Recalls::new(settings.shards, &key),
+            recalls: Recalls::new(settings, &key),
             claimant: Claimant::new(key),
             made: VecDeque::new(),
             making_since_ms: None,
@@ -299,7 +299,7 @@ impl Links {
                 && self.held_of_hers(&certified).is_some();
             let recall = self.recalls.of(shard).expect("it has a follower");
             recall.named = receipt.directory;
-            let checked = recall.handle_newest(receipt.number, has_fakes);
+            let [checked, checked_lately] = recall.handle_newest(receipt, has_fakes);
             let (published, is_left_out) = match fate {
                 Some(Fate::Published(columns)) => (Published(columns), Some(false)),
                 fate => (Published::NOTHING, fate.map(|_| true)),
@@ -321,6 +321,7 @@ impl Links {
                 published,
                 has_fakes,
                 checked,
+                checked_lately,
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
         }

@@ -19,6 +19,8 @@ pub struct Outcome {
     /// The links have seen the receipts of these pages, and none had fakes. Earlier pages may have had
     /// some. The receipts that she lacks of later ones are being fetched.
     pub checked: Range<u64>,
+    /// The same, but it begins after any old pages whose receipts she still lacks.
+    pub checked_lately: Range<u64>,
 }
 
 /// For each bucket, those of her columns that are in their channels' places, back to back.

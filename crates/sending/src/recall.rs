@@ -4,15 +4,22 @@
 //! receipt shows that. Every agent recalls what it has skipped, or asking would show who is sending.
 //! See journal/bugs/missed-receipts.md.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use lantern_notification::LOOKBACK_PAGES;
-use lantern_protocol::{Directory, Hash, PageNumber, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{
+    Directory, Hash, PageNumber, PublicKey, Receipt, RelayId, Round, Settings, Shard,
+};
 use lantern_round::ToRelay;
+use roaring::RoaringTreemap;
 
 /// So few are on their way at once that a new receipt never waits long behind them, even on a thin link.
 const MOST_ASKED: usize = 2;
+/// No run spans more: readers wait for a rest until the end of the next day.
+const REACH_MS: u64 = 2 * 24 * 60 * 60 * 1000;
+/// Of offers that have no receipt. An older one passes for fakes.
+const KEPT_OFFERS: usize = 4096;
 
 /// Times are on a clock that never jumps.
 pub(crate) struct Recalls(Vec<Recall>);
@@ -23,9 +30,11 @@ pub(crate) struct Recall {
     /// From the page after the last that had fakes or was given up, to the newest.
     pages: Range<u64>,
     /// Those of them whose receipts she has not seen.
-    lacking: BTreeSet<u64>,
-    /// Her last offers, which are no fakes in the pages of their own rounds. Each is hashed under the
-    /// version of its invite, and under the one that pages then named.
+    lacking: RoaringTreemap,
+    /// A receipt is given up so many pages later.
+    reach: u64,
+    /// Her offers that have no receipt, which are no fakes in the pages of their own rounds. Each is hashed
+    /// under the version of its invite, and under the one that pages then named.
     offers: VecDeque<(Round, [Option<Hash>; 2])>,
     /// The version of the newest receipt.
     pub named: u32,
@@ -36,19 +45,20 @@ pub(crate) struct Recall {
 }
 
 impl Recalls {
-    pub fn new(shards: u16, key: &PublicKey) -> Self {
+    pub fn new(settings: &Settings, key: &PublicKey) -> Self {
         let recall = Recall {
+            reach: REACH_MS / u64::from(settings.round_ms),
             choice: key.0[0].into(),
             ..Recall::default()
         };
-        Self(vec![recall; shards.into()])
+        Self(vec![recall; settings.shards.into()])
     }
 
     pub fn of(&mut self, shard: Shard) -> Option<&mut Recall> {
         self.0.get_mut(usize::from(shard.0))
     }
 
-    /// The requests to make now, each for its shard's oldest page. Shards take turns.
+    /// The requests to make now, one for a shard at most. Shards take turns, and recent pages go first.
     pub fn poll(
         &mut self,
         directory: &Directory,
@@ -64,7 +74,7 @@ impl Recalls {
         let all = settings.all_shards().zip(&mut self.0);
         let mut due =
             Vec::from_iter(all.filter(|(_, it)| it.asked.is_none() && !it.lacking.is_empty()));
-        due.sort_by_key(|(_, it)| it.asked_ms);
+        due.sort_by_cached_key(|(_, it)| (it.first_recent().is_none(), it.asked_ms));
         let ask = |(shard, recall): (Shard, &mut Recall)| {
             let linked = Vec::from_iter(
                 directory
@@ -73,7 +83,7 @@ impl Recalls {
                     .filter(|it| is_linked(**it)),
             );
             let relay = *linked[recall.choice.checked_rem(linked.len())?];
-            let number = PageNumber(*recall.lacking.first()?);
+            let number = PageNumber(recall.first_recent().or(recall.lacking.min())?);
             (recall.asked, recall.asked_ms) = (Some(number), now_ms);
             Some((relay, ToRelay::Recall { shard, number }))
         };
@@ -84,35 +94,45 @@ impl Recalls {
 impl Recall {
     pub fn handle_offer(&mut self, round: Round, hashes: [Option<Hash>; 2]) {
         self.offers.push_front((round, hashes));
-        self.offers.truncate(LOOKBACK_PAGES as usize);
+        self.offers.truncate(KEPT_OFFERS);
     }
 
-    /// The follower has taken this page's receipt. Returns the [checked](crate::Outcome::checked) pages.
-    pub fn handle_newest(&mut self, PageNumber(page): PageNumber, has_fakes: bool) -> Range<u64> {
-        let (skipped, oldest) = (self.pages.end..page, page.saturating_sub(LOOKBACK_PAGES));
+    /// The follower has taken this receipt. Returns the pages that are [checked](crate::Outcome::checked), and
+    /// [checked lately](crate::Outcome::checked_lately).
+    pub fn handle_newest(&mut self, receipt: &Receipt, has_fakes: bool) -> [Range<u64>; 2] {
+        let PageNumber(page) = receipt.number;
+        let (skipped, oldest) = (self.pages.end..page, page.saturating_sub(self.reach));
         self.pages.end = page + 1;
         if has_fakes {
             self.begin_at(page + 1);
         } else if (oldest.max(1)..=page).contains(&skipped.start) {
-            self.lacking.extend(skipped);
-            if let Some(too_old) = self.lacking.range(..oldest).next_back() {
+            self.lacking.insert_range(skipped);
+            if let Some(too_old) = self.last_lacking_before(oldest) {
                 self.begin_at(too_old + 1);
             }
         } else {
-            // She has just started or been away for long, or a repair has taken the numbers back.
+            // She has just started or been away for days, or a repair has taken the numbers back.
             self.begin_at(page);
         }
-        self.pages.start..self.lacking.first().copied().unwrap_or(self.pages.end)
+        let lacks_any = !self.lacking.is_empty();
+        (self.offers)
+            .retain(|it| it.0 > receipt.round || (lacks_any && it.0 <= receipt.previous_round));
+        let Range { start, end } = self.pages;
+        let last_old = self.last_lacking_before(self.recent_from());
+        [
+            start..self.lacking.min().unwrap_or(end),
+            last_old.map_or(start, |it| it + 1)..self.first_recent().unwrap_or(end),
+        ]
     }
 
     pub fn lacks(&self, PageNumber(page): PageNumber) -> bool {
-        self.lacking.contains(&page)
+        self.lacking.contains(page)
     }
 
     /// For a verified receipt that she [lacks](Self::lacks). `held` is the hash of her columns, unless all are absent.
     pub fn handle_recalled(&mut self, (number, round): (PageNumber, Round), held: Option<Hash>) {
         self.asked.take_if(|it| *it == number);
-        self.lacking.remove(&number.0);
+        self.lacking.remove(number.0);
         let mut offers = self.offers.iter();
         if held.is_some() && !offers.any(|it| it.0 == round && it.1.contains(&held)) {
             self.begin_at(number.0 + 1);
@@ -121,6 +141,24 @@ impl Recall {
 
     fn begin_at(&mut self, page: u64) {
         self.pages.start = page;
-        (self.lacking).retain(|it| (page..self.pages.end - 1).contains(it));
+        self.lacking.remove_range(..page);
+        self.lacking.remove_range(self.pages.end - 1..);
+    }
+
+    /// Only a run with a rest can span an earlier page and the newest.
+    fn recent_from(&self) -> u64 {
+        self.pages.end.saturating_sub(LOOKBACK_PAGES + 1)
+    }
+
+    fn first_recent(&self) -> Option<u64> {
+        (self.lacking).select(self.count_before(self.recent_from()))
+    }
+
+    fn last_lacking_before(&self, page: u64) -> Option<u64> {
+        self.lacking.select(self.count_before(page).checked_sub(1)?)
+    }
+
+    fn count_before(&self, page: u64) -> u64 {
+        page.checked_sub(1).map_or(0, |it| self.lacking.rank(it))
     }
 }

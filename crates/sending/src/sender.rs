@@ -387,14 +387,14 @@ impl Sender {
     fn read(&mut self, now: Now) -> u64 {
         let last_ms = self.read_ms.replace(now.unix_ms);
         // She may have been resumed from a snapshot, and then has offered these bytes in another life.
-        let has_jumped = |last_ms: u64| {
+        let has_jumped = |&last_ms: &u64| {
             now.unix_ms > last_ms + CLOCK_TOLERANCE_MS
                 && !self.terms.handoff.has_seen(last_ms, now.unix_ms)
         };
-        if last_ms.is_some_and(has_jumped) {
+        if let Some(jump_ms) = last_ms.filter(has_jumped).map(|it| now.unix_ms - it) {
             for shard in &mut self.shards {
                 shard.collect_taken(&self.terms, now.unix_ms);
-                (shard.queues.iter_mut()).for_each(|it| it.1.writer.discard_ready());
+                (shard.queues.iter_mut()).for_each(|it| it.1.writer.handle_jump(jump_ms));
                 shard.plan_all(&self.terms, now.unix_ms);
             }
         }

@@ -135,7 +135,10 @@ impl ShardQueues {
             if !missed.is_empty() {
                 queue.writer.handle_gap(missed.clone());
             }
-            (queue.writer).handle_checked(&outcome.checked, outcome.number.0);
+            (queue.writer).handle_checked(
+                [&outcome.checked, &outcome.checked_lately],
+                outcome.number.0,
+            );
             if outcome.has_fakes {
                 queue.writer.handle_fakes();
             }

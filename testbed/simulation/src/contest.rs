@@ -218,6 +218,7 @@ impl Contest {
             published: Published(vec![columns.concat().into()]),
             has_fakes: false,
             checked: 0..number.saturating_sub(RECALL_PAGES),
+            checked_lately: 0..number.saturating_sub(RECALL_PAGES),
         };
         let (mishaps, rng) = (self.mishaps, &mut self.rng);
         for receipts in &mut self.receipts {

@@ -34,7 +34,9 @@ fn withheld_columns_push_out_no_run_that_is_saved() {
 pub fn tell_of_gap(world: &mut World) {
     let next = world.pages.len() as u64;
     world.writer.handle_gap(next.saturating_sub(1)..next);
-    world.writer.handle_checked(&(next.max(1)..next + 1), next);
+    world
+        .writer
+        .handle_checked([&(next.max(1)..next + 1); 2], next);
 }
 
 /// As above, but he publishes one withheld column a page, and the writer has no receipt of those pages.
@@ -133,16 +135,50 @@ fn a_run_across_gaps_waits_for_their_receipts_and_goes_again_only_if_one_had_fak
             let missed = world.pages.len() as u64;
             world.publish(&[]);
             world.writer.handle_gap(missed..missed + 1);
-            world.writer.handle_checked(&(0..0), missed + 1);
+            world.writer.handle_checked([&(0..0); 2], missed + 1);
             assert_eq!(world.step(), []);
         }
         assert!(world.offer(1).is_empty() && world.writer.holds(sent.id));
         let next = world.pages.len() as u64;
         let checked = if had_fakes { 3..next } else { 0..next };
-        world.writer.handle_checked(&checked, next);
+        world.writer.handle_checked([&checked; 2], next);
         assert_eq!(world.save(&[]).len(), usize::from(!had_fakes));
         assert_eq!(world.drain().len(), usize::from(had_fakes));
     }
+}
+
+/// Each absence's receipts have come only by her next return.
+#[test]
+fn a_text_is_saved_although_every_try_spans_absences_of_more_than_the_look_back() {
+    let mut world = World::new(9, 1);
+    let sent = content(1, &world.noise(3000));
+    world.push(&sent, Priority::Bulk, [0]);
+    let mut saved = Vec::new();
+    for _ in 0..12 {
+        let left = world.pages.len() as u64;
+        (0..200).for_each(|_| _ = world.publish(&[]));
+        world.writer.handle_gap(left..left + 200);
+        for page in left + 200..left + 206 {
+            (world.writer).handle_checked([&(0..left), &(left + 200..page + 1)], page);
+            saved.extend(world.step());
+        }
+    }
+    assert_eq!((saved, world.have(1)), (vec![(AlertId(1), 0)], 1));
+}
+
+#[test]
+fn one_long_absence_delays_a_save_by_a_repeat_at_most() {
+    let mut world = World::new(10, 1).spaced(200);
+    let sent = content(1, &world.noise(500));
+    world.push(&sent, Priority::Bulk, [0]);
+    world.step();
+    (1..300).for_each(|_| _ = world.publish(&[]));
+    world.writer.handle_gap(1..300);
+    let saved_in = (300..1000).find(|page| {
+        (world.writer).handle_checked([&(0..1), &(300..page + 1)], *page);
+        !world.step().is_empty()
+    });
+    assert!((429..440).contains(&saved_in.unwrap()), "{saved_in:?}");
 }
 
 #[test]

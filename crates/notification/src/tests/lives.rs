@@ -138,7 +138,7 @@ impl Life {
                 self.ended.insert(id);
             }
             (20..22, _) => world.members.iter_mut().for_each(Member::restart),
-            (22, _) => world.writer.discard_ready(),
+            (22, _) => (world.writer).handle_jump(world.round % 2 * 3_600_000),
             (23, _) if world.rng.random() => {
                 self.unsure
                     .extend(world.writer.could_show(true).map(notification));

@@ -100,3 +100,39 @@ fn a_recipients_place_in_her_run_says_nothing_of_the_list() {
     }
     assert!(firsts.iter().all(|it| (70..130).contains(it)), "{firsts:?}");
 }
+
+/// Two worlds with one seed are one process before and after it is put back to a snapshot.
+#[test]
+fn a_run_goes_on_after_a_jump_with_no_bytes_that_another_life_offered() {
+    for jump_ms in [600_000, 64 << 16] {
+        let mut seen = HashSet::new();
+        for is_resumed in [false, true] {
+            let mut world = World::new(4, 1);
+            let text = world.noise(900);
+            world.push(&content(0, &text), Priority::Bulk, [0]);
+            world.step();
+            world.writer.fill(world.turn(1), &mut world.rng);
+            if is_resumed {
+                world.time_ms += jump_ms;
+                world.writer.handle_jump(jump_ms);
+            }
+            for _ in 0..600 {
+                assert!(seen.insert(world.offer(1).remove(0)));
+                world.time_ms += 1000;
+            }
+            assert_eq!((world.drain().len(), world.have(0)), (1, 1));
+        }
+    }
+}
+
+#[test]
+fn a_text_ends_although_the_clock_jumps_by_an_hour_after_each_column() {
+    let mut world = World::new(5, 1);
+    let text = world.noise(900);
+    world.push(&content(0, &text), Priority::Bulk, [0]);
+    let step = |_| {
+        world.writer.handle_jump(3_600_000);
+        world.step()
+    };
+    assert_eq!(((0..10).flat_map(step).count(), world.have(0)), (1, 1));
+}

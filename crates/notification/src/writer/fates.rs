@@ -10,6 +10,7 @@ use std::ops::Range;
 use rand::CryptoRng;
 
 use super::job::{BatchId, Cargo, Piece};
+use super::nonces::Nonces;
 use super::{Column, ColumnId, Turn, Writer};
 use crate::pair::Day;
 use crate::stream::seal::Cursor;
@@ -121,13 +122,21 @@ impl Writer {
         }
     }
 
-    /// Call it before settling `page`. The `checked` pages had no fakes, and earlier ones will never be checked.
+    /// Call it before settling `page`. The pages in both ranges had no fakes. Those before `all` will never
+    /// be checked, and those before `recent` may take as long to check as the agent was away for.
     ///
     /// A run that spans one of those still goes on, or an agent that is often away would never finish one.
-    /// But it is then [repeated](Role::Repeat). A repeat gains nothing by going on.
-    pub fn handle_checked(&mut self, checked: &Range<u64>, page: u64) {
+    /// But it is then [repeated](Role::Repeat), which is quicker than a long wait. A repeat gains nothing by
+    /// going on, unless it has a rest: no try at that may ever fit between two absences, so it waits.
+    pub fn handle_checked(&mut self, [all, recent]: [&Range<u64>; 2], page: u64) {
         let mut repeats = Vec::new();
         for (id, batch) in &mut self.batches {
+            let waits = batch.unchecked.as_ref().is_some_and(|it| {
+                it.start < recent.start
+                    && batch.has_reached_rest()
+                    && (id.0.0 == Role::Repeat || page <= it.end + LOOKBACK_PAGES)
+            });
+            let checked = if waits { all } else { recent };
             let is_given_up = |it: &mut Range<u64>| it.start < checked.start;
             if batch.unchecked.take_if(is_given_up).is_some() {
                 batch.spans_gap = true;
@@ -163,12 +172,22 @@ impl Writer {
         self.discard_offers(|round| round > last);
     }
 
-    /// For when this process may have been resumed from a snapshot, and has offered its ready columns in
-    /// another life. Every run begins again, since that life went on with it too.
-    pub fn discard_ready(&mut self) {
+    /// The clock has jumped so far. This process may have been resumed from a snapshot, and have offered its
+    /// ready columns in another life. Runs go on under [nonces](super::nonces) which that life cannot have had.
+    pub fn handle_jump(&mut self, jump_ms: u64) {
         for id in Vec::from_iter(self.batches.keys().rev().copied()) {
             let mut offered = self.offered.iter().flat_map(|it| &it.column.pieces);
-            if !offered.any(|it| it.batch == id && it.is_last()) {
+            let goes_on = Nonces::outlast(jump_ms)
+                || self.batches[&id].has_reached_rest()
+                || self.batches[&id].is_published()
+                || offered.any(|it| it.batch == id && it.is_last());
+            if !goes_on {
+                // The next try may have no longer, so its proof must come sooner.
+                if let Some((last, page)) = &self.batches[&id].saved {
+                    let (columns, page) =
+                        (last.sent_bytes / self.layout.payload_bytes() / 2, *page);
+                    self.job_mut(id.0).handle_given_up(columns, page);
+                }
                 self.requeue(id);
             }
         }

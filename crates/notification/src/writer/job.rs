@@ -9,11 +9,11 @@ use rand::CryptoRng;
 use rand::seq::SliceRandom;
 
 use super::ColumnId;
+use super::nonces::Nonces;
 use crate::pair::{Day, DayKey, Ratchet};
-use crate::stream::column::{Digest, Nonce};
+use crate::stream::column::Digest;
 use crate::stream::seal::Cursor;
 use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, MAX_RECORDS, Shape};
-use crate::symmetric::hash;
 use crate::{
     Alert, AlertId, COHORT_MEMBERS, CohortKey, LOOKBACK_PAGES, Layout, Mark, Priority, Role,
     Spacing,
@@ -72,8 +72,7 @@ pub(super) struct Batch {
     pub unchecked: Option<Range<u64>>,
     /// A page whose receipt was given up may hide its run.
     pub spans_gap: bool,
-    /// Those that the salts of its columns have had.
-    pub nonces: Vec<Nonce>,
+    pub nonces: Nonces,
 }
 
 /// What one column has of a batch. A batch's pieces form a tree, since each may be written several times.
@@ -159,7 +158,7 @@ impl Job {
             saved: None,
             unchecked: None,
             spans_gap: false,
-            nonces: Vec::new(),
+            nonces: Nonces::default(),
         }
     }
 }
@@ -228,13 +227,10 @@ impl Batch {
         tokens.into_iter()
     }
 
-    /// One that it has not had, drawn from a secret `seed`.
-    pub fn fresh_nonce(&mut self, seed: &[u8]) -> Nonce {
-        let mut drawn = (0u32..).map(|nth| hash("fresh nonce", &[&nth.to_be_bytes(), seed]));
-        let fresh = drawn.find(|it| !self.nonces.contains(it));
-        *self
-            .nonces
-            .push_mut(fresh.expect("a batch uses few of them"))
+    /// Whether pages have its proof, and it has a rest. Readers then wait for a day or more.
+    pub fn has_reached_rest(&self) -> bool {
+        let cursor = self.saved.as_ref().and_then(|it| it.0.cursor.as_ref());
+        cursor.is_some_and(|it| it.is_proved() && it.has_rest())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod fates;
 mod job;
+mod nonces;
 mod plan;
 mod withdraw;
 

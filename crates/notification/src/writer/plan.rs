@@ -18,8 +18,6 @@ use crate::{Priority, Role};
 
 /// Stands for the batch that a job will cut next.
 const UNCUT: u64 = u64::MAX;
-/// A batch that has used so many begins again, long before it could run out.
-const MOST_NONCES: usize = 4096;
 
 /// For each batch that has begun, the piece that its next follows.
 type Heads<'a> = BTreeMap<BatchId, &'a Piece>;
@@ -67,7 +65,7 @@ impl Writer {
         let (heads, day) = (self.heads(turn).0, Day::at(turn.start_ms));
         let is_stuck = |it: &&Piece| {
             (it.day != day && it.cursor.as_ref().is_some_and(Cursor::has_records_left))
-                || self.batches[&it.batch].nonces.len() >= MOST_NONCES
+                || self.batches[&it.batch].nonces.are_spent()
         };
         for id in Vec::from_iter(
             heads
@@ -272,7 +270,8 @@ impl Writer {
                 if let Some((cursor, batch)) =
                     head.cursor.as_ref().zip(self.batches.get_mut(&head.batch))
                 {
-                    salt = cursor.next_salt(&head.digest, salt, || batch.fresh_nonce(&seed.0));
+                    let nonce = || batch.nonces.draw(&self.device, &head.digest, turn.now_ms);
+                    salt = cursor.next_salt(&head.digest, salt, nonce);
                 }
             }
         }

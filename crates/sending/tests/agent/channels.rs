@@ -399,10 +399,9 @@ fn a_leader_that_once_lost_her_offers_gets_them_again_when_it_takes_the_lead_bac
 
 /// A run that spans pages which are never checked is never saved.
 #[test]
-#[should_panic(expected = "open bug: long-gaps-repeat")]
 fn pages_are_checked_after_an_outage_of_any_length() {
     let checked = World::new(6, 1).checked_after_gap(140, |_| {});
-    assert!(checked > 0, "open bug: long-gaps-repeat");
+    assert!(checked > 0);
 }
 
 #[test]

@@ -374,6 +374,7 @@ impl Bench {
             published: Published(settings.buckets_of(shard).map(columns).collect()),
             has_fakes: false,
             checked: self.pages as u64..self.pages as u64 + 1,
+            checked_lately: self.pages as u64..self.pages as u64 + 1,
         };
         let receipts = settings.all_shards().map(receipt).collect();
         let channels = Vec::from_iter(self.phones.values().map(|it| self.channel_of(it)));

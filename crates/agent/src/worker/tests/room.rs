@@ -320,6 +320,7 @@ fn a_long_text_ends_although_her_turns_are_far_apart() {
             // The links have fetched what she missed before her last turn.
             let recalled = |it: Outcome| Outcome {
                 checked: 0..it.number.0.saturating_sub(29),
+                checked_lately: 0..it.number.0.saturating_sub(29),
                 ..it
             };
             let receipts = bench.publish(pages).into_iter().map(recalled).collect();
@@ -420,7 +421,6 @@ fn removing_people_who_each_await_an_alert_costs_little_more_than_a_start() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: pauses-restart-long-alert")]
 fn a_long_text_arrives_although_the_agent_is_paused_after_each_turn() {
     let [steady, paused] = [true, false].map(|links_ran| {
         let mut bench = Bench::new(1);
@@ -443,5 +443,5 @@ fn a_long_text_arrives_although_the_agent_is_paused_after_each_turn() {
         bench.phones_with(&text)
     });
     assert_eq!(steady, 1);
-    assert_eq!(paused, 1, "open bug: pauses-restart-long-alert");
+    assert_eq!(paused, 1);
 }
