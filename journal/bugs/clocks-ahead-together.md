@@ -1,14 +1,12 @@
-# K18: clocks that were ahead together stopped a shard until that time came
+# Clocks that were ahead together stopped a shard, and its repair voided saved pages
 
 **Found by** a review, and shown by a model that checked records.
 
-**Cause.** A shard's rounds must rise. Phones, agents and tags all rely on that, so pages from the future block every round before them.
+**Cause.** A shard's rounds had to rise, so pages from the future blocked every round before them. `fed repair` went on from the first such page, and made the rest void. An alert on them reached an absent phone only if its agent ran again.
 
-**Fix.** `fed status` says so, and `fed repair` finds the first page whose time has not come, by the relays' clocks and the administrator's both, and goes on from there. Earlier pages stay. Agents send again what they had saved on the others.
+**Fix.** The shard goes back by itself within a day, and a repair keeps every page. [The design](../going-back.md) has the options. An error that crosses midnight [still stops the shard](clocks-ahead-past-midnight.md).
 
-**[Still open](../replication-limits.md).** It takes the command. Replicas cannot refuse such pages: clocks that jump ahead together look like clocks that were behind and have been mended, or like a machine that was suspended. Nor can they void them by themselves:
-a majority whose clocks fell behind would void true pages. An alert on a void page reaches a phone that missed it only once its agent runs.
+**Tests.** `simulation/mended_clocks.rs` in the replica, and three tests on real processes in `regressions/administrator/clocks.rs`. The simulation's first test failed before the fix. The others were written with it.
+`a_shard_whose_clocks_were_all_ahead_waits_until_that_time_comes` required the stall, and is gone.
 
-**Tests.** `a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost`. The wait is `clocks-ahead-together`, and its end is `a_shard_whose_clocks_were_all_ahead_waits_until_that_time_comes`.
-
-The script that first showed it runs no command, and still fails. A copy that runs `fed repair --yes` once the clocks are mended passes.
+**Cost.** A new kind of log entry, which relays of 0.6.0 do not take. A phone of 0.6.0 refuses the page that goes back, until it is upgraded. If a majority's clocks fall behind together, the shard follows them, and agents send nothing until they are mended.

@@ -55,11 +55,13 @@ def admit(signed: bytes, versions: list[Directory], bucket: int, before: Page | 
     directory = named(versions, version)
     if round_ < directory.activation or width != directory.settings["column_bytes"]:
         raise Invalid("the page does not fit its directory")
-    in_force = next(it for it in reversed(versions) if it.activation <= round_)
+    shard = directory.shard(bucket)
+    repairs = [(by, it) for by in versions[version:] for it in by.repairs if it["shard"] == shard]
+    judged_at = min([round_, *(by.activation - 1 for by, _ in repairs)])
+    in_force = next(it for it in reversed(versions) if it.activation <= judged_at)
     if version < in_force.oldest_named or (before and version < before.directory.version):
         raise Invalid("the page names a directory that is closed")
-    repairs = (repair for later in versions[version:] for repair in later.repairs)
-    if any(it["shard"] == directory.shard(bucket) and it["page"] <= place[2] for it in repairs):
+    if any(it["page"] <= place[2] for _, it in repairs):
         raise Invalid("a repair has made the page void")
     if previous != (before.head if before else bytes(32)):
         raise Invalid("the page forks the log")

@@ -70,6 +70,7 @@ pub struct ReplicaReport {
     pub leader: Option<RelayId>,
     pub next_page: u64,
     pub last_round: Option<Round>,
+    pub latest_round: Option<Round>,
     pub voters: Vec<RelayId>,
     #[serde(default)]
     pub dissenters: Vec<RelayId>,

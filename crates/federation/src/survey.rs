@@ -144,7 +144,9 @@ impl Survey {
             return 0;
         };
         let settings = &self.directories.latest().settings;
-        let newest_ms = self.newest_round().map(|it| settings.round_start_ms(it));
+        let newest_ms = self
+            .newest_round(|it| it.last_round)
+            .map(|it| settings.round_start_ms(it));
         let distance = |offset: &i64| {
             let theirs_ms = self.ended_ms.saturating_add_signed(*offset);
             theirs_ms.abs_diff(newest_ms.unwrap_or(self.ended_ms))
@@ -153,10 +155,10 @@ impl Survey {
     }
 
     /// The newest round that any shard has committed, on the word of two replicas if it has two.
-    fn newest_round(&self) -> Option<Round> {
+    fn newest_round(&self, of: fn(&ReplicaReport) -> Option<Round>) -> Option<Round> {
         let mut rounds: BTreeMap<Shard, Vec<Round>> = BTreeMap::new();
         for replica in self.answered().flat_map(|it| &it.report.shards) {
-            (rounds.entry(replica.shard).or_default()).extend(replica.last_round);
+            (rounds.entry(replica.shard).or_default()).extend(of(replica));
         }
         let vouched = |mut rounds: Vec<Round>| {
             rounds.sort_unstable();
@@ -218,7 +220,8 @@ impl Survey {
     /// The version from which to close older ones, if one of those has fewer replicas or one that `next`
     /// does not list, and the pages are known to have left it behind before `next` takes effect.
     pub(crate) fn closable(&self, next: &Directory) -> Option<u32> {
-        let is_later = self.newest_round() < Some(next.activation);
+        let is_later =
+            self.newest_round(|it| it.latest_round.max(it.last_round)) < Some(next.activation);
         let reached = self.version_of_pages().filter(|_| is_later)?;
         let open = next.oldest_named.unwrap_or(1)..reached;
         let is_outgrown = |it: &SignedDirectory| {

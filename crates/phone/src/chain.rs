@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use lantern_notification::{Era, LOOKBACK_PAGES};
 use lantern_protocol::{
-    Bucket, Directories, DirectoryError, Hash, Header, PageNumber, Round, SignedDirectory,
+    Bucket, Directories, DirectoryError, Hash, Header, PageNumber, Round, Shard, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,14 +38,18 @@ pub(crate) struct Cursor {
     pub next: PageNumber,
     /// The head of the page before `next`, unless the phone starts here.
     pub previous: Option<Hash>,
-    /// The page at `next` is from this round or a later one. Without this, relays that have been
-    /// retired could go on under a round in which they still served.
+    /// The page at `next` is from this round or a later one, unless the shard's clocks were ahead. Without
+    /// this, relays that have been retired could go on under a round in which they still served.
     pub round: Round,
 }
 
+fn shard_of(directories: &Directories, page: &Header) -> Result<Shard, Trouble> {
+    (directories.latest().settings.shard_of(page.bucket)).ok_or(Trouble::WrongPage)
+}
+
 fn named_by(directories: &Directories, page: &Header) -> Result<(SignedDirectory, Era), Trouble> {
-    let directory = directories.named(page.directory, page.round)?;
-    let shard = (directory.settings.shard_of(page.bucket)).ok_or(Trouble::WrongPage)?;
+    let shard = shard_of(directories, page)?;
+    let directory = directories.named_in(shard, page.directory, page.round)?;
     match directories.is_void(shard, page.number, page.directory) {
         true => Err(Trouble::Void),
         false => Ok((
@@ -114,7 +118,7 @@ impl Cursor {
         }
     }
 
-    pub fn advance(&mut self, link: &Link) -> Result<(), Trouble> {
+    pub fn advance(&mut self, link: &Link, directories: &Directories) -> Result<(), Trouble> {
         if link.header.number != self.next {
             return Err(Trouble::WrongPage);
         }
@@ -124,7 +128,14 @@ impl Cursor {
         {
             return Err(Trouble::Forked);
         }
-        if link.header.round < self.round {
+        let mut repairs = directories.repairs(shard_of(directories, &link.header)?);
+        let last = Round(self.round.0.saturating_sub(1));
+        let goes_back = (directories.latest().settings).may_go_back(last, link.header.round)
+            && directories.named(link.header.directory, self.round).is_ok();
+        if link.header.round < self.round
+            && !goes_back
+            && !repairs.any(|(_, it)| it.page == self.next)
+        {
             return Err(Trouble::WrongPage);
         }
         *self = Self::after(link);

@@ -190,6 +190,19 @@ impl Directories {
         }
     }
 
+    /// The same for one that is certified. A repair fixes the pages before it, whose rounds may lie far
+    /// ahead, so only what was closed by then is closed to them.
+    pub fn named_in(
+        &self,
+        shard: Shard,
+        version: u32,
+        round: Round,
+    ) -> Result<&SignedDirectory, NamingError> {
+        let later = self.repairs(shard).filter(|(by, _)| by.version > version);
+        let repaired = later.map(|(by, _)| Round(by.activation.0.saturating_sub(1)));
+        self.named(version, repaired.fold(round, Round::min))
+    }
+
     /// The shard's repairs, oldest first, each with the version that made it.
     pub fn repairs(
         &self,

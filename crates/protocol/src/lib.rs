@@ -72,7 +72,7 @@ pub use places::{BodyHash, Places};
 pub use receipt::{CertifiedReceipt, ColumnHash, PageHashes, Receipt, ReceiptKey};
 pub use release::{MalformedRelease, Release};
 pub use repair::Repair;
-pub use settings::{PaceFor, RecordFormat, Selection, Settings};
+pub use settings::{DAY_MS, PaceFor, RecordFormat, Selection, Settings};
 pub use signed::SignedDirectory;
 pub use turns::{NextTurn, Share};
 pub use word::Word;

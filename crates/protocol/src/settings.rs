@@ -6,6 +6,9 @@ use sha2::{Digest, Sha256};
 use crate::lanes::MIN_COLUMNS;
 use crate::{Bucket, Budget, Round, Shard};
 
+/// Keys change at midnight UTC.
+pub const DAY_MS: u64 = 86_400_000;
+
 /// Room for a page's header and a certificate of seven replicas.
 const PAGE_OVERHEAD_BYTES: usize = 384;
 
@@ -167,6 +170,15 @@ impl Settings {
 
     pub fn round_at(&self, unix_ms: u64) -> Round {
         Round(unix_ms / u64::from(self.round_ms))
+    }
+
+    /// Whether a shard whose clocks were ahead may go on from `last` with this earlier round. Phones erase
+    /// their keys by the day, so it never goes back over midnight. For a few seconds it only waits.
+    pub fn may_go_back(&self, last: Round, round: Round) -> bool {
+        const LEAST_MS: u64 = 10_000;
+        let (last_ms, ms) = (self.round_start_ms(last), self.round_start_ms(round));
+        last_ms.saturating_sub(ms) > LEAST_MS.max(4 * u64::from(self.round_ms))
+            && last_ms / DAY_MS == ms / DAY_MS
     }
 
     pub fn round_start_ms(&self, round: Round) -> u64 {

@@ -73,7 +73,9 @@ impl Certified {
     pub(crate) fn verify(&self, directories: &Directories, shard: Shard) -> Option<Vec<Hash>> {
         let certified: CertifiedReceipt = postcard::from_bytes(&self.receipt).ok()?;
         let receipt = &certified.receipt;
-        let directory = directories.named(receipt.directory, receipt.round).ok()?;
+        let directory = directories
+            .named_in(shard, receipt.directory, receipt.round)
+            .ok()?;
         let head = |(bucket, bytes): &(Bucket, Bytes)| {
             let page = CertifiedPage::decode(bytes.clone()).ok()?;
             let header = page.page.header;

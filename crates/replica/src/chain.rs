@@ -1,7 +1,7 @@
 //! The replicated state machine: commands in, chained pages out.
 //!
 //! Applying is a function of the log and the signed directories alone, so all replicas build the
-//! same pages. It is here, not at the leader, that a round commits at most once and in order.
+//! same pages. It is here, not at the leader, that rounds commit in order.
 
 use lantern_protocol::{
     Directory, Hash, Header, NextTurn, OfferTree, Offers, Page, PageNumber, Receipt, Round,
@@ -19,6 +19,26 @@ pub(crate) enum Command {
     Nothing,
     Publish(Proposal),
     Membership(Change),
+    /// Publishes the first round after clocks that were ahead have been mended.
+    GoBack(Proposal),
+}
+
+impl Command {
+    pub fn proposal(&self) -> Option<&Proposal> {
+        match self {
+            Self::Publish(proposal) | Self::GoBack(proposal) => Some(proposal),
+            Self::Nothing | Self::Membership(_) => None,
+        }
+    }
+
+    /// The round that the next must follow, if that was `last` before this.
+    pub fn round_after(&self, last: Option<Round>, settings: &Settings) -> Option<Round> {
+        match self {
+            Self::Publish(it) => last.max(Some(it.round)),
+            Self::GoBack(it) if settings.may_go_back(last?, it.round) => Some(it.round),
+            _ => last,
+        }
+    }
 }
 
 /// Everything that later entries need from earlier ones. It is Raft's snapshot.
@@ -74,23 +94,39 @@ impl Chain {
 
     /// Whether the round is in order, the first of its period and well formed.
     pub fn admits(&self, proposal: &Proposal, directory: &SignedDirectory, shard: Shard) -> bool {
+        Some(directory.page_due(shard, proposal.round)) > self.last_round
+            && self.admits_at_any_time(proposal, directory, shard)
+    }
+
+    pub fn admits_at_any_time(
+        &self,
+        proposal: &Proposal,
+        directory: &SignedDirectory,
+        shard: Shard,
+    ) -> bool {
         // The replicas of an older directory may have left, and then nobody could certify the round.
         // And going back a version would bring back the devices that it revoked.
         directory.version >= self.membership.version.max(self.directory)
-            && Some(directory.page_due(shard, proposal.round)) > self.last_round
             && proposal.fits(directory, shard)
     }
 
     /// Adds a page to every bucket, if the chain admits the round. The last `kept` pages stay.
     pub fn publish(
         &mut self,
-        proposal: &Proposal,
+        command: &Command,
         directory: &SignedDirectory,
         shard: Shard,
         kept: u64,
     ) -> Option<Committed> {
-        let settings = &directory.settings;
-        if !self.admits(proposal, directory, shard) {
+        let (settings, proposal) = (&directory.settings, command.proposal()?);
+        let is_admitted = match command {
+            Command::GoBack(_) => {
+                settings.may_go_back(self.last_round?, proposal.round)
+                    && self.admits_at_any_time(proposal, directory, shard)
+            }
+            _ => self.admits(proposal, directory, shard),
+        };
+        if !is_admitted {
             return None;
         }
         let placing = proposal

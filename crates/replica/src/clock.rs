@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{RelayId, Round};
 
 /// A reading older than this is left out.
 const READING_LIFE_MS: u64 = 5_000;
@@ -35,6 +35,7 @@ pub(crate) struct ShardClock {
     seconded: Option<Now>,
     /// The latest time that a committed round has shown. One that is committed late shows less.
     logged: Option<Now>,
+    last_round: Option<Round>,
 }
 
 impl ShardClock {
@@ -57,6 +58,14 @@ impl ShardClock {
             .unwrap_or(0)
     }
 
+    /// The earliest time that at least `clocks` clocks have not passed, or the end of time if fewer are known.
+    pub fn unpassed_ms(&self, clocks: usize, now: Now) -> u64 {
+        self.times_ms(now)
+            .get(clocks - 1)
+            .copied()
+            .unwrap_or(u64::MAX)
+    }
+
     /// The latest that it may be without taking one peer's word: by our own clock, or by any two.
     /// It outlives the readings, so that a replica goes on when its clock jumps back.
     pub fn credible_ms(&self, now: Now) -> u64 {
@@ -68,8 +77,10 @@ impl ShardClock {
         self.seconded = self.logged;
     }
 
-    pub fn note_logged(&mut self, wall_ms: u64, now: Now) {
-        if wall_ms > self.logged_ms(now) {
+    /// `wall_ms` is the time by the last committed round.
+    pub fn note_logged(&mut self, round: Option<Round>, wall_ms: u64, now: Now) {
+        let has_gone_back = round < std::mem::replace(&mut self.last_round, round);
+        if has_gone_back || wall_ms > self.logged_ms(now) {
             self.logged = Some(Now { wall_ms, ..now });
         }
     }

@@ -17,6 +17,7 @@ use crate::chain::Chain;
 use crate::clock::Now;
 use crate::clock_note::ClockNote;
 use crate::error::Error;
+use crate::latest_round::LatestRound;
 use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, TICK_MS};
 use crate::proposal::Proposal;
 use crate::recovery::Trust;
@@ -165,6 +166,7 @@ impl Replica {
             shared: shared.clone(),
             started,
             note,
+            latest_round: LatestRound::in_folder(&dir),
         };
         let outlet = Outlet {
             shared: shared.clone(),
@@ -205,7 +207,9 @@ impl Replica {
         if is_in_force && !proposal.fits(directory, self.shard) {
             return Err(Refusal::Malformed);
         }
-        if !is_in_force || Some(proposal.round) <= shared.status.last_round {
+        if !is_in_force
+            || Some(proposal.round) <= shared.status.last_round.min(shared.status.logged_round)
+        {
             return Err(Refusal::StaleRound);
         }
         self.enqueue(Input::Propose(proposal))
@@ -278,7 +282,7 @@ impl<F: FnMut(Event)> Outlet<F> {
         if let Some(status) = update(&mut shared).filter(|it| *it != shared.status) {
             shared.status = status.clone();
             drop(shared);
-            on_event(Event::Status(status));
+            on_event(Event::Status(status.into()));
         }
     }
 
@@ -300,6 +304,7 @@ struct Worker {
     shared: Arc<Mutex<Shared>>,
     started: Instant,
     note: Option<ClockNote>,
+    latest_round: LatestRound,
 }
 
 impl Worker {
@@ -353,7 +358,8 @@ impl Worker {
             }
             (self.node).flush(now(self.started), &mut |event| outlet.emit(event))?;
             let flushed = Instant::now();
-            let status = self.node.status_at(now(self.started));
+            let mut status = self.node.status_at(now(self.started));
+            status.latest_round = self.latest_round.with(status.last_round);
             outlet.update_status(|shared| {
                 shared.refreshed = Instant::now();
                 shared.current_at = status.current.then_some(flushed).or(shared.current_at);

@@ -20,6 +20,7 @@ mod driver;
 mod encoding;
 mod error;
 mod gate;
+mod latest_round;
 mod log;
 mod membership;
 #[cfg(any(test, feature = "simulation"))]

@@ -29,10 +29,7 @@ impl Entry {
     }
 
     pub fn proposal(&self) -> Option<&Proposal> {
-        match &self.command {
-            Command::Publish(proposal) => Some(proposal),
-            _ => None,
-        }
+        self.command.proposal()
     }
 
     /// Raft reads the type, to hold back elections during a change, and never the data.

@@ -14,7 +14,7 @@ pub enum Event {
         to: RelayId,
         message: Bytes,
     },
-    Status(Status),
+    Status(Box<Status>),
     /// In rising order, and already readable from the archive. Numbers that were caught up on
     /// rather than followed are skipped.
     Certified(Certified),
@@ -85,7 +85,9 @@ pub struct Status {
     pub repaired_pages: u64,
     /// The newest round known to be committed.
     pub last_round: Option<Round>,
-    /// The newest round in the log, committed or not.
+    /// Later than that if the shard has gone back, after its clocks were ahead.
+    pub latest_round: Option<Round>,
+    /// The newest round in the log, committed or not. `None` if the next need not be later.
     #[serde(skip)]
     pub logged_round: Option<Round>,
     /// Where the rota goes on after that one.

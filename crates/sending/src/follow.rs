@@ -316,7 +316,7 @@ pub(crate) fn is_genuine(
 ) -> bool {
     let receipt = &certified.receipt;
     !directories.is_void(receipt.shard, receipt.number, receipt.directory)
-        && (directories.named(receipt.directory, receipt.round))
+        && (directories.named_in(receipt.shard, receipt.directory, receipt.round))
             .is_ok_and(|directory| certified.verify_for(directory, key).is_ok())
 }
 

@@ -73,7 +73,8 @@ impl Turns {
         let (mut dropped, mut published) = (BTreeSet::new(), None);
         let settled = (self.unanswered).extract_if(..=receipt.round, |_, _| true);
         // She has skipped the receipts of any earlier ones.
-        for (round, turn) in settled.filter(|(round, _)| *round > receipt.previous_round) {
+        let first = receipt.round.min(receipt.previous_round.next());
+        for (round, turn) in settled.filter(|(round, _)| *round >= first) {
             match round == receipt.round && turn.is_in(certified, named) {
                 true => published = Some(turn),
                 false => _ = dropped.insert(turn.to),

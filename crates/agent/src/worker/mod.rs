@@ -9,6 +9,7 @@ mod clock;
 mod deadlines;
 mod dispatch;
 mod erasing;
+mod false_times;
 mod forecast;
 mod former_logins;
 mod handover;
@@ -58,6 +59,7 @@ use backups::Backups;
 use clock::{Clock, Stopwatch};
 use dispatch::Dispatch;
 use erasing::{Compaction, Erasing};
+use false_times::ShardTimes;
 use former_logins::Orphans;
 use health::Health;
 use keys::Keys;
@@ -86,6 +88,7 @@ pub struct Worker {
     store: Store,
     options: Options,
     clock: Clock,
+    shard_times: ShardTimes,
     health: Health,
     listing: Listing,
     profile: Profile,
@@ -123,6 +126,7 @@ impl Worker {
             profile: device::profile(&store, &listing.directories, &listing.key)?,
             inherited: Inherited::default(),
             orphans: Orphans::default(),
+            shard_times: ShardTimes::default(),
             ratchet: Ratchet::load(&store)?,
             prints: Prints::default(),
             vetting: None,
@@ -185,6 +189,9 @@ impl Worker {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock
                     .expect_receipts_every(self.settings().page_gap_ms());
+                if self.shard_times.handle_receipt(receipt.shard, certified_ms) {
+                    self.clock.handle_repair();
+                }
                 self.clock.handle_receipt(certified_ms);
                 self.listing.handle_receipt(receipt.directory);
                 self.outbox.doubts.handle_receipt();
@@ -244,6 +251,7 @@ impl Worker {
             () if self.listing.is_unsaved() => |it| it.listing.save(&it.store),
             () if self.too_soon() != self.outbox.too_soon => Self::requeue,
             () if self.has_unread_repairs() => Self::follow_repairs,
+            () if self.shard_times.back_to_ms.is_some() => Self::follow_going_back,
             () if self.roster.summary.importing => Self::apply_import,
             () if self.owes_notices() => Self::queue_notices,
             () if self.marks_need_work() => Self::step_marks,

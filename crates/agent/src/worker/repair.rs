@@ -1,6 +1,6 @@
 //! Sending again what a shard's repair has made void. Phones drop whatever they had already.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use lantern_protocol::Repair;
 use roaring::{MultiOps, RoaringBitmap};
@@ -8,7 +8,6 @@ use roaring::{MultiOps, RoaringBitmap};
 use super::Worker;
 use crate::outbox::{Stored, series};
 use crate::roster::{Edit, former_buckets};
-use crate::store::unless_damaged;
 use crate::{Error, State};
 
 /// More than this machine's clock can differ from the relays' while it is sending.
@@ -29,9 +28,7 @@ impl Worker {
         if !repairs.is_empty() {
             // Receipts that have been heard and not counted may be of void pages too.
             self.settle()?;
-            self.undo_early_expiries()?;
-            self.doubt_waits()?;
-            self.outbox.flush(&self.store)?;
+            self.undo_false_times(&self.void_times())?;
             self.clock.handle_repair();
             let reopened = repairs
                 .iter()
@@ -44,55 +41,14 @@ impl Worker {
         (self.profile).change(&self.store, |it| it.repaired_through = latest)
     }
 
-    /// An alert that has expired before its time did so by void pages. One that she has corrected since stays as it is.
-    fn undo_early_expiries(&mut self) -> Result<(), Error> {
-        let mut versions = self.listing.directories.iter();
-        let last = versions.rfind(|it| !it.repairs.is_empty());
-        let repaired_ms = last.map(|it| it.settings.round_start_ms(it.activation));
-        let is_early = |it: &Stored| {
-            it.state() == State::Expired && it.expires_ms > repaired_ms && it.place.next.is_none()
-        };
-        let mut early = Vec::new();
-        self.outbox.flush(&self.store)?;
-        self.store.scan(0, |number, alert: Option<Stored>| {
-            if alert.as_ref().is_some_and(|it| it.expires_ms > repaired_ms) {
-                self.outbox.lately.expired.take_if(|it| it.0 == number);
-            }
-            early.extend(alert.filter(is_early).map(|_| number));
-            ControlFlow::Continue(())
-        })?;
-        for number in early {
-            let alert = self.outbox.change(&self.store, number, |alert| {
-                alert.end = None;
-                alert.clone()
-            })?;
-            self.outbox.doubts.handle_reopened(number, &alert);
-        }
-        Ok(())
-    }
-
-    /// Void pages may have borne out a clock that was as wrong as they were.
-    fn doubt_waits(&mut self) -> Result<(), Error> {
+    /// For each unread repair, from the last true page to the repair.
+    fn void_times(&self) -> Vec<Range<u64>> {
         let unread = (self.listing.directories.iter()).skip(self.profile.repaired_through as usize);
-        let void_times = Vec::from_iter(unread.filter_map(|by| {
+        Vec::from_iter(unread.filter_map(|by| {
             let last = by.repairs.iter().map(|it| it.last_round).min()?;
             let start_ms = |round| by.settings.round_start_ms(round);
             Some(last.map_or(0, start_ms)..start_ms(by.activation))
-        }));
-        let now = self.clock.basis().setting;
-        for number in self.outbox.open.numbers.clone() {
-            let Some(mut waits) =
-                unless_damaged(self.outbox.read(&self.store, number))?.map(|it| it.waits)
-            else {
-                continue;
-            };
-            if void_times.iter().any(|it| waits.doubt(it, now)) {
-                self.outbox
-                    .change(&self.store, number, |it| it.waits = waits)?;
-            }
-        }
-        self.outbox.followed = None;
-        Ok(())
+        }))
     }
 
     /// Void pages may have had false times, so only a later receipt expires what is queued again.

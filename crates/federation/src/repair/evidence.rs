@@ -74,24 +74,24 @@ pub fn examine<E>(
     Ok(finding)
 }
 
-/// The first page that anyone serves of a round after `now`.
-pub fn first_after<E>(
+/// If anyone serves pages of rounds after `now`, the round before those.
+pub fn last_true_round<E>(
     now: Round,
     accounts: &[Account],
     mut fetch: impl FnMut(RelayId, u64) -> Result<Served, E>,
-) -> Result<Option<u64>, E> {
+) -> Result<Option<Round>, E> {
     let Some(Account { relay, held, .. }) = accounts.iter().max_by_key(|it| it.held.end) else {
         return Ok(None);
     };
-    let (mut low, mut high) = (held.start, held.end);
+    let (mut low, mut high, mut last) = (held.start, held.end, Round(0));
     while low < high {
         let middle = low + (high - low) / 2;
-        match fetch(*relay, middle)?.round > now {
-            true => high = middle,
-            false => low = middle + 1,
+        match fetch(*relay, middle)?.round {
+            round if round > now => high = middle,
+            round => (low, last) = (middle + 1, round),
         }
     }
-    Ok((low < held.end).then_some(low))
+    Ok((low < held.end).then_some(last))
 }
 
 /// The first round that the two serve differently, and the relays that signed both.

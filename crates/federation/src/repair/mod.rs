@@ -37,7 +37,7 @@ pub struct Mending {
     pub finding: Finding,
     /// The pages that become void do so because the replicas' disks have lost them.
     pub is_lost: bool,
-    /// Or because they were made while the relays' clocks were ahead.
+    /// Its last pages were made while the relays' clocks were ahead. They stand.
     pub is_ahead: bool,
     silent: Vec<RelayId>,
 }
@@ -115,17 +115,16 @@ fn examine_shard(
     let directory = survey.in_force();
     let (mut sources, accounts) = Sources::ask(survey, network, shard, &scope.without)?;
     let mut finding = evidence::examine(&accounts, |relay, number| sources.fetch(relay, number))?;
-    // Relays whose clocks are behind must not get true pages voided, so hers has to agree.
+    // Relays whose clocks are behind must not take the shard back, so hers has to agree.
     let now = directory
         .settings
         .round_at(survey.now_ms().max(network.now_ms()));
     let ahead = match health::is_ahead(survey, shard, now) {
         true => {
-            evidence::first_after(now, &accounts, |relay, number| sources.fetch(relay, number))?
+            evidence::last_true_round(now, &accounts, |relay, number| sources.fetch(relay, number))?
         }
         false => None,
     };
-    finding.first_void = ahead.into_iter().fold(finding.first_void, u64::min);
     let differ =
         finding.fork.is_some() || ahead.is_some() || accounts.iter().any(|it| it.dispute.is_some());
     let is_stopped = health::shard_health(survey, shard).stopped.is_some();
@@ -193,10 +192,12 @@ fn examine_shard(
         }
     }
     let no_heads = vec![Hash::default(); directory.settings.buckets_of(shard).len()];
+    // The log goes on after the last page, and the time after the last that was true.
+    let true_round = |it: &Served| ahead.into_iter().fold(it.round, Round::min);
     let repair = Repair {
         shard,
         page: PageNumber(finding.first_void),
-        last_round: last.as_ref().map(|it| it.round),
+        last_round: last.as_ref().map(true_round),
         heads: last.map_or(no_heads, |it| it.pages.iter().map(|it| it.0).collect()),
     };
     Ok(Some(Mending {

@@ -116,7 +116,9 @@ impl<'a> Sources<'a> {
         let page = |bucket: Bucket| {
             let page = client.page(bucket, PageNumber(number))?;
             let header = page.page.header;
-            let named = directories.named(header.directory, header.round).ok()?;
+            let named = directories
+                .named_in(self.shard, header.directory, header.round)
+                .ok()?;
             let head = page.verify(named).ok()?;
             let stands = (header.bucket, header.number.0) == (bucket, number)
                 && !directories.is_void(shard, header.number, header.directory);

@@ -98,7 +98,7 @@ impl Followed {
 
     pub fn handle_pages(&mut self, from: RelayId, pages: Verified, step: &mut Step) {
         self.is_source_late &= from != step.source;
-        let is_newer = (self.span.as_ref()).is_none_or(|span| pages.round > span.round);
+        let is_newer = (self.span.as_ref()).is_none_or(|span| pages.number >= span.next);
         if is_newer {
             let claimed = self.replicas.get(&from).and_then(|replica| replica.next);
             let next = pages.number.saturating_add(1).max(claimed.unwrap_or(0));

@@ -18,6 +18,8 @@ pub(super) struct Span {
     pub next: u64,
     /// Of the newest page.
     pub round: Round,
+    /// Of any page, which is later if the shard's clocks were ahead.
+    latest: Round,
     before_first: Vec<Hash>,
     heads: Vec<Hash>,
 }
@@ -28,7 +30,9 @@ impl Verified {
             .ok()?
             .page
             .header;
-        let directory = directories.named(header.directory, header.round).ok()?;
+        let directory = directories
+            .named_in(shard, header.directory, header.round)
+            .ok()?;
         let buckets = directory.settings.buckets_of(shard);
         if buckets.len() != pages.len()
             || directories.is_void(shard, header.number, header.directory)
@@ -60,6 +64,7 @@ impl Span {
             first: only.number,
             next: only.number.saturating_add(1),
             round: only.round,
+            latest: only.round,
             before_first: only.previous.clone(),
             heads: only.heads.clone(),
         }
@@ -67,13 +72,14 @@ impl Span {
 
     /// Takes the pages if they chain to either end.
     pub fn extend(&mut self, pages: &Verified) -> bool {
-        if pages.number == self.next && pages.previous == self.heads && pages.round > self.round {
+        if pages.number == self.next && pages.previous == self.heads {
+            self.latest = self.latest.max(pages.round);
             (self.next, self.round) = (self.next.saturating_add(1), pages.round);
             self.heads.clone_from(&pages.heads);
         } else if Some(pages.number) == self.first.checked_sub(1)
             && pages.heads == self.before_first
         {
-            self.first = pages.number;
+            (self.first, self.latest) = (pages.number, self.latest.max(pages.round));
             self.before_first.clone_from(&pages.previous);
         } else {
             return false;
@@ -83,12 +89,8 @@ impl Span {
 
     /// Whether a majority has certified both these pages and the span's, which cannot both be right.
     pub fn contradicts(&self, pages: &Verified) -> bool {
-        match pages.round > self.round {
-            true => {
-                pages.number < self.next
-                    || pages.number == self.next && pages.previous != self.heads
-            }
-            false => pages.number.saturating_add(1) == self.next && pages.heads != self.heads,
-        }
+        (self.first..self.next).contains(&pages.number) && pages.round > self.latest
+            || pages.number == self.next && pages.previous != self.heads
+            || pages.number.saturating_add(1) == self.next && pages.heads != self.heads
     }
 }

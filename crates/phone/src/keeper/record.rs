@@ -37,6 +37,8 @@ pub(super) struct Run {
     pub dated: Option<(u64, Moment)>,
     /// The time of the newest page that has come, in order or not.
     pub newest_ms: Option<u64>,
+    /// One past the highest page that has come, and its time.
+    pub furthest: Option<(PageNumber, u64)>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
     /// The versions of the directory, in force and latest, by which `revoked` are so.

@@ -281,11 +281,8 @@ impl State {
             .round_start_ms(repaired.round);
         self.progress.as_of_ms = self.progress.as_of_ms.min(Some(repaired_ms));
         self.record.owed.read_to = self.record.owed.read_to.min(repaired.next);
-        self.forget_void_time(now);
         (self.member.enrolments.iter_mut()).for_each(|it| it.contact.forget_audience_keys());
-        // Void pages may have given the time at which a block was lifted, or an alert came.
-        self.end_lifted_blocks_by(repaired_ms);
-        self.inbox.note_all_got_by(repaired_ms.max(now.wall_ms));
+        self.go_back_in_time(repaired_ms, now);
         self.forget_pages_from(repaired.next);
     }
 
@@ -296,7 +293,7 @@ impl State {
         (self.record.owed.declined).take_if(|it| first <= it.from.next);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);
-        (self.window, self.run.preview) = Default::default();
+        (self.window, self.run.preview, self.run.furthest) = Default::default();
         self.member.forget_ahead();
         self.checkpoint();
     }
@@ -308,6 +305,7 @@ impl State {
     }
 
     fn preview(&mut self, page: &VerifiedPage, now: Moment, events: &mut Vec<Event>) {
+        self.note_newest(page, now);
         self.run.preview.add(page);
         let (preview, passed) = (&self.run.preview, &self.window);
         let near = preview.near(page.header().number, passed);
@@ -322,6 +320,7 @@ impl State {
         if self.is_between_readers() {
             return;
         }
+        self.note_newest(&page, now);
         self.note_gain(&page, now);
         self.window.push(page.clone());
         let number = page.header().number;
@@ -367,10 +366,9 @@ impl State {
     /// A run gets somewhere while its cursor gains on the present. Pages that all come equally late count only for a while.
     fn note_gain(&mut self, page: &VerifiedPage, now: Moment) {
         let lag_ms = now.uptime_ms as i64 - page.time_ms() as i64;
-        let follows = self
-            .window
-            .newest()
-            .is_some_and(|it| it.header().number < page.header().number);
+        let follows = self.window.newest().is_some_and(|it| {
+            it.header().number < page.header().number && it.time_ms() < page.time_ms()
+        });
         self.run
             .gained
             .take_if(|(least_ms, _)| !follows || lag_ms + LEAST_GAIN_MS <= *least_ms);

@@ -2,6 +2,7 @@
 
 use super::event::Event;
 use super::state::State;
+use crate::chain::VerifiedPage;
 use crate::clock::Moment;
 
 /// A clock that is out by less than this is taken to be right.
@@ -25,8 +26,22 @@ impl State {
         (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.end_by(time_ms));
     }
 
-    /// After a repair, a time that is ahead of the clock may stem from void pages. The reader tells it again.
-    pub(super) fn forget_void_time(&mut self, now: Moment) {
+    /// A page that is dated before one with a lower number shows that the shard's clocks were ahead.
+    pub(super) fn note_newest(&mut self, page: &VerifiedPage, now: Moment) {
+        let (next, page_ms) = (page.header().number.next(), page.time_ms());
+        let passed = (self.progress.cursor.map(|it| it.next)).zip(self.progress.as_of_ms);
+        let last = self.run.furthest.max(passed);
+        self.run.furthest = last.max(Some((next, page_ms)));
+        if last.is_some_and(|(last, last_ms)| last < next && last_ms > page_ms) {
+            self.go_back_in_time(page_ms, now);
+        }
+    }
+
+    /// A time that is ahead of the clock may stem from pages of the future. The reader tells it again.
+    pub(super) fn go_back_in_time(&mut self, to_ms: u64, now: Moment) {
+        // They may also have given the time at which a block was lifted, or an alert came.
+        self.end_lifted_blocks_by(to_ms);
+        self.inbox.note_all_got_by(to_ms.max(now.wall_ms));
         self.run.newest_ms = None;
         if self.time_ms(now) > now.wall_ms {
             (self.record.time, self.run.has_time) = (None, false);

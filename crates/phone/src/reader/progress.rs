@@ -283,8 +283,10 @@ impl Progress {
         // It must also agree with where the keeper's cursor stood.
         let link = page.link();
         let anchor = self.anchor.filter(|it| it.next == link.header.number);
-        let agrees = anchor.map_or(Ok(()), |mut anchor| anchor.advance(link));
-        let extended = agrees.and_then(|()| cursor.advance(link));
+        let agrees = anchor.map_or(Ok(()), |mut anchor| {
+            anchor.advance(link, &reading.directories)
+        });
+        let extended = agrees.and_then(|()| cursor.advance(link, &reading.directories));
         let is_forked = matches!(extended, Err(Trouble::Forked));
         reading
             .repairs

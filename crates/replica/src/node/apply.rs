@@ -76,10 +76,10 @@ impl Applying<'_> {
             match &entry.command {
                 Command::Nothing => {}
                 Command::Membership(change) => self.change(change, index),
-                Command::Publish(proposal) => {
+                Command::Publish(proposal) | Command::GoBack(proposal) => {
                     let named = self.group.setup.directories.version(proposal.directory);
                     let Some(directory) = named else { break };
-                    self.publish(proposal, directory.clone(), index);
+                    self.publish((&entry.command, proposal), directory.clone(), index);
                 }
             }
             self.group.chain.applied = entry.at(index);
@@ -109,7 +109,12 @@ impl Applying<'_> {
     /// Phones learn of a directory from the pages that name it. So a page that names an older one than
     /// its round's is signed only once a page that hides nothing is committed after it. Refusing it
     /// would not do: a leader that heard late may have committed it in good faith.
-    fn publish(&mut self, proposal: &Proposal, directory: SignedDirectory, index: u64) {
+    fn publish(
+        &mut self,
+        (command, proposal): (&Command, &Proposal),
+        directory: SignedDirectory,
+        index: u64,
+    ) {
         let group = &mut *self.group;
         let (number, shard) = (group.chain.next_page, group.setup.shard);
         let directories = &group.setup.directories;
@@ -117,7 +122,7 @@ impl Applying<'_> {
         let before = directories.version(group.chain.directory.max(u32::from(number == 0)));
         let before = before.unwrap_or(&directory).clone();
         let kept = directories.kept_pages(&directory, proposal.round);
-        let Some(committed) = group.chain.publish(proposal, &directory, shard, kept) else {
+        let Some(committed) = group.chain.publish(command, &directory, shard, kept) else {
             return;
         };
         group.last_commit_ms = group.now.steady_ms;

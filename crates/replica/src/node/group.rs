@@ -161,7 +161,18 @@ impl Group {
     }
 
     pub fn logged_round(&self) -> Option<Round> {
-        (self.unapplied_rounds().next_back().map(|it| it.round)).max(self.chain.last_round)
+        let unapplied = self.log().after(self.chain.applied.index).iter();
+        unapplied.fold(self.chain.last_round, |last, it| {
+            it.command.round_after(last, self.setup.settings())
+        })
+    }
+
+    /// Whether the log ends in a round that is yet to come, by our own clock and by a majority's.
+    pub fn must_go_back(&self) -> bool {
+        let (settings, last) = (self.setup.settings(), self.chain.last_round);
+        let before_ms = self.clock.unpassed_ms(self.majority(), self.now);
+        let round = settings.round_at(before_ms.max(self.now.wall_ms));
+        last == self.logged_round() && last.is_some_and(|it| settings.may_go_back(it, round))
     }
 
     /// Bounds the log's memory when rounds are committed and cannot be certified.

@@ -60,7 +60,9 @@ impl<S: Store> Node<S> {
             return;
         }
         group.clock.tick(now, group.clock_tolerance_ms());
-        group.clock.note_logged(group.last_round_time_ms(), now);
+        group
+            .clock
+            .note_logged(group.chain.last_round, group.last_round_time_ms(), now);
         if let Some(retreat) = self.doubts.tick(group, &self.signing) {
             self.retreat(retreat);
         }

@@ -13,6 +13,7 @@ mod currency;
 mod disk;
 mod elections;
 mod flush;
+mod going_back;
 mod group;
 mod held;
 mod inputs;

@@ -25,13 +25,17 @@ pub(super) fn propose(
     let directory = group.setup.directories.at(round);
     // A round that the followers refuse would block this log, so our own clock is not enough.
     let reached_ms = group.clock.reached_ms(group.majority(), group.now);
+    let last = proposed.or(group.logged_round());
+    let goes_back =
+        group.must_go_back() && last.is_some_and(|it| directory.settings.may_go_back(it, round));
     if proposal.directory != directory.version {
         Err(Refusal::StaleRound)
     } else if !proposal.fits(directory, shard) {
         Err(Refusal::Malformed)
-    } else if Some(directory.page_due(shard, round)) <= group.logged_round().max(proposed)
+    } else if !goes_back
+        && Some(directory.page_due(shard, round)) <= group.logged_round().max(proposed)
         || group.has_expired(&proposal, 1, group.wall_ms())
-        || !group.chain.admits(&proposal, directory, shard)
+        || !group.chain.admits_at_any_time(&proposal, directory, shard)
     {
         Err(Refusal::StaleRound)
     } else if group.is_ahead(round, 1, reached_ms.max(group.log_time_ms())) {
@@ -40,7 +44,11 @@ pub(super) fn propose(
         Err(Refusal::Unattested)
     } else {
         proposal.directory = version_to_name(group, round).ok_or(Refusal::NoMajority)?;
-        Ok(append(group, Command::Publish(proposal)))
+        let command = match goes_back {
+            true => Command::GoBack(proposal),
+            false => Command::Publish(proposal),
+        };
+        Ok(append(group, command))
     }
 }
 

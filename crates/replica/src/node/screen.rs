@@ -7,6 +7,7 @@
 use lantern_protocol::{Directory, RelayId, Round};
 
 use super::compaction::weight;
+use super::going_back;
 use super::group::Group;
 use super::held::is_held_back;
 use super::late;
@@ -91,7 +92,9 @@ impl Screen {
                     && !is_held_back(group, proposal, entry.at(index))
                     && (index <= commit || !group.is_ahead(proposal.round, 2, now_ms))
             });
-            timely && is_plausible(group, &entry.command)
+            let is_unwarranted = matches!(entry.command, Command::GoBack(_))
+                && !going_back::is_warranted(group, from, (entry, index));
+            timely && !is_unwarranted && is_plausible(group, &entry.command)
         };
         let indexed = entries.iter().zip(previous.index + 1..);
         indexed.take_while(acceptable).count()
@@ -169,7 +172,7 @@ pub(super) fn counter_limit(group: &Group) -> u64 {
 fn is_plausible(group: &Group, command: &Command) -> bool {
     let (directories, shard) = (&group.setup.directories, group.setup.shard);
     match command {
-        Command::Publish(proposal) => {
+        Command::Publish(proposal) | Command::GoBack(proposal) => {
             let named = directories.named(proposal.directory, proposal.round);
             has_come(group, proposal.round)
                 && named.is_ok_and(|it| {

@@ -51,6 +51,8 @@ pub struct Checker {
     proposed: BTreeSet<(Round, Bytes)>,
     /// With the machines that called each so.
     committed: BTreeMap<Round, BTreeSet<usize>>,
+    /// A majority's clocks have been put back, so one page may be dated before the last.
+    pub may_go_back: bool,
     stale_start: bool,
     dissent: bool,
     leaders: BTreeMap<(u32, u64), RelayId>,
@@ -198,11 +200,12 @@ impl Checker {
 
     /// Call when the shard has been healthy for a while and has stopped taking rounds.
     pub fn finish(&self) -> Result<(), Violation> {
+        let mut may_go_back = self.may_go_back;
         let (mut round, mut head) = (Round(0), Hash::default());
         for (expected, (&number, seen)) in (0..).zip(&self.chain) {
             if number != expected
                 || (seen.previous_round, seen.previous) != (round, head)
-                || seen.round <= round
+                || seen.round <= round && !std::mem::take(&mut may_go_back)
             {
                 return Err(Violation::BadPage(
                     expected,

@@ -213,9 +213,14 @@ fn a_round_of_the_wrong_shape_or_a_second_in_a_period_is_refused() -> Outcome {
         ..sound.clone()
     };
     let mut chain = node.chain().clone();
-    let mut publish = |it| {
+    let mut publish = |it: &crate::Proposal| {
         chain
-            .publish(it, directories.latest(), Shard(0), 9)
+            .publish(
+                &crate::chain::Command::Publish(it.clone()),
+                directories.latest(),
+                Shard(0),
+                9,
+            )
             .is_some()
     };
     assert!(publish(&sound) && !publish(&second));

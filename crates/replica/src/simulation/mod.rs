@@ -16,6 +16,7 @@ mod liar;
 mod light;
 mod liveness;
 mod lost_majority;
+mod mended_clocks;
 mod network;
 mod scenarios;
 mod sizes;

@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 
 use lantern_link::tls;
-use lantern_protocol::RelayId;
 use lantern_protocol::clock::now_ms;
+use lantern_protocol::{CertifiedPage, DAY_MS, RelayId};
 use lantern_testbed::shim::{Control, Shim};
 
 use crate::federation_world::World;
@@ -48,9 +48,8 @@ fn a_fast_clock_delays_no_revocation_online_or_offline() {
     }
 }
 
-#[test]
-fn a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost() {
-    let mut world = World::founded_with(3, "--buckets 1");
+/// Restarts the relays and the agent, and then puts their clocks ahead. The result mends them.
+fn put_ahead(world: &mut World, ahead_s: i64) -> impl Fn() + use<> {
     world.deliver("ana", "before");
     let shim = |n: u8| Shim::new(&world.path(&format!("shim{n}")), n, 0).unwrap();
     let shims = Vec::from_iter((0..4).map(shim));
@@ -65,33 +64,98 @@ fn a_repair_brings_back_a_shard_whose_clocks_were_all_ahead_and_no_alert_is_lost
     world.wait_for("the agent", || {
         world.run("org --dir ana status").status.success()
     });
-    let set =
-        |error_s| (shims.iter()).for_each(|it| it.set(Control::ClockOffsetS, error_s).unwrap());
-    let true_pages = world.pages(RelayId(0));
-    set(3_600);
-    let soon = world.newest().settings.round_at(now_ms() + 600_000);
+    let set = move |error_s| {
+        (shims.iter()).for_each(|it| it.set(Control::ClockOffsetS, error_s).unwrap())
+    };
+    set(ahead_s);
+    let soon = world
+        .newest()
+        .settings
+        .round_at(now_ms() + ahead_s as u64 * 1000);
     world.wait_for("a page from the future", || {
         world.newest_page().is_some_and(|it| it.round > soon)
     });
     world.deliver("ana", "meanwhile");
-    world.kill("phone");
-    set(0);
-    world.wait_for("the advice", || {
-        super::said(&world.run("fed status")).contains("from the future")
-    });
-    assert!(
-        world
-            .ok("fed repair --yes --in 2")
-            .contains("clocks were ahead")
-    );
-    world.start("phone", "member --dir phone run");
-    world.deliver("ana", "after");
+    move || set(0)
+}
+
+/// Up to an hour, and at least two minutes, that end well before midnight.
+fn seconds_ahead_within_the_day() -> i64 {
+    let left_s = || (DAY_MS - now_ms() % DAY_MS) / 1000;
+    if left_s() < 300 {
+        std::thread::sleep(std::time::Duration::from_secs(left_s() + 1));
+    }
+    (left_s() as i64 - 180).min(3_600)
+}
+
+fn assert_nothing_is_lost(world: &World, earlier: &[CertifiedPage], texts: &[&str]) {
     let mut shown = world.inbox();
     shown.sort();
-    assert_eq!(shown, ["after", "before", "meanwhile"]);
+    assert_eq!(shown, texts);
     let kept = world.pages(RelayId(0));
-    assert!(kept.len() > true_pages.len());
-    assert!(true_pages.iter().zip(&kept).all(|(a, b)| a.page == b.page));
+    assert!(kept.len() > earlier.len());
+    assert!(earlier.iter().zip(&kept).all(|(a, b)| a.page == b.page));
+}
+
+#[test]
+fn a_shard_whose_clocks_were_all_ahead_goes_on_by_itself() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let mend = put_ahead(&mut world, seconds_ahead_within_the_day());
+    let earlier = world.pages(RelayId(0));
+    mend();
+    world.deliver("ana", "after");
+    assert_nothing_is_lost(&world, &earlier, &["after", "before", "meanwhile"]);
+    world.wait_for("a phone that is current", || {
+        world.run("member --dir phone status").status.success()
+    });
+}
+
+/// Retiring a relay closes the versions that listed it, which must not reach the pages from the future.
+fn a_phone_reads_across(ahead_s: i64, bring_back: impl Fn(&World)) {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let mend = put_ahead(&mut world, ahead_s);
+    world.kill("phone");
+    world.ok("org --dir ana send --wait --to m1 away");
+    world.kill("ana");
+    let earlier = world.pages(RelayId(0));
+    mend();
+    bring_back(&world);
+    let last = earlier.last().unwrap().page.header.round;
+    world.wait_for("a page of the present", || {
+        world.newest_page().is_some_and(|it| it.round < last)
+    });
+    world.wait_until_clean();
+    world.kill("r2");
+    for line in ["retire-relay 2 --in 2", "publish", "rebalance --in 1"] {
+        world.ok(&format!("fed {line}"));
+    }
+    world.start("phone", "member --dir phone run");
+    world.wait_for("the alert of the future", || world.inbox().len() == 3);
+    world.start("ana", "org --dir ana run --listen 127.0.0.1:0");
+    world.wait_for("the agent", || {
+        world.run("org --dir ana status").status.success()
+    });
+    world.deliver("ana", "after");
+    assert_nothing_is_lost(&world, &earlier, &["after", "away", "before", "meanwhile"]);
+}
+
+#[test]
+fn a_phone_that_was_away_reads_the_pages_of_clocks_that_were_ahead() {
+    a_phone_reads_across(seconds_ahead_within_the_day(), |_| {});
+}
+
+#[test]
+fn a_repair_brings_back_a_shard_whose_clocks_were_days_ahead_and_voids_no_page() {
+    a_phone_reads_across(3 * 86_400, |world| {
+        world.wait_for("the advice", || {
+            super::said(&world.run("fed status")).contains("from the future")
+        });
+        assert!(
+            world
+                .ok("fed repair --yes --in 2")
+                .contains("clocks were ahead")
+        );
+    });
 }
 
 #[test]

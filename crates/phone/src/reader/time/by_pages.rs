@@ -67,7 +67,7 @@ impl Opinions {
     }
 
     fn add(&mut self, page: (Header, u64)) {
-        self.best = std::cmp::max_by_key(page, self.best, |(page, _)| page.round);
+        self.best = std::cmp::max_by_key(page, self.best, |(page, _)| page.number);
     }
 }
 

@@ -134,6 +134,12 @@ impl Timetable {
 
     /// Notes a page newer than any before. Returns whether it came on time.
     pub fn saw_page(&mut self, header: Header, page: Schedule, now_ms: u64) -> bool {
+        // The shard's clocks were ahead, and may be all that made the phone's seem slow.
+        if let Some(back_ms @ 1..) = self.newest.map(|it| it.offers_ms - page.offers_ms) {
+            self.ahead_ms = page.age_ms(now_ms) - page.lag_ms;
+            self.known_ms = self.known_ms.saturating_add_signed(-back_ms);
+            (self.told, self.by_majority, self.most_ahead_ms) = Default::default();
+        }
         (self.header, self.newest, self.seen_ms) = (Some(header), Some(page), now_ms);
         self.ahead_ms = self.ahead_ms.min(page.age_ms(now_ms));
         now_ms < self.overdue_ms()

@@ -34,7 +34,12 @@ impl Liar {
         let proposal = self.proposal(1, version, columns.into());
         let mut chain = self.chain.clone();
         let hashes = chain
-            .publish(&proposal, &directory, Shard(0), u64::MAX)
+            .publish(
+                &crate::chain::Command::Publish(proposal.clone()),
+                &directory,
+                Shard(0),
+                u64::MAX,
+            )
             .unwrap()
             .hashes;
         let (number, hash) = (

@@ -1,0 +1,87 @@
+//! Undoing what was decided while this machine's clock and the relays' were ahead together.
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+
+use lantern_protocol::Shard;
+
+use super::Worker;
+use crate::outbox::Stored;
+use crate::store::unless_damaged;
+use crate::{Error, State};
+
+/// The time of each shard's last receipt.
+#[derive(Default)]
+pub struct ShardTimes {
+    last_ms: BTreeMap<Shard, u64>,
+    /// The time to which one has gone back, until that has been dealt with.
+    pub back_to_ms: Option<u64>,
+}
+
+impl ShardTimes {
+    /// Returns whether the shard has gone back.
+    pub fn handle_receipt(&mut self, shard: Shard, ms: u64) -> bool {
+        let has_gone_back = self.last_ms.insert(shard, ms) > Some(ms);
+        self.back_to_ms = has_gone_back.then_some(ms).or(self.back_to_ms);
+        has_gone_back
+    }
+}
+
+impl Worker {
+    pub(super) fn follow_going_back(&mut self) -> Result<(), Error> {
+        let false_ms = 0..self.shard_times.back_to_ms.unwrap_or(u64::MAX);
+        self.settle()?;
+        let undone = self.undo_false_times(&[false_ms]);
+        self.attempt(Self::requeue);
+        undone.map(|()| self.shard_times.back_to_ms = None)
+    }
+
+    /// Each range ends at the true time.
+    pub(super) fn undo_false_times(&mut self, times_ms: &[Range<u64>]) -> Result<(), Error> {
+        self.undo_early_expiries(times_ms.last().map(|it| it.end))?;
+        self.doubt_waits(times_ms)?;
+        self.outbox.flush(&self.store)
+    }
+
+    /// An alert that has expired before its time did so by false clocks. One that she has corrected since stays as it is.
+    fn undo_early_expiries(&mut self, true_ms: Option<u64>) -> Result<(), Error> {
+        let is_early = |it: &Stored| {
+            it.state() == State::Expired && it.expires_ms > true_ms && it.place.next.is_none()
+        };
+        let mut early = Vec::new();
+        self.outbox.flush(&self.store)?;
+        self.store.scan(0, |number, alert: Option<Stored>| {
+            if alert.as_ref().is_some_and(|it| it.expires_ms > true_ms) {
+                self.outbox.lately.expired.take_if(|it| it.0 == number);
+            }
+            early.extend(alert.filter(is_early).map(|_| number));
+            ControlFlow::Continue(())
+        })?;
+        for number in early {
+            let alert = self.outbox.change(&self.store, number, |alert| {
+                alert.end = None;
+                alert.clone()
+            })?;
+            self.outbox.doubts.handle_reopened(number, &alert);
+        }
+        Ok(())
+    }
+
+    /// Pages may have borne out a clock that was as wrong as they were.
+    fn doubt_waits(&mut self, times_ms: &[Range<u64>]) -> Result<(), Error> {
+        let now = self.clock.basis().setting;
+        for number in self.outbox.open.numbers.clone() {
+            let Some(mut waits) =
+                unless_damaged(self.outbox.read(&self.store, number))?.map(|it| it.waits)
+            else {
+                continue;
+            };
+            if times_ms.iter().any(|it| waits.doubt(it, now)) {
+                self.outbox
+                    .change(&self.store, number, |it| it.waits = waits)?;
+            }
+        }
+        self.outbox.followed = None;
+        Ok(())
+    }
+}
