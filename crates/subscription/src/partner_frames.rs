@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::{BodyHash, Header, Shard};
+use lantern_protocol::{BodyHash, Bucket, Header, RelayId, Shard};
 
 use crate::frames::Trouble;
 use crate::wire::{self, Field, Frame, Malformed};
@@ -55,6 +55,18 @@ pub enum ToPartner {
     Urge {
         share: ShareId,
     },
+    /// The front's relay lacks this page. It gets [`ToFront::Lent`].
+    Lend {
+        bucket: Bucket,
+        page: u64,
+    },
+    /// Passes that on, to the front's own relay.
+    Borrowed {
+        lender: RelayId,
+        bucket: Bucket,
+        page: u64,
+        bytes: Option<Bytes>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -75,6 +87,18 @@ pub enum ToFront {
     Dropped {
         share: ShareId,
         trouble: Trouble,
+    },
+    /// From the front's own relay, to have it send [`ToPartner::Lend`].
+    Borrow {
+        lender: RelayId,
+        bucket: Bucket,
+        page: u64,
+    },
+    /// A certified page in its wire form, unless the partner lacks it.
+    Lent {
+        bucket: Bucket,
+        page: u64,
+        bytes: Option<Bytes>,
     },
 }
 
@@ -114,6 +138,13 @@ impl Frame for ToPartner {
             } => wire::put!(out, 4, ticket, share, pages),
             Self::Cancel { ticket } => wire::put!(out, 5, ticket),
             Self::Urge { share } => wire::put!(out, 6, share),
+            Self::Lend { bucket, page } => wire::put!(out, 7, bucket, page),
+            Self::Borrowed {
+                lender,
+                bucket,
+                page,
+                bytes,
+            } => wire::put!(out, 8, lender, bucket, page, bytes),
         }
     }
 
@@ -139,6 +170,16 @@ impl Frame for ToPartner {
             ),
             5 => wire::take!(body, Self::Cancel { ticket }),
             6 => wire::take!(body, Self::Urge { share }),
+            7 => wire::take!(body, Self::Lend { bucket, page }),
+            8 => wire::take!(
+                body,
+                Self::Borrowed {
+                    lender,
+                    bucket,
+                    page,
+                    bytes
+                }
+            ),
             _ => return Err(Malformed),
         })
     }
@@ -151,6 +192,16 @@ impl Frame for ToFront {
             Self::Batch(batch) => wire::put!(out, 2, batch),
             Self::Stopped { ticket, trouble } => wire::put!(out, 3, ticket, trouble),
             Self::Dropped { share, trouble } => wire::put!(out, 4, share, trouble),
+            Self::Borrow {
+                lender,
+                bucket,
+                page,
+            } => wire::put!(out, 5, lender, bucket, page),
+            Self::Lent {
+                bucket,
+                page,
+                bytes,
+            } => wire::put!(out, 6, bucket, page, bytes),
         }
     }
 
@@ -160,6 +211,22 @@ impl Frame for ToFront {
             2 => Self::Batch(Field::take(body)?),
             3 => wire::take!(body, Self::Stopped { ticket, trouble }),
             4 => wire::take!(body, Self::Dropped { share, trouble }),
+            5 => wire::take!(
+                body,
+                Self::Borrow {
+                    lender,
+                    bucket,
+                    page
+                }
+            ),
+            6 => wire::take!(
+                body,
+                Self::Lent {
+                    bucket,
+                    page,
+                    bytes
+                }
+            ),
             _ => return Err(Malformed),
         })
     }

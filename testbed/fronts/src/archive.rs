@@ -18,9 +18,10 @@ use rand_chacha::ChaCha8Rng;
 pub const REPLICAS: usize = 6;
 const NOISE_BYTES: usize = 1 << 20;
 
-/// Its pages' signatures are zeros, since no light reader is sent them.
 pub struct Archive {
     pub local: Local,
+    /// Otherwise its pages' signatures are zeros, which is quicker, and they cannot be borrowed.
+    pub signs: bool,
     directories: RwLock<Arc<Directories>>,
     /// Each bucket's, with their heads.
     pages: RwLock<Vec<Vec<(Page, Hash)>>>,
@@ -51,6 +52,7 @@ impl Archive {
         Self {
             directories: Arc::new(Directories::new(local.directory.clone()).unwrap()).into(),
             local,
+            signs: false,
             pages: vec![Vec::new(); buckets.into()].into(),
             noise: noise.into(),
         }
@@ -163,7 +165,12 @@ impl Source for Archive {
 
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
         let page = self.page(bucket, number).ok_or(io::ErrorKind::NotFound)?;
-        let certificate = Certificate(vec![(RelayId(0), Signature([0; 64])); 4]);
+        let mut certificate = Certificate(vec![(RelayId(0), Signature([0; 64])); 4]);
+        if self.signs {
+            let head = self.pages.read()[usize::from(bucket.0)][number.0 as usize].1;
+            let sign = |(id, relay)| (RelayId(id), Certificate::sign(relay, &head));
+            certificate.0 = (0..4).zip(&self.local.relays).map(sign).collect();
+        }
         Ok(CertifiedPage { page, certificate }.encode())
     }
 }

@@ -177,6 +177,7 @@ struct Link {
     /// Those in which it was not behind this relay, when it last said. In the others it is offered only if
     /// the rest are too few.
     level_shards: Vec<Shard>,
+    lends: bool,
     heard_at_ms: u64,
     answered_at_ms: u64,
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lantern_protocol::RelayId;
+use bytes::Bytes;
+use lantern_protocol::{Bucket, RelayId};
 use lantern_subscription::frames::Trouble;
 use lantern_subscription::partner_frames::{Batch, ShareId, Ticket, ToFront, ToPartner};
 
@@ -20,6 +21,7 @@ impl Front {
         let link = Link {
             key: None,
             level_shards: Vec::new(),
+            lends: true,
             heard_at_ms: replica.now().ms,
             answered_at_ms: 0,
         };
@@ -32,6 +34,11 @@ impl Front {
             self.send_shares(share);
             self.ask(ticket, partner);
         }
+    }
+
+    /// The partner that has just linked would take a request for a page as malformed.
+    pub fn handle_no_lending(&mut self, partner: RelayId) {
+        self.links.entry(partner).and_modify(|it| it.lends = false);
     }
 
     /// Its phones are told at the next [`Self::handle_time`].
@@ -84,6 +91,24 @@ impl Front {
                     }
                 }
             }
+            ToFront::Borrow { .. } if partner != self.me => {}
+            ToFront::Borrow {
+                lender,
+                bucket,
+                page,
+            } => {
+                self.outputs.push(match self.links.get(&lender) {
+                    Some(link) if link.lends && self.hears(lender, replica.now().ms) => {
+                        Output::Partner(lender, ToPartner::Lend { bucket, page })
+                    }
+                    _ => self.loan(lender, (bucket, page), None),
+                });
+            }
+            ToFront::Lent {
+                bucket,
+                page,
+                bytes,
+            } => self.outputs.push(self.loan(partner, (bucket, page), bytes)),
             ToFront::Stopped { ticket, trouble } => {
                 self.stop_at((partner, ticket), trouble, replica)
             }
@@ -92,6 +117,18 @@ impl Front {
             }
         }
         self.begin_fetches(replica);
+    }
+
+    fn loan(&self, lender: RelayId, (bucket, page): (Bucket, u64), bytes: Option<Bytes>) -> Output {
+        Output::Partner(
+            self.me,
+            ToPartner::Borrowed {
+                lender,
+                bucket,
+                page,
+                bytes,
+            },
+        )
     }
 
     /// Fails with the causes for which the reading ends, which are none if it is finished.

@@ -8,6 +8,7 @@ use lantern_protocol::{Bucket, LayoutId, RelayId};
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{KeyId, Share, Terms};
 
+use super::borrowing::Borrowing;
 use super::job::{Lane, Spot, Unopened};
 
 pub(super) struct Client {
@@ -22,6 +23,11 @@ pub(super) struct Client {
     pub unopened: VecDeque<Unopened>,
     /// Fetches that are at a spot, in order of arrival. Some may have ended since.
     pub fetches: BTreeMap<Lane, VecDeque<Ticket>>,
+    pub borrowing: Borrowing,
+    /// Pages that are to be lent to it.
+    pub loans: VecDeque<(Bucket, u64)>,
+    /// Those that are still to come, each with the time at which it is refused.
+    pub early_loans: Vec<((Bucket, u64), u64)>,
     /// Of each lane.
     pub used: [u64; Lane::ALL.len()],
 }
@@ -40,6 +46,10 @@ pub(super) struct Reading {
     pub bucket: Bucket,
     /// Those that no job has taken.
     pub pages: Range<u64>,
+    /// Set when it first waits for a page that is not here.
+    pub gives_up_ms: Option<u64>,
+    /// A page that it needs was past the replica's newest, and may have come since its job looked.
+    pub is_early: bool,
 }
 
 impl Reading {
@@ -58,6 +68,9 @@ impl Client {
             readings: BTreeMap::new(),
             unopened: VecDeque::new(),
             fetches: BTreeMap::new(),
+            borrowing: Borrowing::default(),
+            loans: VecDeque::new(),
+            early_loans: Vec::new(),
             used: Default::default(),
         }
     }
@@ -108,10 +121,28 @@ impl Client {
             .filter(|it| it.spot() == spot)?;
         let share = self.shares.get(&reading.share)?.share.clone()?;
         reading.pages.start += 1;
-        let goes_on = !reading.pages.is_empty();
-        if !goes_on {
+        Some((share, !reading.pages.is_empty()))
+    }
+
+    /// Undoes that. Returns whether the reading is still there.
+    pub fn rewind(&mut self, ticket: Ticket, (lane, bucket, page): Spot) -> bool {
+        let reading = self.readings.get_mut(&ticket);
+        let Some(reading) = reading.filter(|it| it.spot() == (lane, bucket, page + 1)) else {
+            return false;
+        };
+        reading.pages.start = page;
+        reading.gives_up_ms.take_if(|_| lane == Lane::New);
+        true
+    }
+
+    /// Forgets a fetch that has no page left.
+    pub fn finish(&mut self, ticket: Ticket) {
+        if self
+            .readings
+            .get(&ticket)
+            .is_some_and(|it| it.pages.is_empty())
+        {
             self.cancel(ticket);
         }
-        Some((share, goes_on))
     }
 }

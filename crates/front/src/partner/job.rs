@@ -20,9 +20,9 @@ pub(super) type LinkId = u64;
 pub enum Lane {
     /// New pages, for those who follow.
     New,
-    /// Opening sealed shares.
+    /// Opening sealed shares, and checking borrowed pages.
     Opening,
-    /// Fetches of the pages whose tables are worth keeping in memory.
+    /// Fetches of the pages whose tables are worth keeping in memory, and loans.
     Recent,
     /// Scans of the disk.
     Old,
@@ -30,6 +30,8 @@ pub enum Lane {
 
 /// A certified page, ready for sums.
 pub struct Prepared {
+    /// Its wire form.
+    pub(super) bytes: Bytes,
     header: Header,
     /// `None` at the whole pace.
     table: Option<Table>,
@@ -39,8 +41,17 @@ pub struct Job(pub(super) Work);
 
 pub(super) enum Work {
     Open(LinkId, Vec<Unopened>),
-    /// Readers are in order of their links.
-    Sum(Spot, Vec<(Reader, Arc<Share>)>),
+    /// Readers are in order of their links. It has the page if that was borrowed.
+    Sum(Spot, Vec<(Reader, Arc<Share>)>, Option<Arc<Prepared>>),
+    Check(LinkId, Unchecked),
+    Lend(LinkId, (Bucket, u64)),
+}
+
+/// What a lender gave as this page.
+pub(super) struct Unchecked {
+    pub place: (Bucket, u64),
+    pub bytes: Bytes,
+    pub directories: Directories,
 }
 
 pub(super) struct Unopened {
@@ -63,6 +74,10 @@ pub(super) enum Outcome {
         sums: Option<Sums>,
         refused: Vec<(Reader, Trouble)>,
     },
+    Missing(Spot, Vec<Reader>),
+    /// With the latest version that the check knew.
+    Checked(LinkId, (Bucket, u64), Option<(Arc<Prepared>, u32)>),
+    Read(LinkId, (Bucket, u64), Option<Bytes>),
 }
 
 pub(super) struct Sums {
@@ -78,8 +93,8 @@ impl Lane {
 
 impl Prepared {
     /// From the wire form of a page in the relay's own replica. `None` if it is damaged or void.
-    pub fn of(page: Bytes, directories: &Directories) -> Option<Self> {
-        let page = CertifiedPage::decode(page).ok()?.page;
+    pub fn of(bytes: Bytes, directories: &Directories) -> Option<Self> {
+        let page = CertifiedPage::decode(bytes.clone()).ok()?.page;
         let (header, directory) = (page.header, directories.version(page.header.directory)?);
         let shard = directory.settings.shard_of(header.bucket)?;
         if directories.is_void(shard, header.number, header.directory) {
@@ -89,12 +104,29 @@ impl Prepared {
             Some(_) => Some(Table::of(&page, directory)?),
             None => None,
         };
-        Some(Self { header, table })
+        Some(Self {
+            bytes,
+            header,
+            table,
+        })
+    }
+}
+
+impl Unchecked {
+    fn check(self) -> Option<(Arc<Prepared>, u32)> {
+        let certified = CertifiedPage::decode(self.bytes.clone()).ok()?;
+        let header = certified.page.header;
+        ((header.bucket, header.number.0) == self.place).then_some(())?;
+        certified
+            .verify(self.directories.version(header.directory)?)
+            .ok()?;
+        let prepared = Prepared::of(self.bytes, &self.directories)?;
+        Some((prepared.into(), self.directories.latest().version))
     }
 }
 
 impl Job {
-    /// `prepare` gives a page, or `None` if the relay lacks it. Nothing is ever answered for such a page.
+    /// `prepare` gives a page, or `None` if the relay lacks it.
     pub fn run(self, prepare: impl FnOnce(Bucket, u64) -> Option<Arc<Prepared>>) -> Done {
         Done(match self.0 {
             Work::Open(link, unopened) => {
@@ -104,29 +136,38 @@ impl Job {
                 };
                 Outcome::Opened(link, unopened.into_iter().map(open).collect())
             }
-            Work::Sum(spot @ (_, bucket, page), readers) => {
-                let (sums, refused) = sum(prepare(bucket, page).as_deref(), &readers);
-                Outcome::Summed {
-                    spot,
-                    sums,
-                    refused,
+            Work::Sum(spot @ (_, bucket, page), readers, borrowed) => {
+                match borrowed.or_else(|| prepare(bucket, page)) {
+                    Some(page) => {
+                        let (sums, refused) = sum(&page, &readers);
+                        Outcome::Summed {
+                            spot,
+                            sums,
+                            refused,
+                        }
+                    }
+                    None => Outcome::Missing(spot, readers.into_iter().map(|it| it.0).collect()),
                 }
             }
+            Work::Check(link, page) => Outcome::Checked(link, page.place, page.check()),
+            Work::Lend(link, place @ (bucket, page)) => Outcome::Read(
+                link,
+                place,
+                prepare(bucket, page).map(|it| it.bytes.clone()),
+            ),
         })
     }
 }
 
 fn sum(
-    page: Option<&Prepared>,
+    Prepared { header, table, .. }: &Prepared,
     readers: &[(Reader, Arc<Share>)],
 ) -> (Option<Sums>, Vec<(Reader, Trouble)>) {
-    let table = page.and_then(|it| it.table.as_ref());
-    let trouble = page.map_or(Trouble::Lacking, |Prepared { header, .. }| {
-        Trouble::OtherLayout {
-            page: header.number.0,
-            directory: header.directory,
-        }
-    });
+    let table = table.as_ref();
+    let trouble = Trouble::OtherLayout {
+        page: header.number.0,
+        directory: header.directory,
+    };
     let (mut answered, mut shares, mut refused) = (Vec::new(), Vec::new(), Vec::new());
     for (reader, share) in readers {
         if table.is_some_and(|it| it.answers(share)) {

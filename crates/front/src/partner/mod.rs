@@ -3,9 +3,11 @@
 //! Readings wait at the page that they need, and one job answers all that are there, whichever fronts they
 //! came from. So a new page is one batch, and a scan takes along those that it passes.
 
+mod borrowing;
 mod client;
 mod job;
 mod keys;
+mod lending;
 mod room;
 mod turns;
 
@@ -20,6 +22,7 @@ use rand::CryptoRng;
 
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
 use crate::replica::{Layouts, Replica, holds};
+use borrowing::Borrowed;
 use client::{Client, Held, Reading};
 pub use job::{Done, Job, Lane, Prepared};
 use job::{LinkId, Outcome, Reader, Spot, Sums, Unopened};
@@ -27,8 +30,6 @@ use keys::Keyring;
 
 const HERE_EVERY_MS: u64 = 500;
 const SWEEP_EVERY_MS: u64 = 10_000;
-/// A fetch waits this long for a page that its front had first.
-const PAGE_WAIT_MS: u64 = 1000;
 /// How far a front may run ahead of twice the speed at which an honest one takes requests.
 const AT_ONCE_US: u64 = 20_000_000;
 /// Fetches that one front may have here, beyond a reading for each subscription that it may have.
@@ -49,8 +50,9 @@ pub struct Partner {
     spots: BTreeMap<Spot, Vec<Reader>>,
     /// The spots of followings whose page is here.
     due: VecDeque<Spot>,
-    /// Fetches of pages that are not all here, each with the time at which it gives up.
-    early: Vec<(Reader, u64)>,
+    borrowed: Borrowed,
+    /// Whether the last job of [`Lane::Recent`] was a loan.
+    has_lent: bool,
     /// For each lane, what the front that it served last had used before that.
     turn: [u64; Lane::ALL.len()],
     scans_taken: u64,
@@ -79,7 +81,8 @@ impl Partner {
             paid_at_us: BTreeMap::new(),
             spots: BTreeMap::new(),
             due: VecDeque::new(),
-            early: Vec::new(),
+            borrowed: Borrowed::default(),
+            has_lent: false,
             turn: Default::default(),
             scans_taken: 0,
             scanning: BTreeSet::new(),
@@ -124,12 +127,25 @@ impl Partner {
         let Some(link) = self.links.get(&front).copied() else {
             return;
         };
+        self.borrowed.trim(replica);
         match frame {
             ToPartner::Heard => {}
             ToPartner::Urge { share } if front == self.me => {
                 _ = self.client(link).refused.insert(share)
             }
-            ToPartner::Urge { .. } => {}
+            ToPartner::Borrowed {
+                lender,
+                bucket,
+                page,
+                bytes,
+            } if front == self.me => self.take_loan(lender, (bucket, page), bytes, replica),
+            ToPartner::Urge { .. } | ToPartner::Borrowed { .. } => {}
+            ToPartner::Lend { bucket, page } => self.take_request(
+                link,
+                (bucket, page),
+                replica.now().ms + lending::LOAN_WAIT_MS,
+                replica,
+            ),
             ToPartner::Close { share } => self.client(link).close(share),
             ToPartner::Cancel { ticket } => self.client(link).cancel(ticket),
             ToPartner::Open {
@@ -156,10 +172,13 @@ impl Partner {
     /// The bucket has a new page.
     pub fn handle_page(&mut self, bucket: Bucket, replica: &impl Replica) {
         let end = replica.pages(bucket).map_or(0, |held| held.end);
-        for (spot, _) in self
+        let borrowed = self.borrowed.from(bucket, end);
+        let borrowed =
+            borrowed.filter_map(|page| self.spots.get_key_value(&(Lane::New, bucket, page)));
+        let held = self
             .spots
-            .range((Lane::New, bucket, 0)..(Lane::New, bucket, end))
-        {
+            .range((Lane::New, bucket, 0)..(Lane::New, bucket, end));
+        for (spot, _) in held.chain(borrowed) {
             if !self.due.contains(spot) {
                 self.due.push_back(*spot);
             }
@@ -170,15 +189,16 @@ impl Partner {
     pub fn handle_time(&mut self, replica: &impl Replica, rng: &mut impl CryptoRng) {
         let now = replica.now();
         let has_erased_key = self.keys.rotate((self.me, &self.identity), replica, rng);
+        self.borrowed.trim(replica);
+        self.review_borrowing(replica);
+        self.review_early_loans(replica);
         // A replica that catches up gets pages without publishing each.
         for bucket in 0..replica.directories().latest().settings.buckets {
             let spots = (Lane::New, Bucket(bucket), 0)..(Lane::New, Bucket(bucket), NO_END);
             if self.spots.range(spots).next().is_some() {
                 self.handle_page(Bucket(bucket), replica);
+                self.borrow_new_pages(Bucket(bucket), replica);
             }
-        }
-        for (reader, until_ms) in std::mem::take(&mut self.early) {
-            self.place(reader, until_ms, replica);
         }
         // After a jump of the clock, the key that fronts have on offer is gone too.
         if has_erased_key || now.ms >= self.here_at_ms {
@@ -194,7 +214,19 @@ impl Partner {
     }
 
     pub fn handle_done(&mut self, Done(outcome): Done, replica: &impl Replica) {
+        self.borrowed.trim(replica);
+        if let Outcome::Summed {
+            spot: (Lane::Old, bucket, _),
+            ..
+        }
+        | Outcome::Missing((Lane::Old, bucket, _), _) = outcome
+        {
+            self.scanning.remove(&bucket);
+        }
         match outcome {
+            Outcome::Missing(spot, readers) => self.take_back(spot, readers, replica),
+            Outcome::Checked(link, place, page) => self.take_checked(link, place, page, replica),
+            Outcome::Read(link, place, bytes) => self.lend(link, place, bytes),
             Outcome::Opened(link, shares) => {
                 for (
                     Unopened {
@@ -216,11 +248,7 @@ impl Partner {
                         (Some(held), Some(share)) => {
                             held.share = Some(share.into());
                             for ticket in held.tickets.clone() {
-                                self.place(
-                                    (link, ticket),
-                                    replica.now().ms + PAGE_WAIT_MS,
-                                    replica,
-                                );
+                                self.place((link, ticket), replica);
                             }
                         }
                     }
@@ -231,19 +259,14 @@ impl Partner {
                 sums,
                 refused,
             } => {
-                if lane == Lane::Old {
-                    self.scanning.remove(&bucket);
-                }
-                let first = replica.pages(bucket).map_or(0, |held| held.start);
                 for (reader, trouble) in refused {
-                    self.stop(
-                        reader,
-                        if page < first {
-                            Trouble::Pruned { first }
-                        } else {
-                            trouble
-                        },
-                    );
+                    self.stop(reader, trouble);
+                }
+                let fetched = sums.iter().filter(|_| lane != Lane::New);
+                for (link, ticket) in fetched.flat_map(|it| &it.readers) {
+                    self.clients
+                        .entry(*link)
+                        .and_modify(|it| it.finish(*ticket));
                 }
                 sums.into_iter().for_each(|sums| self.send(page, sums));
                 self.handle_page(bucket, replica);
@@ -324,10 +347,13 @@ impl Partner {
         {
             return Err(Trouble::Invalid);
         }
-        let end = replica.pages(bucket).ok_or(Trouble::Lacking)?.end;
+        let may_borrow = client.front != self.me && !replica.is_current(bucket);
+        let end = replica.pages(bucket).map_or(0, |held| held.end);
         let back = end.saturating_sub(pages.start);
         let (lane, time_us) = match follows {
-            true if pages.start.abs_diff(end) > FOLLOW_WITHIN => return Err(Trouble::Lacking),
+            true if pages.start.abs_diff(end) > FOLLOW_WITHIN && (back > 0 || !may_borrow) => {
+                return Err(Trouble::Lacking);
+            }
             true => (Lane::New, back * limits::newest_page_us(replica)),
             false if client.readings.len() >= self.most_of_a_front().saturating_add(FETCHES) => {
                 return Err(FULL);
@@ -347,6 +373,8 @@ impl Partner {
                 share,
                 lane,
                 bucket,
+                gives_up_ms: None,
+                is_early: pages.end > end,
                 pages,
             },
         );
@@ -354,7 +382,7 @@ impl Partner {
             .shares
             .entry(share)
             .and_modify(|it| it.tickets.push(ticket));
-        self.place(reader, now_ms + PAGE_WAIT_MS, replica);
+        self.place(reader, replica);
         Ok(())
     }
 
@@ -368,24 +396,12 @@ impl Partner {
     }
 
     /// Puts a reading at its first page, once its share is open.
-    fn place(
-        &mut self,
-        reader @ (link, ticket): Reader,
-        until_ms: u64,
-        replica: &impl Replica,
-    ) -> Option<()> {
+    fn place(&mut self, reader @ (link, ticket): Reader, replica: &impl Replica) -> Option<()> {
         let client = self.clients.get_mut(&link)?;
         let reading = client.readings.get(&ticket)?;
         client.shares.get(&reading.share)?.share.as_ref()?;
         let spot @ (lane, bucket, _) = reading.spot();
         if lane != Lane::New {
-            if (replica.pages(bucket)).is_none_or(|held| held.end < reading.pages.end) {
-                match replica.now().ms < until_ms {
-                    true => self.early.push((reader, until_ms)),
-                    false => self.stop(reader, Trouble::Lacking),
-                }
-                return None;
-            }
             client.fetches.entry(lane).or_default().push_back(ticket);
         }
         self.spots.entry(spot).or_default().push(reader);

@@ -27,7 +27,8 @@ impl Partner {
     pub fn may_have_job(&self, lane: Lane) -> bool {
         match lane {
             Lane::New => !self.due.is_empty(),
-            Lane::Opening => self.clients.values().any(|it| !it.unopened.is_empty()),
+            Lane::Opening => self.clients.values().any(Client::has_unopened),
+            Lane::Recent if self.clients.values().any(|it| !it.loans.is_empty()) => true,
             _ => (self.spots.range((lane, Bucket(0), 0)..).next())
                 .is_some_and(|(it, _)| it.0 == lane),
         }
@@ -35,6 +36,17 @@ impl Partner {
 
     /// Give its result to [`Self::handle_done`].
     pub fn take_job(&mut self, lane: Lane) -> Option<Job> {
+        // Loans and fetches take turns.
+        match lane {
+            Lane::Recent if std::mem::take(&mut self.has_lent) => {
+                self.take_work(lane).or_else(|| self.take_lending())
+            }
+            Lane::Recent => self.take_lending().or_else(|| self.take_work(lane)),
+            _ => self.take_work(lane),
+        }
+    }
+
+    fn take_work(&mut self, lane: Lane) -> Option<Job> {
         loop {
             let spot = match lane {
                 Lane::Opening => return self.take_sealed(),
@@ -44,7 +56,8 @@ impl Partner {
             let readers = self.take_readers(spot);
             if !readers.is_empty() {
                 self.scanning.extend((lane == Lane::Old).then_some(spot.1));
-                return Some(Job(Work::Sum(spot, readers)));
+                let borrowed = self.borrowed.get((spot.1, spot.2)).cloned();
+                return Some(Job(Work::Sum(spot, readers, borrowed)));
             }
         }
     }
@@ -66,12 +79,24 @@ impl Partner {
         Some(*self.spots.range(range_start..).next()?.0)
     }
 
-    fn take_sealed(&mut self) -> Option<Job> {
+    fn take_lending(&mut self) -> Option<Job> {
         let waiting = self
             .clients
             .iter_mut()
-            .filter(|(_, it)| !it.unopened.is_empty());
+            .filter(|(_, it)| !it.loans.is_empty());
+        let (link, client) = waiting.min_by_key(|(_, it)| it.used[Lane::Recent as usize])?;
+        client.take_turn(Lane::Recent, &mut self.turn, PAGE_USE);
+        self.has_lent = true;
+        Some(Job(Work::Lend(*link, client.loans.pop_front()?)))
+    }
+
+    fn take_sealed(&mut self) -> Option<Job> {
+        let waiting = self.clients.iter_mut().filter(|(_, it)| it.has_unopened());
         let (link, client) = waiting.min_by_key(|(_, it)| it.used[Lane::Opening as usize])?;
+        if let Some(page) = client.borrowing.unchecked.pop_front() {
+            client.take_turn(Lane::Opening, &mut self.turn, OPENS_IN_A_JOB as u64);
+            return Some(Job(Work::Check(*link, page)));
+        }
         let count = OPENS_IN_A_JOB.min(client.unopened.len());
         client.take_turn(Lane::Opening, &mut self.turn, count as u64);
         let first =
@@ -110,6 +135,10 @@ impl Partner {
 }
 
 impl Client {
+    fn has_unopened(&self) -> bool {
+        !self.unopened.is_empty() || !self.borrowing.unchecked.is_empty()
+    }
+
     /// A front that was idle has saved nothing up.
     fn take_turn(&mut self, lane: Lane, turn: &mut [u64], used: u64) {
         let lane = lane as usize;

@@ -169,9 +169,11 @@ impl Desk {
         let result = input(&mut side, &self.moment());
         let outputs = side.poll().into_iter().filter_map(|(front, frame)| {
             let rank = match frame {
-                ToFront::Here { .. } | ToFront::Dropped { .. } => Rank::Small,
+                ToFront::Here { .. } | ToFront::Dropped { .. } | ToFront::Borrow { .. } => {
+                    Rank::Small
+                }
                 // The end of a reading must not pass its answers.
-                ToFront::Batch(_) | ToFront::Stopped { .. } => rank,
+                ToFront::Batch(_) | ToFront::Stopped { .. } | ToFront::Lent { .. } => rank,
             };
             Some((rank, side.links.get(&front)?, frame.encode()))
         });

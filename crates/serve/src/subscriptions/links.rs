@@ -30,6 +30,8 @@ use super::knock::{IN_REQUEST, KNOCK};
 use super::outbox::{Outbox, Peer, read_frame, switch};
 
 const PARTNER_HEADER: &str = "lantern-partner";
+/// A partner without it knows no frames for loans, as in the middle of an upgrade.
+const LENDS_HEADER: &str = "lantern-lends";
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 /// A new link has the front ask again for all that the partner owes.
 const RELINK_AFTER_MS: u64 = 250;
@@ -41,10 +43,23 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 const UNSENT_BYTES: u32 = 512 << 10;
 const OWN_BUFFER_BYTES: usize = 256 << 10;
 
+/// A replica that has proved itself.
+pub(crate) struct Fellow {
+    partner: RelayId,
+    lends: bool,
+}
+
 /// Links the relay's own front and partner, and dials each other front for as long as the directory says.
 pub(super) async fn keep(desk: Arc<Desk>) {
     let (one, other) = tokio::io::duplex(OWN_BUFFER_BYTES);
-    tokio::spawn(be_front(desk.clone(), desk.me, one));
+    tokio::spawn(be_front(
+        desk.clone(),
+        Fellow {
+            partner: desk.me,
+            lends: false,
+        },
+        one,
+    ));
     tokio::spawn(be_partner(desk.clone(), desk.me, other));
     let mut dialled = HashMap::<RelayId, (String, JoinHandle<()>)>::new();
     loop {
@@ -73,7 +88,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
 }
 
 /// The fellow replica that made this request.
-pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<RelayId, Refusal> {
+pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<Fellow, Refusal> {
     let now = desk.moment();
     let prove = || IN_REQUEST.check(desk, headers.get(PARTNER_HEADER)?.to_str().ok()?);
     let partner = prove().ok_or(Refusal::NotFound(
@@ -84,12 +99,13 @@ pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<RelayId, Refusal
         return Err(Refusal::Overloaded);
     }
     linked_at_ms.insert(partner, now.now().ms);
-    Ok(partner)
+    let lends = headers.contains_key(LENDS_HEADER);
+    Ok(Fellow { partner, lends })
 }
 
 pub(super) async fn accept(
     desk: Arc<Desk>,
-    partner: RelayId,
+    partner: Fellow,
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
 ) -> io::Result<()> {
     switch(&mut stream).await?;
@@ -131,6 +147,7 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
         .header(HOST, "lantern")
         .header(CONNECTION, "upgrade")
         .header(UPGRADE, lantern_subscription::frames::UPGRADE)
+        .header(LENDS_HEADER, "1")
         .header(PARTNER_HEADER, IN_REQUEST.make(desk, front));
     let request = request.body(String::new()).map_err(io::Error::other)?;
     let upgrade = async {
@@ -143,13 +160,16 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
 
 async fn be_front(
     desk: Arc<Desk>,
-    partner: RelayId,
+    Fellow { partner, lends }: Fellow,
     stream: impl AsyncRead + AsyncWrite,
 ) -> io::Result<()> {
     let outbox = outbox_to(&desk, partner);
     desk.front(|front, now| {
         (front.links.insert(partner, outbox.clone())).inspect(|earlier| earlier.close());
         front.handle_linked(partner, now);
+        if !lends {
+            front.handle_no_lending(partner);
+        }
     });
     let _unlink = OnDrop(|| {
         desk.front(|front, _| {

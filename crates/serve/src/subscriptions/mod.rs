@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use hyper::HeaderMap;
 use lantern_feed::Refusal;
-use lantern_protocol::{Bucket, Identity, RelayId};
+use lantern_protocol::{Bucket, Identity};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -88,7 +88,7 @@ pub(crate) enum News {
 /// Who wants to leave HTTP.
 pub(crate) enum Caller {
     Phone(Bucket, Option<WebSocket>),
-    Partner(RelayId),
+    Partner(links::Fellow),
 }
 
 impl Subscriptions {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::desk::Desk;
 use crate::shared::{Shared, lower_priority};
 
-/// For recent pages' tables. A city's relay has 32 buckets, and 140 MB of them.
+/// For recent pages' tables. A city's relay has 32 buckets, and 140 MB of them. Each keeps its page too.
 const TABLES_BYTES: usize = 192 << 20;
 
 /// The tables of each bucket's newest pages.

@@ -141,22 +141,14 @@ fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "open bug: light-needs-four-holders")]
 fn a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page() {
     assert!(catches_up_in_time(6, &[Fault::Dead; 2]));
     let faults = [Fault::Dead, Fault::Dead, Fault::OutOfTouch];
-    assert!(
-        catches_up_in_time(6, &faults),
-        "open bug: light-needs-four-holders"
-    );
+    assert!(catches_up_in_time(6, &faults));
 }
 
 #[test]
-#[should_panic(expected = "open bug: light-backlog-waits-for-copy")]
 fn a_backlog_does_not_wait_until_both_of_two_replicas_have_it() {
     assert!(catches_up_in_time(2, &[]));
-    assert!(
-        catches_up_in_time(2, &[Fault::ClaimsPruning]),
-        "open bug: light-backlog-waits-for-copy"
-    );
+    assert!(catches_up_in_time(2, &[Fault::ClaimsPruning]));
 }
