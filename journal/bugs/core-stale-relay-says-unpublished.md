@@ -1,4 +1,4 @@
-# A relay that is cut off calls published pages unpublished (open)
+# A relay that is cut off calls published pages unpublished
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Held::plan` refuses a page beyond its newest before it asks whether it is current.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** Only a relay that is current says 404. Any other says 503, for one page and for a run.
 
-**Test.** `a_replica_that_is_behind_calls_no_page_unpublished` is expected to fail.
+**Test.** `a_replica_that_is_behind_calls_no_page_unpublished`.

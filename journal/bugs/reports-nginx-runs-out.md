@@ -6,6 +6,6 @@
 
 **Cause.** Each browser takes two of its 768 connections. The limit is in `nginx.conf`, where the shipped file cannot set it, and the relay never sees those who are refused.
 
-**Open.** No fix was tried, for lack of time. Raising `worker_connections` and `worker_rlimit_nofile` avoids it.
+**Fix.** The shipped file and the guide's step now give `worker_connections` and `worker_rlimit_nofile`, for 16,000 browsers a core. That mends only the instructions: nginx takes one `events` block, so no shipped file can set it, and a volunteer who skips the step is still not told.
 
-**Tests.** An expected failure in `connections.test.js`.
+**Tests.** `connections.test.js` serves 1,000 browsers with the limit that the shipped file gives.

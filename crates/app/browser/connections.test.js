@@ -6,8 +6,8 @@ import { readFileSync } from "node:fs";
 import { get } from "node:https";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
-import { after } from "node:test";
-import { REPOSITORY, TIMEOUT_MS, until } from "./federation.js";
+import { after, test } from "node:test";
+import { REPOSITORY, until } from "./federation.js";
 import { card, enrol, newPhone, workerOf } from "./member.js";
 import { certificate, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
 import { openBug, within } from "./open-bug.js";
@@ -77,7 +77,7 @@ openBug("reports-dead-pooled-connections", "an alert is on time after her router
   return isOnTime;
 });
 
-openBug("reports-nginx-runs-out", "1,000 browsers are served, or the relay's status fails", async () => {
+test("1,000 browsers are served with the limit that the shipped file gives", async () => {
   const guides = ["docs/app.md", "docs/relay.md", "packaging/nginx/relay.conf"];
   const advice = guides.map((it) => readFileSync(join(REPOSITORY, it), "utf8")).join();
   const limit = /worker_connections\s+(\d+)/.exec(advice)?.[1] ?? DEBIANS_CONNECTIONS;
@@ -98,10 +98,5 @@ openBug("reports-nginx-runs-out", "1,000 browsers are served, or the relay's sta
     });
   let served = 0;
   while (served < 1000 && (await isServed(served))) served += 1;
-  assert.ok(served > 0, "nginx serves feeds");
-  if (served === 1000) return true;
-  // A relay on a crowded machine may also be unwell for a moment.
-  const isWell = () =>
-    federation.lantern("relay", "status", "--dir", `relay-${relays[0].id}`).then(Boolean, () => false);
-  return !(await within(TIMEOUT_MS, isWell));
+  assert.equal(served, 1000);
 });

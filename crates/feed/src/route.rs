@@ -146,7 +146,10 @@ impl Held {
                 Plan::Await(number)
             }
             Ask::Page(number) => Plan::Page(number, self.class_of(number)),
-            Ask::Pages { from, .. } if self.within(from)? >= end => return Err(Refusal::NOT_YET),
+            Ask::Pages { from, .. } if self.within(from)? >= end => {
+                self.expect(from)?;
+                return Err(Refusal::NOT_YET);
+            }
             Ask::Pages { from, count } => {
                 let numbers = from..from.saturating_add(count).min(end);
                 Plan::Pages(numbers, self.class_of(from))
@@ -175,6 +178,7 @@ impl Held {
             Err(Refusal::Pruned { .. }) if !self.is_replica => {
                 Err(Refusal::NotFound("only a replica keeps that page"))
             }
+            Err(_) if number >= self.numbers.end && !self.is_current => Err(Refusal::CatchingUp),
             outcome => outcome,
         }
     }

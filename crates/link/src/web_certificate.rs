@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -14,12 +14,20 @@ use crate::tls::PROVIDER;
 
 /// Such certificates last for weeks, and a program that renews them tells nobody.
 const READ_AGAIN: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_secs(1);
 
 /// Two PEM files: the chain, and its private key.
 #[derive(Debug)]
 pub struct WebCertificate {
     files: [PathBuf; 2],
-    held: Mutex<(Arc<CertifiedKey>, Instant)>,
+    held: Mutex<Held>,
+}
+
+#[derive(Debug, Default)]
+struct Held {
+    certified: Option<Arc<CertifiedKey>>,
+    read_at: Option<Instant>,
+    has_failed: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,20 +46,36 @@ pub(crate) struct ByClient {
 }
 
 impl WebCertificate {
-    pub fn load(chain: PathBuf, key: PathBuf) -> Result<Self, WebCertificateError> {
-        let files = [chain, key];
-        let held = Mutex::new((read(&files)?, Instant::now()));
-        Ok(Self { files, held })
+    /// Until the files can be read, browsers are shown the relay's own certificate, which they refuse.
+    pub fn new(chain: PathBuf, key: PathBuf) -> Self {
+        Self {
+            files: [chain, key],
+            held: Mutex::default(),
+        }
+    }
+
+    /// Says why the files cannot be used now.
+    pub fn check(&self) -> Result<(), WebCertificateError> {
+        read(&self.files).map(drop)
+    }
+
+    /// The certificate in use, and whether the last reading of its files failed.
+    pub fn review(&self) -> (Option<CertificateDer<'static>>, bool) {
+        let held = self.at(Instant::now());
+        let chain = held.certified.as_ref().map(|it| &it.cert);
+        (chain.and_then(|it| it.first().cloned()), held.has_failed)
     }
 
     /// Files that are in the middle of being replaced leave the old one in use.
-    fn at(&self, now: Instant) -> Arc<CertifiedKey> {
-        let (certified, read_at) = &mut *self.held.lock();
-        if now.duration_since(*read_at) >= READ_AGAIN {
-            *read_at = now;
-            _ = read(&self.files).map(|renewed| *certified = renewed);
+    fn at(&self, now: Instant) -> MutexGuard<'_, Held> {
+        let mut held = self.held.lock();
+        let wait = if held.has_failed { RETRY } else { READ_AGAIN };
+        if held.read_at.is_none_or(|at| now >= at + wait) {
+            let renewed = read(&self.files).ok();
+            (held.read_at, held.has_failed) = (Some(now), renewed.is_none());
+            held.certified = renewed.or(held.certified.take());
         }
-        certified.clone()
+        held
     }
 }
 
@@ -65,10 +89,8 @@ fn read([chain, key]: &[PathBuf; 2]) -> Result<Arc<CertifiedKey>, WebCertificate
 
 impl ResolvesServerCert for ByClient {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        if hello.alpn().is_some() {
-            return Some(self.web.at(Instant::now()));
-        }
-        self.pinned.resolve(hello)
+        let web = (hello.alpn()).and_then(|_| self.web.at(Instant::now()).certified.clone());
+        web.or_else(|| self.pinned.resolve(hello))
     }
 }
 
@@ -80,11 +102,19 @@ fn a_renewed_certificate_is_taken_up_once_both_its_files_are_there() {
     let (first, second) = (new(), new());
     std::fs::write(&chain, first.cert.pem()).unwrap();
     std::fs::write(&key, first.signing_key.serialize_pem()).unwrap();
-    let web = WebCertificate::load(chain.clone(), key.clone()).unwrap();
-    let after = |minutes| web.at(Instant::now() + READ_AGAIN * minutes).cert[0].clone();
+    let web = WebCertificate::new(chain.clone(), key.clone());
+    let after = |minutes| {
+        web.at(Instant::now() + READ_AGAIN * minutes)
+            .certified
+            .clone()
+            .unwrap()
+            .cert[0]
+            .clone()
+    };
+    assert_eq!(after(0), *first.cert.der());
 
     std::fs::write(&chain, second.cert.pem()).unwrap();
-    assert!(WebCertificate::load(chain, key.clone()).is_err());
+    assert!(web.check().is_err());
     assert_eq!(after(1), *first.cert.der());
     std::fs::write(&key, second.signing_key.serialize_pem()).unwrap();
     assert_eq!(after(2), *second.cert.der());

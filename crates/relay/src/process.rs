@@ -117,7 +117,7 @@ impl Relay {
             bind::udp(mesh_at).map_err(|error| Error::Listen(format!("{mesh_at} (UDP)"), error))?;
         tracing::info!(relay = %self.entry.id, mesh = %mesh_at, public = %public_at, "listening");
 
-        let (credentials, monitor) = (Credentials::new(&self.identity), self.monitor());
+        let (credentials, monitor) = (Credentials::new(&self.identity), self.monitor(&options));
         let credentials = credentials.with_web_certificate(options.web_certificate.clone());
         let mut limits = Limits::default();
         limits.connections = options.max_phones.unwrap_or(limits.connections);
@@ -204,7 +204,7 @@ impl Relay {
         })
     }
 
-    fn monitor(&self) -> Arc<Monitor> {
+    fn monitor(&self, options: &Options) -> Arc<Monitor> {
         Arc::new(Monitor {
             me: self.entry.id,
             home: self.home.clone(),
@@ -216,6 +216,8 @@ impl Relay {
             server: Default::default(),
             contacts: self.contacts.clone(),
             agents: self.counters.agents.clone(),
+            log_sizes: Default::default(),
+            web_certificate: options.web_certificate.clone(),
         })
     }
 

@@ -386,15 +386,11 @@ fn only_a_browser_is_sent_leave_to_read_each_kind_of_answer() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: core-stale-relay-says-unpublished")]
 fn a_replica_that_is_behind_calls_no_page_unpublished() {
     let fixture = with_pages(100);
     fixture.pages.behind.store(true, SeqCst);
     let status = |path| get(&fixture, &format!("/v1/buckets/3/{path}")).0[9..12].to_owned();
     assert_eq!(["pages/99", "pages/100"].map(status), ["200", "503"]);
     let later = ["pages/108", "pages?from=102"].map(status);
-    assert!(
-        later.iter().all(|it| it != "404"),
-        "open bug: core-stale-relay-says-unpublished: {later:?}"
-    );
+    assert!(later.iter().all(|it| it != "404"), "{later:?}");
 }

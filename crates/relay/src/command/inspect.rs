@@ -21,7 +21,8 @@ pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
     let others = directory.relays.iter().filter(|relay| relay.id != me.id);
     let answers = Runtime::new()?.block_on(join_all(others.map(clock_offset_ms)));
     let offsets_ms = answers.into_iter().flatten().collect();
-    let findings = Vitals::measure(home, directory, me.id, offsets_ms, 0).findings(directory);
+    let findings = Vitals::measure(home, directory, me.id, offsets_ms, &Default::default())
+        .findings(directory);
     if json {
         println!("{}", serde_json::to_string_pretty(&findings)?);
     } else {

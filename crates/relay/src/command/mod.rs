@@ -158,9 +158,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Preflight { json } => return inspect::preflight(&home, json),
         Command::Run(run) => {
             let web = run.web_certificate.zip(run.web_key);
-            let web = web.map(|(chain, key)| lantern_link::WebCertificate::load(chain, key));
+            let web = web.map(|(chain, key)| lantern_link::WebCertificate::new(chain, key));
             let options = Options {
-                web_certificate: web.transpose()?.map(Into::into),
+                web_certificate: web.map(Into::into),
                 mesh_listen: run.mesh_listen,
                 public_listen: run.public_listen,
                 admin_listen: run.admin_listen,
@@ -190,6 +190,9 @@ fn serve(home: Home, options: Options) -> anyhow::Result<ExitCode> {
     // The limit on a core dump's size does not stop one that the system pipes to a program.
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     lantern_process::run_as_service();
+    if let Some(Err(error)) = options.web_certificate.as_ref().map(|it| it.check()) {
+        tracing::warn!(%error, "browsers cannot connect until their certificate is mended");
+    }
     match crate::run(home, options) {
         Err(Error::Replica(_, lantern_replica::Error::Disk(path, error)))
             if error.kind() == ErrorKind::PermissionDenied =>

@@ -2,6 +2,7 @@
 //!
 //! Every figure here is the same in silence and in a surge. None looks inside an offer or a page.
 
+mod browsers;
 mod metrics;
 mod status;
 mod vitals;

@@ -2,16 +2,18 @@
 //!
 //! Organizers' contacts are the exception: they go only to the holder of the federation's [`Pass`].
 
-use std::sync::{OnceLock, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use lantern_feed::Load;
+use lantern_link::WebCertificate;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Shard};
 use lantern_serve::{Server, SubscriptionCounts};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
-use super::vitals::Vitals;
+use super::browsers;
+use super::vitals::{LogSizes, Vitals};
 use crate::Home;
 use crate::budget::SavedSums;
 use crate::contacts::Contacts;
@@ -37,6 +39,8 @@ pub(crate) struct Monitor {
     pub server: OnceLock<Weak<Server>>,
     pub contacts: Contacts,
     pub agents: Gauge,
+    pub log_sizes: LogSizes,
+    pub web_certificate: Option<Arc<WebCertificate>>,
 }
 
 impl Monitor {
@@ -92,14 +96,12 @@ impl Status {
         let directories = monitor.versions.get();
         let in_force = directories.at_time(now_ms());
         let held = monitor.shards.all();
-        let lengths = held.values().map(|held| held.replica.archive().pages());
-        let pages_held = lengths.map(|pages| pages.end - pages.start).min();
         let vitals = Vitals::measure(
             &monitor.home,
             in_force,
             monitor.me,
             monitor.peers.clock_offsets_ms(in_force),
-            pages_held.unwrap_or(0),
+            &monitor.log_sizes,
         );
 
         let failed = vitals
@@ -133,6 +135,9 @@ impl Status {
             .map(|it| (it.load(), it.subscriptions()))
             .unwrap_or_default();
         problems.extend(uplink_problem(&load));
+        problems.extend(
+            (monitor.web_certificate.iter()).flat_map(|it| browsers::problems(it, now_ms())),
+        );
         problems.extend(subscriptions.is_full.then(|| FULL.into()));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use lantern_protocol::{Certificate, CertifiedPage, Directory, RelayId};
 use lantern_round::Schedule;
+use parking_lot::Mutex;
 use rustix::fs::statvfs;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
@@ -16,6 +19,8 @@ const DAY_MS: u64 = 86_400_000;
 const LEAST_DISK_DAYS: u64 = 7;
 /// Links to agents and relays, logs, and a few thousand phones.
 const LEAST_OPEN_FILES: u64 = 8192;
+/// Anyone may ask for a status, and a log can have thousands of files.
+const MEASURE_AGAIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
@@ -39,19 +44,18 @@ pub struct Finding {
 }
 
 impl Vitals {
-    /// `offsets_ms` has, for each relay reached, how far its clock is ahead of this one. `pages_held`
-    /// is the length of the shortest log.
+    /// `offsets_ms` has, for each relay reached, how far its clock is ahead of this one.
     pub fn measure(
         home: &Home,
         directory: &Directory,
         me: RelayId,
         mut offsets_ms: Vec<i64>,
-        pages_held: u64,
+        log_sizes: &LogSizes,
     ) -> Self {
         offsets_ms.sort_unstable();
         let median_ms = offsets_ms.get(offsets_ms.len() / 2);
-        let days = |disk: &Disk| disk_days(directory, disk, pages_held);
-        let disks = disks(home, directory, me).into_values();
+        let days = |disk: &Disk| disk_days(directory, disk);
+        let disks = disks(home, directory, me, log_sizes).into_values();
         let fullest = disks.min_by_key(|it| (days(it).unwrap_or(u64::MAX), it.free_bytes));
         Self {
             clock_ahead_ms: median_ms.map(|offset_ms| offset_ms.saturating_neg()),
@@ -112,14 +116,49 @@ fn finding(check: &'static str, ok: bool, found: String, remedy: &str) -> Findin
     Finding { check, ok, detail }
 }
 
+/// The bytes that each log's pages took, and when.
+#[derive(Default)]
+pub struct LogSizes(Mutex<BTreeMap<PathBuf, (u64, Instant)>>);
+
+impl LogSizes {
+    fn of(&self, log: &Path) -> u64 {
+        let mut sizes = self.0.lock();
+        sizes.retain(|_, (_, at)| at.elapsed() < MEASURE_AGAIN);
+        let measure = || (segment_bytes(log), Instant::now());
+        sizes.entry(log.into()).or_insert_with(measure).0
+    }
+}
+
+fn segment_bytes(folder: &Path) -> u64 {
+    let size = |entry: std::fs::DirEntry| match (entry.metadata(), entry.path()) {
+        (Ok(it), path) if it.is_dir() => segment_bytes(&path),
+        (Ok(it), path) if path.extension().is_some_and(|it| it == "pages") => it.len(),
+        _ => 0,
+    };
+    folder
+        .read_dir()
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(size)
+        .sum()
+}
+
 struct Disk {
     free_bytes: Option<u64>,
     /// Those whose pages go there.
     buckets: usize,
+    /// What their pages take, which retention will free for later ones.
+    held_bytes: u64,
 }
 
 /// Where the logs are or will be, by device. Any folder on the way may be a mount or a link.
-fn disks(home: &Home, directory: &Directory, me: RelayId) -> BTreeMap<Option<u64>, Disk> {
+fn disks(
+    home: &Home,
+    directory: &Directory,
+    me: RelayId,
+    log_sizes: &LogSizes,
+) -> BTreeMap<Option<u64>, Disk> {
     let buckets = |shard| directory.settings.buckets_of(shard).len();
     let logs = (directory.shards_held_by(me)).map(|it| (home.shard(it), buckets(it)));
     let mut logs = Vec::from_iter(logs);
@@ -133,17 +172,20 @@ fn disks(home: &Home, directory: &Directory, me: RelayId) -> BTreeMap<Option<u64
         let disk = disks.entry(device).or_insert_with(|| Disk {
             free_bytes: (statvfs(folder).ok()).map(|it| it.f_bavail.saturating_mul(it.f_frsize)),
             buckets: 0,
+            held_bytes: 0,
         });
         disk.buckets += buckets;
+        disk.held_bytes += log_sizes.of(&log);
     }
     disks
 }
 
-fn disk_days(directory: &Directory, disk: &Disk, pages_held: u64) -> Option<u64> {
+fn disk_days(directory: &Directory, disk: &Disk) -> Option<u64> {
     let settings = &directory.settings;
     let receipt_bytes = Certificate::wire_bytes(settings);
     let page_bytes = CertifiedPage::wire_bytes(settings, settings.pace) + receipt_bytes;
     let pages = (disk.free_bytes.unwrap_or(0)).checked_div((disk.buckets * page_bytes) as u64)?;
+    let pages_held = disk.held_bytes / (disk.buckets * page_bytes) as u64;
     let fits = |kept: u64| {
         kept.div_ceil(settings.page_rounds())
             .saturating_sub(pages_held)
@@ -161,7 +203,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "open bug: operator-disk-says-room")]
     fn small_pages_of_the_last_pace_do_not_count_as_room_for_large_ones() {
         let key = Identity::from_seed(&[1; 32]);
         let relay = RelayEntry::new(
@@ -175,17 +216,21 @@ mod tests {
         let small_pages = DAY_MS / u64::from(whole.round_ms);
         (whole.pace, whole.retention_rounds) = (1, Some(small_pages));
         let mut directory = Directory::first("f".into(), &key, whole, vec![relay], Vec::new());
-        let disk = Disk {
+        let mut disk = Disk {
             free_bytes: Some(130_000_000),
             buckets: 1,
+            held_bytes: 0,
         };
-        assert_eq!(disk_days(&directory, &disk, 0), None);
+        assert_eq!(disk_days(&directory, &disk), None);
+        let small_bytes = CertifiedPage::wire_bytes(&directory.settings, 1) as u64;
 
         // A day of these takes over 4 GB.
         let light = &mut directory.settings;
         (light.pace_for, light.page_rounds, light.pace) = (PaceFor::Light, Some(2), 1_000);
-        assert_eq!(disk_days(&directory, &disk, 0), Some(0));
-        let days = disk_days(&directory, &disk, small_pages);
-        assert!(days.is_some(), "open bug: operator-disk-says-room");
+        assert_eq!(disk_days(&directory, &disk), Some(0));
+        disk.held_bytes = small_pages * small_bytes;
+        assert!(disk_days(&directory, &disk).is_some());
+        disk.held_bytes = 5_000_000_000;
+        assert_eq!(disk_days(&directory, &disk), None);
     }
 }

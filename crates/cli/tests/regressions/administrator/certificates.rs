@@ -30,7 +30,6 @@ fn shows_expired(address: &str, trusted: &Certificate) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "open bug: reports-renewal-unread")]
 fn a_status_says_that_browsers_are_shown_an_expired_certificate() {
     let mut world = World::founded_with(2, "--buckets 1");
     let key = KeyPair::generate().unwrap();
@@ -54,6 +53,23 @@ fn a_status_says_that_browsers_are_shown_an_expired_certificate() {
     let statuses = statuses.concat().to_lowercase();
     assert!(
         statuses.contains("certificate") || statuses.contains("browser"),
-        "open bug: reports-renewal-unread: {statuses}"
+        "{statuses}"
     );
+}
+
+#[test]
+fn a_relay_runs_without_its_web_certificate_says_so_and_takes_it_up_when_it_comes() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    world.kill("r0");
+    world.start(
+        "r0",
+        "relay --dir r0 run --web-certificate chain.pem --web-key key.pem",
+    );
+    let status = || said(&world.run("relay --dir r0 status"));
+    world.wait_for("the problem", || status().contains("no certificate"));
+    let made = rcgen::generate_simple_self_signed([HOST.into()]).unwrap();
+    fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    world.wait_for("its end", || !status().contains("certificate"));
+    world.wait_until_clean();
 }
