@@ -11,6 +11,6 @@ Phones from 0.6.0 doubt all their versions once. So does one whose next version 
 
 **Cost.** One more request after a join or the upgrade, usually to the relay that the phone reads from. It is repeated, up to an hour apart, while the version is unpublished.
 
-**Limits.** A version that changed a key never gives way, since a thief with the old key can sign a rival. That phone says that it is cut off, and must be set up again. A relay that lies and has the unpublished file can confirm it, until the next version comes.
+**Limits.** A version that changed a key [also needs the true folder](set-aside-keys-need-folder.md). A relay that lies and has the unpublished file can confirm it, until the next version comes.
 
 **Tests.** Those in `simulation/plans/set_aside.rs`.

@@ -148,6 +148,7 @@ impl Postbag {
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
+        (self.letters.iter_mut()).for_each(|it| it.undo_early_repeat(now_ms, rng));
         let is_due = |it: &&mut Letter| {
             !self.by_hand
                 && it
@@ -163,8 +164,15 @@ impl Postbag {
             relays.shuffle(rng);
             let nobody = Identity::from_seed(&rng.random()).public_key();
             let is_cover = is_repeat && !is_open(&letter.code);
-            let key = (letter.key(directories)).map(|hers| if is_cover { nobody } else { hers });
-            let seal = |it: &RelayEntry| Some((it.clone(), letter.code.seal(&key?, rng).ok()?));
+            let hers = letter.key(directories).filter(|_| !is_cover);
+            let seal = |it: &RelayEntry| {
+                // Otherwise an organizer whose key takes no seal would silence just her members' repeats.
+                let mut keys = hers.into_iter().chain(is_repeat.then_some(nobody));
+                Some((
+                    it.clone(),
+                    keys.find_map(|it| letter.code.seal(&it, rng).ok())?,
+                ))
+            };
             let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
             Attempt {
                 code: letter.code.clone(),
@@ -205,6 +213,16 @@ impl Postbag {
 }
 
 impl Letter {
+    /// A clock that has gone back by days was fast. A repeat that it brought on does not count.
+    fn undo_early_repeat(&mut self, now_ms: u64, rng: &mut impl CryptoRng) {
+        let was_fast = self.next.is_some_and(|it| it.0 > now_ms + DAY_MS);
+        if was_fast && self.attempts >= FIRST_REPEAT {
+            self.attempts = FIRST_REPEAT.max(self.attempts - 1);
+            let day_ms = rng.random_range(DAY_MS..2 * DAY_MS);
+            self.next = Some((now_ms, REPEAT_DAYS[self.attempts - FIRST_REPEAT] * day_ms));
+        }
+    }
+
     /// The slip's key if no directory has it yet, and otherwise her newest. An older one may be a thief's.
     fn key(&self, directories: &Directories) -> Option<PublicKey> {
         let listed = || {

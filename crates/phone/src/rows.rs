@@ -42,6 +42,7 @@ const OPENED: Key = (8, 0);
 const WATCHED: Key = (12, 1);
 const ABSENCES: Key = (12, 2);
 const POSTBAG: Key = (13, 0);
+const SPARES: Key = (13, 1);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -79,6 +80,7 @@ impl Rows {
         let mut rows = Self::of_parts(&parts);
         rows.0.extend([
             (WATCHED, encode(&state.watched)),
+            (SPARES, encode(&state.spares)),
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
         ]);
@@ -135,6 +137,7 @@ impl Rows {
         let (member, preferences) = self.get(MEMBER).ok_or(Error::Damaged)?;
         let mut state = State::new(directories, member, Record::default());
         state.preferences = preferences;
+        state.spares = self.get(SPARES).unwrap_or_default();
         state.watched = self.get(WATCHED).unwrap_or_default();
         match self.get(POSTBAG) {
             Some(postbag) => state.postbag = postbag,

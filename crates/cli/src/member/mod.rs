@@ -220,6 +220,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             let describe =
                 |it: &Value| format!("The phone has directory {}.", it["directory_version"]);
             answer(&held, json, describe)?;
+            (phone.status().pace.question).inspect(|it| eprintln!("{}", pace::question(it)));
         }
         Command::Evidence { out } => write_evidence(&open()?, &out)?,
     }

@@ -267,6 +267,11 @@ pub fn left(
             &Vec::from_iter(each.map(|(it, state)| with(it, "posting", state))),
         );
     }
+    if left.is_empty() {
+        eprintln!(
+            "That spare enrolment is put aside, and you have not left: alerts come as before. To leave, give no `--enrolment`, or that person's first."
+        );
+    }
     each.try_for_each(|(it, state)| {
         eprintln!("You have left. {}", advice(*state));
         writeln!(out, "{}", it.code)

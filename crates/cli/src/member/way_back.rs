@@ -41,7 +41,7 @@ pub fn advice(state: Option<PostingState>) -> &'static str {
     match state {
         None => "Nothing was sent. Give the organizer this code:",
         Some(PostingState::Posted) => {
-            "Relays hold your code for the organizer, so you need not carry it. If her computer stays off for a week, give it to her:"
+            "Relays hold your code for the organizer, so you need not carry it. If she has not had it in a week, give it to her:"
         }
         Some(PostingState::Waiting) => {
             "No relay could be reached yet. `lantern member run` keeps trying, or you can give the organizer this code:"

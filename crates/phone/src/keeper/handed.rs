@@ -14,8 +14,19 @@ use crate::error::Error;
 impl State {
     /// All of them, or none. If they are a longer rival to the phone's, they take their place.
     pub fn add_directories(&mut self, newer: &Directories) -> Result<(), Error> {
-        let mut directories = self.directories.clone();
+        let pairs = self.directories.iter().zip(newer.iter());
+        let rival = (pairs
+            .filter(|(ours, it)| ours.id() != it.id())
+            .map(|it| it.0.version))
+        .min();
+        // A change of keys gives way neither to relays alone nor to a folder alone, but it does to both.
+        let overruled = rival.filter(|it| self.record.is_disputed && !self.is_confirmed(*it));
+        let mut directories = match overruled {
+            Some(version) => versions_before(&self.directories, version)?,
+            None => self.directories.clone(),
+        };
         directories.take_handed(newer)?;
+        self.record.is_disputed &= overruled.is_none();
         let before = std::mem::replace(&mut self.directories, directories);
         self.note_handed(&before);
         Ok(())

@@ -21,6 +21,7 @@ mod preferences;
 mod record;
 mod repeats;
 mod reports;
+mod spares;
 mod state;
 mod status;
 mod time;

@@ -161,6 +161,12 @@ impl People {
         one == other || both.is_some_and(|(one, other)| one.person == other.person)
     }
 
+    /// Whether both are one person's, and the organizer has not said that they are two entries of her roster.
+    pub fn may_be_same_entry(&self, one: u32, other: u32) -> bool {
+        let [one_id, other_id] = [one, other].map(|it| self.get(it)?.id);
+        self.is_same_person(one, other) && one_id.zip(other_id).is_none_or(|it| it.0 == it.1)
+    }
+
     /// The enrolments that are or were for the same person, this one included.
     pub fn of_same_person(&self, number: u32) -> impl Iterator<Item = u32> {
         (self.all(number, |hers, it| hers.person == it.person)).map(|it| it.number)

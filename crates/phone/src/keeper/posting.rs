@@ -12,9 +12,19 @@ use crate::error::Error;
 use crate::postbag::{Attempt, Posting};
 
 impl State {
+    /// A [spare](super::spares) enrolment is only put aside, and has no code.
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
+        if let Some(number) = only.filter(|it| self.renewed_by(organizer, *it).is_some()) {
+            self.spares.insert(number);
+            return Ok(Vec::new());
+        }
         let before = replies(&self.member);
-        let left = self.member.leave(organizer, only)?;
+        let is_hers = |it: &u32| only.is_some() && self.renewed_by(organizer, *it) == only;
+        let spares = Vec::from_iter(self.spares.iter().copied().filter(is_hers));
+        let mut left = self.member.leave(organizer, only)?;
+        for spare in spares {
+            left.extend(self.member.leave(organizer, Some(spare))?);
+        }
         // A reply that was posted later, with no leave code after it, would enrol her again.
         if self.postbag.is_by_hand() {
             let kept = replies(&self.member);
@@ -38,17 +48,25 @@ impl State {
         now: Moment,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
+        let now_ms = self.posting_time_ms(now);
         let is_open = |code: &MemberCode| is_open(&self.member, code);
-        let attempts =
-            self.postbag
-                .begin(&self.directories, is_reachable, is_open, now.wall_ms, rng);
+        let attempts = self
+            .postbag
+            .begin(&self.directories, is_reachable, is_open, now_ms, rng);
         self.unsaved |= !attempts.is_empty();
         attempts
     }
 
+    /// A clock that is behind the pages is wrong.
+    fn posting_time_ms(&self, now: Moment) -> u64 {
+        let time_ms = self.time_ms(now);
+        let page_ms = self.as_of_ms().filter(|it| *it > time_ms);
+        page_ms.map_or(time_ms, |it| it + now.at_least_since(self.progress.moved))
+    }
+
     pub fn finish_posting(&mut self, attempts: impl IntoIterator<Item = Attempt>, now: Moment) {
         for attempt in attempts {
-            self.postbag.finish(attempt, now.wall_ms);
+            self.postbag.finish(attempt, self.posting_time_ms(now));
             self.unsaved = true;
         }
     }

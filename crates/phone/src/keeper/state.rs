@@ -1,5 +1,6 @@
 //! All that a phone knows, and what the member can change of it.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
 use lantern_notification::{Invitation, MemberCode};
@@ -30,6 +31,8 @@ pub(crate) struct State {
     pub consent: Consent,
     /// The organizers of whose computers she wants to be warned.
     pub watched: Vec<OrganizerId>,
+    /// The enrolments that she has [put aside](super::spares).
+    pub spares: BTreeSet<u32>,
     pub absences: Absences,
     pub postbag: Postbag,
     pub record: Record,
@@ -67,6 +70,7 @@ impl State {
             member,
             preferences: Preferences::default(),
             watched: Vec::new(),
+            spares: Default::default(),
             absences: Absences::default(),
             postbag: Postbag::default(),
             progress: record.checkpoint.clone(),

@@ -283,7 +283,9 @@ impl State {
             state: self.member.people.standing(it.number, outlook),
             ..self.member.status_of(it)
         };
-        let unblocked = enrolments.clone().filter(|it| !it.is_blocked());
+        let unblocked = enrolments
+            .clone()
+            .filter(|it| !it.is_blocked() && !self.is_put_aside(id, it.number));
         let states = unblocked.map(|it| status_of(it).state);
         let any = |state| states.clone().any(|it| it == state);
         // An earlier one that waits may be a first try of the same person's.
@@ -312,7 +314,7 @@ impl State {
                 _ => OrganizerState::Unenrolled,
             },
             superseded: (enrolments.clone())
-                .filter(|it| self.member.is_superseded(it))
+                .filter(|it| self.member.is_superseded(it) || self.is_put_aside(id, it.number))
                 .map(|it| it.number)
                 .collect(),
             enrolments: enrolments.map(status_of).collect(),

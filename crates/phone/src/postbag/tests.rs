@@ -188,3 +188,20 @@ fn a_code_that_waited_while_she_carried_codes_is_posted_once_she_stops() {
     let expected = (vec![(0, 3)], Some(PostingState::Posted));
     assert_eq!(outcome(bag, |_| 200), expected);
 }
+
+#[test]
+fn a_clock_that_jumps_ahead_and_back_uses_up_no_repeat() {
+    let (directories, mut bag) = (federation().1, bag(None));
+    let jumps = (0..9).map(|it| it + it % 2 * 365 * 86_400);
+    posts_at(jumps, (&mut bag, true), &directories, |_| 200);
+    let later = posts_at(hourly(1..400), (&mut bag, true), &directories, |_| 200);
+    assert_eq!(later.len(), 3 * COPIES);
+}
+
+#[test]
+fn repeats_go_even_if_the_organizers_key_takes_no_seal() {
+    let mut bag = bag(None);
+    bag.letters[0].device = Some([0; 32]);
+    let posts = posts_at(hourly(0..400), (&mut bag, true), &federation().1, |_| 200);
+    assert_eq!(posts.len(), 3 * COPIES);
+}

@@ -89,3 +89,16 @@ fn a_clock_that_was_wrong_only_when_she_gave_her_word_loses_no_wanted_alert() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: block-by-a-changed-clock")]
+fn a_clock_that_was_a_little_slow_in_the_boot_in_which_she_blocked_loses_no_earlier_alert() {
+    let [absence, _] = Absence::at_both_paces();
+    let [early_ms, true_ms] = [25, 40].map(|it| absence.world.pages[it].saved_ms as i64);
+    let is_shown = |ahead_ms| absence.shown(1, 0, |ms| before_restart(ms, ahead_ms))[0];
+    assert!(is_shown(0));
+    assert!(
+        is_shown(early_ms - true_ms),
+        "open bug: block-by-a-changed-clock"
+    );
+}

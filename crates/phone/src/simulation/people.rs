@@ -497,3 +497,22 @@ fn a_wrong_answer_is_put_right_by_the_organizers_notice_or_by_the_member() {
     (phone.state.member.identify(ORGANIZER, 3, Who::SomeoneElse)).unwrap();
     assert_eq!(phone.warnings(), [3]);
 }
+
+#[test]
+fn leaving_a_spare_enrolment_neither_opts_her_out_nor_erases_keys_that_may_yet_be_used() {
+    for is_accepted in [true, false] {
+        let mut phone = Household::with(&[(Some(7), None), (Some(7), None)]);
+        phone.read(1, said(7, Enrolled, 1, "Ana"));
+        assert!(phone.state.leave(ORGANIZER, Some(2)).unwrap().is_empty());
+        let stored = crate::rows::Rows::of(&phone.state, 0).state().unwrap();
+        phone.state.adopt(stored);
+        assert_eq!(phone.warnings(), [0; 0]);
+        assert_eq!(phone.status().state, crate::OrganizerState::Active);
+        if is_accepted {
+            let events = phone.read(2, alert(5, "Hearing"));
+            assert!(events.iter().any(|it| matches!(it, Event::Shown(_))));
+        } else {
+            assert_eq!(phone.state.leave(ORGANIZER, Some(1)).unwrap().len(), 2);
+        }
+    }
+}

@@ -127,3 +127,40 @@ fn two_relays_of_six_cannot_make_a_phone_give_up_the_true_version() {
         );
     }
 }
+
+/// The version that she was handed has a new signing key, and the relays' own has an alert for her.
+fn handed_new_keys(world: &mut World) -> (Trial, AlertId) {
+    let (mut trial, mut handed) = (Trial::new(world, 0), world.first_directory.clone());
+    let mut next = world.local.directory.successor(world.round);
+    next.keys = Some(lantern_protocol::Keys {
+        signing: Identity::generate(&mut world.rng).public_key(),
+        ..next.keys()
+    });
+    (handed.add(next.sign(&world.local.federation).unwrap())).unwrap();
+    trial.state.add_directories(&handed).unwrap();
+    trial.read_on(world, 10);
+    let alert = replace_device(world);
+    assert!(trial.state.add_directories(&world.directories).is_err());
+    trial.read_on(world, 10);
+    (trial, alert)
+}
+
+#[test]
+fn a_change_of_keys_gives_way_to_the_relays_and_the_true_folder_together() {
+    let mut world = whole();
+    let (mut trial, alert) = handed_new_keys(&mut world);
+    assert!(trial.status(&world).cut_off);
+    trial.state.add_directories(&world.directories).unwrap();
+    trial.read_on(&mut world, 10);
+    assert!(trial.has_shown(alert) && !trial.status(&world).cut_off);
+}
+
+#[test]
+#[should_panic(expected = "open bug: set-aside-keys-need-folder")]
+fn a_change_of_keys_that_was_set_aside_needs_nothing_of_her() {
+    let (trial, alert) = handed_new_keys(&mut whole());
+    assert!(
+        trial.has_shown(alert),
+        "open bug: set-aside-keys-need-folder"
+    );
+}
