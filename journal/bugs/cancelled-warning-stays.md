@@ -1,11 +1,11 @@
-# A cancelled alert's warning stays on a new text (open)
+# A cancelled alert's warning stays on a new text
 
 **Found by** a model testing the console.
 
-**How it shows.** After the alert that she was editing is cancelled, the console still warns of that when she sends a wholly new text.
+**How it showed.** After the alert that she was editing is cancelled, the console still warns of that when she sends a wholly new text.
 
 **Cause.** The warning belongs to the draft, and emptying the form does not end the draft.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** Emptying the text of a new alert drops the warning.
 
-**Test.** Its scene in `crates/console/browser/open-sending.test.js` passes only while the bug shows.
+**Test.** A scene in `crates/console/browser/mishaps.test.js`.

@@ -1,11 +1,11 @@
-# Typing in the Group menu selects nothing (open)
+# Typing in the Group menu selects nothing
 
 **Found by** a model testing the console.
 
-**How it shows.** Typing a name in the console's Group menu selects nothing.
+**How it showed.** Typing a name in the console's Group menu selects nothing.
 
 **Cause.** Each label begins with an invisible character that isolates its direction, and the browser matches from the start.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** In every menu a leading name is followed by a left-to-right mark instead. One that has direction controls of its own is still isolated.
 
-**Test.** Its scene in `crates/console/browser/open-sending.test.js` passes only while the bug shows.
+**Test.** A scene in `crates/console/browser/mishaps.test.js`.

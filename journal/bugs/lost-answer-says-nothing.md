@@ -1,11 +1,11 @@
-# After a lost answer, the console does not say that the alert may have gone (open)
+# After a lost answer, the console does not say that the alert may have gone
 
 **Found by** a model testing the console.
 
-**How it shows.** If the answer to Send is lost, the console says only that Lantern is not answering, though the alert may have gone.
+**How it showed.** If the answer to Send is lost, the console says only that Lantern is not answering, though the alert may have gone.
 
 **Cause.** Every request that fails on the way gets the same words.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** It says that the alert may have gone, and that pressing Send again sends it only once.
 
-**Test.** Its scene in `crates/console/browser/open-sending.test.js` passes only while the bug shows.
+**Test.** A scene in `crates/console/browser/mishaps.test.js`.

@@ -1,11 +1,11 @@
-# A preview calls people who opted out "not yet enrolled" (open)
+# A preview calls people who opted out "not yet enrolled"
 
 **Found by** a model testing the console.
 
-**How it shows.** A preview counts people who have opted out as "not yet enrolled".
+**How it showed.** A preview counts people who have opted out as "not yet enrolled".
 
 **Cause.** It has one count, `not_enrolled`, for all who have no phone.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** A preview also has `opted_out`, and the console shows the two apart.
 
-**Test.** Its scene in `crates/console/browser/open-sending.test.js` passes only while the bug shows.
+**Test.** A scene in `crates/console/browser/mishaps.test.js`.

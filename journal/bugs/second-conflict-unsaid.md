@@ -1,11 +1,11 @@
-# A second conflict shows no error (open)
+# A second conflict shows no error
 
 **Found by** a model testing the console.
 
-**How it shows.** If a colleague changes an alert again before "Yes, use mine", hers is not sent, and no error stays on the screen.
+**How it showed.** If a colleague changes an alert again before "Yes, use mine", hers is not sent, and no error stays on the screen.
 
-**Cause.** Most likely, her answer refills the form, and the preview that follows clears the refusal.
+**Cause.** Her answer refills the form, and the preview that follows clears the refusal.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** The event by which the form announces its own refilling no longer counts as her doing something else.
 
-**Test.** Its scene in `crates/console/browser/open-sending.test.js` passes only while the bug shows.
+**Test.** A scene in `crates/console/browser/mishaps.test.js`.

@@ -1,11 +1,11 @@
-# A text that starts with a minus is refused (open)
+# A text that starts with a minus is refused
 
 **Found by** a model testing the commands.
 
-**How it shows.** `org send` refuses a text that starts with "-5°C", unless `--` comes before it.
+**How it showed.** `org send` refuses a text that starts with "-5°C", unless `--` comes before it.
 
 **Cause.** The command line takes it for an option.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** A text may start with a minus, unless a Latin letter follows. Allowing those too would send a mistyped option as the text, so they still need `--`.
 
-**Test.** `a_text_may_start_with_a_negative_number` is expected to fail.
+**Test.** `a_text_may_start_with_a_negative_number`.

@@ -32,8 +32,11 @@ export function smallButton(label, subject, work) {
 
 /** What says that her last press failed, until she does something else. @type {Element | null | undefined} */
 let answer;
+// A form announces its own refilling, which is nothing that she has done.
 for (const kind of ["click", "input", "submit", "hashchange"])
-  addEventListener(kind, () => (answer = undefined), { capture: true });
+  addEventListener(kind, ({ target }) => (answer = target instanceof HTMLFormElement ? answer : undefined), {
+    capture: true,
+  });
 
 /** @param {Element} place */
 function alertAround(place) {
@@ -100,13 +103,17 @@ export function coalesced(place, work) {
   };
 }
 
+/** A browser matches typing against the start of a label, so nothing invisible may come first.
+ * @param {string} label */
+const typeable = (label) => label.replace(/^\u2068(\P{Bidi_Control}*)\u2069/u, "$1\u200e");
+
 /** Replaces a menu's choices, keeping the chosen one if it is still there.
  * @param {HTMLSelectElement} menu @param {string[][]} choices values and labels */
 export function offer(menu, choices) {
   const chosen = menu.value;
   const at = choices.findIndex(([value]) => value === chosen);
   const option = (/** @type {string[]} */ [value, label], /** @type {number} */ index) =>
-    new Option(label, value, false, index === at);
+    new Option(typeable(label), value, false, index === at);
   menu.replaceChildren(...choices.map(option));
 }
 

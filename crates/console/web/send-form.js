@@ -128,6 +128,7 @@ export function keep() {
   written.values.urgent = urgent.checked ? "on" : "";
   written.person = person.selectedOptions[0]?.text;
   if (differing(before, roles(chosen(written.values))).length > 0) written.wasFor = undefined;
+  if (purpose === "new" && !text.value) Object.assign(written, { caution: undefined, wasFor: undefined });
   drafts.save();
 }
 

@@ -14,7 +14,7 @@ import { counted } from "./values.js";
  * @typedef {{recipients: number, not_enrolled: number, sample: string, text_bytes: number, queued: number,
  *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean,
  *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected: number,
- *   plan: string, people: Named[], next: number | null, yields: boolean,
+ *   plan: string, people: Named[], next: number | null, yields: boolean, opted_out: number,
  *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  * @typedef {{written: Written, wanted: Draft, it: Preview}} Foreseen
  */
@@ -158,7 +158,9 @@ export function showForeseen(foreseen, conflict) {
     ...it.unmatched.map(
       ({ field, values }) => values.length > 0 && tallies(`Left out by ${isolated(field)}`, values),
     ),
-    it.not_enrolled > 0 && `Leaves out ${people(it.not_enrolled)} not yet enrolled.`,
+    it.not_enrolled > it.opted_out &&
+      `Leaves out ${people(it.not_enrolled - it.opted_out)} not yet enrolled.`,
+    it.opted_out > 0 && `Leaves out ${people(it.opted_out)} who opted out.`,
     timing(it),
     Boolean(wanted.send_ms && !wanted.corrects && written.values.to !== "person") &&
       "Who gets it is decided when it goes.",

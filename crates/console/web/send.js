@@ -248,7 +248,13 @@ async function send(written) {
   const { purpose, original } = foreseen.written;
   const { repeat } = await (purpose === "edit"
     ? post(`alerts/${original?.alert}`, written.tried, "PUT")
-    : post("alerts", written.tried));
+    : post("alerts", written.tried)
+  ).catch((problem) => {
+    if (problem.status !== 0) throw problem;
+    throw new Error(
+      "Lantern is not answering, and the alert may have gone. Press Send again without changing it, and it goes only once.",
+    );
+  });
   finish(written, repeat);
 }
 

@@ -78,10 +78,11 @@ async function cancel(seen) {
   /** @type {Alert} */
   const after = await post(`alerts/${alert.alert}/cancel`);
   await showSent();
-  const reach = `${after.unsure ? "at least " : ""}${number(after.saved)} of ${number(after.recipients)}`;
+  const unsure = after.unsure ? `, and up to ${number(after.may_have)} more may have it` : "";
+  const reach = `${number(after.saved)} of ${number(after.recipients)}${unsure}`;
   if (after.state !== "cancelled")
     throw new Error(`Too late to cancel: it is ${after.state}, and went to ${reach}. You can correct it.`);
-  const some = after.unsure && after.saved === 0 ? "some may have it" : `it had gone to ${reach}`;
+  const some = after.saved === 0 ? `up to ${people(after.may_have)} may have it` : `it had gone to ${reach}`;
   notice.textContent =
     after.saved > 0 || after.unsure
       ? `Cancelled, but ${some}. You can correct it.`

@@ -54,6 +54,9 @@ pub struct Accepted {
     pub recipients: u64,
     /// The idempotency key had been used, so nothing new was queued.
     pub repeat: bool,
+    /// For a repeat whose alert has been erased, whether that was saved for everyone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was_saved: Option<bool>,
 }
 
 /// No state says delivered or read: a phone never answers.
@@ -173,6 +176,8 @@ pub struct Preview {
     pub next: Option<u32>,
     /// People in the audience who cannot get it.
     pub not_enrolled: u64,
+    /// Those of them who have opted out.
+    pub opted_out: u64,
     /// Enrolled people whom a mix takes in, and then filters or leaves out.
     pub left_out: u64,
     /// For each of a mix's filters.

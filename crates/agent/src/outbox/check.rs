@@ -16,6 +16,8 @@ use crate::error::Error;
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
+/// March 1973. An earlier time is in seconds, or is a wait.
+const EARLIEST_MS: u64 = 100_000_000_000;
 /// Merges that one step tries: about ten milliseconds' work.
 const MERGE_SLICE: usize = 2_000;
 /// A text with more merge fields than this counts as several merges.
@@ -229,6 +231,12 @@ impl Checker<'_> {
             let reason = format!("give {what}_ms or {what}_in_ms, and not both");
             return Err(Error::Invalid(reason));
         }
+        if at_ms.is_some_and(|it| (1..EARLIEST_MS).contains(&it)) {
+            let reason = format!(
+                "{what}_ms is decades ago; give Unix milliseconds, or a wait as {what}_in_ms"
+            );
+            return Err(Error::Invalid(reason));
+        }
         Ok(at_ms.or(in_ms.map(|wait_ms| wait_ms.saturating_add(self.now_ms))))
     }
 
@@ -257,7 +265,7 @@ impl Checker<'_> {
         alert.urgent |= old.urgent && old.place.corrects.is_some();
         if !draft.to.is_unset() && self.by_todays_names(&draft.to) != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
-            return self.audience(&draft.to, &alert.left_out);
+            return self.edited_audience(&draft.to, alert, old);
         }
         alert.to = old.to.clone();
         self.audience_now(old)

@@ -64,14 +64,12 @@ impl Series {
         for later in self.later_words(version) {
             let Some(row) = &later.row else { break };
             let is_same = row.to == version.to && row.recipients() == version.recipients();
-            let counts = later.trace.stands()
-                || (row.state() == State::Expired && !later.trace.saved.is_empty());
             if Some(later.trace.line) != line && !is_same {
                 let is_displaced = newest.state() == State::Replaced;
                 let stands = |it: &Stored| it.is_open() || it.state() == State::Saved;
                 return (!is_displaced || !self.replacement(newest).is_some_and(stands))
                     .then_some(newest);
-            } else if counts || row.state() == State::Replaced && !later.trace.is_void() {
+            } else if !later.trace.is_void() {
                 newest = row;
             }
         }

@@ -5,7 +5,7 @@ use lantern_protocol::fresh;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::alert::Draft;
+use super::alert::{Draft, State};
 use super::checker::Checker;
 use super::revision::Revision;
 use super::series::Series;
@@ -21,6 +21,8 @@ struct UsedKey {
     draft: Fingerprint,
     alert: AlertId,
     recipients: u64,
+    /// It was saved for all whom it was for.
+    was_saved: bool,
 }
 
 impl Row for UsedKey {
@@ -32,6 +34,8 @@ pub(super) fn keep_key(store: &Store, number: u32, alert: &Stored) -> Result<(),
     let Some((_, draft)) = alert.origin.key else {
         return Ok(());
     };
+    let was_saved =
+        alert.state() == State::Saved && alert.delivery().is_some_and(|it| it.dropped == 0);
     let (alert, recipients) = (alert.first_id(), alert.recipients().len());
     store.put(
         number,
@@ -39,6 +43,7 @@ pub(super) fn keep_key(store: &Store, number: u32, alert: &Stored) -> Result<(),
             draft,
             alert,
             recipients,
+            was_saved,
         },
     )
 }
@@ -69,6 +74,16 @@ impl Checker<'_> {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// If the alert that this draft's key made has been erased, whether it was saved for everyone.
+    pub fn erased_as_saved(&self, draft: &Draft) -> Result<Option<bool>, Error> {
+        let Some(key) = &draft.key else {
+            return Ok(None);
+        };
+        let number = self.store.alert_number(self.key_id(key).0)?;
+        let used = number.map(|it| self.store.find::<UsedKey>(it));
+        Ok(used.transpose()?.flatten().map(|it| it.was_saved))
     }
 
     fn erased(&self, number: u32, draft: &Draft) -> Result<(u64, Stored), Error> {

@@ -21,16 +21,44 @@ impl Checker<'_> {
         to: &Audience,
         left_out: &LeftOut,
     ) -> Result<RoaringBitmap, Error> {
+        self.audience_with(to, left_out, &RoaringBitmap::new())
+    }
+
+    /// The same for an edit, which may go on naming those who have lost their phones since.
+    pub(super) fn edited_audience(
+        &self,
+        to: &Audience,
+        alert: &Stored,
+        old: &Stored,
+    ) -> Result<RoaringBitmap, Error> {
+        let named = match &old.to {
+            Audience::People(people) => &people[..],
+            Audience::Mix(mix) => &mix.people,
+            _ => &[],
+        };
+        self.audience_with(to, &alert.left_out, &self.named(&[], named))
+    }
+
+    fn audience_with(
+        &self,
+        to: &Audience,
+        left_out: &LeftOut,
+        excused: &RoaringBitmap,
+    ) -> Result<RoaringBitmap, Error> {
         let roster = self.roster;
+        let enrolled = |id: &String| match roster.number(id)? {
+            number if excused.contains(number) => Ok(number),
+            _ => roster.enrolled_number(id),
+        };
         match &self.by_todays_names(to) {
             Audience::Everyone => Ok(roster.present().clone()),
             Audience::Group(name) => roster.group(name).cloned(),
-            Audience::People(ids) => ids.iter().map(|id| roster.enrolled_number(id)).collect(),
+            Audience::People(ids) => ids.iter().map(enrolled).collect(),
             Audience::RecipientsOf(earlier) => Ok(self.recipients_of(*earlier)? & roster.present()),
             Audience::Mix(mix) => {
                 let mut groups = mix.groups.iter().chain(&mix.except_groups);
                 groups.try_for_each(|it| roster.group(it).map(drop))?;
-                (mix.people.iter()).try_for_each(|it| roster.enrolled_number(it).map(drop))?;
+                (mix.people.iter()).try_for_each(|it| enrolled(it).map(drop))?;
                 (mix.except_people.iter()).try_for_each(|it| roster.number(it).map(drop))?;
                 match self.unheld_values(mix)?.first() {
                     Some(it) => Err(Error::Invalid(format!("nobody on the roster has {it}"))),
@@ -46,6 +74,15 @@ impl Checker<'_> {
         // Edits can make a ring of alerts that are each for the recipients of the next.
         let mut passed = RoaringBitmap::new();
         while alert.started_ms().is_none() && passed.insert(number) {
+            if alert.state() == State::Replaced
+                && let Some(next) = self
+                    .outbox
+                    .series_of(self.store, &alert)?
+                    .correction(&alert)
+            {
+                (number, alert) = (next.number, next.row.clone().ok_or(Error::UnknownAlert)?);
+                continue;
+            }
             match (&self.by_todays_names(&alert.to), alert.is_open()) {
                 (Audience::RecipientsOf(next), _) if !alert.follows() => {
                     match self.outbox.find(self.store, *next) {
@@ -65,6 +102,30 @@ impl Checker<'_> {
             }
         }
         Ok(alert.recipients().clone())
+    }
+
+    /// A follow-up as it must be stored before alerts are erased: with whom it is for by now, and naming the
+    /// version that took the place of one which never started. `None` for any other alert.
+    pub fn caught_up(&self, alert: &Stored) -> Result<Option<Stored>, Error> {
+        let (Audience::RecipientsOf(mut id), false) = (alert.to.clone(), alert.follows()) else {
+            return Ok(None);
+        };
+        let mut passed = RoaringBitmap::new();
+        while let Ok((number, earlier)) = self.outbox.find(self.store, id)
+            && (earlier.state(), earlier.started_ms()) == (State::Replaced, None)
+            && passed.insert(number)
+            && let Some(next) = self
+                .outbox
+                .series_of(self.store, &earlier)?
+                .correction(&earlier)
+        {
+            id = next.trace.id;
+        }
+        Ok(Some(Stored {
+            to: Audience::RecipientsOf(id),
+            left_out: alert.left_out.clone(),
+            ..self.looked_up(alert)?
+        }))
     }
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.

@@ -219,7 +219,8 @@ impl<'a> Edit<'a> {
     fn spelled(&mut self, groups: &BTreeSet<String>) -> BTreeSet<String> {
         let spell = |name: &String| {
             let key = group_key(name);
-            match self.roster.spelling(&key) {
+            let respelt = self.roster.renamings.group(name).map(String::as_str);
+            match (respelt.filter(|it| group_key(it) == key)).or(self.roster.spelling(&key)) {
                 Some(known) => known.to_owned(),
                 None => (self.spellings.entry(key).or_insert(name.trim().into())).clone(),
             }
@@ -250,10 +251,13 @@ impl<'a> Edit<'a> {
     /// Opting back in gives no phone back, since it may have erased its keys.
     pub fn opt_out(&mut self, number: u32, opted_out: bool) -> Result<(), Error> {
         let was = std::mem::replace(&mut self.record(number)?.opted_out, opted_out);
+        // A leave code has left her slip open.
+        if opted_out {
+            self.withdraw(number)?;
+        }
         if opted_out && !was {
             self.changes.is_removal = true;
             self.leave_checks.insert(number, None);
-            self.withdraw(number)?;
             self.retire_phone(number, Notice::Removed)?;
         }
         Ok(())

@@ -37,7 +37,7 @@ pub struct Roster {
     present: RoaringBitmap,
     enrolled: RoaringBitmap,
     pub(super) opt_outs: OptOuts,
-    /// By [`group_key`]: the first spelling that was seen, and the members.
+    /// By [`group_key`]: the spelling that was last given to anyone, and the members.
     groups: BTreeMap<String, (String, RoaringBitmap)>,
     /// How many people have each field.
     fields: BTreeMap<String, u32>,
@@ -136,6 +136,17 @@ impl Roster {
         };
         let number = number.filter(|number| self.present.contains(*number));
         number.ok_or_else(|| Error::UnknownPerson(id.into()))
+    }
+
+    pub fn count_opted_out(&self, among: &RoaringBitmap) -> u64 {
+        self.opt_outs.present.intersection_len(among)
+    }
+
+    /// The id of everyone who has not opted out.
+    pub(super) fn willing_ids(&self) -> impl Iterator<Item = &str> {
+        (&self.present - &self.opt_outs.present)
+            .into_iter()
+            .filter_map(|it| self.id(it))
     }
 
     /// As [`number`](Self::number), for someone who must have a phone.
@@ -355,7 +366,8 @@ impl Roster {
         }
         for name in &record.person.groups {
             let group = self.groups.entry(group_key(name));
-            let (_, people) = group.or_insert_with(|| (name.clone(), RoaringBitmap::new()));
+            let (spelling, people) = group.or_default();
+            spelling.clone_from(name);
             people.insert(number);
         }
         for field in record.person.fields.keys() {

@@ -31,6 +31,7 @@ pub mod rows;
 mod serials;
 mod spellings;
 pub mod told;
+mod twins;
 pub mod uid;
 pub mod upsert;
 pub mod values;

@@ -174,7 +174,9 @@ impl Renamings {
                     (group_key(old), group_key(new))
                 }
             };
-            if old.is_empty() || key.is_empty() || key == old {
+            let is_respelt = matches!(label, Label::Group { .. })
+                && roster.spelling(&old).is_some_and(|it| it != new.trim());
+            if old.is_empty() || key.is_empty() || (key == old && !is_respelt) {
                 return refusal("can only be renamed to another name, and neither can be blank");
             }
             let new = new.trim().to_owned();
@@ -285,7 +287,11 @@ impl Renamings {
         for person in people {
             let under_groups = person.fields.iter().filter(|it| roles.gives_groups(it.0));
             for name in person.groups.iter().chain(under_groups.map(|it| it.1)) {
-                rest.groups.remove(&group_key(name));
+                // One that only respells a group stays until someone has that spelling.
+                let key = group_key(name);
+                if (rest.groups.get(&key)).is_some_and(|new| new == name || group_key(new) != key) {
+                    rest.groups.remove(&key);
+                }
             }
             for name in person.fields.keys() {
                 rest.fields.remove(&group_key(name));

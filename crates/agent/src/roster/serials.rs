@@ -72,8 +72,14 @@ impl Serials {
         self.is_unmarked
     }
 
+    /// The time of the last restore, once it has one.
+    pub fn restored_ms(&self) -> Option<u64> {
+        Some(self.restored_ms).filter(|it| *it > 0 && !self.is_undated)
+    }
+
+    /// A restore that has no time yet came after those marks.
     pub(super) fn note_marked(&mut self) {
-        self.is_unmarked = false;
+        self.is_unmarked &= self.is_undated;
     }
 
     /// That of a change now, as it is stored, for someone whose last had the second part `last`.

@@ -8,6 +8,7 @@ use super::index::Roster;
 use super::person::{Arrival, Change, Listed, Person};
 use super::roles::check_new_id;
 use super::rows::{self, Record};
+use super::twins;
 use crate::error::{Affected, Error};
 use crate::store::{Store, unless_damaged};
 
@@ -106,7 +107,11 @@ impl Roster {
         upserts: impl IntoIterator<Item = Upsert>,
         undecided: &mut Affected,
     ) -> Result<Vec<Change>, Error> {
-        let mut changes = Vec::new();
+        let (upserts, mut changes) = (Vec::from_iter(upserts), Vec::new());
+        let typed = upserts.iter().filter(|it| {
+            it.version.as_deref() == Some(NO_VERSION) && it.renamed != Some(Renamed::New)
+        });
+        twins::check(self, typed.map(|it| it.person.id.as_str()))?;
         for upsert in upserts {
             let (number, known) = self.holder(store, &upsert)?;
             let is_named_exactly = upsert.uid.is_some() && upsert.version.is_some();

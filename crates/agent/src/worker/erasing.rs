@@ -36,24 +36,22 @@ impl Erasing {
             && clock.has_reached(self.not_before)
     }
 
-    /// Returns whether it has erased any.
+    /// The next slice of alerts to erase. If that fails, the next pass has them.
     pub(super) fn step(
         &mut self,
         (store, outbox): (&Store, &mut Outbox),
         profile: &Profile,
         clock: &Clock,
-    ) -> Result<bool, Error> {
+    ) -> Result<Vec<(u32, Stored)>, Error> {
         let Some(now) = clock.certified() else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let days = profile.preferences.erase_after_days.unwrap_or(u16::MAX);
         let before_ms = now.reached_ms().saturating_sub(u64::from(days) * DAY_MS);
         let (old, next) = old_slice((store, outbox), before_ms, self.next)?;
-        let has_any = !old.is_empty();
-        store.transaction(|| outbox.erase(store, old))?;
         self.next = next.unwrap_or(0);
         self.not_before = next.is_none().then(|| clock.instant() + ERASE_INTERVAL);
-        Ok(has_any)
+        Ok(old)
     }
 }
 

@@ -88,6 +88,7 @@ impl Worker {
                 },
                 recipients,
                 repeat: true,
+                was_saved: self.checker().erased_as_saved(&submission.draft)?,
             });
         }
         let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
@@ -101,6 +102,7 @@ impl Worker {
             alert: alert.id,
             recipients: alert.recipients().len(),
             repeat: false,
+            was_saved: None,
         };
         // An edit must not drop someone who was named and is between phones.
         if alert.state() == State::Scheduled && matches!(alert.to, Audience::People(_)) {

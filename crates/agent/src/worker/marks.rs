@@ -2,6 +2,8 @@
 //!
 //! Marks wait until every notice is saved, or phones that are still enrolled would take fright. They then
 //! go at once and ahead of all else, so that none shows what its own channel holds.
+//!
+//! They are repeated before relays prune them, for phones that are off for longer.
 
 use lantern_notification::Mark;
 use lantern_protocol::Bucket;
@@ -14,6 +16,9 @@ use crate::roster::{Edit, mark_key};
 /// The alert of a mark's notification. No alert has this number, and no cohort's key.
 pub(super) const MARK: u32 = (1 << 31) - 1;
 
+/// Between repeats, however short the retention, so that marks crowd out nothing.
+const LEAST_ROUNDS: u64 = 100;
+
 /// How far one sender has got with them. The next begins again, since it may have other channels.
 #[derive(Default)]
 pub(super) struct Marks {
@@ -21,6 +26,10 @@ pub(super) struct Marks {
     sender: u32,
     /// `None` until the sender has been given them.
     unsaved: Option<usize>,
+    /// When those were given to it.
+    released_ms: u64,
+    /// The same for the last that were all saved, since the agent started.
+    saved_ms: u64,
 }
 
 impl Marks {
@@ -42,9 +51,20 @@ impl Worker {
                 && summary.untold.is_empty()
                 && self.outbox.counts.notices <= self.held_notices()
         };
-        summary.serials.is_unmarked()
-            && !self.dispatch.paused
-            && self.marks.unsaved.map_or_else(may_go, |it| it == 0)
+        !self.dispatch.paused
+            && match self.marks.unsaved {
+                Some(unsaved) => unsaved == 0,
+                None if summary.serials.is_unmarked() => may_go(),
+                None => self.marks_are_old() == Some(true),
+            }
+    }
+
+    fn marks_are_old(&self) -> Option<bool> {
+        let last_ms = (self.roster.summary.serials.restored_ms()?).max(self.marks.saved_ms);
+        let settings = &self.dispatch.sender.directory().settings;
+        let [then, now] =
+            [last_ms, self.clock.certified()?.present_ms()].map(|it| settings.round_at(it).0);
+        Some(now.saturating_sub(then) > (settings.retention_rounds? / 2).max(LEAST_ROUNDS))
     }
 
     pub(super) fn step_marks(&mut self) -> Result<(), Error> {
@@ -53,11 +73,13 @@ impl Worker {
             (Some(0), _) => {
                 edit.note_marked();
                 edit.commit_with(|| Ok(()))?;
+                self.marks.saved_ms = self.marks.released_ms;
                 self.marks.handle_reset();
             }
             (None, Some(now)) => {
                 let restored_ms = edit.date_restore(now.present_ms());
                 edit.commit_with(|| Ok(()))?;
+                self.marks.released_ms = now.present_ms();
                 self.release_marks(restored_ms);
             }
             _ => {}

@@ -88,7 +88,7 @@ impl Worker {
         let (read, unread): (Vec<_>, Vec<_>) =
             (directory.working_relays()).partition(|it| heard.contains(&it.id));
         let text = format!(
-            "Lantern cannot fetch members' codes from {} of {} relays, so you may not learn who has joined or left. Let this computer, or its proxy, reach their public addresses, such as {}.",
+            "Lantern cannot fetch members' codes from {} of {} relays, so you may not learn who has joined or left. Enter their codes by hand. Let this computer, or its proxy, reach their public addresses, such as {}.",
             unread.len(),
             unread.len() + read.len(),
             unread.first()?.public_address,

@@ -70,6 +70,7 @@ impl Worker {
             people: self.names(alert.recipients().range(shown.from..).take(shown.people))?,
             next: alert.recipients().range(shown.from..).nth(shown.people),
             not_enrolled: checked.not_enrolled.len(),
+            opted_out: self.roster.count_opted_out(&checked.not_enrolled),
             left_out: left_out.len(),
             text_bytes: lengths.max().unwrap_or(0),
             estimated_ms: self.estimate_ms(alert, replaces)?.filter(|_| is_going),

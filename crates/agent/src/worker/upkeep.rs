@@ -13,6 +13,7 @@ use crate::roster::{Edit, TooSoon};
 use crate::sending::budget;
 use crate::store::Store;
 use crate::store::backup::Copying;
+use crate::store::unless_damaged;
 use crate::{AlertId, Error, Preferences};
 
 impl Worker {
@@ -27,8 +28,25 @@ impl Worker {
 
     pub(super) fn erase_old_alerts(&mut self) -> Result<(), Error> {
         let rows = (&self.store, &mut self.outbox);
-        let stepped = self.upkeep.erasing.step(rows, &self.profile, &self.clock);
-        stepped.map(|has_erased| self.upkeep.compaction.is_wanted |= has_erased)
+        let old = (self.upkeep.erasing).step(rows, &self.profile, &self.clock)?;
+        if !old.is_empty() {
+            self.catch_up_follow_ups()?;
+            (self.store).transaction(|| self.outbox.erase(&self.store, old))?;
+            self.upkeep.compaction.is_wanted = true;
+        }
+        Ok(())
+    }
+
+    /// An alert for another's recipients has only its own row once that is erased.
+    fn catch_up_follow_ups(&mut self) -> Result<(), Error> {
+        for number in self.outbox.starts.clone().into_iter().map(|it| it.1) {
+            if let Some(alert) = unless_damaged(self.outbox.read(&self.store, number))?
+                && let Some(now) = self.checker().caught_up(&alert)?
+            {
+                self.outbox.change(&self.store, number, |it| *it = now)?;
+            }
+        }
+        self.outbox.flush(&self.store)
     }
 
     /// The last run may have stopped between an erasure and the compaction that it called for.
@@ -126,7 +144,7 @@ impl Worker {
     fn erase_found(&mut self, alerts: Vec<(u32, Stored)>) -> Result<u64, Error> {
         let count = alerts.len() as u64;
         if count > 0 {
-            self.outbox.flush(&self.store)?;
+            self.catch_up_follow_ups()?;
             self.commit_other(true, |store, outbox| outbox.erase(store, alerts))?;
         }
         Ok(count)

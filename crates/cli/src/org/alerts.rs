@@ -47,7 +47,7 @@ pub enum Command {
 #[command(group = clap::ArgGroup::new("aim").args(["to", "group", "all", "corrects"]).required(true).multiple(true))]
 pub struct Send {
     /// The text, or - to read it from standard input.
-    #[arg(value_parser = super::text::read)]
+    #[arg(allow_hyphen_values = true, value_parser = super::text::read_positional)]
     text: String,
     /// The alert that this corrects. Those who may have it get this one, and so do those still due it, in its place.
     #[arg(long, value_name = "ALERT")]
@@ -93,7 +93,7 @@ pub struct Send {
 pub struct Edit {
     alert: AlertId,
     /// The new text, or - to read it from standard input.
-    #[arg(value_parser = super::text::read)]
+    #[arg(allow_hyphen_values = true, value_parser = super::text::read_positional)]
     text: Option<String>,
     /// Drop its other texts, before adding any that --text-for gives.
     #[arg(long)]
@@ -193,7 +193,12 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         ),
         error => error.into(),
     })?;
-    if !args.wait {
+    ensure!(
+        !args.wait || accepted.was_saved != Some(false),
+        "alert {} was not saved for everyone, and has been erased",
+        accepted.alert
+    );
+    if !args.wait || accepted.was_saved.is_some() {
         let word = if accepted.repeat {
             "was already accepted"
         } else {

@@ -28,3 +28,15 @@ pub fn read(argument: &str) -> Result<String> {
     let text = text.trim_start_matches('\u{feff}');
     Ok(text.trim_end_matches(['\r', '\n']).into())
 }
+
+/// The same among options. A text may start with a minus, but a mistyped option must not be sent as one.
+pub fn read_positional(argument: &str) -> Result<String> {
+    let name = argument.trim_start_matches('-');
+    let is_option = name != argument && name.starts_with(|it: char| it.is_ascii_alphabetic());
+    let mut escaped = std::env::args_os().skip_while(|it| it != "--");
+    ensure!(
+        !is_option || escaped.any(|it| it == argument),
+        "there is no such option; if it is the text, put -- before it"
+    );
+    read(argument)
+}

@@ -51,6 +51,7 @@ fn read(text: &str, now: Timestamp, local: impl Fn() -> Result<TimeZone>) -> Res
         .rsplit_once(' ')
         .filter(|it| it.1 == "UTC" || it.1.contains('/'));
     let (text, named) = named.map_or((text, None), |(text, zone)| (text, Some(zone)));
+    let text = &*with_whole_hour(text);
     let pieces = Pieces::parse(text).map_err(|_| match text.parse::<civil::Time>() {
         Ok(_) => anyhow!("give the date too, such as \"2030-05-01 {text}\""),
         Err(_) => anyhow!(EXPECTED),
@@ -71,6 +72,18 @@ fn read(text: &str, now: Timestamp, local: impl Fn() -> Result<TimeZone>) -> Res
         .try_into()
         .context("that time has passed")?;
     Ok(When::At { unix_ms })
+}
+
+/// Writes 9:00 as 09:00.
+fn with_whole_hour(text: &str) -> String {
+    let (mut text, colon) = (text.to_owned(), text.find(':').unwrap_or(0));
+    let hour = text[..colon]
+        .trim_end_matches(|it: char| it.is_ascii_digit())
+        .len();
+    if hour + 1 == colon {
+        text.insert(hour, '0');
+    }
+    text
 }
 
 fn in_zone(time: civil::DateTime, zone: &TimeZone) -> Result<Timestamp> {

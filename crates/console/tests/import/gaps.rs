@@ -171,3 +171,13 @@ fn a_last_member_who_lacks_one_detail_is_a_person_whatever_her_number() {
         assert_eq!(people(file, "").len(), 5);
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: junk-like-a-member")]
+fn the_plumber_who_has_a_row_like_any_members_is_not_imported() {
+    let list = rows("Name,Group,Phone", IDS[1], 0..8);
+    let file = format!("ID,Name,Group,Phone\n{list}\n109,Jo Plumber,North,900 555\n");
+    let count = people(&file, SKIP).len();
+    assert!(count >= 8);
+    assert_eq!(count, 8, "open bug: junk-like-a-member");
+}

@@ -15,9 +15,7 @@ use tokio::time::Instant;
 
 use crate::links::drops::Fetch;
 
-/// The periods of waiting for that many relays, if they do not answer and most others do.
-const SILENT_PERIODS: usize = 3;
-/// No wait is longer than it takes to read a full drop.
+/// A relay that has answered this often has given all that a full drop held.
 const MOST_PERIODS: usize = CAPACITY.div_ceil(BATCH_REPLIES) + 1;
 
 #[derive(Default)]
@@ -51,8 +49,10 @@ impl Hold {
     /// `codes` are those that opened in its batch.
     pub fn handle_fetch(&mut self, fetch: &Fetch, codes: Vec<MemberCode>) {
         for waiting in self.batches.iter_mut().filter(|it| it.came <= fetch.began) {
-            *waiting.fetches.entry(fetch.relay).or_default() += 1;
-            if fetch.has_reached_the_end() {
+            let fetches = waiting.fetches.entry(fetch.relay).or_default();
+            *fetches += 1;
+            waiting.unread.retain(|it| fetch.relays.contains(it));
+            if fetch.has_reached_the_end() || *fetches > MOST_PERIODS {
                 waiting.unread.remove(&fetch.relay);
             }
         }
@@ -93,14 +93,10 @@ impl Hold {
 impl Waiting {
     fn is_due(&self) -> bool {
         let periods = self.fetches.values().max().map_or(0, |it| it - 1);
-        let is_silent = |relay| !self.fetches.contains_key(relay);
         match self.unread.len() {
             0 => true,
             1..COPIES => periods >= 1,
-            unread if self.unread.iter().all(is_silent) && unread < self.fetches.len() => {
-                periods >= SILENT_PERIODS
-            }
-            _ => periods >= MOST_PERIODS,
+            _ => false,
         }
     }
 }
@@ -148,9 +144,9 @@ mod tests {
     }
 
     #[test]
-    fn a_reply_waits_for_one_fetch_of_each_drop_and_not_long_for_dead_relays() {
-        for (alive, period) in [(7, 0), (5, 1), (4, SILENT_PERIODS)] {
-            let gives = |relay, _| (relay < alive).then_some(0);
+    fn a_reply_waits_for_dead_relays_only_if_they_could_hide_an_earlier_one() {
+        for (alive, period) in [(7, 0), (5, 1), (4, 150)] {
+            let gives = |relay, period| (relay < alive || period >= 150).then_some(0);
             assert_eq!(released_in(gives), Some(period));
         }
     }

@@ -114,6 +114,7 @@ fn a_key_gets_its_first_answer_after_its_alert_is_erased() {
         again,
         Accepted {
             repeat: true,
+            was_saved: Some(true),
             ..first
         }
     );
@@ -170,4 +171,47 @@ fn a_full_outbox_takes_corrections_of_saved_alerts_up_to_twice_its_bound() {
     ));
     bench.drain();
     assert_eq!(bench.phones_with("not safe"), 20);
+}
+
+#[test]
+fn a_follow_up_goes_to_those_who_got_the_first_though_that_is_corrected_or_erased() {
+    for (is_corrected, is_erased) in [(true, false), (false, true), (true, true)] {
+        let mut bench = Bench::new(2);
+        bench.put("0", "", &["Tenants"]);
+        let mut first = bench.sent(later(to_group("Tenants", "strike"), SOON_MS));
+        let follow_up = Draft {
+            to: Audience::RecipientsOf(first),
+            ..to_all("more")
+        };
+        let second = bench.sent(later(follow_up, HOUR_MS));
+        let erase = |it: &mut Bench, id| is_erased.then(|| it.worker().erase(&[id]).unwrap());
+        if is_corrected {
+            let wrong = first;
+            first = bench.sent(correction(wrong, "strike"));
+            erase(&mut bench, wrong);
+        }
+        bench.put("0", "", &[]);
+        bench.put("1", "", &["Tenants"]);
+        bench.drain_after(first);
+        erase(&mut bench, first);
+        bench.stop_and_start();
+        bench.drain_after(second);
+        let texts = ["0", "1"].map(|it| bench.texts(it));
+        assert_eq!(texts, [vec![], vec!["strike", "more"]]);
+    }
+}
+
+#[test]
+fn a_correction_that_was_cancelled_part_way_is_what_the_next_starts_from() {
+    let mut bench = Bench::new(300);
+    let first = bench.sent(to_all("Friday"));
+    bench.drain();
+    let second = bench.sent(correction(first, "Saturday"));
+    while bench.alert(second).saved == 0 {
+        bench.round(|_| true);
+    }
+    bench.worker().cancel(second).unwrap();
+    assert_eq!(bench.alert(second).state, crate::State::Cancelled);
+    let status = bench.alert(first);
+    assert_eq!([status.to_correct, status.latest], [Some(second); 2]);
 }

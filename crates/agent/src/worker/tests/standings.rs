@@ -298,6 +298,30 @@ fn marks_reach_each_forgotten_phone_and_frighten_no_other_through_losses_and_cra
 }
 
 #[test]
+fn the_pages_that_relays_keep_always_have_a_mark_of_the_last_restore() {
+    const KEPT_ROUNDS: u64 = 1_000;
+    let mut bench = Bench::with_settings(0, |it| it.retention_rounds = Some(KEPT_ROUNDS));
+    let backup = bench.backup().unwrap();
+    bench.put("ana", "Ana", &[]);
+    bench.enrol("ana", "ana");
+    bench.drain();
+    bench.go_back_to(&backup);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    let mut times = Vec::new();
+    for restarts in [false, true, false, false] {
+        for _ in 0..10 {
+            bench.round(|_| true);
+            times.extend(bench.mark_in("ana", bench.phones["ana"].read.len() - 1));
+        }
+        restarts.then(|| bench.restart());
+        bench.round.0 += KEPT_ROUNDS * 2 / 3;
+        let then_ms = (bench.local.directory.settings).round_start_ms(bench.round);
+        SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - bench.worker().clock.wall_ms());
+    }
+    assert_eq!(times, [times[0]; 4]);
+}
+
+#[test]
 fn when_a_mark_goes_does_not_show_what_its_channel_holds() {
     let mut bench = Bench::light(60, 3);
     let backup = bench.backup().unwrap();

@@ -1,6 +1,6 @@
 //! Times and texts as people and their scripts write them.
 
-use lantern_agent::State;
+use lantern_agent::{AlertsPage, State};
 use lantern_protocol::clock::now_ms;
 use serde_json::{Value, json};
 
@@ -15,16 +15,11 @@ fn with_a_member() -> Organizer {
     her
 }
 
-/// Any other refusal is not the bug.
-fn assert_taken(her: &Organizer, arguments: &[&str], refusal: &str, bug: &str) {
-    let output = (org(&her.root, "send --to ana").args(arguments).output()).unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!said.contains(refusal), "open bug: {bug}: {said}");
-    printed(output);
+fn assert_taken(her: &Organizer, arguments: &[&str]) {
+    printed((org(&her.root, "send --to ana").args(arguments).output()).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "open bug: send-time-in-seconds")]
 fn tomorrow_in_seconds_does_not_send_an_alert_today() {
     let world = World::new();
     let (agent, client) = world.start("first", &[]);
@@ -40,34 +35,37 @@ fn tomorrow_in_seconds_does_not_send_an_alert_today() {
     assert!(waits(right.unwrap()));
     let has_gone = slipped.is_ok_and(|it| !waits(it));
     [agent, phone].into_iter().for_each(kill);
-    assert!(!has_gone, "open bug: send-time-in-seconds");
+    assert!(!has_gone);
 }
 
 #[test]
-#[should_panic(expected = "open bug: one-digit-hour-refused")]
 fn an_hour_needs_no_leading_zero() {
     let her = with_a_member();
     let day = format!("{}-05-01", jiff::Zoned::now().year() + 1);
     her.run(&format!("send --to ana --at {day}T09:00 March"));
     let arguments = ["--at", &format!("{day} 9:00"), "Rally"];
-    assert_taken(
-        &her,
-        &arguments,
-        "expected a time",
-        "one-digit-hour-refused",
-    );
+    assert_taken(&her, &arguments);
 }
 
 #[test]
-#[should_panic(expected = "open bug: text-with-a-minus-refused")]
 fn a_text_may_start_with_a_negative_number() {
     let her = with_a_member();
     her.run("send --to ana -- -4°C");
     let arguments = ["-5°C tonight: the hall is open"];
-    assert_taken(
-        &her,
-        &arguments,
-        "unexpected argument",
-        "text-with-a-minus-refused",
-    );
+    assert_taken(&her, &arguments);
+    let mistyped = org(&her.root, "send --to ana --urgnet").output().unwrap();
+    assert!(!mistyped.status.success());
+}
+
+#[test]
+fn a_repeat_that_waits_for_an_erased_alert_ends_as_that_did() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    send(&world, "--all --wait --key vote", "Friday");
+    let page: AlertsPage = client.get("alerts", &()).unwrap();
+    let erasure = json!({"alerts": [page.alerts[0].alert]});
+    client.post::<Value>("erasures", &erasure).unwrap();
+    send(&world, "--all --wait --key vote", "Friday");
+    [agent, phone].into_iter().for_each(kill);
 }

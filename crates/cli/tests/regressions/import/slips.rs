@@ -17,26 +17,27 @@ fn leaving_a_group_that_does_not_exist_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: id-in-another-case-is-added")]
 fn an_id_that_is_typed_in_another_case_adds_nobody_unasked() {
     let her = Organizer::start();
     her.run("add M-102 --name Ana");
     succeeds(&her, "add m-102 --group North");
-    assert_eq!(her.count(), 1, "open bug: id-in-another-case-is-added");
+    succeeds(&her, "invite m-102");
+    assert_eq!(her.count(), 1);
+    her.run("add m-102 --name Bo --renamed new");
+    assert_eq!(her.count(), 2);
 }
 
 #[test]
-#[should_panic(expected = "open bug: group-cannot-be-respelled")]
 fn a_group_can_be_renamed_to_another_spelling() {
     let her = Organizer::start();
     her.run("add 1 --group NORTH");
     her.run("rename group NORTH west");
     her.run("rename group west north");
     assert!(her.person("1").person.groups.contains("north"));
+    her.run("add 2 --group north");
     succeeds(&her, "rename group north North");
+    her.run("add 3 --group NORTH");
+    assert_eq!(her.person("2").person.groups, her.person("3").person.groups);
     let groups = her.person("1").person.groups;
-    assert!(
-        groups.contains("North"),
-        "open bug: group-cannot-be-respelled"
-    );
+    assert!(groups.contains("North"));
 }

@@ -1,4 +1,4 @@
-// Bugs of the Send screen that are still open. Each test fails if its set-up does, and once its bug is gone.
+// What the Send and Sent screens say when something has got in the way.
 
 import assert from "node:assert/strict";
 import {
@@ -15,10 +15,6 @@ import {
   see,
   write,
 } from "./session.js";
-
-/** @param {string} name @param {() => Promise<boolean>} doesHarm */
-const openBug = (name, doesHarm) =>
-  scene(`open bug: ${name}`, async () => assert.ok(await doesHarm(), `${name} no longer shows`));
 
 const message = () => page.getByLabel("Message");
 const form = () => page.locator("form", { has: page.locator("#send") });
@@ -38,7 +34,7 @@ async function complaint() {
   return (await form().locator("[role=alert]").allInnerTexts()).join("");
 }
 
-openBug("lost-answer-says-nothing", async () => {
+scene("a lost answer says that the alert may have gone", async () => {
   await write("A person", "The lift is out.");
   await page.getByLabel("Find by name").fill("ada");
   await see("Goes to 1 person");
@@ -47,20 +43,23 @@ openBug("lost-answer-says-nothing", async () => {
   await button("Send").click();
   const said = await complaint();
   assert.equal(copies("The lift is out."), 1);
-  return said === "Lantern is not answering. Is it still running?";
+  assert.match(said, /may have gone/);
+  await button("Send").click();
+  await see("It goes once");
+  assert.equal(copies("The lift is out."), 1);
 });
 
-openBug("group-menu-ignores-typing", async () => {
+scene("typing in the menu of groups selects one", async () => {
   org("add", "ada", "--group", "north");
   await go("Sent");
   await write("A group", "The bins have moved.");
   const menu = page.locator("#send-group");
   await menu.locator("option", { hasText: "north" }).waitFor({ state: "attached" });
   await menu.pressSequentially("nor");
-  return (await menu.inputValue()) === "";
+  assert.equal(await menu.inputValue(), "north");
 });
 
-openBug("second-conflict-unsaid", async () => {
+scene("a second conflict leaves its error on the screen", async () => {
   const alert = send("--to", "ada", "--wait", "Gate one.");
   await press("Gate one", "Correct");
   await message().fill("Gate four.");
@@ -74,11 +73,11 @@ openBug("second-conflict-unsaid", async () => {
   await answer("Yes, use mine");
   await refilled;
   assert.equal(copies("Gate four."), 0);
-  await form().locator("[role=alert]", { hasText: /./ }).waitFor({ state: "detached" });
-  return (await complaint()) === "";
+  await lastPreview();
+  assert.match(await complaint(), /has since been corrected/);
 });
 
-openBug("cancelled-warning-stays", async () => {
+scene("a wholly new text has no warning about a cancelled alert", async () => {
   const alert = send("--to", "ada", "--at", "2h", "Bins on Monday.");
   await press("Bins on Monday", "Edit");
   await see("Goes to 1 person");
@@ -91,10 +90,10 @@ openBug("cancelled-warning-stays", async () => {
   await write("Everyone", "The water is off.");
   await page.getByRole("radio", { name: "Now" }).check();
   await button("Send").click();
-  return (await question().innerText()).includes("That alert was cancelled");
+  assert.doesNotMatch(await question().innerText(), /That alert was cancelled/);
 });
 
-openBug("cut-off-person-blocks-edit", async () => {
+scene("someone who was cut off does not stop an edit", async () => {
   send("--to", "ada", "--to", "chen", "--at", "2h", "Keys on Monday.");
   org("cut-off", "chen");
   await press("Keys on Monday", "Edit");
@@ -105,11 +104,10 @@ openBug("cut-off-person-blocks-edit", async () => {
   await button("Include").click();
   await lastPreview();
   await button("Save changes").click();
-  const said = await complaint();
-  return /chen/i.test(said) && copies("Keys on Tuesday.") === 0;
+  await card("Keys on Tuesday").getByText("For 2 people so far").waitFor();
 });
 
-openBug("opted-out-called-unenrolled", async () => {
+scene("a preview counts those who opted out apart", async () => {
   org("add", "ada", "--group", "south");
   org("add", "bashir", "--group", "south");
   org("opt-out", "bashir");
@@ -117,5 +115,22 @@ openBug("opted-out-called-unenrolled", async () => {
   await write("A group", "The yard is shut.");
   await page.locator("#send-group").selectOption("south");
   await see("Goes to 1 person");
-  return (await page.locator("#screen-send").innerText()).includes("1 person not yet enrolled");
+  await see("1 person who opted out");
+  assert.doesNotMatch(await page.locator("#screen-send").innerText(), /not yet enrolled/);
+});
+
+scene("a cancel says how many may have the alert", async () => {
+  send("--all", "--at", "2h", "Rally at noon.");
+  // No real send stays half done for long enough.
+  await page.route(
+    "**/console/alerts/*/cancel",
+    async (route) => {
+      const cancelled = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...cancelled, saved: 3, recipients: 500, unsure: true, may_have: 400 } });
+    },
+    { times: 1 },
+  );
+  await press("Rally at noon", "Cancel");
+  await answer("Yes, cancel it");
+  await see("3 of 500, and up to 400 more may have it");
 });
