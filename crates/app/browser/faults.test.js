@@ -52,9 +52,30 @@ step("an alert makes the keeper say nothing to the reader, and nothing else use 
   await card(page, "The first").waitFor();
   assert.deepEqual([await reader.evaluate("heard"), await keeper.evaluate("asked")], [0, 0]);
   assert.deepEqual(
-    requests.filter((it) => !it.includes("/v1/")),
+    requests.filter((it) => !it.includes("/v1/buckets/")),
     [],
   );
+});
+
+step("the reader reads on while the keeper of a visible tab is busy", async () => {
+  const [reader, keeper] = [await workerOf(page, "reader.js"), await workerOf(page, "keeper.js")];
+  await reader.evaluate(
+    "self.times = []; { const post = postMessage; self.postMessage = (it) => times.push(Date.now()) + post(it) } 0",
+  );
+  await page.evaluate(`self.said = new Set();
+    new MutationObserver(() => said.add(document.querySelector("#status p").textContent))
+      .observe(document.querySelector("#status"), { childList: true })`);
+  /** @type {[number, number]} */
+  const [fromMs, toMs] = await keeper.evaluate(() => {
+    const fromMs = Date.now();
+    while (Date.now() < fromMs + 6000);
+    return [fromMs, Date.now()];
+  });
+  /** @type {number[]} */
+  const times = await reader.evaluate("times");
+  assert.ok(times.some((ms) => ms > fromMs && ms < toMs));
+  assert.ok(await page.evaluate("said.has('Checking for alerts…')"));
+  await status(page, "Up to date");
 });
 
 step(

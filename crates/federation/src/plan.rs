@@ -11,6 +11,7 @@ use lantern_protocol::{
 
 use crate::committee;
 use crate::error::Error;
+use crate::timeline::Timeline;
 
 /// What the next versions are to say, in order: `changed`, and the plans that come after it.
 pub fn followed_by_plans(directories: &Directories, changed: Directory) -> Vec<Directory> {
@@ -35,13 +36,27 @@ pub fn withdraw(
 ) -> Result<Vec<Directory>, Error> {
     let timeline = timeline(directories, now);
     let planned = &timeline[1..];
-    if planned.iter().all(|it| it.version != version) {
-        return Err(Error::NotPlanned(version));
-    }
+    let withdrawn = planned.iter().find(|it| it.version == version);
+    let activation = withdrawn.ok_or(Error::NotPlanned(version))?.activation;
     let unchanged = timeline[0].taking_effect(from.min(planned[0].activation));
     let steps = timeline.array_windows().copied();
     let kept = steps.filter(|[_, after]| after.version != version);
-    Ok(carry_over(unchanged, kept))
+    let mut steps = Vec::from_iter(kept.chain(forestalled(directories, activation)));
+    steps.sort_by_key(|[_, after]| after.activation);
+    Ok(carry_over(unchanged, steps.into_iter()))
+}
+
+/// The plans that were dropped because the one for this round made the same change sooner.
+fn forestalled(directories: &Directories, round: Round) -> Vec<[&Directory; 2]> {
+    let Some(sooner) = directories.iter().find(|it| it.activation == round) else {
+        return Vec::new();
+    };
+    let before = Timeline::up_to(directories, sooner.version - 1).effective();
+    let is_dropped = |step: &[&Directory; 2]| {
+        step[1].activation > round
+            && carry_over(sooner.taking_effect(round), [*step].into_iter()).len() == 1
+    };
+    Vec::from_iter(before.array_windows().copied().filter(is_dropped))
 }
 
 /// The version in force in `round`, and those planned after it.
@@ -281,6 +296,18 @@ mod tests {
             Vec::from_iter(admin.at(1000).organizers.iter().map(|it| it.lanes)),
             [3; 7]
         );
+    }
+
+    #[test]
+    fn withdrawing_a_change_leaves_the_plan_that_it_had_forestalled() {
+        let mut admin = Administrator::new();
+        admin.revoke(1000, 0);
+        admin.revoke(100, 0);
+        admin.revoke(50, 1);
+        let slip = admin.at(100).version;
+        admin.sign(withdraw(&admin.directories, Round(1), Round(5), slip).unwrap());
+        let listed = [49, 50, 999, 1000].map(|round| admin.at(round).organizers.len());
+        assert_eq!(listed, [8, 7, 7, 6]);
     }
 
     #[test]

@@ -16,9 +16,15 @@ use crate::terminal::plain;
 /// A revocation waits this long for a relay that is silent.
 const TIMEOUT: Duration = Duration::from_secs(4);
 
+/// A relay answers once the version is on its disk. Only those that have just been heard are sent one, all at once.
+const STORING_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub struct Http;
 
-struct Relay(Client);
+struct Relay {
+    asking: Client,
+    storing: Client,
+}
 
 impl Network for Http {
     fn now_ms(&self) -> u64 {
@@ -32,13 +38,16 @@ impl Network for Http {
     }
 
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {
-        Box::new(Relay(Client::new(relay, TIMEOUT)))
+        Box::new(Relay {
+            asking: Client::new(relay, TIMEOUT),
+            storing: Client::new(relay, STORING_TIMEOUT),
+        })
     }
 }
 
 impl Relay {
     fn json<T: serde::de::DeserializeOwned>(&mut self, path: &str) -> Result<T, Unheard> {
-        let body = self.0.get(path).map_err(unheard)?;
+        let body = self.asking.get(path).map_err(unheard)?;
         let malformed = |error| unheard(format!("its status is malformed: {error}"));
         serde_json::from_slice(&body).map_err(malformed)
     }
@@ -59,22 +68,22 @@ impl Connection for Relay {
 
     fn directory(&mut self, version: Option<u32>) -> Result<SignedDirectory, Unheard> {
         let version = version.map_or(String::new(), |version| format!("/{version}"));
-        let file = self.0.get(&format!("/v1/directory{version}"));
+        let file = self.asking.get(&format!("/v1/directory{version}"));
         SignedDirectory::parse(file.map_err(unheard)?).map_err(unheard)
     }
 
     fn publish(&mut self, directory: &SignedDirectory) -> Result<(), Unheard> {
-        let taken = self.0.post("/v1/directory", directory.bytes());
+        let taken = self.storing.post("/v1/directory", directory.bytes());
         taken.map(drop).map_err(unheard)
     }
 
     fn held(&mut self, bucket: Bucket) -> Result<Range<u64>, Unheard> {
-        let head = self.0.head(bucket).map_err(unheard)?;
+        let head = self.asking.head(bucket).map_err(unheard)?;
         Ok(head.first..head.next)
     }
 
     fn page(&mut self, bucket: Bucket, number: PageNumber) -> Option<CertifiedPage> {
-        self.0.pages(bucket, number, 1).ok()?.pop()
+        self.asking.pages(bucket, number, 1).ok()?.pop()
     }
 }
 

@@ -47,7 +47,12 @@ fn gaps(world: &World) -> BTreeMap<OrganizerId, Vec<u64>> {
 /// A fault may add a page that is out of turn and one that is repeated. A lost turn adds a cycle.
 #[test]
 fn no_fault_of_the_relays_costs_an_organizer_her_turn() {
-    for_each_seed("16..20", |seed| {
+    turns_survive_faults("0..4");
+    turns_survive_faults("16..20");
+}
+
+fn turns_survive_faults(seeds: &str) {
+    for_each_seed(seeds, |seed| {
         let (mut world, rng) = (rota(seed), &mut StdRng::seed_from_u64(seed));
         for fault in 0..8 {
             world.run(rng.random_range(0..ROUND_MS));

@@ -63,9 +63,7 @@ fn a_stale_copy_of_the_folder_catches_up_or_says_that_it_must() {
         fetched.contains("again:\n  organizer 0, Ana, is shut out"),
         "{fetched}"
     );
-    world.wait_for("a clean status", || {
-        (world.run("fed --dir airgapped status --relays").status).success()
-    });
+    world.ok("fed --dir airgapped status --relays");
 
     world.ok("fed --dir stale revoke 0 --in 2");
     world.ok("fed --dir stale publish");

@@ -99,11 +99,11 @@ fn fork_and_repair(
 ) {
     let with = |honest: &[RelayId]| [liars, honest, outsiders].concat();
     let (all, version) = (with(&[a, b, c, d]), world.newest().version);
-    // A shard whose replicas have just changed may stop for a moment. Without `--yes` that signs nothing.
-    world.wait_for("a shard that needs no repair", || {
-        String::from_utf8_lossy(&world.run("fed repair 0").stdout)
+    assert!(
+        world
+            .ok("fed repair 0")
             .contains("nothing was signed. That shard has not stopped")
-    });
+    );
     assert_eq!(world.newest().version, version);
     kill(world, &all);
     start(world, &all);

@@ -1,5 +1,6 @@
 //! What `fed status` says of organizers and of relays that are gone.
 
+use lantern_testbed::shim::{Control, Shim};
 use serde_json::Value;
 
 use super::world::World;
@@ -25,25 +26,18 @@ fn the_status_is_not_clean_while_an_organizer_can_send_nothing() {
 
     world.ok("org --dir bo init --name Bo --roster 50");
     world.change("add-organizer bo/request.json");
-    let mut status = Value::Null;
-    // On a slow machine Ana's agent too can be out of touch for a moment.
-    world.wait_for("only Bo to be missing", || {
-        status = wait_for_code(&world, "status", 4);
-        status["organizers"][0]["problem"].is_null()
-    });
+    let status = wait_for_code(&world, "status", 4);
+    assert!(status["organizers"][0]["problem"].is_null(), "{status}");
     assert!(status["organizers"][1]["last_contact_ms"].is_null());
-    world.wait_until_clean();
+    world.ok("fed status --relays");
     world.start_agent("bo");
     wait_for_code(&world, "status", 0);
 
     world.kill("ana");
-    world.wait_for("Ana to be missing", || {
-        status = wait_for_code(&world, "status", 4);
-        status["organizers"][0]["problem"].is_string()
-    });
+    let ana = &wait_for_code(&world, "status", 4)["organizers"][0];
     assert!(
-        status["organizers"][0]["last_contact_ms"].is_u64(),
-        "{status}"
+        ana["problem"].is_string() && ana["last_contact_ms"].is_u64(),
+        "{ana}"
     );
 
     // Anyone may learn how many are missing. Only the pass shows who.
@@ -63,4 +57,20 @@ fn the_status_is_not_clean_while_an_organizer_can_send_nothing() {
         relay["release"] == release && relay["last_contact_ms"].is_u64(),
         "{relay}"
     );
+}
+
+#[test]
+fn a_revocation_is_published_although_the_relays_disks_are_slow() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let shim = Shim::new(&world.path("shim"), 0, 0).unwrap();
+    for name in ["r0", "r1"] {
+        world.kill(name);
+        world.start_with(name, &format!("relay --dir {name} run"), |it| {
+            shim.preload(it)
+        });
+    }
+    world.wait_until_clean();
+    world.ok("fed --offline revoke 0");
+    shim.set(Control::SyncDelayMs, 2_500).unwrap();
+    world.publish("--yes");
 }

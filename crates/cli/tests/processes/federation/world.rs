@@ -194,17 +194,8 @@ impl World {
         self.wait_for_page_after(version);
     }
 
-    /// The command gives a relay 4 s, which a busy disk can use up. Any other failure is final.
     pub fn publish(&self, options: &str) {
-        self.wait_for("a relay to store the version", || {
-            let output = self.run(&format!("fed publish {options}"));
-            let is_late = !output.status.success()
-                && String::from_utf8_lossy(&output.stdout).contains("timed out");
-            if !is_late {
-                printed(output);
-            }
-            !is_late
-        });
+        self.ok(&format!("fed publish {options}"));
     }
 
     /// The member answers, once her phone has asked.

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
-use lantern_agent::http::{Client, ClientError};
-use lantern_agent::{Concern, Error, Finding, Status};
+use lantern_agent::http::Client;
+use lantern_agent::{Concern, Finding, Status};
 use lantern_cluster::{Cluster, Plan};
 use lantern_protocol::DirectoryStore;
 use tempfile::TempDir;
@@ -136,12 +136,8 @@ impl World {
     }
 }
 
-/// While the machine's disk stalls, the agent rightly says that it is not answering.
 pub fn status(client: &Client) -> Status {
-    wait("a status", || match client.get("status", &()) {
-        Err(ClientError::Problem(it)) if it.error == Error::Unresponsive.to_string() => None,
-        status => Some(status.unwrap()),
-    })
+    client.get("status", &()).unwrap()
 }
 
 /// Waits until the agent reports this problem.

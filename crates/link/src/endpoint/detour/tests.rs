@@ -276,6 +276,23 @@ async fn so_is_a_detour_whose_go_between_falls_silent() {
     assert!(first.messages.recv().await.is_none());
 }
 
+/// The link to the go-between is replaced too, before or after the detour.
+#[tokio::test]
+async fn so_is_one_whose_go_between_is_kept_linked() {
+    let (mesh, _) = Mesh::start();
+    let agent = mesh.agent_linked_to(&[]);
+    let (direct, _off) = mesh.switched_path(0, false).await;
+    let (to_second, switch) = mesh.switched_path(2, true).await;
+    keep(&agent, to_second, Traffic::Agent);
+    let mut made = keep(&agent, direct, Traffic::Agent);
+    let mut first = made.recv().await.unwrap();
+    keep(&agent, mesh.relay(1), Traffic::Agent);
+    mesh.pipe_through_relay_1(&agent).await;
+    switch.send_replace(false);
+    assert_eq!(made.recv().await.unwrap().go_between, Some(mesh.key(1)));
+    assert!(first.messages.recv().await.is_none_or(|it| it.is_err()));
+}
+
 #[tokio::test]
 async fn the_relays_that_share_a_shard_with_the_target_take_turns() {
     let (mesh, _) = Mesh::start();
