@@ -4,10 +4,9 @@
 
 **Cause.** A follower refuses a round that is ahead of both its clock and its log's time. The log's time does not count a reboot, so every round looked early.
 
-**Fix, in part.** A replica whose clock is behind its own committed rounds goes by the shard's median.
+**Fix.** A replica whose clock is behind its own committed rounds goes by the shard's median.
+That left `clock-slow-by-less-than-a-reboot`, which the log cannot show. So the median also counts until the clock has once been level with a majority's.
 
 **Cost.** Such a replica no longer vetoes a round from the future by itself.
 
-**Still open** as `clock-slow-by-less-than-a-reboot`: if the clock is slow by less than the machine was off, the log cannot show it. Always taking the median would end that, but one right clock could then no longer stop a liar beside fast clocks. That was not tried.
-
-**Tests.** In `simulation/wrong_clocks.rs`: one that failed first, and an expected failure.
+**Tests.** Two in `simulation/wrong_clocks.rs`, which both failed first.

@@ -1,4 +1,4 @@
-# A death just before a plan stops the shard (open)
+# A death just before a plan stopped the shard
 
 **Found by** the work on [plans after deaths](plan-after-deaths.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The leader has heard the dead replica so lately that it logs a round under the new version. That has no majority to sign, and pages never go back a version.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** That of [death-while-newcomer-is-late](death-while-newcomer-is-late.md). Without the newcomer, it no longer matters whom the leader has lately heard.
 
-**Test.** `a_death_just_before_a_plan_does_not_stop_the_shard` is expected to fail. The same death 3 s before the plan stops nothing.
+**Test.** `a_death_just_before_a_plan_does_not_stop_the_shard`.

@@ -18,3 +18,10 @@
 | Every disk is an old copy | They have the same bytes as a federation that was moved to new machines. Waiting is possible, and would make each such move need a repair. Not tried |
 
 **Tests.** `simulation/lost_majority.rs` and `old_disks_fork_nothing_though_no_relay_in_reach_has_the_newer_directory`, which forked first. `federation::lost_disks` runs real processes.
+
+**A second reader's verdict.** Neither case is proved impossible to fix. Each is a choice of going on over waiting.
+
+- The first holds only if two lost disks of three must go on without a repair. The way that is marked untried would close it, and is still untried.
+- The second was too wide. After a true move, a majority holds the newest committed entry. Backups of different ages fail that check, so they now wait for a repair: `backups_of_different_ages_do_not_pass_for_a_move`. Only copies of one moment still pass.
+
+A [repaired shard](repaired-shard-forgets.md) also escaped the wait. Its cost is listed as [copies-await-repair](copies-await-repair.md).

@@ -20,6 +20,6 @@ A page may name any version that has not been closed, and `fed` closes one only 
 **The rule** is in `crates/replica/src/node/staying.rs`. It holds only while the versions differ in nothing but relays, and a replica itself hears a majority of the old list and none of the new.
 
 **What is left.** The shard pauses for about 5 s, until its replicas link to the dropped relay again. A majority of the listed replicas is down, so `fed status` says so, phones do not say `Current`, and subscriptions wait.
-A revocation or a new setting in that state does stop the shard, as does a death in the last half second before the plan.
+A revocation or a new setting in that state [does stop the shard](change-while-newcomer-is-late.md).
 
 **Tests.** `a_plan_does_not_take_a_majority_that_the_shard_still_has` on real processes, and `a_plan_that_would_stop_a_shard_waits_for_its_majority` and `a_revocation_never_waits_with_it` in the replica's simulation.

@@ -11,7 +11,6 @@ It logged a round under the new one. That was committed once the dropped relay w
 
 **Cost.** The rounds of those seconds, which could not have been certified in time anyway.
 
-**Still open: `death-while-newcomer-is-late`.** A model testing this fix found that the other order stops the shard, as in 0.6.0. Pages move to the new version as soon as a bare majority of its list is heard, with or without the newcomer.
-If one of those then dies, the dropped relay's signature no longer counts. Staying until the newcomer itself is heard would cure that, and let a seized relay sign for longer. It has not been tried, and has an expected failure.
+The other order of events was [a bug of its own](death-while-newcomer-is-late.md).
 
 **Test.** `a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment` failed for 7 seeds of 8. The older test replaces the leader itself, which is cut off and so commits nothing.

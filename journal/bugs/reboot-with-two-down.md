@@ -4,4 +4,4 @@
 
 **Cause.** The rebooted disk may have been rolled back, and have forgotten a page that only the absent replicas hold. The replicas hear the same either way, so going on would let one old disk lose a saved page.
 
-No fix was tried. Shards of four and six do not wait.
+A second reader checked that argument, and it holds: two majorities of an odd number may share only the rebooted replica. Shards of four and six do not wait.

@@ -10,3 +10,6 @@ A longer wait than 3 s only needs a longer silence. [Even shards](../even-shards
 **Untried.** An agent that kept its last receipt could notice the loss afterwards, and send again.
 
 **Tests.** Expected failures in `simulation/lost_majority.rs` and `forgotten_swaps.rs`.
+
+**A second reader's verdict.** The argument holds for the replicas: the two runs give them the same disks and messages. It does not cover the whole system, since agents and followers hold certificates of the lost page.
+They could shorten the loss but not rule it out, as they may all be silent too. One rollback that did leave a trace was being missed, and is [now counted](torn-logs-stop-shard.md): zeros in place of synced frames.

@@ -31,6 +31,8 @@ pub(crate) struct ShardClock {
     /// Each peer's wall clock against our steady one, so that a jump of our own moves no reading.
     readings: BTreeMap<RelayId, Now>,
     off_since_ms: Option<u64>,
+    /// Our clock has been level with a majority's since the start.
+    pub was_right: bool,
     /// The latest time that two clocks have ever reached together.
     seconded: Option<Now>,
     /// The latest time that a committed round has shown. One that is committed late shows less.
@@ -96,12 +98,13 @@ impl ShardClock {
         earlier.max(self.reached_ms(2, now))
     }
 
-    pub fn tick(&mut self, now: Now, tolerance_ms: u64) {
+    pub fn tick(&mut self, now: Now, tolerance_ms: u64, majority: usize) {
         self.readings
             .retain(|_, reading| now.steady_ms - reading.steady_ms < READING_LIFE_MS);
         let wall_ms = self.seconded_ms(now);
         self.seconded = Some(Now { wall_ms, ..now });
         let off = self.wall_ms(now).abs_diff(now.wall_ms) > tolerance_ms;
+        self.was_right |= !off && self.readings.len() + 1 >= majority.max(2);
         self.off_since_ms = off.then(|| self.off_since_ms.unwrap_or(now.steady_ms));
     }
 

@@ -52,6 +52,8 @@ pub struct Replica {
     running: Mutex<Option<Running>>,
     shared: Arc<Mutex<Shared>>,
     archive: Archive,
+    /// When this process first opened the folder.
+    opened: Instant,
 }
 
 type Running = (Arc<SyncSender<Input>>, JoinHandle<()>);
@@ -123,7 +125,10 @@ impl Replica {
         if was_sound && image.promises.trust == Trust::Unproven {
             image.promises.trust = Trust::Sound;
         }
-        if image.promises.trust == Trust::Lost {
+        let opened = stopped.map_or_else(Instant::now, |it| it.opened);
+        let times_ms = (now_ms(), opened.elapsed().as_millis() as u64);
+        crate::repair::excuse(&directories, shard, &mut image, times_ms);
+        if !image.promises.trust.looks_intact() {
             tracing::warn!(%shard, "the log is missing, damaged or a copy; recovering from peers");
         }
         let archive = folder.archive().clone();
@@ -183,6 +188,7 @@ impl Replica {
             .map_err(Error::Thread)?;
         Ok(Self {
             shard,
+            opened,
             running: Mutex::new(Some((inputs, thread))),
             shared,
             archive,

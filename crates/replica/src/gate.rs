@@ -20,6 +20,8 @@ pub(crate) struct Gate {
     pub floor: Option<Position>,
     /// Each was made after its sender learned of our start, and by the sender's newest start.
     pub reports: BTreeMap<RelayId, (Report, u64)>,
+    /// Since when each peer's reports have come without a break.
+    pub met_ms: BTreeMap<RelayId, u64>,
     pub since_ms: u64,
     /// When a survey first gave a floor that is [doubtful](crate::recovery::Floor::is_doubtful).
     pub doubted_ms: Option<u64>,
@@ -47,6 +49,7 @@ impl Gate {
             incarnations,
             floor: sound.then(Position::default),
             reports: BTreeMap::new(),
+            met_ms: BTreeMap::new(),
             since_ms: now.steady_ms,
             doubted_ms: None,
             awaits_repair: false,

@@ -30,11 +30,21 @@ pub(crate) const SURVEY_WAIT_MS: u64 = 3_000;
 pub(crate) enum Trust {
     /// The disk was found empty, damaged or copied.
     #[default]
-    Lost,
+    Lost = 0,
     /// The disk looks intact, and may still be an old one.
-    Unproven,
+    Unproven = 2,
     /// The log has reached a surveyed floor, and has lost nothing since.
-    Sound,
+    Sound = 3,
+    /// It counts as lost, but is no reason for a repair. Either its last write has sectors of zeros, as a
+    /// power cut leaves, or a repair has been signed since its loss.
+    // Logs store a variant's place in this list, and the numbers give the order.
+    Excused = 1,
+}
+
+impl Trust {
+    pub fn looks_intact(self) -> bool {
+        self >= Self::Unproven
+    }
 }
 
 /// What a replica tells its peers about itself, every second and whenever asked.
@@ -150,19 +160,31 @@ pub(crate) fn survey(
 /// repair has agents send again and phones go back.
 ///
 /// A sound voter's log is taken even so, since a repair would void the pages that it has yet to archive.
+/// So are excused ones, unless an archive shows that they lack a page: each saved page is in one.
 pub(crate) fn needs_repair(reports: &BTreeMap<RelayId, &Report>) -> bool {
     // A founding or a repair begins a log in term 1, and no leader has that term.
     let has_run = |report: &&Report| report.last.term > 1;
+    let newest = reports.values().max_by_key(|it| it.commit.index);
+    // The new voters of a swap need not hold the entry that began it.
+    let settled = newest.filter(|it| it.membership.outgoing.is_empty());
+    let is_level = |report: &&Report| settled.is_none_or(|it| report.last >= it.commit);
+    let archived = reports.values().map(|it| it.pages_archived).max();
     let is_lost = |voters: &Vec<RelayId>| {
         let tally = Tally::of(voters, reports);
-        // As when a whole federation is copied to new machines.
+        let theirs = || voters.iter().filter_map(|it| reports.get(it).copied());
+        // As when a whole federation is copied to new machines. Backups of different ages are not level.
         let has_moved = tally.lost == voters.len()
-            && (voters.iter()).all(|it| reports.get(it).is_some_and(has_run));
+            && theirs().all(|it| has_run(&it))
+            && theirs().filter(is_level).count() >= tally.majority;
+        let is_excused = theirs().filter(|it| it.trust == Trust::Lost).count() < tally.majority;
+        let looks_whole =
+            (has_moved || is_excused) && theirs().map(|it| it.pages_logged).max() >= archived;
         let all_in_doubt = tally.lost + tally.unproven == voters.len();
-        tally.lost >= tally.majority && all_in_doubt && voters.len() > 1 && !has_moved
+        tally.lost >= tally.majority && all_in_doubt && voters.len() > 1 && !looks_whole
     };
-    let newest = reports.values().max_by_key(|it| it.commit.index);
-    reports.values().any(has_run)
+    // An empty disk starts from the last repair, however many pages have followed that.
+    let was_repaired = newest.is_some_and(|it| it.membership.version > 1);
+    (was_repaired || reports.values().any(has_run))
         && newest
             .is_some_and(|it| is_lost(&it.membership.voters) || is_lost(&it.membership.outgoing))
 }
@@ -196,7 +218,7 @@ impl Tally {
         Self {
             majority: majority(voters.len()),
             silent: count(None),
-            lost: count(Some(Trust::Lost)),
+            lost: count(Some(Trust::Lost)) + count(Some(Trust::Excused)),
             unproven: count(Some(Trust::Unproven)),
         }
     }

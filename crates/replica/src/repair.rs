@@ -10,7 +10,11 @@ use crate::chain::Chain;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::position::Position;
+use crate::recovery::Trust;
 use crate::store::{Image, Pages, Store};
+
+/// A clock by which a repair is further off than this is more likely slow.
+const LONGEST_NOTICE_MS: u64 = 600_000;
 
 /// The version that made the shard's last repair, or 0.
 pub fn last_repair(directories: &Directories, shard: Shard) -> u32 {
@@ -18,6 +22,26 @@ pub fn last_repair(directories: &Directories, shard: Shard) -> u32 {
         .repairs(shard)
         .next_back()
         .map_or(0, |(by, _)| by.version)
+}
+
+/// No page follows a repair before that takes effect, so a disk that was lost by then has forgotten none.
+pub(crate) fn excuse(
+    directories: &Directories,
+    shard: Shard,
+    image: &mut Image,
+    (now_ms, lost_for_ms): (u64, u64),
+) {
+    let is_in_time = directories
+        .repairs(shard)
+        .next_back()
+        .is_some_and(|(by, _)| {
+            let lost_ms = now_ms.saturating_sub(lost_for_ms);
+            (lost_ms..now_ms + LONGEST_NOTICE_MS)
+                .contains(&by.settings.round_start_ms(by.activation))
+        });
+    if is_in_time && image.promises.trust == Trust::Lost {
+        image.promises.trust = Trust::Excused;
+    }
 }
 
 /// Drops what repairs have made void, if that has not been done.

@@ -1,4 +1,4 @@
-//! Which leaders have published nothing for too long.
+//! Which leaders have published nothing, or too little, for too long.
 //!
 //! Raft keeps any leader that sends heartbeats. One that publishes no pages may have a wrong clock,
 //! bad links or altered code, and in each case another replica should try.
@@ -13,12 +13,16 @@ const PASSED_OVER_MS: u64 = 600_000;
 const TRIAL_AFTER_MS: u64 = 40_000;
 /// With no leader for this long, and for as long as an election may take, no other can.
 const LEADERLESS_MS: u64 = 3_000;
+/// A leader that makes too few pages has this many times as long as one that makes none.
+const ARREARS_TIMES: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Watch {
     pages: u64,
     /// How long each replica has led since the last page, so that taking turns hides nothing.
     idle_ms: BTreeMap<RelayId, u64>,
+    /// The same, but each page takes off only one and a half gaps and a sync. So it grows while a third are lost.
+    arrears_ms: BTreeMap<RelayId, u64>,
     leaderless_ms: u64,
     /// Oldest first, each with the time at which it may lead again.
     failed: VecDeque<(RelayId, u64)>,
@@ -39,14 +43,17 @@ impl Watch {
     pub fn step(
         &mut self,
         (leader, pages): (Option<RelayId>, u64),
-        (settings, page_gap_ms): (&Settings, u64),
+        (settings, page_gap_ms, sync_ms): (&Settings, u64, u64),
         (now_ms, step_ms): (u64, u64),
         election_ms: u64,
     ) -> bool {
         self.failed.retain(|(_, until_ms)| now_ms < *until_ms);
         self.minority = usize::from(settings.replicas) - settings.majority();
         self.failing = self.failing.filter(|it| Some(it.0) == leader);
-        if std::mem::replace(&mut self.pages, pages) != pages {
+        let made = pages.abs_diff(std::mem::replace(&mut self.pages, pages));
+        if made > 0 {
+            let earned_ms = made.saturating_mul(page_gap_ms * 3 / 2 + sync_ms);
+            (self.arrears_ms.values_mut()).for_each(|it| *it = it.saturating_sub(earned_ms));
             self.idle_ms.clear();
             self.failing = None;
             self.calm_since_ms.get_or_insert(now_ms);
@@ -63,11 +70,14 @@ impl Watch {
         // If other leaders did no better the cause lies elsewhere, and elections only add to it.
         let others = self.passed_over().filter(|it| *it != leader).count() as u64;
         let idle_ms = self.idle_ms.entry(leader).or_default();
+        let arrears_ms = self.arrears_ms.entry(leader).or_default();
         *idle_ms += step_ms;
-        if *idle_ms < (1 + others) * timeout_ms(settings, page_gap_ms) {
+        *arrears_ms += step_ms;
+        let limit_ms = (1 + others) * timeout_ms(settings, page_gap_ms);
+        if *idle_ms < limit_ms && *arrears_ms < ARREARS_TIMES * limit_ms {
             return false;
         }
-        *idle_ms = 0;
+        (*idle_ms, *arrears_ms) = (0, 0);
         self.fail(leader, now_ms);
         true
     }

@@ -118,7 +118,7 @@ fn reluctant_rank(group: &Group) -> usize {
 }
 
 /// How long a sync takes on our own disk, or on the slowest that a majority needs.
-fn majority_sync_ms(group: &Group) -> u64 {
+pub(super) fn majority_sync_ms(group: &Group) -> u64 {
     let mut theirs = Vec::from_iter(group.gate.reports().map(|(_, it)| it.sync_ms.min(HUNG_MS)));
     theirs.sort_unstable();
     (theirs.into_iter().take(group.majority() - 1)).fold(group.sync_ms, u64::max)

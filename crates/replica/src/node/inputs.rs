@@ -59,7 +59,9 @@ impl<S: Store> Node<S> {
         if self.disk.trouble().is_some() {
             return;
         }
-        group.clock.tick(now, group.clock_tolerance_ms());
+        group
+            .clock
+            .tick(now, group.clock_tolerance_ms(), group.majority());
         group
             .clock
             .note_logged(group.chain.last_round, group.last_round_time_ms(), now);

@@ -3,7 +3,7 @@
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{RelayId, Round};
 
-use super::elections::Elections;
+use super::elections::{Elections, majority_sync_ms};
 use super::group::Group;
 use super::proposing::{self, follow_directory, is_caught_up};
 use super::shelf::Shelf;
@@ -120,7 +120,11 @@ impl Leadership {
                 self.watch.pardon(first, group.now.steady_ms) && first == group.setup.me;
         }
         let seen = (group.leader(), shelf.certified_end(signing));
-        let pace = (group.setup.settings(), group.page_gap_ms());
+        let pace = (
+            group.setup.settings(),
+            group.page_gap_ms(),
+            majority_sync_ms(group),
+        );
         if self.watch.step(
             seen,
             pace,
@@ -128,7 +132,7 @@ impl Leadership {
             elections.longest_wait_ms(),
         ) {
             let (shard, leader) = (group.setup.shard, seen.0.map(|it| it.0));
-            tracing::warn!(%shard, leader, "the leader has published nothing; passing it over");
+            tracing::warn!(%shard, leader, "the leader has published too little; passing it over");
             group.gate.report_due_ms = 0;
         }
     }

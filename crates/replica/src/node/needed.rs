@@ -11,7 +11,7 @@ use lantern_protocol::RelayId;
 use super::group::Group;
 use crate::certify::Certifier;
 use crate::membership::majority;
-use crate::recovery::{Report, Trust};
+use crate::recovery::Report;
 
 const REVIEW_EVERY_MS: u64 = 1_000;
 /// A replica that has waited this long for a leader since it was last away, or for a certificate, needs
@@ -55,13 +55,13 @@ impl Strength {
     fn of(group: &Group, sets: [&[RelayId]; 2], listed: &[RelayId]) -> Self {
         let (me, now_ms) = (group.setup.me, group.now.steady_ms);
         let is_able = |id: RelayId| match group.gate.report_of(id) {
-            _ if id == me => group.gate.trust != Trust::Lost,
-            report => report.is_some_and(|it| it.trust != Trust::Lost && it.echo.is_some()),
+            _ if id == me => group.gate.trust.looks_intact(),
+            report => report.is_some_and(|it| it.trust.looks_intact() && it.echo.is_some()),
         };
         let is_heard = |id: RelayId| {
             is_able(id)
                 || (group.heard_ms.get(&id)).is_some_and(|at_ms| now_ms - at_ms < REVIEW_EVERY_MS)
-                    && (group.gate.report_of(id)).is_none_or(|it| it.trust != Trust::Lost)
+                    && (group.gate.report_of(id)).is_none_or(|it| it.trust.looks_intact())
         };
         let each_has = |least: fn(usize) -> usize, counts: &dyn Fn(RelayId) -> bool| {
             let count = |set: &[RelayId]| set.iter().filter(|it| counts(**it)).count();

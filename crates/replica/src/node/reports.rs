@@ -49,7 +49,10 @@ impl Reports {
         if raft.state == StateRole::Follower && raft.leader_id == INVALID_ID && commit.is_entry() {
             raft.raft_log.maybe_commit(commit.index, commit.term);
         }
-        (group.gate.reports).insert(from, (report, group.now.steady_ms));
+        let (gate, now_ms) = (&mut group.gate, group.now.steady_ms);
+        if gate.reports.insert(from, (report, now_ms)).is_none() {
+            gate.met_ms.insert(from, now_ms);
+        }
     }
 
     pub fn expire(&self, group: &mut Group) {

@@ -66,9 +66,11 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     let is_borne_out = followers_to_ask(group, own)
         .is_none_or(|it| gate.shown.bears_out(own.pages_logged, &it, waited_ms));
     let wall_ms = group.now.wall_ms.max(group.wall_ms());
+    // No swap to an earlier version can follow a page, and our log has every swap before it.
+    let passed = group.chain.directory.saturating_sub(1);
     let found = survey(
         &reports,
-        |it| group.setup.successors_of(it, wall_ms),
+        |it| group.setup.successors_of(it.max(passed), wall_ms),
         waited_ms,
     );
     // A liar could keep the gate shut by claiming entries or pages that nobody has.

@@ -150,11 +150,12 @@ impl Screen {
 }
 
 /// No peer's word counts, so that one right clock in a quorum is enough. But a clock that would refuse
-/// the committed rounds is not that one, and the log does not show how long a reboot took.
+/// the committed rounds is not that one. Nor is one that has never been right since the start: the log does
+/// not show how long a reboot took.
 fn own_time_ms(group: &Group) -> u64 {
     let logged = group.setup.settings().round_at(group.log_time_ms());
     let is_slow = group.is_ahead(logged, 2, group.now.wall_ms);
-    let clock_ms = if is_slow {
+    let clock_ms = if is_slow || !group.clock.was_right {
         group.wall_ms()
     } else {
         group.now.wall_ms

@@ -52,6 +52,12 @@ pub(crate) struct Node<S> {
 impl<S: Store> Node<S> {
     pub fn new(setup: Setup, mut store: S, mut image: Image, rng: ChaCha8Rng, now: Now) -> Self {
         repair::apply(&setup.directories, setup.shard, &mut image, &mut store);
+        repair::excuse(
+            &setup.directories,
+            setup.shard,
+            &mut image,
+            (now.wall_ms, 0),
+        );
         let signing = Signing::new(image.promises.pledged);
         let mut group = Group::new(setup, image, rng, now);
         Self {

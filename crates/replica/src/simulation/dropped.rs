@@ -6,9 +6,11 @@ use lantern_protocol::{Identity, RelayId};
 
 use super::checker::Violation;
 use super::faults::Damage;
+use super::liveness::stuck_by;
 use super::scenarios::{Outcome, running_among};
 use super::world::{ROUND_MS, World};
 use super::{assert_each_passes, seeds};
+use crate::store::Pages;
 
 /// A quarter of the usual, since each of these runs is long.
 fn few_seeds() -> Range<u64> {
@@ -249,7 +251,11 @@ fn a_plan_that_would_stop_a_shard_waits_for_its_majority() {
         world.publish(2, 15_000)?;
         world.publish(60, 70 * ROUND_MS)?;
         assert_eq!(version_of_pages(&world, replicas), Some(1));
-        world.start([1, replicas.into()][seed as usize / 4 % 2]);
+        if seed / 4 % 2 == 0 {
+            world.start(1);
+            world.publish(20, 15_000)?;
+        }
+        world.start(replicas.into());
         let has_moved = |it: &World| version_of_pages(it, replicas) == Some(2);
         world.run_until(15_000, "the plan", has_moved)?;
         world.settle()
@@ -283,7 +289,6 @@ fn a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: death-while-newcomer-is-late")]
 fn a_majority_of_the_voters_goes_on_if_one_dies_after_the_plan_has_taken_effect() {
     let mut world = running_among(3, 1);
     world.network.drops_replaced = true;
@@ -293,15 +298,30 @@ fn a_majority_of_the_voters_goes_on_if_one_dies_after_the_plan_has_taken_effect(
     world.kill(1);
     let went_on = world.publish(5, 45_000).is_ok();
     world.settle().unwrap();
-    assert!(went_on, "open bug: death-while-newcomer-is-late");
+    assert!(went_on);
+}
+
+fn revoke_while_a_plan_waits() -> Result<World, Violation> {
+    let mut world = plan_before_deaths(3, 1)?;
+    world.publish(2, 15_000)?;
+    world.amend(|next| next.organizers[0].card = Identity::from_seed(&[9; 32]).card());
+    world.run_for(2 * ROUND_MS).map(|()| world)
 }
 
 #[test]
 fn a_revocation_never_waits_with_it() -> Outcome {
-    let mut world = plan_before_deaths(3, 1)?;
-    world.publish(2, 15_000)?;
-    world.amend(|next| next.organizers[0].card = Identity::from_seed(&[9; 32]).card());
-    world.run_for(2 * ROUND_MS)?;
-    assert!(matches!(world.publish(1, 30_000), Err(Violation::Stuck(_))));
-    world.settle()
+    let mut world = revoke_while_a_plan_waits()?;
+    let next = world.checker.pages();
+    world.run_for(30_000)?;
+    world.settle()?;
+    let page = world.machines[2].disk.get(next).unwrap();
+    assert_eq!(page.directory(), Some(3));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "open bug: change-while-newcomer-is-late")]
+fn nor_does_it_stop_the_shard() {
+    let mut world = revoke_while_a_plan_waits().unwrap();
+    stuck_by("change-while-newcomer-is-late", world.publish(1, 30_000));
 }

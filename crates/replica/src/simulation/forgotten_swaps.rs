@@ -5,6 +5,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::checker::Violation;
 use super::faults::Damage::{self, Restore, Rollback, Wipe};
+use super::liveness::stuck_by;
 use super::lost_majority::forked_by;
 use super::scenarios::{Outcome, running_among};
 use super::world::World;
@@ -151,28 +152,38 @@ fn two_rollbacks_of_three_fork_nothing_though_the_successor_was_replaced_too() {
 }
 
 /// The old three have the same disks and directories as in the last two tests, but there was no swap.
-#[test]
-fn two_old_disks_of_three_that_lack_nothing_go_on() -> Outcome {
-    for (damages, hide) in HIDINGS.into_iter().skip(1) {
-        let mut world = running_among(3, 1);
-        world.proposing = false;
-        world.run_for(1_000)?;
-        (0..3).for_each(|index| world.back_up(index));
-        (0..3).for_each(|index| world.cut_power(index));
-        world.replace(2, 0);
-        (0..2).for_each(|index| world.spread_directories(index));
-        for (index, damage) in damages.into_iter().enumerate() {
-            world.damage(index, damage);
-        }
-        hide(&mut world, 3);
-        (0..3).for_each(|index| world.start(index));
-        world.proposing = true;
-        match damages.contains(&Rollback) {
-            true => drop(world.publish(8, 45_000)?),
-            false => settle_after_two_lost_of_three(world)?,
-        }
+fn old_disks_that_lack_nothing(hiding: usize) -> Result<World, Violation> {
+    let (mut world, (damages, hide)) = (running_among(3, 1), HIDINGS[hiding]);
+    world.proposing = false;
+    world.run_for(1_000)?;
+    (0..3).for_each(|index| world.back_up(index));
+    (0..3).for_each(|index| world.cut_power(index));
+    world.replace(2, 0);
+    (0..2).for_each(|index| world.spread_directories(index));
+    for (index, damage) in damages.into_iter().enumerate() {
+        world.damage(index, damage);
     }
-    Ok(())
+    hide(&mut world, 3);
+    (0..3).for_each(|index| world.start(index));
+    world.proposing = true;
+    Ok(world)
+}
+
+#[test]
+fn two_rollbacks_of_three_that_lack_nothing_go_on() -> Outcome {
+    old_disks_that_lack_nothing(2)?.publish(8, 45_000).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "open bug: copies-await-repair")]
+fn a_copy_and_an_empty_disk_of_three_that_lack_nothing_go_on() {
+    let mut world = old_disks_that_lack_nothing(1).unwrap();
+    stuck_by("copies-await-repair", world.publish(8, 45_000));
+}
+
+#[test]
+fn their_repair_costs_no_page() -> Outcome {
+    settle_after_two_lost_of_three(old_disks_that_lack_nothing(1)?)
 }
 
 #[test]
@@ -246,7 +257,25 @@ fn a_power_cut_does_not_wait_for_a_successor_that_never_started_once_that_is_rep
     world.publish(40, 45_000).map(drop)
 }
 
-/// To the survey this is the same as two disks that were rolled back to before a swap.
+/// The two have the same disks as in the next test, and hear the same from the third.
+#[test]
+fn two_rollbacks_to_the_days_before_a_late_successor_came_wait_for_it() -> Outcome {
+    let mut world = running_among(3, 1);
+    world.replace(2, 0);
+    (0..4).for_each(|index| world.spread_directories(index));
+    world.publish(8, 10_000)?;
+    (0..2).for_each(|index| world.back_up(index));
+    world.network.isolate(&[2], world.machines.len());
+    world.start(3);
+    world.publish(20, 30_000)?;
+    world.kill(3);
+    (0..2).for_each(|index| world.damage(index, Rollback));
+    world.network.heal();
+    (0..2).for_each(|index| world.start(index));
+    world.run_for(45_000)?;
+    world.settle()
+}
+
 #[test]
 #[should_panic(expected = "open bug: reboots-await-successor")]
 fn two_of_three_that_reboot_do_not_wait_for_a_successor_that_never_started() {
@@ -260,4 +289,21 @@ fn two_of_three_that_reboot_do_not_wait_for_a_successor_that_never_started() {
     let has_waited = (0..2).all(|it| world.status(it).unwrap().role == Role::Recovering);
     world.settle().unwrap();
     assert!(!has_waited, "open bug: reboots-await-successor");
+}
+
+#[test]
+fn copied_disks_do_not_wait_for_a_newcomer_that_was_withdrawn_before_their_last_page() -> Outcome {
+    for count in 2..=4 {
+        let mut world = running_among(count as u8, 1);
+        world.replace(0, 8);
+        withdraw_the_swap(&mut world, count);
+        world.publish(16, 30_000)?;
+        for index in 0..count {
+            world.back_up(index);
+            world.damage(index, Restore);
+        }
+        (0..count).for_each(|index| world.start(index));
+        world.publish(8, 20_000)?;
+    }
+    Ok(())
 }

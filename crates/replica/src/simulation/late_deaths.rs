@@ -1,8 +1,11 @@
 //! Replicas that die too late for the leader to have missed them when a plan takes effect.
 
-use super::liveness::stuck_by;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
 use super::scenarios::{Outcome, running_among};
 use super::world::ROUND_MS;
+use super::{assert_each_passes, seeds};
 
 /// The last of three is replaced by a relay that never starts, and the second dies. Two of the old three stay up.
 fn die_before_a_plan(before_ms: u64) -> Outcome {
@@ -18,8 +21,35 @@ fn die_before_a_plan(before_ms: u64) -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "open bug: death-just-before-a-plan")]
-fn a_death_just_before_a_plan_does_not_stop_the_shard() {
-    die_before_a_plan(3_000).unwrap();
-    stuck_by("death-just-before-a-plan", die_before_a_plan(100));
+fn a_death_just_before_a_plan_does_not_stop_the_shard() -> Outcome {
+    die_before_a_plan(3_000)?;
+    die_before_a_plan(100)
+}
+
+/// Any replica is replaced, and as many others die as the shard can bear, each at any time around that.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_majority_goes_on_whether_the_newcomer_is_early_late_or_absent() {
+    assert_each_passes(seeds(), |seed| {
+        let count = 3 + seed as usize % 4;
+        let mut world = running_among(count as u8, seed);
+        world.network.drops_replaced = true;
+        let mut order = Vec::from_iter(0..count);
+        order.shuffle(&mut world.rng);
+        world.replace(order[0], 8);
+        (0..=count).for_each(|index| world.spread_directories(index));
+        let arrival = [0, world.rng.random_range(40..120), usize::MAX][seed as usize / 4 % 3];
+        let dying = order[1..count.div_ceil(2)].iter();
+        let deaths = Vec::from_iter(dying.map(|it| (world.rng.random_range(20..100), *it)));
+        for step in 0..120 {
+            (deaths.iter().filter(|it| it.0 == step)).for_each(|it| world.kill(it.1));
+            if step == arrival {
+                world.start(count);
+            }
+            world.run_for(100)?;
+        }
+        world.publish(2, 10_000)?;
+        world.publish(20, 30 * ROUND_MS)?;
+        world.settle()
+    });
 }

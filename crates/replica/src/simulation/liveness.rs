@@ -293,7 +293,6 @@ fn three_of_five_go_on_after_one_of_them_reboots() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: idling-leader")]
 fn a_leader_that_runs_one_round_in_four_is_replaced() {
     let mut world = running(1);
     let mut pages_in = |rounds: u64| {
@@ -305,34 +304,7 @@ fn a_leader_that_runs_one_round_in_four_is_replaced() {
         world.checker.pages() - before
     };
     assert!(pages_in(120) > 0);
-    assert!(pages_in(40) > 20, "open bug: idling-leader");
-}
-
-fn with_mended_clocks(were_ahead_ms: i64) -> World {
-    let mut world = running(1);
-    world.settled_error_ms = were_ahead_ms;
-    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = were_ahead_ms);
-    world.publish(4, 15_000).unwrap();
-    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
-    world
-}
-
-#[test]
-#[should_panic(expected = "open bug: clocks-ahead-together")]
-fn a_shard_goes_on_once_clocks_that_were_all_ahead_are_mended() {
-    let mut world = with_mended_clocks(3_600_000);
-    stuck_by("clocks-ahead-together", world.publish(4, 120_000));
-}
-
-#[test]
-fn a_shard_whose_clocks_were_all_ahead_waits_until_that_time_comes() {
-    let mut world = with_mended_clocks(120_000);
-    assert!(matches!(
-        world.publish(4, 110_000),
-        Err(Violation::Stuck(_))
-    ));
-    world.publish(4, 20_000).unwrap();
-    world.checker.check_none_skipped().unwrap();
+    assert!(pages_in(40) > 20);
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use super::checker::Violation;
 use super::faults::Damage::{self, Restore, Rollback, Wipe};
+use super::liveness::stuck_by;
 use super::scenarios::{Outcome, running_among};
 use super::world::World;
+use crate::recovery::Trust;
 
 #[track_caller]
 pub fn forked_by<T>(bug: &str, outcome: Result<T, Violation>) {
@@ -94,6 +96,23 @@ fn replicas_that_are_all_restored_from_old_copies_use_no_number_again() {
     forked_by("lost-majority", world.run_for(20_000));
 }
 
+#[test]
+fn backups_of_different_ages_do_not_pass_for_a_move() -> Outcome {
+    for count in 2..=6 {
+        let mut world = running_among(count as u8, 1);
+        for index in 0..count {
+            world.back_up(index);
+            world.publish(4, 30_000)?;
+        }
+        (0..count).for_each(|index| world.damage(index, Restore));
+        world.start_all();
+        world.run_for(20_000)?;
+        assert!(world.awaits_repair() && world.repair_lost_disks() > 0);
+        world.settle()?;
+    }
+    Ok(())
+}
+
 /// The three hear the same as after a reboot and a wiped disk, with one replica dead.
 #[test]
 #[should_panic(expected = "open bug: unseen-rollbacks")]
@@ -102,4 +121,91 @@ fn a_rollback_a_wiped_disk_and_a_silent_replica_lose_no_page() {
     world.kill(2);
     [0, 1, 3].into_iter().for_each(|index| world.start(index));
     forked_by("unseen-rollbacks", world.run_for(20_000));
+}
+
+/// After a power cut its log ends in zeros. If `was_synced`, they cover all that it wrote since its backup.
+fn tear(world: &mut World, index: usize, was_synced: bool) {
+    world.cut_power(index);
+    let machine = &world.machines[index];
+    let image = &mut machine.disk.0.borrow_mut().contents.image;
+    if was_synced {
+        *image = machine.backup.image.clone();
+    }
+    image.trust_at_most(Trust::Excused);
+}
+
+#[test]
+fn a_majority_of_torn_logs_needs_no_repair() -> Outcome {
+    for count in 2..=6 {
+        let mut world = running_among(count as u8, 1);
+        (0..count).for_each(|index| world.cut_power(index));
+        (0..=count / 2).for_each(|index| tear(&mut world, index, false));
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn zeros_in_place_of_saved_pages_in_most_logs_call_for_a_repair_that_costs_none() -> Outcome {
+    let mut world = after_saving_alone(3, &[])?;
+    world.cut_power(2);
+    (0..2).for_each(|index| tear(&mut world, index, true));
+    world.start_all();
+    world.run_until(20_000, "the call for a repair", World::awaits_repair)?;
+    assert_eq!(world.repair_lost_disks(), 0);
+    world.settle()
+}
+
+#[test]
+fn such_zeros_a_wiped_disk_and_a_silent_replica_lose_no_page() -> Outcome {
+    let mut world = after_saving_alone(4, &[Wipe])?;
+    tear(&mut world, 1, true);
+    // Its archive does not give the loss away.
+    world.machines[1].disk.0.borrow_mut().contents.pages = world.machines[1].backup.pages.clone();
+    world.kill(2);
+    [0, 1, 3].into_iter().for_each(|index| world.start(index));
+    world.run_for(20_000)?;
+    world.settle()
+}
+
+/// All three reboot. The first two have copies, after which they saved so many pages without the third.
+fn with_two_copies(later_pages: u64) -> Result<World, Violation> {
+    let mut world = running_among(3, 1);
+    (0..2).for_each(|index| world.back_up(index));
+    world.cut_power(2);
+    world.publish(later_pages, 30_000)?;
+    (0..2).for_each(|index| world.damage(index, Restore));
+    world.start_all();
+    Ok(world)
+}
+
+#[test]
+fn two_old_copies_of_three_use_no_number_again() -> Outcome {
+    let mut world = with_two_copies(8)?;
+    world.run_for(45_000)?;
+    assert!(world.awaits_repair());
+    Ok(())
+}
+
+/// They have the same disks as in the last test.
+#[test]
+#[should_panic(expected = "open bug: copies-await-repair")]
+fn two_copies_of_three_that_lack_nothing_go_on() {
+    let mut world = with_two_copies(0).unwrap();
+    stuck_by("copies-await-repair", world.publish(8, 45_000));
+}
+
+#[test]
+fn an_old_repair_does_not_cover_disks_that_were_lost_after_it() -> Outcome {
+    for count in 2..=4 {
+        let mut world = running_among(count as u8, 1);
+        world.repair_lost_disks();
+        world.publish(8, 30_000)?;
+        (0..count).for_each(|index| world.damage(index, Wipe));
+        world.start_all();
+        world.run_for(20_000)?;
+        assert!(world.awaits_repair() && world.repair_lost_disks() > 0);
+        world.settle()?;
+    }
+    Ok(())
 }

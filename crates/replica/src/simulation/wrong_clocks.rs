@@ -2,7 +2,6 @@
 
 use lantern_protocol::Identity;
 
-use super::liveness::stuck_by;
 use super::scenarios::{Outcome, running_among};
 use super::world::ROUND_MS;
 
@@ -51,10 +50,10 @@ fn a_needed_replica_that_reboots_with_a_slow_clock_does_not_stop_the_shard() -> 
 
 /// Its log cannot show that its clock is the wrong one.
 #[test]
-#[should_panic(expected = "open bug: clock-slow-by-less-than-a-reboot")]
-fn nor_does_one_whose_clock_is_slow_by_less_than_it_was_off() {
-    stuck_by(
-        "clock-slow-by-less-than-a-reboot",
-        reboot_with_a_slow_clock(4, 30_000),
-    );
+fn nor_does_one_whose_clock_is_slow_by_less_than_it_was_off() -> Outcome {
+    for slow_ms in [10_000, 30_000, 60_000] {
+        reboot_with_a_slow_clock(4, slow_ms)?;
+        reboot_with_a_slow_clock(6, slow_ms)?;
+    }
+    Ok(())
 }

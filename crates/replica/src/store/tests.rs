@@ -138,6 +138,37 @@ fn a_flipped_bit_anywhere_marks_the_log_lost() {
 }
 
 #[test]
+fn zeroed_sectors_pass_for_a_torn_write_only_in_the_last_frame() {
+    let dir = TempDir::new().unwrap();
+    let (mut store, path) = (open(dir.path(), None).unwrap().0, dir.path().join("log"));
+    let long = |after| Update {
+        entries: vec![update(after).entries; 60].concat(),
+        ..update(after)
+    };
+    store.wal.rewrite(&founding()).unwrap();
+    store.wal.append(&long(1)).unwrap();
+    let (before, last) = (reopened(&dir), fs::read(&path).unwrap().len());
+    store.wal.append(&long(61)).unwrap();
+    let whole = fs::read(&path).unwrap();
+    let zeroed = |from: usize, to: usize| {
+        let mut damaged = whole.clone();
+        damaged[from..to.min(whole.len())].fill(0);
+        fs::write(&path, damaged).unwrap();
+        reopened(&dir)
+    };
+    for sector in (last / 512 * 512..whole.len()).step_by(512) {
+        for end in [sector + 512, whole.len()] {
+            let image = zeroed(sector.max(last), end);
+            assert_eq!(
+                (image.promises.trust, &image.log),
+                (Trust::Excused, &before.log)
+            );
+        }
+    }
+    assert_eq!(zeroed(512, 1_024).promises.trust, Trust::Lost);
+}
+
+#[test]
 fn a_copied_folder_is_marked_lost() {
     let (dir, images, _) = written();
     let copy = TempDir::new().unwrap();

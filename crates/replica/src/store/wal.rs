@@ -159,21 +159,21 @@ fn frame(body: &[u8]) -> Vec<u8> {
 
 enum Unreadable {
     /// The file ends inside the frame, as it does when power fails during a write.
-    Torn,
+    Short,
     Corrupt,
 }
 
 fn next_frame<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Unreadable> {
     let (head, rest) = bytes
         .split_at_checked(FRAME_HEAD_BYTES)
-        .ok_or(Unreadable::Torn)?;
+        .ok_or(Unreadable::Short)?;
     let word = |n: usize| u32::from_le_bytes(head.as_chunks().0[n]);
     if crc32fast::hash(&head[..4]) != word(1) {
         return Err(Unreadable::Corrupt);
     }
     let (body, rest) = rest
         .split_at_checked(word(0) as usize)
-        .ok_or(Unreadable::Torn)?;
+        .ok_or(Unreadable::Short)?;
     if crc32fast::hash(body) != word(2) {
         return Err(Unreadable::Corrupt);
     }
@@ -181,17 +181,15 @@ fn next_frame<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Unreadable> {
     Ok(body)
 }
 
-/// Whether the frame at `start` breaks off into zeros that last to the end, from its own start or a
-/// sector's. That is a torn write too: the file's length reached the disk before its data.
-fn ends_unwritten(file: &[u8], start: usize) -> bool {
+/// Whether the corrupt frame at `start` may be a last write of which only some sectors reached the disk.
+/// Each write is synced before the next begins, so no frame can follow that one.
+fn is_partly_written(file: &[u8], start: usize) -> bool {
     const SECTOR_BYTES: usize = 512;
-    let written = file
-        .iter()
-        .rposition(|it| *it != 0)
-        .map_or(0, |last| last + 1);
-    let sectors = file.get(start..written.next_multiple_of(SECTOR_BYTES));
-    written <= start
-        || sectors.is_some_and(|mut it| matches!(next_frame(&mut it), Err(Unreadable::Torn)))
+    let rest = &file[start..];
+    let (first, later) = rest.split_at(rest.len().min(SECTOR_BYTES - start % SECTOR_BYTES));
+    let mut sectors = [first].into_iter().chain(later.chunks(SECTOR_BYTES));
+    sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+        && (1..rest.len()).all(|at| next_frame(&mut &rest[at..]).is_err())
 }
 
 /// Returns the longest readable prefix, marked as lost if anything flushed may be missing from it.
@@ -201,21 +199,23 @@ fn replay(file: &[u8], anchor: Option<Stamp>, bookmark: Option<&Bookmark>) -> Op
     let ((stamp, generation), first) =
         postcard::take_from_bytes::<(Stamp, u64)>(next_frame(&mut bytes).ok()?).ok()?;
     let (federation, mut image) = upgrade::image(version, first)?;
-    let intact = loop {
+    let looks = loop {
+        let start = file.len() - bytes.len();
         match next_frame(&mut bytes).map(|body| upgrade::update(version, body)) {
             Ok(Some(update)) if image.accepts(&update) => image.apply(update),
-            Err(Unreadable::Torn) => break true,
-            Err(Unreadable::Corrupt) => break ends_unwritten(file, file.len() - bytes.len()),
-            _ => break false,
+            Err(Unreadable::Short) => break Trust::Unproven,
+            Err(Unreadable::Corrupt) if is_partly_written(file, start) => break Trust::Excused,
+            _ => break Trust::Lost,
         }
     };
     let end = LogEnd {
         generation,
         length: (file.len() - bytes.len()) as u64,
     };
-    image.trust_at_most(match intact && anchor == Some(stamp) {
-        true => bookmark.map_or(Trust::Unproven, |bookmark| bookmark.judge(end)),
-        false => Trust::Lost,
+    image.trust_at_most(match bookmark.map(|it| it.judge(end)) {
+        _ if looks == Trust::Lost || anchor != Some(stamp) => Trust::Lost,
+        None | Some(Trust::Unproven) => looks,
+        Some(known) => known,
     });
     Some(Found { image, federation })
 }

@@ -43,7 +43,12 @@ fn a_relay_that_was_down_when_it_was_replaced_is_told_by_those_that_it_dials() {
     let mut world = World::founded_with(4, "--buckets 1");
     world.kill("r0");
     world.init_relay(4);
-    world.change("replace-relay 0 r4/request.json --yes");
+    world.ok("fed replace-relay 0 r4/request.json --yes --in 2");
+    world.publish("");
+    let due = world.newest().activation;
+    world.wait_for("its time", || {
+        world.newest_page().is_some_and(|it| it.round >= due)
+    });
     world.change("set --retention-days 30 --yes");
     // Where nobody can call on it.
     world.start("r0", "relay --dir r0 run --mesh-listen 127.0.0.1:0");

@@ -164,7 +164,12 @@ fn a_process_that_is_killed_just_after_its_log_was_replaced_counts_again_at_once
 fn a_reboot_before_a_newcomer_has_its_vote_does_not_stop_the_shard() {
     let mut world = World::founded_with(3, "--buckets 1");
     world.init_relay(3);
-    world.change("replace-relay 2 r3/request.json");
+    world.ok("fed replace-relay 2 r3/request.json --in 2");
+    world.publish("");
+    let due = world.newest().activation;
+    world.wait_for("its time", || {
+        world.newest_page().is_some_and(|it| it.round >= due)
+    });
     world.hand_directories_to(3);
     // Links are reviewed every second.
     std::thread::sleep(Duration::from_secs(3));

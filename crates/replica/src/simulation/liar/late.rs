@@ -162,24 +162,64 @@ fn a_replica_that_reboots_refuses_a_late_round_that_cannot_have_been_saved() {
 }
 
 /// It hears the same as when it has saved the round with those that are down, and its disk has been rolled back.
-#[test]
-#[should_panic(expected = "open bug: backdated-rounds")]
-fn it_refuses_a_forged_one_while_more_are_down() {
-    let taken = [(2, 0), (4, 1), (6, 2)].map(|(all, down)| is_taken_at_the_gate(all, down, reboot));
-    assert_eq!(taken, [false; 3], "open bug: backdated-rounds");
+fn refuses_a_forged_round_after_a_reboot(replicas: u8, down: usize) {
+    let is_taken = is_taken_at_the_gate(replicas, down, reboot);
+    assert!(!is_taken, "open bug: backdated-rounds");
 }
 
 /// Its followers hear the same as when an honest leader has saved those rounds with replicas that have died since.
+fn publishes_no_forged_round_when_cut_apart(replicas: u8) {
+    let published = published_late(partitioned(replicas), &[], true);
+    assert_eq!(published, 0, "open bug: backdated-rounds");
+}
+
+fn publishes_no_round_that_one_follower_had_in_time(replicas: u8, down: &[usize]) {
+    let mut liar = Liar::among(replicas, 1);
+    down.iter().for_each(|index| liar.world.kill(*index));
+    let published = published_late(liar, &[1], false);
+    assert_eq!(published, 0, "open bug: backdated-rounds");
+}
+
 #[test]
 #[should_panic(expected = "open bug: backdated-rounds")]
-fn rounds_that_no_majority_had_in_time_are_not_published_after_a_revocation() {
-    let forged = [3, 5].map(|replicas| published_late(partitioned(replicas), &[], true));
-    let held = [(4, 3..4), (6, 4..6)].map(|(replicas, down)| {
-        let mut liar = Liar::among(replicas, 1);
-        down.for_each(|index| liar.world.kill(index));
-        published_late(liar, &[1], false)
-    });
-    assert_eq!([forged, held], [[0; 2]; 2], "open bug: backdated-rounds");
+fn one_of_two_that_reboots_refuses_a_forged_round() {
+    refuses_a_forged_round_after_a_reboot(2, 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn one_of_four_that_reboots_refuses_a_forged_round_while_one_is_down() {
+    refuses_a_forged_round_after_a_reboot(4, 1);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn one_of_six_that_reboots_refuses_a_forged_round_while_two_are_down() {
+    refuses_a_forged_round_after_a_reboot(6, 2);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn three_that_are_cut_apart_publish_no_forged_round() {
+    publishes_no_forged_round_when_cut_apart(3);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn five_that_are_cut_apart_publish_no_forged_round() {
+    publishes_no_forged_round_when_cut_apart(5);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn three_of_four_publish_no_held_round() {
+    publishes_no_round_that_one_follower_had_in_time(4, &[3]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: backdated-rounds")]
+fn four_of_six_publish_no_held_round() {
+    publishes_no_round_that_one_follower_had_in_time(6, &[4, 5]);
 }
 
 #[test]

@@ -180,6 +180,12 @@ fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down
         let (mut world, up) = (running_among(replicas, 1), usize::from(replicas) - 2);
         (up..up + 2).for_each(|index| world.kill(index));
         world.replace(up + 1, 0);
+        // Pages would not wait for a version that only lists an absent newcomer.
+        let plan = world.directories.latest();
+        let mut next = plan.successor(plan.activation);
+        next.settings.uplink_mbit = Some(999);
+        let next = next.sign(&world.local.federation).unwrap();
+        world.directories.add(next).unwrap();
         (1..up).for_each(|index| world.spread_directories(index));
         world.run_for(20_000)?;
         world.spread_directories(0);
