@@ -32,3 +32,8 @@ series now advances row by row. A full row whose id alone is of a new form was a
 Six small lists were each saved in 47 to 72 other ways: separators, encodings, titles, dates and numbers. None was misread. Values stay as the sheet shows them, and each refusal names its row or the file's fault. A stray zero byte was blamed on the encoding, and is now named unless it lies where UTF-16 would have its first.
 
 A second try crossed 6 other lists with 14 other notes. Below a gap, 83 of the 84 asked, and the last was like a member in every cell. With no gap, 31 of the 84 were read as people.
+
+## Cost of the checks since 0.6.0
+
+A preview of 200,000 new people with seven columns took the agent 7.1 and 7.9 s of CPU, against 4.4 and 4.5 s on 0.6.0. With all of them on the roster it took 10.0 and 17.0 s, against 9.7 and 9.6.
+Those are two runs of each release build on a crowded machine. Which check costs most has not been measured.

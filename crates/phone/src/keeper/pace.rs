@@ -88,11 +88,10 @@ impl State {
         begins_ms.map_or(u64::MAX, |ms| ms.saturating_sub(self.time_ms(now)))
     }
 
-    /// Each run asks, and asks again when the change comes into force.
+    /// Each run asks, and asks again when the terms change or come into force.
     pub fn pace_question(&mut self, now: Moment) -> Option<Event> {
         let question = self.question(now).map(|it| self.pace(it, None, now));
-        let asked = question.map(|it| (it.from_ms, it.has_begun));
-        let is_news = std::mem::replace(&mut self.run.asked, asked) != asked;
+        let is_news = std::mem::replace(&mut self.run.asked, question) != question;
         question.filter(|_| is_news).map(Event::PaceQuestion)
     }
 

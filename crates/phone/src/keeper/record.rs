@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::erasure::Erasure;
 use super::owed::Owed;
+use super::pace::Pace;
 use super::unsearched::Unsearched;
 use super::window::Preview;
 use crate::chain::Cursor;
@@ -50,8 +51,8 @@ pub(super) struct Run {
     pub unreadable: Vec<OrganizerId>,
     /// Those whose computers the app has been told are off.
     pub off: BTreeSet<OrganizerId>,
-    /// The start of the pace that the app was last asked about, and whether it had begun.
-    pub asked: Option<(u64, bool)>,
+    /// What the app was last asked about.
+    pub asked: Option<Pace>,
     /// The app has been told that the storage fails.
     pub told_unstored: bool,
 }

@@ -232,3 +232,19 @@ fn joining_is_her_word_for_what_she_is_told_and_a_lost_row_is_not() {
     it.state = rows.state().unwrap();
     assert_eq!(it.standing(), (Some(PaceFor::Light), Some(WholePace)));
 }
+
+#[test]
+fn an_open_question_is_asked_again_when_its_terms_change() {
+    let mut it = Asked::new(PaceFor::Whole);
+    let told = |it: &mut Asked| match it.state.pace_question(at(it.town.world.now_ms())) {
+        Some(Event::PaceQuestion(pace)) => Some((pace.from_ms, pace.light?.colluders)),
+        _ => None,
+    };
+    it.announce(50, lay_out(2));
+    let (from_ms, colluders) = told(&mut it).unwrap();
+    it.announce(40, |it| {
+        it.settings.replicas = 4;
+        it.shards[0].truncate(4);
+    });
+    assert_eq!((colluders, told(&mut it)), (4, Some((from_ms, 3))));
+}
