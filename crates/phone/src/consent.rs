@@ -2,10 +2,13 @@
 //! more data, without her word.
 
 pub(crate) mod release_0_6;
+mod spare;
 
 use lantern_protocol::{Directories, Directory, PaceFor, Round, Shard, SignedDirectory};
 use lantern_subscription::ReadingTerms;
 use serde::{Deserialize, Serialize};
+
+pub(crate) use spare::Spent;
 
 /// How a phone gets a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,7 @@ pub(crate) struct Consent {
     forgoes_light: bool,
     /// Her last run read from a cache and nothing else, and a cache answers no subscription.
     pub behind_cache: bool,
+    pub spent: Spent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +83,7 @@ impl Consent {
         wants_light: false,
         forgoes_light: true,
         behind_cache: false,
+        spent: Spent::NOTHING,
     };
 
     /// Joining is her word for what a new phone's status tells her: the pace in force, the next one,

@@ -7,7 +7,7 @@ use lantern_protocol::{Bucket, Directories, PageNumber, SignedDirectory};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::chain::{Cursor, Followed, VerifiedPage};
-use crate::consent::Consent;
+use crate::consent::{Consent, Spent};
 use crate::error::Trouble;
 use crate::transport::Source;
 
@@ -47,7 +47,7 @@ pub(crate) struct Start {
     pub first_day_ms: Option<u64>,
 }
 
-/// Only the member's own acts change these, and a new reader then takes over.
+/// Only the member's own acts change these, and a new reader then takes over. The reader adds to what is spent.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Choices {
     /// One slot each, whether she is listed, blocked or neither.
@@ -98,6 +98,8 @@ pub(crate) enum Report {
     Rival(SignedDirectory),
     /// The federation has signed the next version in this record format, which this release does not know.
     LaterFormat(u8),
+    /// Light pages are being read whole, and this is what that has taken.
+    Spent(Spent),
     Left(Source, Trouble),
 }
 

@@ -37,7 +37,10 @@ impl ReadingTerms {
 
     /// Whether one who has agreed to these need not be asked about `offered`.
     pub fn cover(self, offered: Self) -> bool {
-        offered.colluders >= self.colluders
-            && offered.bytes_a_day <= self.bytes_a_day.saturating_mul(MOST_GROWTH)
+        offered.colluders >= self.colluders && offered.bytes_a_day <= self.most_bytes_a_day()
+    }
+
+    pub fn most_bytes_a_day(self) -> u64 {
+        self.bytes_a_day.saturating_mul(MOST_GROWTH)
     }
 }

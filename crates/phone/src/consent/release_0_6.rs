@@ -34,6 +34,7 @@ impl Old {
     /// Where damage has taken the version that was noted, she is asked again.
     pub fn convert(self, directories: &Directories, record: &Record) -> Consent {
         Consent {
+            spent: super::Spent::NOTHING,
             light: self.light.and_then(|it| it.as_terms(directories, record)),
             whole: self.whole,
             wants_light: self.wants_light,

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Cursor, VerifiedPage};
+use crate::consent::Spent;
 use crate::error::Trouble;
 use crate::keeper::State;
 use crate::report::Report;
@@ -28,6 +29,7 @@ pub(super) enum Sent {
     Unplanned(u32),
     Contradiction(Bytes),
     Level,
+    Spent(Spent),
     Dropped,
     WentBack,
     Directory(Bytes),
@@ -58,6 +60,7 @@ impl Sent {
             Report::Unplanned(version) => Self::Unplanned(version),
             Report::Confirmed(version) => Self::Confirmed(version),
             Report::Rival(directory) => Self::Rival(directory.file()),
+            Report::Spent(spent) => Self::Spent(spent),
             Report::Level => Self::Level,
             Report::Dropped => Self::Dropped,
             Report::WentBack => Self::WentBack,
@@ -85,6 +88,7 @@ impl Sent {
             Self::Unplanned(version) => Report::Unplanned(version),
             Self::Confirmed(version) => Report::Confirmed(version),
             Self::Rival(file) => Report::Rival(SignedDirectory::parse_for_phone(file)?),
+            Self::Spent(spent) => Report::Spent(spent),
             Self::Level => Report::Level,
             Self::Dropped => Report::Dropped,
             Self::WentBack => Report::WentBack,

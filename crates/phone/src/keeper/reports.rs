@@ -155,6 +155,7 @@ impl State {
         let is_reading = matches!(report, Report::Pages(_) | Report::Level);
         self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
         match report {
+            Report::Spent(spent) => self.consent.spent = spent,
             Report::WentBack => {
                 self.run.gap = Some(Gap::Closing);
                 self.heed_choices();

@@ -3,6 +3,8 @@
 //! The newest part comes first, and the rest in order, so that the cursor moves and little has to be
 //! held. Which pages are asked for depends only on the cursor and on what relays keep.
 
+mod stopgap;
+
 use std::ops::Range;
 
 use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
@@ -21,6 +23,7 @@ use crate::reader::reading::Reading;
 use crate::reader::subscribed::{Claim, Subscriber, URGENT_PAGES};
 use crate::reader::time::by_dates::ByDates;
 use crate::transport::Head;
+use stopgap::Stopgap;
 
 /// How far past the cursor pages are asked for: 340 kB, which fills 10 Mbit/s over 270 ms.
 const WINDOW_PAGES: u64 = 6 * MAX_FETCH_PAGES;
@@ -37,6 +40,7 @@ pub(super) struct Mixed {
     /// Those that came while all pages were read whole wait here.
     claims: Vec<Claim>,
     pull: Pull,
+    stopgap: Box<Stopgap>,
     skips: Box<Skips>,
     /// The page whose header they need.
     surveys: Option<u64>,
@@ -54,6 +58,7 @@ impl Mixed {
             time: ByDates::new(reading),
             claims: Vec::new(),
             pull: Pull::default(),
+            stopgap: Box::default(),
             skips: Box::default(),
             surveys: None,
             unplanned: Unplanned::default(),
@@ -93,6 +98,9 @@ impl Mixed {
         }
         if !self.unplanned.is_idle() {
             Box::pin(self.unplanned.listen(reading, progress)).await;
+        }
+        if !self.stopgap.is_idle() {
+            Box::pin(self.stopgap.listen(reading, progress)).await;
         }
         self.surveys = self.move_cursor(reading, progress);
     }
@@ -198,6 +206,7 @@ impl Mixed {
 
     pub fn hang_up(&mut self) {
         self.subscriber.hang_up();
+        *self.stopgap = Stopgap::default();
         self.skips.survey.hang_up();
         self.pull.hang_up();
     }
@@ -219,6 +228,8 @@ impl Mixed {
             Some(_) => {}
             None => self.skips.survey.hang_up(),
         }
+        let holders = self.subscriber.lone_holders(reading);
+        self.stopgap.ask(reading, progress, &holders);
         let (recent, oldest) = self.lacking(reading, progress);
         if oldest.is_empty() {
             self.pull = Pull::default();

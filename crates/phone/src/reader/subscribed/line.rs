@@ -66,6 +66,8 @@ pub(super) struct Line {
     used_ms: u64,
     /// The page that it last said is still to come.
     pub next: u64,
+    /// Whether it last said that it is in touch with the shard.
+    pub is_current: bool,
     /// From when that counts against other fronts.
     heeded_ms: u64,
     /// When the last reply ended.
@@ -259,6 +261,31 @@ impl Lines {
             && self.witnesses(reading, page).next().is_some()
     }
 
+    /// If the replicas' own answers show that no `shares` of them can serve the newest page, those
+    /// that have answered, each with its next page. A replica that is only slow counts as able.
+    /// A majority must have answered, unless the shard goes on without one that is not among the `former`.
+    pub fn lone_holders(
+        &self,
+        [replicas, former]: [&[RelayId]; 2],
+        shares: usize,
+    ) -> Vec<(RelayId, u64)> {
+        let lines =
+            (self.open.iter()).filter(|(id, it)| it.answered.is_some() && replicas.contains(&id.0));
+        let lines = BTreeMap::from_iter(lines.map(|(id, line)| (id.0, line)));
+        let end = lines.values().map(|it| it.next).max();
+        let is_able = |relay: &&RelayId| match lines.get(relay) {
+            Some(line) => line.is_current || Some(line.next) == end,
+            None => !self.unreached.contains(relay),
+        };
+        let is_late = |it| self.unreached.contains(it) && !former.contains(it);
+        let goes_on = replicas.iter().any(is_late) && lines.values().any(|it| it.is_current);
+        let is_stranded = replicas.iter().filter(is_able).count() < shares
+            && lines.values().all(|it| it.keys.len() < shares)
+            && (lines.len() >= shares || goes_on);
+        let holders = lines.iter().filter(|_| is_stranded);
+        holders.map(|(relay, line)| (*relay, line.next)).collect()
+    }
+
     /// What the quickest replica took to give its keys.
     pub fn path_ms(&self) -> u64 {
         let answered = self.open.values().filter_map(|it| it.answered);
@@ -355,6 +382,7 @@ impl Lines {
             asked_ms: Some(reading.now_ms()),
             used_ms: reading.now_ms(),
             next: 0,
+            is_current: false,
             heeded_ms: 0,
             replied_ms: 0,
             burst: None,

@@ -187,6 +187,16 @@ impl Subscriber {
         }
     }
 
+    /// The replicas that can give pages only whole, each with its next page. None while a sharing may work.
+    pub fn lone_holders(&self, reading: &Reading) -> Vec<(lantern_protocol::RelayId, u64)> {
+        let (in_force, shard) = (self.relays.directory(reading), reading.setup.shard);
+        let replicas = in_force.replicas(shard);
+        let earlier = reading.directories.iter().take(in_force.version as usize);
+        let former = (earlier.map(|it| it.replicas(shard))).rfind(|it| *it != replicas);
+        let shares = self.relays.shares(reading).unwrap_or(0);
+        (self.relays.lines).lone_holders([replicas, former.unwrap_or(replicas)], shares)
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.relays.lines.is_crowded()
     }
@@ -258,6 +268,7 @@ impl Subscriber {
             line.batch.count_frame();
             if let Reply::Keys { held, .. } | Reply::Following { held, .. } = &reply {
                 line.note_next(held.pages.end, reading.now_ms());
+                line.is_current = held.is_current;
                 if held.directory > reading.directories.latest().version {
                     self.versions.ask(reading, id.source());
                 }

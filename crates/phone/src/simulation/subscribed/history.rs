@@ -170,7 +170,6 @@ fn a_change_of_replicas_ends_the_sharing() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: light-readers-await-newcomer")]
 fn a_light_reader_does_not_wait_for_a_new_replica_that_has_not_started() {
     let mut world = World::with_organizers(2, &[3], 1, |settings| {
         crate::simulation::world::pace_for_light(settings);
@@ -194,7 +193,7 @@ fn a_light_reader_does_not_wait_for_a_new_replica_that_has_not_started() {
         trial.shown().len()
     });
     assert_eq!(whole, world.sent.len());
-    assert_eq!(light, whole, "open bug: light-readers-await-newcomer");
+    assert_eq!(light, whole);
 }
 
 #[test]

@@ -125,6 +125,12 @@ fn a_new_phone_whose_reader_is_replaced_at_once_misses_no_page() {
     assert!(first.unwrap() <= 10, "{first:?}");
 }
 
+/// A majority is in reach, but one of it lacks the pages and is cut off from the rest.
+const NO_TEAM: [Fault; 6] = {
+    let cut = Fault::IsCutFrom(1 << 2);
+    [Fault::Dead, Fault::Dead, Fault::OutOfTouch, cut, cut, cut]
+};
+
 /// Whether a phone that returns to twenty pages has their alerts in time, with these faults in relay 0 and on.
 fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
     let mut world = World::with_organizers(replicas.into(), &[3], 1, |settings| {
@@ -151,4 +157,35 @@ fn a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page() {
 fn a_backlog_does_not_wait_until_both_of_two_replicas_have_it() {
     assert!(catches_up_in_time(2, &[]));
     assert!(catches_up_in_time(2, &[Fault::ClaimsPruning]));
+}
+
+#[test]
+fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
+    assert!(catches_up_in_time(6, &NO_TEAM));
+}
+
+#[test]
+fn whole_pages_stop_at_the_data_that_she_agreed_to_however_many_runs_there_are() {
+    let world = with_pages(1, 20);
+    let (mut trial, back_ms) = (Trial::new(&world, 0), world.now_ms());
+    for (id, fault) in (0..).zip(NO_TEAM) {
+        trial.suffer(RelayId(id), fault, BEGINS_MS..u64::MAX);
+    }
+    let (in_force, consent) = (trial.state.directories.latest(), &mut trial.state.consent);
+    let settings = &in_force.settings;
+    let five_pages =
+        5 * lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace) as u64;
+    let spent = consent.spare_bytes(in_force, back_ms) - five_pages;
+    consent.spent = consent.spent.and(spent, back_ms);
+    for from_ms in [back_ms, back_ms + 2 * PROMISED_MS] {
+        trial.run(&world, from_ms..from_ms + PROMISED_MS, 0);
+    }
+    let counts = trial
+        .requests
+        .iter()
+        .filter_map(|it| it.path.split_once("&count="));
+    assert_eq!(
+        counts.map(|it| it.1.parse::<u64>().unwrap()).sum::<u64>(),
+        5
+    );
 }

@@ -1,0 +1,126 @@
+//! Reading light pages whole while too few replicas can answer a subscription.
+//!
+//! That trusts nobody, but takes far more data. So it stops at what the member's word covers for the day.
+
+use std::ops::Range;
+
+use lantern_protocol::feed::SPAN_PAGES;
+use lantern_protocol::{CertifiedPage, Header, RelayId};
+
+use crate::chain::VerifiedPage;
+use crate::error::Trouble;
+use crate::reader::batch::{BATCH_PAGES, Batch};
+use crate::reader::progress::Progress;
+use crate::reader::pull::{Pull, Sink};
+use crate::reader::reading::Reading;
+use crate::report::Report;
+use crate::transport::Source;
+
+/// Replicas that have just started link to each other within this time.
+const GRACE_MS: u64 = 1500;
+/// Each request is paid for before it is sent, since a source may break off a page that has nearly come.
+const RUN_BYTES: u64 = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Stopgap {
+    pull: Pull,
+    since_ms: Option<u64>,
+}
+
+/// Takes whole pages of any version that she has agreed to read.
+struct Agreed<'a>(&'a mut Progress);
+
+impl Stopgap {
+    pub fn is_idle(&self) -> bool {
+        self.pull.is_idle()
+    }
+
+    pub async fn listen(&mut self, reading: &mut Reading, progress: &mut Progress) {
+        if let Err((source, trouble)) = self.pull.read(reading, &mut Agreed(progress)).await {
+            reading.blame(source, trouble);
+        }
+    }
+
+    /// Each of the `holders` comes with the page that it says is still to come. The newest pages go first.
+    pub fn ask(&mut self, reading: &mut Reading, progress: &Progress, holders: &[(RelayId, u64)]) {
+        if holders.is_empty() || !progress.is_placed() || progress.is_contradicted() {
+            self.since_ms = None;
+            if self.is_idle() {
+                self.pull.hang_up();
+            }
+            return;
+        }
+        let since_ms = *self.since_ms.get_or_insert(reading.now_ms());
+        let is_rested = |it: &&(RelayId, u64)| {
+            reading
+                .clock
+                .has_come(reading.order.record(Source::Relay(it.0)).1)
+        };
+        if reading.clock.has_come(since_ms + GRACE_MS)
+            && self.is_idle()
+            && let Some(&(relay, end)) = holders.iter().filter(is_rested).max_by_key(|it| it.1)
+            && let Some(pages) = newest_gap(progress, end).and_then(|it| pay_for(reading, it))
+        {
+            self.pull.ask_of(reading, Source::Relay(relay), pages);
+        }
+    }
+}
+
+fn newest_gap(progress: &Progress, end: u64) -> Option<Range<u64>> {
+    let mut gaps = progress.gaps();
+    gaps.push(progress.top()..end);
+    (gaps.into_iter().map(|it| it.start..it.end.min(end))).rfind(|it| !it.is_empty())
+}
+
+/// As many of the last of these pages as one request takes, and the day's data allows.
+fn pay_for(reading: &mut Reading, gap: Range<u64>) -> Option<Range<u64>> {
+    let (now_ms, in_force) = (reading.federation_ms(), reading.in_force());
+    let widest = reading.directories.most_channels();
+    let page_bytes = CertifiedPage::wire_bytes(&in_force.settings, widest) as u64;
+    let spare_bytes = reading.setup.choices.consent.spare_bytes(in_force, now_ms);
+    let most = (RUN_BYTES / page_bytes).clamp(SPAN_PAGES, BATCH_PAGES);
+    let count = (gap.end - gap.start)
+        .min(most)
+        .min(spare_bytes / page_bytes);
+    (count > 0).then(|| {
+        let spent = reading
+            .setup
+            .choices
+            .consent
+            .spent
+            .and(count * page_bytes, now_ms);
+        reading.setup.choices.consent.spent = spent;
+        reading.report(Report::Spent(spent));
+        gap.end - count..gap.end
+    })
+}
+
+impl Sink for Agreed<'_> {
+    const TAKES_ANY_PACE: bool = true;
+
+    fn batch(&mut self) -> &mut Batch {
+        self.0.batch()
+    }
+
+    /// Pages at the edge have not been paid for.
+    fn edge(&self, _: u64) -> Option<Range<u64>> {
+        None
+    }
+
+    fn skip_to(&mut self, reading: &mut Reading, _: &Header) -> Result<(), Trouble> {
+        Err(reading.withheld())
+    }
+
+    fn add(
+        &mut self,
+        reading: &mut Reading,
+        source: Source,
+        page: VerifiedPage,
+    ) -> Result<(), Trouble> {
+        let version = page.header().directory;
+        reading
+            .way(version)
+            .ok_or(Trouble::NeedsDirectory(version))?;
+        self.0.add(reading, source, page)
+    }
+}
