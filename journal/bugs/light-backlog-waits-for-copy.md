@@ -1,4 +1,4 @@
-# A light backlog waits for a restored relay to copy it (open)
+# A light backlog waited for a restored relay to copy it
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The same as [light-needs-four-holders](light-needs-four-holders.md).
 
-**Open.** It needs the same change.
+**Fix.** The relay [borrows](../borrowed-pages.md) the pages that are asked for, ahead of its copy. On real processes the alert took 1.6 s.
 
-**Test.** `a_backlog_does_not_wait_until_both_of_two_replicas_have_it`, an expected failure.
+**Test.** `a_backlog_does_not_wait_until_both_of_two_replicas_have_it`.

@@ -164,22 +164,26 @@ fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
     assert!(catches_up_in_time(6, &NO_TEAM));
 }
 
-#[test]
-fn whole_pages_stop_at_the_data_that_she_agreed_to_however_many_runs_there_are() {
-    let world = with_pages(1, 20);
-    let (mut trial, back_ms) = (Trial::new(&world, 0), world.now_ms());
+/// Two runs with no team, of a phone whose spare data for the day is down to so many whole pages.
+fn with_spare_pages(world: &World, pages: u64) -> Trial {
+    let (mut trial, back_ms) = (Trial::new(world, 0), world.now_ms());
     for (id, fault) in (0..).zip(NO_TEAM) {
         trial.suffer(RelayId(id), fault, BEGINS_MS..u64::MAX);
     }
     let (in_force, consent) = (trial.state.directories.latest(), &mut trial.state.consent);
     let settings = &in_force.settings;
-    let five_pages =
-        5 * lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace) as u64;
-    let spent = consent.spare_bytes(in_force, back_ms) - five_pages;
+    let left = pages * lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace) as u64;
+    let spent = consent.spare_bytes(in_force, back_ms) - left;
     consent.spent = consent.spent.and(spent, back_ms);
     for from_ms in [back_ms, back_ms + 2 * PROMISED_MS] {
-        trial.run(&world, from_ms..from_ms + PROMISED_MS, 0);
+        trial.run(world, from_ms..from_ms + PROMISED_MS, 0);
     }
+    trial
+}
+
+#[test]
+fn whole_pages_stop_at_the_data_that_she_agreed_to_however_many_runs_there_are() {
+    let trial = with_spare_pages(&with_pages(1, 20), 5);
     let counts = trial
         .requests
         .iter()
@@ -188,4 +192,13 @@ fn whole_pages_stop_at_the_data_that_she_agreed_to_however_many_runs_there_are()
         counts.map(|it| it.1.parse::<u64>().unwrap()).sum::<u64>(),
         5
     );
+}
+
+#[test]
+#[should_panic(expected = "open bug: light-spare-data-runs-out")]
+fn a_phone_whose_spare_data_is_used_is_in_time_with_no_team() {
+    let world = with_pages(1, 20);
+    let [plenty, none] = [100, 0].map(|pages| with_spare_pages(&world, pages).shown().len());
+    assert_eq!(plenty, world.sent.len());
+    assert_eq!(none, plenty, "open bug: light-spare-data-runs-out");
 }
