@@ -5,6 +5,7 @@
 //! of the two also knows when its own file was made, so a copy shows as one, and a copy of the store
 //! needs a witness that is none. See journal/bugs/copied-folder.md.
 
+use std::cell::Cell;
 use std::fs::{DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -40,7 +41,8 @@ struct Testimony {
 }
 
 pub(super) struct Witness {
-    file: File,
+    /// `None` after a failed write, until it has been made again.
+    file: Cell<Option<File>>,
     path: PathBuf,
     has_proxy: bool,
 }
@@ -107,12 +109,12 @@ impl Store {
         if known != origin {
             self.put(ORIGIN, &origin)?;
         }
-        let (path, mut how) = (origin.path(folder), File::options());
+        let path = origin.path(folder);
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
             .create(folder)?;
-        let file = how.write(true).create(true).mode(0o600).open(&path)?;
+        let file = Cell::new(Some(open(&path)?));
         let _first = self.witness.set(Witness {
             file,
             path,
@@ -122,13 +124,13 @@ impl Store {
         Ok(File::open(folder)?.sync_all()?)
     }
 
-    /// A witness that has missed a commit would vouch for an old copy, so it goes.
+    /// A witness that has missed a commit would vouch for an old copy, so it goes until the next.
     pub(super) fn tell_witness(&self, commits: u32, sync: bool) {
         if let Some(witness) = self.witness.get()
             && let Err(error) = witness.write(commits, sync)
             && std::fs::remove_file(&witness.path).is_ok()
         {
-            tracing::warn!(%error, "the next start will need a review");
+            tracing::warn!(%error, "a start before the next change will need a review");
         }
     }
 
@@ -160,15 +162,30 @@ impl Origin {
 
 impl Witness {
     fn write(&self, commits: u32, sync: bool) -> io::Result<()> {
+        let kept = self.file.take();
+        let is_new = kept.is_none();
+        let file = kept.map_or_else(|| open(&self.path), Ok)?;
         let testimony = Testimony {
             commits: commits.to_be_bytes(),
             has_proxy: self.has_proxy,
-            birth: birth(&self.file.metadata()?).to_be_bytes(),
+            birth: birth(&file.metadata()?).to_be_bytes(),
         };
         let bytes = postcard::to_stdvec(&testimony).expect("it is plain data");
-        self.file.write_all_at(&vault::with_checksum(bytes), 0)?;
-        if sync { self.file.sync_data() } else { Ok(()) }
+        file.write_all_at(&vault::with_checksum(bytes), 0)?;
+        if sync || is_new {
+            file.sync_data()?;
+        }
+        if let Some(folder) = self.path.parent().filter(|_| is_new) {
+            File::open(folder)?.sync_all()?;
+        }
+        self.file.set(Some(file));
+        Ok(())
     }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    let mut how = File::options();
+    how.write(true).create(true).mode(0o600).open(path)
 }
 
 /// What it says, and when its file was made.
@@ -281,6 +298,22 @@ mod tests {
         drop(store);
         // Or a witness that was left would be read for ever.
         std::fs::remove_dir_all(&witnesses).unwrap();
+        assert!(is_doubted(dir.path(), &witnesses));
+    }
+
+    #[test]
+    fn a_witness_that_missed_a_commit_is_made_again_at_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((store, witnesses), path) = (witnessed(dir.path(), 1), dir.path().join("agent.db"));
+        let witness = store.witness.get().unwrap();
+        witness.file.set(Some(File::open(&witness.path).unwrap()));
+        store.mark_change_of_key().unwrap();
+        assert!(!witness.path.exists());
+        let copy = std::fs::read(&path).unwrap();
+        store.mark_change_of_key().unwrap();
+        drop(store);
+        assert!(!is_doubted(dir.path(), &witnesses));
+        std::fs::write(&path, copy).unwrap();
         assert!(is_doubted(dir.path(), &witnesses));
     }
 
