@@ -64,7 +64,7 @@ impl Load {
         f64::from(self.phones_kbit) / self.room_kbit()
     }
 
-    fn is_lagging(&self) -> bool {
+    pub fn is_lagging(&self) -> bool {
         self.lag_ms >= LAGGING_MS
     }
 

@@ -23,6 +23,7 @@ use rustls::ServerConfig;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::{coop::unconstrained, yield_now};
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
@@ -38,6 +39,9 @@ use crate::shared::{IDLE_LIMIT, Shared};
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A phone that lost its turn would dial again, and wait behind all who came since.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
+/// The kernel holds only so many, and then drops dials without a word, partners' too. So all that it has
+/// are taken before any more handshakes are made.
+const ACCEPTS_AT_ONCE: usize = 4096;
 /// Connections past the limit whose first message is awaited, since it may be a partner's.
 const UNHEARD: usize = 256;
 /// A socket with unread bytes is always ready, so a hang-up behind them has to be looked for.
@@ -83,8 +87,11 @@ impl Listener {
     pub async fn accept(self: Arc<Self>, socket: TcpListener) {
         let turning_away = Arc::new(Semaphore::new(TURNING_AWAY));
         let mut unheard = Lobby::new(UNHEARD);
-        loop {
-            let (socket, address) = match socket.accept().await {
+        for count in (0..ACCEPTS_AT_ONCE).cycle() {
+            if count == 0 {
+                yield_now().await;
+            }
+            let (socket, address) = match unconstrained(socket.accept()).await {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a phone");

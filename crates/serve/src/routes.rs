@@ -147,7 +147,13 @@ async fn whole_pages(shared: &Shared, bucket: Bucket, ask: Ask) -> Result<Answer
                 chained,
             });
         }
-        Plan::Head(head) => return Ok(Answer::Response(json(&json!(head)), Class::Newest)),
+        Plan::Head(head) => {
+            let mut head = json!(head);
+            if shared.load.lock().is_lagging() {
+                head["lagging"] = true.into();
+            }
+            return Ok(Answer::Response(json(&head), Class::Newest));
+        }
         Plan::Pages(numbers, class) => {
             let pages = read(shared, bucket, numbers, class).await?;
             return Ok(Answer::Response(binary(pages, NO_STORE), class));

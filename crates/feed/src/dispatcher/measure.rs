@@ -19,6 +19,8 @@ const FULL_LINK: f64 = 0.9;
 const IDLE_DIVISOR: usize = 2;
 /// A phone gives a dial 10 s. If the oldest always went first, a long queue would serve only those about to give up.
 const LONGEST_HANDSHAKE_US: u64 = 7_000_000;
+/// A subscriber keeps her place for 30 s.
+const LONGEST_LIGHT_HANDSHAKE_US: u64 = 27_000_000;
 /// For so long after a relay's start, the phones that dial it may have had no feed since it stopped.
 const STARTING_US: u64 = 20_000_000;
 
@@ -93,8 +95,12 @@ impl<W: Waiter> Dispatcher<W> {
             What::Stream(id, _) => self.streams.contains_key(id),
             What::Answer(waiter, ..) | What::Handshake(waiter) => !waiter.is_gone(),
         });
+        let longest_us = match self.pace_for.is_whole() {
+            true => LONGEST_HANDSHAKE_US,
+            false => LONGEST_LIGHT_HANDSHAKE_US,
+        };
         self.queue
-            .put_off_handshakes(|item| item.queued_at_us + LONGEST_HANDSHAKE_US <= now_us);
+            .put_off_handshakes(|item| item.queued_at_us + longest_us <= now_us);
         self.queue.is_starting = self.is_starting(now_us);
         let owed = self.audiences.iter().map(|(bucket, audience)| {
             let held = pages.held(*bucket);

@@ -18,6 +18,10 @@ use crate::error::Trouble;
 use crate::transport::{Head, Source};
 
 const ASK_EVERY_MS: Range<u64> = 1500..2500;
+/// The same for one whose own phones wait for their pages.
+const ASK_LAGGING_MS: Range<u64> = 3000..4000;
+/// Beside a relay that lags, one more may be faulty.
+const SECOND_OPINIONS: usize = 2;
 /// A replica that has not answered in this time no longer counts, and another is asked too.
 const ANSWER_MS: u64 = 1200;
 const GIVE_UP_MS: u64 = 6000;
@@ -52,6 +56,11 @@ struct Said {
     next: u64,
     #[serde(default)]
     current: bool,
+    #[serde(default)]
+    lagging: bool,
+    /// It is in touch with the shard, and still lacks older pages.
+    #[serde(default)]
+    copying: bool,
 }
 
 impl Watch {
@@ -70,6 +79,22 @@ impl Watch {
 
     /// Takes the answers, and keeps a majority asked.
     pub fn run(&mut self, reading: &mut Reading, has_feed: bool) {
+        self.keep_asked(reading, majority(reading), has_feed, &[]);
+    }
+
+    /// While these `feeds` bring pages late, keeps a few other replicas asked whether they would too.
+    pub fn compare(&mut self, reading: &mut Reading, feeds: &[Source]) {
+        self.witnesses.retain(|it| !feeds.contains(&it.source));
+        self.keep_asked(reading, SECOND_OPINIONS, true, feeds);
+    }
+
+    fn keep_asked(
+        &mut self,
+        reading: &mut Reading,
+        count: usize,
+        has_feed: bool,
+        except: &[Source],
+    ) {
         for mut witness in std::mem::take(&mut self.witnesses) {
             match witness.listen(reading) {
                 Ok(())
@@ -105,13 +130,14 @@ impl Watch {
             .iter()
             .filter(|it| it.counts(reading))
             .count()
-            < majority(reading)
+            < count
             && reading.clock.has_come(self.pause_ms.max(self.dials.at_ms))
         {
             self.full_until_ms
                 .retain(|_, until_ms| has_feed && reading.now_ms() < *until_ms);
             let is_free = |source| {
-                !self.full_until_ms.contains_key(&source)
+                !except.contains(&source)
+                    && !self.full_until_ms.contains_key(&source)
                     && self.witnesses.iter().all(|it| it.source != source)
             };
             let best =
@@ -130,13 +156,18 @@ impl Watch {
         }
     }
 
-    /// A replica that says it has page `top`, with its idle connection.
+    /// A replica that says it has page `top`, with its idle connection. One that lags will do only with `any`.
     pub fn take_ahead(
         &mut self,
         reading: &Reading,
         top: u64,
+        any: bool,
     ) -> Option<(Source, BufferedConnection)> {
-        let is_ahead = |it: &Witness| it.ask_ms.is_some() && it.is_ahead(reading, top);
+        let is_ahead = |it: &Witness| {
+            it.ask_ms.is_some()
+                && it.is_ahead(reading, top)
+                && (any || it.said.is_some_and(|said| !said.lagging))
+        };
         let witness = self
             .witnesses
             .remove(self.witnesses.iter().position(is_ahead)?);
@@ -146,7 +177,10 @@ impl Watch {
 
     /// Whether a majority is in touch with the shard and has nothing from `top` on.
     pub fn confirms(&self, reading: &Reading, top: u64) -> bool {
-        let agrees = |it: &&Witness| it.said.is_some_and(|said| said.current && said.next <= top);
+        let agrees = |it: &&Witness| {
+            it.said
+                .is_some_and(|said| (said.current || said.copying) && said.next <= top)
+        };
         let agreeing = self
             .witnesses
             .iter()
@@ -188,7 +222,12 @@ impl Witness {
         if (self.said.replace(said)).is_some_and(|before| before.next < said.next) {
             self.heeded_ms = now_ms + OWN_FEED_MS;
         }
-        self.ask_ms = Some(now_ms + reading.rng.random_range(ASK_EVERY_MS));
+        let every_ms = if said.lagging {
+            ASK_LAGGING_MS
+        } else {
+            ASK_EVERY_MS
+        };
+        self.ask_ms = Some(now_ms + reading.rng.random_range(every_ms));
         Ok(())
     }
 

@@ -36,14 +36,10 @@ fn read_from_a_relay_that_lags() -> (Vec<(u64, u64)>, Trial) {
 }
 
 #[test]
-#[should_panic(expected = "open bug: lagging-relay")]
 fn a_relay_that_lags_just_after_the_network_was_full_makes_no_page_late() {
     let (pages, _) = read_from_a_relay_that_lags();
     let longest_ms = pages.iter().map(|it| it.1 - it.0).max().unwrap();
-    assert!(
-        longest_ms <= PROMISED_MS,
-        "open bug: lagging-relay, {longest_ms} ms"
-    );
+    assert!(longest_ms <= PROMISED_MS, "{longest_ms} ms");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
 use super::fronts::Fronts;
+use super::fronts::doors::{Doors, Turn};
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
@@ -42,6 +43,8 @@ pub struct Link {
     pub prunes: bool,
     pub notice_ms: u64,
     pub rivals: HashMap<RelayId, Directories>,
+    /// If relays can fill up. A phone that waits for its turn is not woken for that.
+    pub doors: Option<Doors>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,
@@ -91,6 +94,7 @@ struct Wire {
     asked: Option<(u64, String)>,
     answer: Answer,
     dial: usize,
+    is_admitted: bool,
     is_upgraded: bool,
     /// When the segment that is crossing the link will have come.
     segment_ms: Option<u64>,
@@ -111,6 +115,7 @@ impl Network for Simulated {
             asked: None,
             answer: Answer::new(),
             dial: wires.link.dials.len(),
+            is_admitted: false,
             is_upgraded: false,
             segment_ms: None,
             received_bytes: 0,
@@ -151,6 +156,7 @@ impl Drop for Wire {
         let unsent_ms = self.segment_ms.unwrap_or(0).saturating_sub(wires.now_ms);
         wires.busy_until_ms -= unsent_ms;
         wires.fronts.hang_up(self.dial);
+        (wires.link.doors.iter_mut()).for_each(|it| it.hang_up(self.relay, self.dial));
     }
 }
 
@@ -206,6 +212,18 @@ impl Connection for Wire {
 
     fn receive(&mut self) -> Result<Option<Piece>, Trouble> {
         let wires = &mut *self.wires.0.borrow_mut();
+        if let (Some((at_ms, _)), Some(doors)) = (&mut self.asked, &mut wires.link.doors)
+            && !self.is_admitted
+            && *at_ms <= wires.now_ms
+            && wires.replicas.fault(self.relay, wires.now_ms).is_none()
+        {
+            (*at_ms, self.received_bytes) = (wires.now_ms, SYN_ACK_BYTES as u64);
+            match doors.knock(self.relay, self.dial, wires.now_ms) {
+                Turn::Come => self.is_admitted = true,
+                Turn::ToCome => return Ok(None),
+                Turn::Refused => return Err(io::Error::from(io::ErrorKind::ConnectionReset).into()),
+            }
+        }
         if let Some((at_ms, path)) = self.asked.take_if(|(at_ms, ..)| wires.has_come(*at_ms)) {
             self.answer = wires.replicas.answer(self.relay, &path, at_ms);
             if path == SUBSCRIPTION

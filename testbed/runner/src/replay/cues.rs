@@ -84,7 +84,7 @@ impl Times {
         is_ready
     }
 
-    pub(super) fn ms_to_start(self) -> Option<u64> {
+    fn ms_to_start(self) -> Option<u64> {
         Some(self.start_unix_ms()?.saturating_sub(unix_ms()))
     }
 

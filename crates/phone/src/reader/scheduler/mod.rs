@@ -210,7 +210,9 @@ impl Scheduler {
             ..
         } = self;
         loop {
-            mixed.time.go_on(reading);
+            mixed
+                .time
+                .go_on(reading, mixed.subscriber.is_queued(reading));
             mixed.listen(reading, progress).await;
             let version = mixed.paces.of_newest(reading);
             if reading.way(version) == Some(Way::Whole) || reading.heed_repair().is_err() {

@@ -19,10 +19,8 @@ use crate::report::Report;
 
 /// An honest front may say nothing for this long after a page, while it waits for a partner.
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
-/// What a new sharing gets for a page that is late already. Its front can name a silent partner in that time.
+/// What a new sharing gets for a page that is late already, beyond the time that keys take. Its front can name a silent partner in that time.
 const FIRST_ANSWER_MS: u64 = SILENT_WITHIN_MS / 2 + 400;
-/// The most that it gets on top of that, on a slow path.
-const SLOW_PATH_MS: u64 = 4000;
 /// A sharing that has lasted so long has served.
 const SERVED_MS: u64 = 30_000;
 
@@ -113,7 +111,7 @@ impl Attempt {
         let backlog_ms = purpose
             .deadlines
             .of_backlog(&mut self.backlog, wants, now_ms);
-        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms().min(SLOW_PATH_MS);
+        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms();
         let is_missed = |at_ms: u64| {
             reading
                 .clock

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_protocol::RelayId;
 use lantern_subscription::{KeyId, SignedKey};
 
-pub(super) const MAY_BE_FAULTY: usize = 2;
+pub(in crate::reader) const MAY_BE_FAULTY: usize = 2;
 /// How long a failed check counts against those who answered.
 const WRONG_MS: u64 = 3_600_000;
 /// How long a partner that some front did not hear comes after the others.
@@ -22,6 +22,19 @@ const BARRED_MS: u64 = 20_000;
 
 /// The replicas that hold the shares of one sharing.
 pub(super) type Team = BTreeSet<RelayId>;
+
+/// Some candidates, with a bit for each place in the phone's order.
+type Places = u32;
+
+/// What speaks against a team. Less is better.
+struct Rated {
+    team: Places,
+    /// When its check failed, if that was just now. An old lie must not outweigh who is silent today.
+    just_wrong_ms: Option<u64>,
+    /// The doubts about its members, and then when its check failed and the suspects that it leaves out.
+    risk: (usize, (Option<u64>, Reverse<u32>)),
+    luck: u64,
+}
 
 /// A replica, as the phone finds it now.
 pub(super) struct Candidate {
@@ -135,22 +148,21 @@ impl Doubts {
         })
     }
 
-    /// When its check last failed, if that was after `since_ms`.
-    fn wrong_ms(&self, team: &Team, since_ms: u64) -> Option<u64> {
-        let wrong = self.wrong.iter().find(|(it, _)| it == team);
-        wrong.map(|(_, at_ms)| *at_ms).filter(|it| *it > since_ms)
+    /// For each replica as the front, those that it may not be given.
+    fn bars(&self, replicas: &[Candidate], now_ms: u64) -> Vec<Places> {
+        let barred =
+            |front: &Candidate| places(replicas, |it| self.is_barred(front.id, it.id, now_ms));
+        replicas.iter().map(barred).collect()
     }
 
     /// The fronts that have said that they lack partners.
     pub fn stranded(&self, replicas: &[Candidate], shares: usize, now_ms: u64) -> usize {
-        let teams = teams(replicas, shares);
-        let is_stranded =
-            |front: &&Candidate| !teams.iter().any(|team| self.serves(front.id, team, now_ms));
-        replicas.iter().filter(is_stranded).count()
-    }
-
-    fn serves(&self, front: RelayId, team: &Team, now_ms: u64) -> bool {
-        team.contains(&front) && !team.iter().any(|it| self.is_barred(front, *it, now_ms))
+        let bars = self
+            .bars(replicas, now_ms)
+            .into_iter()
+            .filter(|it| *it != 0);
+        bars.filter(|barred| teams(replicas, shares).all(|team| team & barred != 0))
+            .count()
     }
 
     /// The best way to ask, beside the sharings that are `trying`. `replicas` are in the phone's order.
@@ -161,68 +173,87 @@ impl Doubts {
         trying: &[Plan],
         now_ms: u64,
     ) -> Option<Plan> {
-        let teams = teams(replicas, shares);
-        let suspects = self.suspects(trying);
-        let members = |team| {
-            replicas
-                .iter()
-                .filter(move |it| Team::contains(team, &it.id))
-        };
-        let doubts = BTreeMap::from_iter(replicas.iter().map(|it| (it.id, self.doubt(it, now_ms))));
-        // An old lie must not outweigh who is silent now. Only one team is without two given replicas.
-        let just_wrong_ms = |team| self.wrong_ms(team, now_ms.saturating_sub(FRESH_MS));
-        let risk = |team: &Team| {
-            let doubted = team.iter().map(|it| doubts[it]).sum::<usize>();
-            let left_out = Reverse(suspects.difference(team).count());
-            (doubted, (self.wrong_ms(team, 0), left_out))
-        };
-        let luck = |team| members(team).map(|it| u64::from(it.draw)).sum::<u64>();
-        let fronts = replicas.iter().enumerate();
-        let choices = fronts.flat_map(|front| teams.iter().map(move |team| (front, team)));
-        let choices = choices.filter(|((_, front), team)| self.serves(front.id, team, now_ms));
+        let teams = self.rate(replicas, shares, trying, now_ms);
+        let bars = self.bars(replicas, now_ms);
+        let choices = replicas.iter().enumerate().filter_map(|(place, front)| {
+            let serves = |it: &&Rated| it.team >> place & 1 == 1 && it.team & bars[place] == 0;
+            let best =
+                (teams.iter().filter(serves)).min_by_key(|it| (it.just_wrong_ms, it.risk, it.luck));
+            Some((place, front, best?))
+        });
+        let choices = Vec::from_iter(choices);
+        let ids = |team| members(replicas, team).map(|it| it.id).collect();
         // Asking directly shows her address to all, so it takes more than one front's word.
         let has_front = choices
-            .clone()
-            .any(|((_, it), _)| !it.has_failed && !it.is_slow);
-        if !has_front && self.stranded(replicas, shares, now_ms) > 1 {
-            let rest_ms = |team| members(team).map(|it| it.rests_until_ms).max().unwrap_or(0);
-            let team = teams.iter().min_by_key(|team| {
-                let slow = members(team).filter(|it| it.is_slow).count();
-                let failed = members(team).filter(|it| it.has_failed).count();
+            .iter()
+            .any(|(_, it, _)| !it.has_failed && !it.is_slow);
+        if !has_front && replicas.len() > choices.len() + 1 {
+            let rest_ms = |team| {
+                members(replicas, team)
+                    .map(|it| it.rests_until_ms)
+                    .max()
+                    .unwrap_or(0)
+            };
+            let best = teams.iter().min_by_key(|it| {
+                let slow = members(replicas, it.team).filter(|it| it.is_slow).count();
+                let failed = members(replicas, it.team)
+                    .filter(|it| it.has_failed)
+                    .count();
                 (
-                    just_wrong_ms(team),
+                    it.just_wrong_ms,
                     slow,
-                    rest_ms(team),
+                    rest_ms(it.team),
                     failed,
-                    risk(team).1,
-                    luck(team),
+                    it.risk.1,
+                    it.luck,
                 )
             })?;
-            let (team, at_ms) = (team.clone(), rest_ms(team));
             return Some(Plan {
                 front: None,
-                team,
-                at_ms,
+                team: ids(best.team),
+                at_ms: rest_ms(best.team),
             });
         }
-        let ((_, front), team) = choices.min_by_key(|((place, front), team)| {
+        let (_, front, best) = choices.into_iter().min_by_key(|(place, front, it)| {
             let is_tried = trying.iter().any(|it| it.front == Some(front.id));
             let reach = (front.is_slow, front.rests_until_ms, front.is_behind);
             (
                 reach,
-                just_wrong_ms(team),
+                it.just_wrong_ms,
                 is_tried,
-                risk(team),
+                it.risk,
                 front.load,
                 *place,
-                luck(team),
             )
         })?;
         Some(Plan {
             front: Some(front.id),
-            team: team.clone(),
+            team: ids(best.team),
             at_ms: front.rests_until_ms,
         })
+    }
+
+    fn rate(
+        &self,
+        replicas: &[Candidate],
+        shares: usize,
+        trying: &[Plan],
+        now_ms: u64,
+    ) -> Vec<Rated> {
+        let of = |team: &Team| places(replicas, |it| team.contains(&it.id));
+        let suspects = of(&self.suspects(trying));
+        let doubts = Vec::from_iter(replicas.iter().map(|it| self.doubt(it, now_ms)));
+        let wrong = BTreeMap::from_iter(self.wrong.iter().map(|(team, at_ms)| (of(team), *at_ms)));
+        let rated = |team: Places| {
+            let (wrong_ms, left_out) = (wrong.get(&team).copied(), (suspects & !team).count_ones());
+            Rated {
+                team,
+                just_wrong_ms: wrong_ms.filter(|at_ms| now_ms < at_ms + FRESH_MS),
+                risk: (members(&doubts, team).sum(), (wrong_ms, Reverse(left_out))),
+                luck: members(replicas, team).map(|it| u64::from(it.draw)).sum(),
+            }
+        };
+        teams(replicas, shares).map(rated).collect()
     }
 
     /// Those who could take a partner's place at this front, best first.
@@ -239,15 +270,19 @@ impl Doubts {
 }
 
 /// Every choice of so many replicas of different cooperatives. A shard has at most seven.
-fn teams(replicas: &[Candidate], shares: usize) -> Vec<Team> {
-    let team = |bits: u32| {
-        let chosen = || {
-            (replicas.iter().enumerate())
-                .filter_map(move |(place, it)| (bits >> place & 1 == 1).then_some(it))
-        };
-        let cooperatives = BTreeSet::from_iter(chosen().map(|it| &it.cooperative));
-        (cooperatives.len() == shares).then(|| chosen().map(|it| it.id).collect())
-    };
-    let all = (0..1u32 << replicas.len()).filter(|bits| bits.count_ones() as usize == shares);
-    all.filter_map(team).collect()
+fn teams(replicas: &[Candidate], shares: usize) -> impl Iterator<Item = Places> {
+    let fellows = |one: &Candidate| places(replicas, |it| it.cooperative == one.cooperative);
+    let fellows = Vec::from_iter(replicas.iter().map(fellows));
+    (0..1 << replicas.len()).filter(move |team: &Places| {
+        team.count_ones() as usize == shares
+            && members(&fellows, *team).all(|it| (it & team).count_ones() == 1)
+    })
+}
+
+fn places(replicas: &[Candidate], is_in: impl Fn(&Candidate) -> bool) -> Places {
+    (replicas.iter().rev()).fold(0, |later, it| later << 1 | Places::from(is_in(it)))
+}
+
+fn members<T>(all: &[T], places: Places) -> impl Iterator<Item = &T> {
+    (all.iter().enumerate()).filter_map(move |(place, it)| (places >> place & 1 == 1).then_some(it))
 }

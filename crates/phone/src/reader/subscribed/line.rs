@@ -26,10 +26,12 @@ use crate::transport::{self, Source};
 const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
+/// The same at a replica that was out of reach, since all its phones return together.
+const RETURN_MS: u64 = 3200;
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
 /// For one that the replica's machine has taken.
-const QUEUED_MS: u64 = 30_000;
+pub(in crate::reader) const QUEUED_MS: u64 = 30_000;
 /// For a line that has brought keys before.
 const SILENT_MS: u64 = 10_000;
 /// Older keys are asked for again, which also shows that the replica has room.
@@ -59,7 +61,7 @@ pub(super) struct Line {
     answered: Option<(u64, u64)>,
     /// One of them has proved to be gone.
     is_outdated: bool,
-    /// The replica was out of reach until those came.
+    /// The replica was out of reach until its first keys came, and no later ones have.
     is_return: bool,
     /// Since when keys have been awaited.
     asked_ms: Option<u64>,
@@ -91,7 +93,7 @@ pub(super) struct Lines {
     dials: u64,
     redials: Backoff,
     pub pipe: Pipe,
-    /// The replicas whose last line failed before it brought any keys.
+    /// The replicas whose last line ended before it brought any keys.
     unreached: BTreeSet<RelayId>,
     /// Something in this pass waits for keys. Otherwise the phone gives up its places in queues.
     pub is_seeking: bool,
@@ -205,6 +207,7 @@ impl Line {
         let slow_ms = match (self.connection.is_excused(), heard_ms) {
             (true, _) => asked_ms + HANDSHAKE_MS,
             (false, 0) => since_ms + HEAD_START_MS,
+            (false, _) if self.is_return && self.answered.is_none() => since_ms + RETURN_MS,
             (false, _) => heard_ms.clamp(since_ms, since_ms + HANDSHAKE_MS) + HANDSHAKE_MS,
         };
         reading.clock.has_come(slow_ms)
@@ -237,14 +240,21 @@ impl Lines {
         }
     }
 
-    /// Whether more replicas make the phone wait than can be faulty. Another would be no quicker.
-    pub fn is_crowded(&self) -> bool {
+    /// How many replicas make the phone wait.
+    pub fn queues(&self) -> usize {
         let queued = self.open.iter().filter(|(_, line)| line.is_queued());
-        BTreeSet::from_iter(queued.map(|(id, _)| id.0)).len() > MAY_BE_FAULTY
+        BTreeSet::from_iter(queued.map(|(id, _)| id.0)).len()
     }
 
+    /// Whether no replica has answered yet, and one is about to.
+    pub fn await_first_keys(&self, reading: &Reading) -> bool {
+        self.open.values().all(|it| it.answered.is_none())
+            && (self.open.values()).any(|it| it.is_queued() || !it.is_slow(reading))
+    }
+
+    /// Not while more make it wait than can be faulty, since another would be no quicker.
     fn may_dial(&self, reading: &Reading, relay: RelayId) -> bool {
-        !self.is_crowded()
+        self.queues() <= MAY_BE_FAULTY
             && (!self.unreached.contains(&relay) || reading.clock.has_come(self.redials.at_ms))
     }
 
@@ -286,7 +296,7 @@ impl Lines {
         holders.map(|(relay, line)| (*relay, line.next)).collect()
     }
 
-    /// What the quickest replica took to give its keys.
+    /// What the quickest replica took to give its keys. One that dawdles on purpose is overtaken.
     pub fn path_ms(&self) -> u64 {
         let answered = self.open.values().filter_map(|it| it.answered);
         answered.map(|(_, took_ms)| took_ms).min().unwrap_or(0)
@@ -378,7 +388,7 @@ impl Lines {
             keys: Vec::new(),
             answered: None,
             is_outdated: false,
-            is_return: false,
+            is_return: self.unreached.contains(&relay),
             asked_ms: Some(reading.now_ms()),
             used_ms: reading.now_ms(),
             next: 0,
@@ -433,10 +443,13 @@ impl Lines {
     /// Sends what the pass has asked, and closes the lines that nothing needs.
     pub fn flush(&mut self, reading: &mut Reading) {
         let is_seeking = std::mem::take(&mut self.is_seeking);
-        self.open.retain(|_, line| {
-            !line.sharings.is_empty()
+        self.open.retain(|id, line| {
+            let stays = !line.sharings.is_empty()
                 || (is_seeking && line.asked_ms.is_some())
-                || (line.answered.is_some() && !reading.clock.has_come(line.used_ms + SPARE_MS))
+                || (line.answered.is_some() && !reading.clock.has_come(line.used_ms + SPARE_MS));
+            self.unreached
+                .extend((!stays && line.answered.is_none()).then_some(id.0));
+            stays
         });
         for line in self.open.values_mut().filter(|it| !it.unsent.is_empty()) {
             line.connection

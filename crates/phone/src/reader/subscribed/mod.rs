@@ -29,7 +29,9 @@ mod sums;
 mod versions;
 mod vigil;
 
+pub(super) use doubts::MAY_BE_FAULTY;
 pub(super) use leg::URGENT_PAGES;
+pub(super) use line::QUEUED_MS;
 pub(super) use relays::{Claim, Claimant};
 pub(super) use subscriber::Subscriber;
 pub(super) use vigil::Vigil;

@@ -197,8 +197,16 @@ impl Subscriber {
         (self.relays.lines).lone_holders([replicas, former.unwrap_or(replicas)], shares)
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.relays.lines.is_crowded()
+    pub fn is_queued(&self, reading: &Reading) -> bool {
+        self.relays.lines.await_first_keys(reading)
+    }
+
+    pub fn queues(&self) -> usize {
+        self.relays.lines.queues()
+    }
+
+    pub fn path_ms(&self) -> u64 {
+        self.relays.lines.path_ms()
     }
 
     /// Hangs up on a source, which ends the sharings there.

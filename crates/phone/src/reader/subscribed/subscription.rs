@@ -184,13 +184,16 @@ impl Subscription {
         let place = |id| order.iter().position(|it| *it == Source::Relay(id));
         let is_better = |new: &RelayId| {
             (self.attempts[0].plan.front).is_none_or(|old| {
-                self.is_displaced && place(*new) < place(old) && !suspects.contains(new)
+                self.is_displaced
+                    && !reading.order.record(Source::Relay(*new)).0
+                    && place(*new) < place(old)
+                    && !suspects.contains(new)
             })
         };
         match plan.and_then(|it| it.front).filter(is_better) {
             Some(better) if relays.lines.prepare(reading, better).is_none() => return,
             // On a slow path every dial seems slow, and the next review would dial again.
-            None if relays.lines.are_keys_awaited() => return,
+            None if relays.lines.are_keys_awaited() => return relays.lines.is_seeking = true,
             better => self.attempts[0].is_spent = better.is_some(),
         }
         let is_calm = !order.iter().any(|it| reading.order.record(*it).0);

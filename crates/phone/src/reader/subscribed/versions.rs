@@ -33,6 +33,8 @@ struct Asked {
     connection: BufferedConnection,
     version: u32,
     as_changes: bool,
+    /// The source has said that it has a later version, or has just given one.
+    is_named: bool,
 }
 
 impl Versions {
@@ -51,11 +53,23 @@ impl Versions {
         self.tour = drawn.map(|it| Source::Relay(it.id)).collect();
         // Those that have failed come last.
         (self.tour.make_contiguous()).sort_by_key(|it| reading.order.record(*it).0);
-        self.ask(reading, *self.tour.front().unwrap_or(&Source::Cache));
+        self.look(reading, *self.tour.front().unwrap_or(&Source::Cache));
+    }
+
+    /// Gives up a look that no relay has answered yet.
+    pub fn end_look(&mut self) {
+        let reached = self.tour.drain(..).next();
+        (self.asked)
+            .retain(|it| Some(it.source) != reached || it.is_named || it.connection.lead.is_some());
     }
 
     /// For all that the phone lacks, one after another.
     pub fn ask(&mut self, reading: &mut Reading, source: Source) {
+        self.look(reading, source);
+        (self.asked.iter_mut()).for_each(|it| it.is_named |= it.source == source);
+    }
+
+    fn look(&mut self, reading: &mut Reading, source: Source) {
         if !self.is_asking(source) {
             self.request(reading, (source, None), true);
         }
@@ -68,6 +82,7 @@ impl Versions {
         as_changes: bool,
     ) {
         let version = reading.directories.latest().version + 1;
+        let is_named = kept.is_some();
         let path = reading.next_directory_path(as_changes);
         let connection =
             (reading.connections).send_on(kept, &reading.directories, source, Request::Get(&path));
@@ -76,6 +91,7 @@ impl Versions {
             connection,
             version,
             as_changes,
+            is_named,
         });
     }
 
@@ -121,7 +137,7 @@ impl Versions {
         if failed.iter().any(is_unreached) {
             self.tour.pop_front();
             if let Some(&next) = self.tour.front() {
-                self.ask(reading, next);
+                self.look(reading, next);
             }
         } else if self.is_idle() {
             self.tour.clear();

@@ -5,6 +5,7 @@
 
 use lantern_protocol::{Header, SignedDirectory};
 
+use super::line::QUEUED_MS;
 use super::subscriber::Subscriber;
 use crate::reader::backoff::Backoff;
 use crate::reader::progress::Progress;
@@ -22,8 +23,8 @@ pub(in crate::reader) struct Vigil {
     had_line: bool,
     /// No page counts as late before this.
     grace_ms: u64,
-    /// When a replica last answered a phone that had lost all its lines.
-    found_ms: u64,
+    /// A phone that had no line asks no other replica before this.
+    watch_ms: u64,
     /// The newest page when the phone woke.
     woke_with: Option<Header>,
     looks: Backoff,
@@ -35,7 +36,7 @@ impl Vigil {
         Self {
             had_line: false,
             grace_ms: reading.now_ms() + WAKING_MS,
-            found_ms: 0,
+            watch_ms: 0,
             woke_with: reading.newest(),
             looks: LOOKS,
             idle_looks: IDLE_LOOKS,
@@ -50,18 +51,18 @@ impl Vigil {
     ) {
         let top = (reading.newest()).map_or(progress.top(), |it| it.number.next().0);
         let has_line = subscriber.has_line();
-        if !std::mem::replace(&mut self.had_line, has_line)
-            && has_line
-            && reading.newest() != self.woke_with
-        {
-            self.found_ms = reading.now_ms();
+        if !std::mem::replace(&mut self.had_line, has_line) && has_line {
+            self.watch_ms = reading.now_ms() + WAKING_MS + subscriber.path_ms();
+            if self.looks.at_ms > 0 {
+                subscriber.versions.end_look();
+            }
         }
         let late_ms = reading.timetable.overdue_ms().max(self.grace_ms);
         let is_late = reading
             .clock
             .has_come(subscriber.vouched.put_off(reading, top, late_ms));
         // A phone with no line is dialling the replicas anyway. After an outage, so are all the others.
-        let watches = is_late && has_line && reading.clock.has_come(self.found_ms + WAKING_MS);
+        let watches = is_late && has_line && reading.clock.has_come(self.watch_ms);
         subscriber.watch(reading, watches.then_some(top));
         if !is_late && !progress.is_contradicted() {
             self.looks.reset();
@@ -72,10 +73,14 @@ impl Vigil {
                     .replicas()
                     .iter()
                     .all(|it| reading.order.record(*it).0);
+            // A replica that has the phone in its queue will name the latest version.
+            let wait_ms = (QUEUED_MS * subscriber.queues() as u64).max(2 * WAKING_MS);
             let is_long = is_deserted
                 || progress.is_contradicted()
-                || reading.clock.has_come(late_ms + 2 * WAKING_MS);
-            if !is_long || subscriber.is_crowded() {
+                || reading
+                    .clock
+                    .has_come((late_ms + wait_ms).max(self.watch_ms.min(late_ms + QUEUED_MS)));
+            if !is_long {
                 return;
             }
             subscriber.versions.ask_any(reading);

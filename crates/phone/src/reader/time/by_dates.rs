@@ -12,11 +12,13 @@ use lantern_protocol::Header;
 use crate::buffered::{BufferedConnection, Lead};
 use crate::reader::backoff::Backoff;
 use crate::reader::reading::Reading;
+use crate::reader::subscribed::{MAY_BE_FAULTY, QUEUED_MS};
 use crate::report::Report;
 use crate::transport::{Head, Source};
 
 /// What a replica gets before another is asked too.
 const ANSWER_MS: u64 = 1000;
+/// Unless its machine has taken the connection.
 const GIVE_UP_MS: u64 = 6000;
 /// Dates are in whole seconds, and take a while to come.
 const AGREE_WITHIN_MS: i64 = 3000;
@@ -68,11 +70,18 @@ impl ByDates {
         }
     }
 
-    pub fn go_on(&mut self, reading: &mut Reading) {
+    /// Nobody is asked while the phone `is_queued` for its first line, which alerts need more.
+    pub fn go_on(&mut self, reading: &mut Reading, is_queued: bool) {
         if !self.is_known && self.question.is_none() && reading.clock.has_come(self.retries.at_ms) {
             self.question = Some(Question::new(reading));
-        }
-        if let Some(Poll::Ready(error_ms)) = self.question.as_mut().map(|it| it.listen(reading)) {
+            // This pass may yet dial that line.
+            reading.clock.has_come(reading.now_ms() + 1);
+        } else if let Some(Poll::Ready(error_ms)) = self
+            .question
+            .as_mut()
+            .filter(|it| !is_queued || !it.asked.is_empty())
+            .map(|it| it.listen(reading))
+        {
             self.question = None;
             self.retries.note_try(reading);
             if let Some(error_ms) = error_ms {
@@ -123,7 +132,12 @@ impl Question {
     fn listen(&mut self, reading: &mut Reading) -> Poll<Option<i64>> {
         for (source, mut connection) in std::mem::take(&mut self.asked) {
             let answer = connection.body(Head::MAX_BYTES, reading.now_ms());
-            let over_ms = connection.asked_ms.max(connection.excused_ms) + GIVE_UP_MS;
+            let limit_ms = if connection.heard_ms > 0 {
+                QUEUED_MS
+            } else {
+                GIVE_UP_MS
+            };
+            let over_ms = connection.asked_ms.max(connection.excused_ms) + limit_ms;
             if answer.is_pending() && (connection.is_excused() || !reading.clock.has_come(over_ms))
             {
                 self.asked.push((source, connection));
@@ -152,7 +166,8 @@ impl Question {
         if agreed.len() >= needed {
             return Poll::Ready(Some(agreed[(agreed.len() - 1) / 2]));
         }
-        for _ in agreed.len() + hopes..needed {
+        let queued = self.asked.iter().filter(|it| it.1.heard_ms > 0).count();
+        for _ in (agreed.len() + hopes..needed).filter(|_| queued <= MAY_BE_FAULTY) {
             let next = self.unasked.pop();
             (self.asked).extend(next.map(|source| (source, reading.get_on(None, source, "head"))));
         }

@@ -9,6 +9,7 @@ use lantern_protocol::feed::{MAX_NEWEST, Signal};
 use super::feed::{Feed, NEW_FEED_MS};
 use super::feeds::{Aim, Feeds};
 use super::lookout::{LOOKS, Lookout};
+use super::timeouts::LATE_MS;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
@@ -349,8 +350,21 @@ impl Whole {
             only_newest,
             checks_clock: time.must_check(reading),
         };
-        if !is_thin && ((must_ask && has_feed) || (is_late && self.watch.is_on())) {
-            self.watch.run(reading, self.feeds.is_one_alive(reading));
+        // The phone takes the network to be full, which only the other relays can bear out.
+        let must_compare = is_sending
+            && !is_late
+            && !reading.setup.cached
+            && self.feeds.timeouts.is_congested()
+            && reading
+                .clock
+                .has_come((due_ms(reading, progress) + LATE_MS).max(self.grace_ms));
+        if !is_thin && (must_compare || (must_ask && has_feed) || (is_late && self.watch.is_on())) {
+            if must_compare {
+                let feeds = Vec::from_iter(self.feeds.open.iter().map(|it| it.source));
+                self.watch.compare(reading, &feeds);
+            } else {
+                self.watch.run(reading, self.feeds.is_one_alive(reading));
+            }
             self.suggests_directory = self.suggests_directory.or(self.watch.behind(top));
             let is_new = |feed: &Feed| {
                 feed.connection().heard_ms > 0
@@ -358,7 +372,8 @@ impl Whole {
             };
             if !progress.is_contradicted()
                 && !self.feeds.open.iter().any(is_new)
-                && let Some((source, connection)) = self.watch.take_ahead(reading, top)
+                && let Some((source, connection)) =
+                    self.watch.take_ahead(reading, top, !must_compare)
             {
                 self.feeds
                     .dial(reading, progress, self.aim, (source, Some(connection)));

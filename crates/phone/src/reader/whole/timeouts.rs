@@ -8,7 +8,7 @@ use lantern_protocol::Settings;
 
 const SUSPECTS: u32 = 2;
 /// How long after a page was due the phone acts, whatever the ticks say. One lost round is less.
-const LATE_MS: u64 = 4000;
+pub(super) const LATE_MS: u64 = 4000;
 /// A tick and the replicas' words come within this.
 const LEAST_LATE_MS: u64 = 1000;
 /// While pages keep coming on a full link. It doubles with every further change that does not help.

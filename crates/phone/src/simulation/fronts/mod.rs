@@ -2,6 +2,7 @@
 //!
 //! A replica that dies loses its keys and links. One that [lies](lies) has its frames altered on their way.
 
+pub mod doors;
 mod lies;
 mod view;
 

@@ -1,6 +1,21 @@
 //! Replicas that are out of connections.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use super::*;
+use crate::report::Report;
+use crate::simulation::at;
+use crate::simulation::fronts::doors::Doors;
+
+const PHONES: usize = 240;
+/// A relay needs 4 s to shake hands once with each of its phones, as in a city.
+const HANDSHAKE_MS: u64 = 100;
+/// A city's relay has so many times the room that its own phones need, in percent.
+const CONNECTIONS: usize = PHONES / 6 * 240 / 100;
+const SUBSCRIPTIONS: usize = PHONES / 6 * 180 / 100;
+const CURRENT_MS: u64 = 15_000;
+const DOWN_MS: Range<u64> = BEGINS_MS + 30_000..BEGINS_MS + 40_000;
 
 const FULL_MS: Range<u64> = BEGINS_MS + 20_000..BEGINS_MS + 200_000;
 
@@ -16,16 +31,65 @@ fn with_full_replicas(world: &World, seed: u64, count: usize) -> Trial {
     trial
 }
 
-#[test]
-#[should_panic(expected = "open bug: restart-storm")]
-fn a_phone_that_all_replicas_turn_away_dials_seldom() {
-    let world = with_pages(1, 80);
-    for seed in 0..20 {
-        let trial = with_full_replicas(&world, seed, 6);
-        let dials = trial.link.dials.iter().filter(|it| FULL_MS.contains(&it.0));
-        let dials = dials.count();
-        assert!(dials <= 45, "open bug: restart-storm, {dials} dials");
+/// All phones start together, and the first `down` relays have the fault. From [`CURRENT_MS`] after that
+/// has ended, every phone must have every page in time. Returns the handshakes made since it began.
+fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> usize {
+    let world = with_pages(1, 20);
+    let mut trial = new(&world, 0);
+    (0..down).for_each(|id| trial.suffer(RelayId(id), fault, DOWN_MS));
+    trial.link.doors = Some(Doors::new(CONNECTIONS, HANDSHAKE_MS));
+    let wires = Rc::new(RefCell::new(trial.wires(&world, world.now_ms())));
+    wires.borrow_mut().fronts.most_subscriptions = Some(SUBSCRIPTIONS);
+    let mut phones = Vec::from_iter((0..PHONES as u64).map(|seed| {
+        let mut trial = new(&world, seed);
+        let start = trial.state.begin_run(trial.reads, at(BEGINS_MS));
+        (trial.reader(start, &wires, BEGINS_MS), 0)
+    }));
+    let back_ms = if down > 0 { DOWN_MS.end } else { BEGINS_MS };
+    for now_ms in (BEGINS_MS..world.now_ms()).step_by(HANDSHAKE_MS as usize) {
+        wires.borrow_mut().now_ms = now_ms;
+        if down > 0 && now_ms == DOWN_MS.start {
+            wires.borrow_mut().link.doors.as_mut().unwrap().handshakes = 0;
+        }
+        for (reader, next) in &mut phones {
+            for report in reader.step(now_ms).0 {
+                if let Report::Pages(pages) = report {
+                    *next += pages.len();
+                }
+            }
+        }
+        let due = world
+            .pages
+            .partition_point(|it| it.saved_ms + 1000 <= now_ms);
+        let behind = phones.iter().filter(|it| it.1 < due).count();
+        assert!(
+            behind == 0 || now_ms < back_ms + CURRENT_MS,
+            "{behind} phones are behind after {} ms",
+            now_ms - back_ms
+        );
     }
+    wires.borrow().link.doors.as_ref().unwrap().handshakes
+}
+
+#[test]
+fn a_crowd_is_current_within_15_s_of_all_relays_restarting() {
+    let handshakes = play_crowd(Trial::with_trusted_clock, 6, Fault::Dead);
+    assert!(handshakes <= 2 * PHONES, "{handshakes}");
+}
+
+#[test]
+fn so_it_is_when_a_majority_returns() {
+    play_crowd(Trial::with_trusted_clock, 3, Fault::Dead);
+}
+
+#[test]
+fn so_it_is_after_all_relays_were_paused() {
+    play_crowd(Trial::with_trusted_clock, 6, Fault::Paused);
+}
+
+#[test]
+fn so_is_a_crowd_that_starts_together_and_must_ask_the_time() {
+    play_crowd(Trial::new, 0, Fault::Dead);
 }
 
 #[test]

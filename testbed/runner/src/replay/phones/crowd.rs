@@ -30,8 +30,6 @@ const NETWORKS: Range<u16> = 0x1000..0xffff;
 pub struct Orders {
     pub directories: Directories,
     pub pool: Pool,
-    /// Spreads the first starts over this time instead, where there is time to spare.
-    pub first_starts_ms: Option<u64>,
     /// Raised after handsets have been set online or offline.
     pub changes: AtomicU64,
     pub stop: AtomicBool,
@@ -95,7 +93,7 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
         if changes.replace(now) != Some(now) {
             starting = crowd.follow_orders();
         }
-        let switched_on = crowd.switched_on(orders);
+        let switched_on = crowd.switched_on();
         let count = (starting.partition_point(|index| *index < switched_on)).min(STARTS_AT_ONCE);
         starting.drain(..count).for_each(|index| crowd.start(index));
         let limit_ms = if count > 0 { 0 } else { LOOK_FOR_ORDERS_MS };
@@ -109,10 +107,9 @@ impl Crowd<'_> {
         self.began.1 + self.began.0.elapsed().as_millis() as u64
     }
 
-    fn switched_on(&self, orders: &Orders) -> usize {
+    fn switched_on(&self) -> usize {
         let (all, since_ms) = (self.phones.len() as u64, self.now_ms() - self.began.1);
-        let at_gaps_ms = (all * FIRST_START_GAP_MS).min(FIRST_STARTS_MS);
-        (all * since_ms / orders.first_starts_ms.unwrap_or(at_gaps_ms).max(1)) as usize
+        (since_ms / FIRST_START_GAP_MS).max(all * since_ms / FIRST_STARTS_MS) as usize
     }
 
     /// Returns those that are to come online.

@@ -50,7 +50,7 @@ struct Phones<'a> {
 
 /// Runs this part's phones. Pages wait in `scratch` until the end.
 pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Record> {
-    let phones = Phones::new(&stage, (part, times), scratch)?;
+    let phones = Phones::new(&stage, part, scratch)?;
     let mut received = Received::default();
     let clock = thread::scope(|scope| {
         let clock = phones.run(scope, (part, times), &mut received);
@@ -101,12 +101,11 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
 type Showings = (Id, Bucket, Vec<(u64, Alert)>);
 
 impl<'a> Phones<'a> {
-    fn new(stage: &'a Stage, (part, times): (Part, Times), scratch: &Path) -> Result<Self> {
+    fn new(stage: &'a Stage, part: Part, scratch: &Path) -> Result<Self> {
         let mut phones = Self {
             orders: Orders {
                 directories: stage.directories.clone(),
                 pool: Pool::shared(),
-                first_starts_ms: times.ms_to_start().map(|ms| ms * 3 / 4),
                 changes: 0.into(),
                 stop: false.into(),
             },
