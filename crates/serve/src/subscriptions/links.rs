@@ -140,7 +140,10 @@ async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
 async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
     let socket = dial::tcp(&front.public_address, None, CONNECT_LIMIT).await?;
     tune(&socket)?;
-    let connector = TlsConnector::from(tls::anonymous_client(front.card.signing));
+    let mut config = tls::anonymous_client(front.card.signing);
+    // The knock travels as the server's name.
+    Arc::make_mut(&mut config).enable_sni = true;
+    let connector = TlsConnector::from(config);
     let knock = ServerName::try_from(KNOCK.make(desk, front)).map_err(io::Error::other)?;
     let stream = TokioIo::new(connector.connect(knock, socket).await?);
     let request = Request::get("/v1/partner")

@@ -28,10 +28,10 @@ pub(super) fn start(desk: &Arc<Desk>) -> io::Result<()> {
     let tables = Arc::new(Mutex::default());
     let threads = [
         (Lane::New, "sums", 0),
-        (Lane::Opening, "unseal", 2),
-        (Lane::Opening, "unseal", 2),
-        (Lane::Opening, "unseal", 2),
-        (Lane::Opening, "unseal", 2),
+        (Lane::Opening, "unseal", 0),
+        (Lane::Opening, "unseal", 0),
+        (Lane::Opening, "unseal", 0),
+        (Lane::Opening, "unseal", 0),
         (Lane::Recent, "recent", 2),
         (Lane::Old, "scans", 4),
         (Lane::Old, "scans", 4),

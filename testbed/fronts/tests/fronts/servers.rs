@@ -276,6 +276,17 @@ fn whole_pages_that_memory_has_no_room_for_are_refused() {
 }
 
 #[test]
+fn partners_need_no_place_of_a_phones_even_to_shake_hands() {
+    let limits = Limits {
+        connections: 0,
+        ..Limits::default()
+    };
+    run(limits, async |servers| {
+        until(|| (0..REPLICAS).all(|it| servers.get(it).subscriptions().partners == 5)).await;
+    });
+}
+
+#[test]
 fn partners_reach_a_front_whose_connections_are_all_taken() {
     let limits = Limits {
         connections: 1,
