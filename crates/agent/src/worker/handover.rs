@@ -45,7 +45,8 @@ impl Worker {
         inherited
     }
 
-    /// A recovery of the federation's key can give a device its place back. It takes over like a new one.
+    /// A recovery of the federation's key can give a device its place back. It takes over like a new one,
+    /// and tells phones as after a restore, since it cannot know what the other told them.
     pub(super) fn note_return(&mut self) {
         let rival = self
             .listing
@@ -55,8 +56,13 @@ impl Worker {
             let shared = &self.inherited.numbers | &self.outbox.open.numbers;
             self.inherited.share(&shared);
             self.inherited.rival = rival;
+            self.roster.advance_serials(None, true);
+            self.marks.handle_reset();
             // The next start would find the same.
-            let _unwritten = self.store.put(0, &self.inherited);
+            let _unwritten = self.store.transaction(|| {
+                self.store.put(0, &self.roster.summary)?;
+                self.store.put(0, &self.inherited)
+            });
         }
     }
 

@@ -175,6 +175,27 @@ fn an_old_device_that_gets_its_place_back_may_send_what_she_kept() {
 }
 
 #[test]
+fn a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore() {
+    let mut it = Story::on_old_device();
+    it.bench.put("ana", "Ana", &[]);
+    it.bench.enrol("ana", "ana");
+    it.bench.drain();
+    it.sign(&[New], 10).publish().run_at(20);
+    it.sign(&[Old], 30).publish().run_at(40).bench.drain();
+    it.run_at(50).bench.drain();
+    let device = it.bench.worker().listing.device.verifying_key();
+    let phone = &it.bench.phones["ana"];
+    let told = phone.notices.last().unwrap().standing.unwrap();
+    let minute = told.serial.restored_ms.saturating_sub(it.bench.enrolled_ms) / MINUTE_MS;
+    assert!((30..49).contains(&minute), "{minute}");
+    let mark = |page| told.mark_key?.scan(&device, page);
+    assert_eq!(
+        phone.read.iter().find_map(mark),
+        Some(told.serial.restored_ms)
+    );
+}
+
+#[test]
 fn so_may_one_whose_return_is_withdrawn_late() {
     let mut it = Story::new();
     it.sign(&[New], 10).publish().run_at(20);

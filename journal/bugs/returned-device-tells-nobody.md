@@ -1,0 +1,15 @@
+# A device that had its place back told no phone
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** A successor took over from a backup and enrolled a member. `fed recover --list-again` then listed the old device. That member got nothing, and her phone said "enrolled". So did one whom the old device went on to remove.
+
+**Cause.** Only a review made the roster's serials go back. A returned device has none, so it sent no mark, and its notices ranked below the successor's for ever.
+
+**Fix.** Noting the return also does that, in the same commit.
+
+**Cost.** One notice to every member, as after a restore. That is paid even if the other device's listing never took effect.
+
+**Not changed.** The returned device asks for no review, and does not know whom the other cut off or removed. That was read, and not run.
+
+**Test.** `a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore`.
