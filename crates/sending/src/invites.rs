@@ -16,6 +16,9 @@ use crate::{Arrangement, Assignment};
 const FALSE_ROUND_MS: u64 = 60_000;
 /// A lost page is made up in a later round. Without a bound, a replica could have her upload in every one.
 const MOST_OFFERS_A_PAGE: u8 = 3;
+/// A replica that is [passed over](Turns::passes_over) may have come to lead. It gets so many offers of cover
+/// to show that, after each of her turns with another.
+const MOST_TRIALS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -45,7 +48,7 @@ pub struct Invites {
     pending: BTreeMap<(Shard, Round), Vec<Pending>>,
     /// When each of those is due.
     due: BTreeSet<(u64, Shard, Round)>,
-    is_early: bool,
+    early_quarters: u64,
 }
 
 #[derive(Clone)]
@@ -59,6 +62,9 @@ struct ShardState {
     /// The last relay to invite her while it was listed as a replica.
     leader: Option<RelayId>,
     turns: Turns,
+    /// Who has had each trial since her last turn, and the last such offer.
+    tried: Vec<RelayId>,
+    trial: Option<(Round, Turn)>,
 }
 
 struct Pending {
@@ -66,6 +72,7 @@ struct Pending {
     inviters: Vec<RelayId>,
     /// When to start on the offer, by each inviter's clock and by the agent's. In rising order.
     estimates_ms: Vec<u64>,
+    is_trial: bool,
 }
 
 impl Pending {
@@ -83,19 +90,21 @@ impl Invites {
             newest: None,
             leader: None,
             turns: Turns::default(),
+            tried: Vec::new(),
+            trial: None,
         };
         Self {
             key,
             shards: vec![state; shards.into()],
             pending: BTreeMap::new(),
             due: BTreeSet::new(),
-            is_early: false,
+            early_quarters: 0,
         }
     }
 
-    /// On a thin link an offer takes long to pass, so she starts it half a round early.
-    pub(crate) fn set_early(&mut self, is_early: bool) {
-        self.is_early = is_early;
+    /// On a thin link an offer takes long to pass, so she starts it so many quarters of a round early.
+    pub(crate) fn set_early(&mut self, quarters: u64) {
+        self.early_quarters = quarters;
     }
 
     /// `from` is who the link proved it to be, and `round_trip_ms` that link's.
@@ -127,14 +136,25 @@ impl Invites {
         }
         let state = &mut self.shards[usize::from(shard.0)];
         let is_replica = directory.replicas(shard).contains(&from);
+        let mut is_trial = false;
         if state.newest < Some(round)
             && is_replica
             && check_task(directory, &task, &self.key).is_ok()
         {
             state.turns.handle_invite(from, round);
-            if (state.turns).passes_over(from, round, outage_ms(directory) / round_ms) {
+            is_trial = (state.turns).passes_over(from, round, outage_ms(directory) / round_ms);
+        }
+        let rivals = self.pending.get(&(shard, round));
+        if is_trial {
+            if rivals.is_some()
+                || state.tried.iter().filter(|it| **it == from).count() >= MOST_TRIALS
+            {
                 return Err(Rejection::PassedOver);
             }
+            state.tried.push(from);
+        } else if let Some(trial) = rivals.filter(|it| is_replica && it[0].is_trial) {
+            self.due.remove(&(trial[0].due_ms(), shard, round));
+            self.pending.remove(&(shard, round));
         }
         // Only since the start: a restart seals every column afresh, so a second offer is more random bytes.
         if covers(state.answered, round, directory) {
@@ -159,8 +179,7 @@ impl Invites {
         if known.is_none() {
             check_task(directory, &task, &self.key)?;
         }
-        let lead_ms =
-            Assignment::MAKING.as_millis() as u64 + u64::from(self.is_early) * round_ms / 2;
+        let lead_ms = Assignment::MAKING.as_millis() as u64 + self.early_quarters * round_ms / 4;
         let start = |arrival_ms: u64, trip_ms: u64| {
             arrival_ms.saturating_sub(lead_ms + trip_ms.min(round_ms / 2))
         };
@@ -172,6 +191,7 @@ impl Invites {
                 task,
                 inviters: Vec::new(),
                 estimates_ms,
+                is_trial,
             });
             rivals.len() - 1
         });
@@ -208,6 +228,11 @@ impl Invites {
         (self.shards[usize::from(shard.0)].turns).handle_offer(round, turn);
     }
 
+    /// The same for a trial, which counts as a turn only if it is published.
+    pub(crate) fn handle_trial(&mut self, (shard, round): (Shard, Round), turn: Turn) {
+        self.shards[usize::from(shard.0)].trial = Some((round, turn));
+    }
+
     /// For a receipt that has been verified under the version that it names. If it settles an offer, says how.
     pub fn handle_receipt(
         &mut self,
@@ -217,6 +242,13 @@ impl Invites {
         let receipt = &certified.receipt;
         let state = &mut self.shards[usize::from(receipt.shard.0)];
         state.newest = Some(receipt.round);
+        if let Some((round, trial)) = state.trial.take_if(|it| it.0 == receipt.round)
+            && trial
+                .hash_under(named)
+                .is_some_and(|it| certified.own_offer() == Some(it))
+        {
+            state.turns.handle_offer(round, trial);
+        }
         state.turns.handle_receipt(certified, named)
     }
 
@@ -238,13 +270,18 @@ impl Invites {
             let state = &mut self.shards[usize::from(shard.0)];
             let chosen = rivals.into_iter().min_by_key(|it| it.task);
             if let Some(chosen) = chosen.filter(|_| !covers(state.answered, round, directory)) {
-                state.answered = round;
                 let directory = directories.at(round);
-                let due = directory.page_due(shard, round);
-                state.page = (
-                    due,
-                    1 + state.page.1.min(MOST_OFFERS_A_PAGE - 1) * u8::from(state.page.0 == due),
-                );
+                // A trial takes nothing from the leader.
+                if !chosen.is_trial {
+                    state.answered = round;
+                    state.tried.clear();
+                    let due = directory.page_due(shard, round);
+                    state.page = (
+                        due,
+                        1 + state.page.1.min(MOST_OFFERS_A_PAGE - 1)
+                            * u8::from(state.page.0 == due),
+                    );
+                }
                 let Ok(lanes) = check_task(directory, &chosen.task, &self.key) else {
                     continue;
                 };
@@ -253,6 +290,7 @@ impl Invites {
                     directory: directory.clone(),
                     inviter: *chosen.inviters.last().expect("someone invited her"),
                     lanes,
+                    is_trial: chosen.is_trial,
                 });
             }
         }

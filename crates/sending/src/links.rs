@@ -28,8 +28,8 @@ use crate::recall::Recalls;
 use crate::traffic::{Outage, Traffic, count, outage_ms};
 use crate::turns::{Fate, Turn};
 use crate::{
-    Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Now, Outcome, Published,
-    Rejection,
+    Arrangement, Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Now,
+    Outcome, Portion, Published, Rejection,
 };
 
 /// An offer is dropped if its link has yet to send this many like it.
@@ -376,11 +376,14 @@ impl Links {
     fn make(&mut self, assignment: Assignment, now: Now, rng: &mut impl CryptoRng) {
         let task = assignment.task;
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
-        let portion = self
-            .ration
-            .portion((&assignment.directory, task, assignment.lanes), &self.key);
+        let portion = match assignment.is_trial {
+            true => Portion::least(Arrangement::of(&assignment.directory, &self.key)),
+            false => {
+                (self.ration).portion((&assignment.directory, task, assignment.lanes), &self.key)
+            }
+        };
         self.shared.handoff.set_ration(self.ration.parts());
-        self.invites.set_early(self.ration.parts().is_some());
+        self.invites.set_early(self.ration.early_quarters());
         let offer = assignment.offer(portion, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
@@ -401,7 +404,6 @@ impl Links {
     ) {
         let (task, directory, relay) = (assignment.task, &assignment.directory, assignment.inviter);
         let (shard, round) = (task.shard(), task.round());
-        self.ration.limit.handle_offer(shard, round, relay);
         if let Some(turn) = Turn::of((relay, &offer), (directory, shard), &self.key) {
             if let Some(recall) = self.recalls.of(shard) {
                 let named = self.directories.version(recall.named);
@@ -410,13 +412,20 @@ impl Links {
                     [Some(turn.hash), named.and_then(|it| turn.hash_under(it))],
                 );
             }
-            self.invites.handle_turn((shard, round), turn);
+            match assignment.is_trial {
+                true => self.invites.handle_trial((shard, round), turn),
+                false => self.invites.handle_turn((shard, round), turn),
+            }
         }
         let frame = ToRelay::Offer {
             shard,
             round,
             offer,
         };
+        if assignment.is_trial {
+            return self.outputs.push_back(Output::Offer(relay, frame));
+        }
+        self.ration.limit.handle_offer(shard, round, relay);
         let bytes = serialized_size(&frame).expect("offers have sized parts");
         // Queues are measured in offers, and one for a very thin link may be empty.
         let settings = &directory.settings;

@@ -9,8 +9,8 @@ use rand::CryptoRng;
 use crate::handoff::{Handoff, LOCK_WAIT};
 use crate::{Arrangement, Portion};
 
-/// A round that the agent answers. Only [`Invites`](crate::Invites) makes one, and only one for a
-/// shard and round.
+/// A round that the agent answers. Only [`Invites`](crate::Invites) makes one, and but for trials only one
+/// for a shard and round.
 #[derive(Debug)]
 pub struct Assignment {
     pub(crate) task: Task,
@@ -18,6 +18,8 @@ pub struct Assignment {
     /// The last to invite her. On a rota, that is the leader, even if it has only just taken over.
     pub(crate) inviter: RelayId,
     pub(crate) lanes: u16,
+    /// The inviter has lost her last offers, and gets only cover until it has published some.
+    pub(crate) is_trial: bool,
 }
 
 impl Assignment {
@@ -36,7 +38,8 @@ impl Assignment {
         rng: &mut impl CryptoRng,
     ) -> Offer {
         let (shard, settings) = (self.task.shard(), &self.directory.settings);
-        let plan = handoff.take((shard, self.task.round()), portion, settings.column_bytes);
+        let take = || handoff.take((shard, self.task.round()), portion, settings.column_bytes);
+        let plan = (!self.is_trial).then(take).flatten();
         let channels = usize::from(portion.arrangement.channels());
         let real = |bucket: usize, column: usize| {
             let (channel, lane) = portion.place(column);

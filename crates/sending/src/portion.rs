@@ -57,6 +57,13 @@ impl Portion {
         }
     }
 
+    pub(crate) fn least(arrangement: Arrangement) -> Self {
+        Self {
+            channels: 1,
+            ..Self::all(arrangement, 1)
+        }
+    }
+
     pub fn columns(self) -> usize {
         usize::from(self.channels) * usize::from(self.lanes)
     }
@@ -150,6 +157,15 @@ impl Ration {
     pub fn parts(&self) -> Option<u16> {
         let is_light = self.arrangement != Arrangement::Whole;
         (self.limit.limit()).filter(|parts| is_light && *parts < all_parts(self.arrangement))
+    }
+
+    /// How many quarters of a round early her offers start. One that cannot be smaller goes as soon as she is invited.
+    pub fn early_quarters(&self) -> u64 {
+        match self.parts() {
+            None => 0,
+            Some(..CHANNEL_PARTS) => 3,
+            Some(_) => 2,
+        }
     }
 
     /// While the link is too thin, the most columns that an offer has for a bucket.

@@ -380,7 +380,6 @@ fn neither_a_page_with_fakes_nor_a_forged_receipt_counts_as_checked() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: mended-leader-refused")]
 fn a_leader_that_once_lost_her_offers_gets_them_again_when_it_takes_the_lead_back() {
     let mut world = World::new(6, 1);
     world.alter = |it| *it = Columns::default();
@@ -390,11 +389,7 @@ fn a_leader_that_once_lost_her_offers_gets_them_again_when_it_takes_the_lead_bac
     world.run(PAGE_MS);
     assert_eq!(world.columns_in(3 * PAGE_MS), [3, 3]);
     world.leader = 0;
-    assert_eq!(
-        world.columns_in(3 * PAGE_MS),
-        [3, 3],
-        "open bug: mended-leader-refused"
-    );
+    assert_eq!(world.columns_in(3 * PAGE_MS), [3, 3]);
 }
 
 /// A run that spans pages which are never checked is never saved.
@@ -404,15 +399,21 @@ fn pages_are_checked_after_an_outage_of_any_length() {
     assert!(checked > 0);
 }
 
+fn published_on(kbit: u64) -> usize {
+    let mut world = World::new(6, 1);
+    world.uplink.kbit = Some(kbit);
+    world.run(600_000);
+    world.reported
+}
+
+#[test]
+fn a_link_that_is_too_thin_for_her_smallest_offer_still_publishes_something() {
+    assert!(published_on(100) > 0);
+    assert!(published_on(50) > 0);
+}
+
 #[test]
 #[should_panic(expected = "open bug: very-thin-link")]
-fn a_link_that_is_too_thin_for_her_smallest_offer_still_publishes_something() {
-    let published = |kbit| {
-        let mut world = World::new(6, 1);
-        world.uplink.kbit = Some(kbit);
-        world.run(600_000);
-        world.reported
-    };
-    assert!(published(100) > 0);
-    assert!(published(50) > 0, "open bug: very-thin-link");
+fn so_does_one_on_which_that_offer_outlasts_a_round() {
+    assert!(published_on(30) > 0, "open bug: very-thin-link");
 }
