@@ -26,4 +26,4 @@ That was still looser than 45 s, since one long list excused everything. So the 
 It does not fail a pace that is wrongly stuck at the floor, which the old limit did only when an alert was long enough.
 `a_surge_lifts_every_shard_and_is_counted_once_although_a_relay_on_duty_dies` tests that on real processes.
 
-**Test.** `only_a_piece_that_the_floor_cannot_carry_in_45_s_gets_longer`.
+**Since then** the longer limit has been taken out, and [the product changed](stall-at-the-floor.md).

@@ -1,4 +1,4 @@
-//! The pace, as a function of the noisy sums and nothing else.
+//! The pace, as a function of the directory, the noisy sums and nothing else.
 //!
 //! The sums feed a queue of credit, in columns, which the pace drains. The queue mirrors the work
 //! that waits in the outboxes, so noise cancels in it while a slow trickle adds up. It is replayed
@@ -19,6 +19,9 @@ use crate::{NoiseScale, Terms};
 const KEPT_PERIODS: u64 = 256;
 /// After this many periods without a sum, the relay uses the full pace, as at ε = 0.
 const SILENT_PERIODS: u64 = 3;
+/// A new version runs at the full pace for as long as a peak takes. Alerts that were accepted before a budget
+/// have claimed nothing, and nor do those that a repair or a new device sends again.
+const GRACE_MS: u64 = 120_000;
 /// The pace is what would use up the credit in this many periods.
 const DRAIN_PERIODS: u64 = 2;
 /// Credit up to this many noise scales is taken for noise.
@@ -74,7 +77,10 @@ impl Sums {
     /// Columns in each page of `round`, where 0 means that the round is sat out.
     pub fn pace(&self, directory: &Directory, round: Round) -> u16 {
         let full = directory.settings.pace;
-        let Some(terms) = Terms::of(directory) else {
+        let grace = GRACE_MS / u64::from(directory.settings.round_ms);
+        let is_new =
+            directory.version > 1 && round.0 < directory.activation.0.saturating_add(grace);
+        let Some(terms) = Terms::of(directory).filter(|_| !is_new) else {
             return full;
         };
         let sum_rounds = u64::from(terms.budget.sum_rounds);

@@ -4,9 +4,9 @@ use lantern_protocol::Budget;
 
 use super::*;
 
-/// The longest time in which nothing of eight long letters to 120 people is saved. Their agent accepts them just
-/// before the next version takes effect, and so claims nothing for them.
-fn longest_stall_ms(budget: Option<Budget>) -> u64 {
+/// The longest time in which nothing of eight long letters to 120 people is saved. Their agent accepts them so
+/// long after the next version is published, and claims nothing for them.
+fn longest_stall_ms(budget: Option<Budget>, after_ms: u64) -> u64 {
     let plan = Plan {
         pace: 24,
         lanes: vec![8; 3],
@@ -17,6 +17,7 @@ fn longest_stall_ms(budget: Option<Budget>) -> u64 {
     let mut next = world.successor(2);
     next.settings.budget = budget;
     world.amend(next);
+    world.run(after_ms);
     let (rng, sent_ms) = (&mut StdRng::seed_from_u64(1), world.now_ms);
     for _ in 0..8 {
         world.agents[0].send(&noise(4_000, rng), Priority::Bulk, 0..120, sent_ms);
@@ -29,11 +30,17 @@ fn longest_stall_ms(budget: Option<Budget>) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "open bug: stall-at-the-floor")]
 fn an_agent_with_a_backlog_saves_something_every_45_s_after_a_budget_begins() {
-    assert!(longest_stall_ms(None) <= 45_000);
+    assert!(longest_stall_ms(None, 0) <= 45_000);
     // A large ε has too little noise to lift the pace.
-    let stall_ms = longest_stall_ms(Some(Budget::new(100_000)));
+    let stall_ms = longest_stall_ms(Some(Budget::new(100_000)), 0);
+    assert!(stall_ms <= 45_000, "{stall_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug: stall-at-the-floor")]
+fn so_does_one_whose_letters_do_not_lift_a_standing_budget() {
+    let stall_ms = longest_stall_ms(Some(Budget::new(100_000)), 180_000);
     assert!(
         stall_ms <= 45_000,
         "open bug: stall-at-the-floor: {stall_ms} ms"

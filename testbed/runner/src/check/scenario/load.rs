@@ -2,12 +2,15 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use crate::check::testbed::{History, Observer, Organizer, POLL, STUCK, Testbed};
+use crate::check::testbed::{Observer, Organizer, POLL, Testbed};
 use lantern_judge::record::Node;
+
+/// An agent with a backlog breaks promise 5 if it saves none of that for so long.
+const STUCK: Duration = Duration::from_secs(45);
 
 /// Each organizer calls her own `habit` five times a second until `work` returns, and then waits
 /// for her backlog. Returns the organizers, whose sends are in the record by then, in order.
@@ -21,10 +24,10 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
     let mut organizers: Vec<Organizer> = indexes
         .map(|index| Organizer::new(testbed, index))
         .collect();
-    let (done, history) = (AtomicBool::new(false), testbed.history.clone());
+    let done = AtomicBool::new(false);
     thread::scope(|scope| {
         for organizer in &mut organizers {
-            scope.spawn(|| organize(organizer, habit(), &done, &history));
+            scope.spawn(|| organize(organizer, habit(), &done));
         }
         let worked = work(testbed);
         done.store(true, Relaxed);
@@ -39,34 +42,19 @@ pub fn under_load<H: FnMut(&mut Organizer)>(
     Ok(organizers)
 }
 
-fn organize(
-    organizer: &mut Organizer,
-    mut habit: impl FnMut(&mut Organizer),
-    done: &AtomicBool,
-    history: &History,
-) {
+fn organize(organizer: &mut Organizer, mut habit: impl FnMut(&mut Organizer), done: &AtomicBool) {
     while !done.load(Relaxed) {
         habit(organizer);
         organizer.tick();
         thread::sleep(POLL);
     }
-    let (mut moved, directories) = (Instant::now(), history.get());
-    // However long her lists may take, she must never go 45 s with nothing of them saved.
-    let last_column = |it: &Organizer| it.agent.progress().ok()?.last_column_ms;
-    let (mut stirred, mut column_ms) = (moved, last_column(organizer));
-    while organizer.backlog() > 0
-        && moved.elapsed() < organizer.patience(directories.latest())
-        && moved.max(stirred).elapsed() < STUCK
-    {
+    let mut moved = Instant::now();
+    while organizer.backlog() > 0 && moved.elapsed() < STUCK {
         let before = organizer.backlog();
         thread::sleep(POLL);
         organizer.tick();
         if organizer.backlog() < before {
             moved = Instant::now();
-        }
-        let latest_ms = last_column(organizer);
-        if latest_ms > column_ms {
-            (stirred, column_ms) = (Instant::now(), latest_ms);
         }
     }
 }

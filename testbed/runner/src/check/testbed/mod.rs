@@ -9,7 +9,6 @@ mod members;
 mod observer;
 mod opener;
 mod organizer;
-mod patience;
 mod readback;
 mod screens;
 mod seizure;
@@ -42,7 +41,6 @@ pub use observer::Observer;
 use observer::Replica;
 pub use opener::Opener;
 pub use organizer::{AgentClient, MARKER, NAME, Organizer, POLL, Progress};
-pub use patience::STUCK;
 pub use screens::Screens;
 pub use shape::Shape;
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lantern_protocol::Directory;
 use lantern_workload::{Id, Kind};
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
@@ -18,7 +17,6 @@ use ureq::http::{Method, StatusCode};
 use super::Revoked;
 use super::Testbed;
 use super::members::name;
-use super::patience::{Piece, patience};
 use lantern_judge::record::{Node, Outcome, Recipient, Send};
 
 use crate::time::wait_for;
@@ -183,26 +181,6 @@ impl Organizer {
     pub fn backlog(&self) -> usize {
         let unsaved = |open: &Open| self.sends[open.index].recipients.len() - open.saved;
         self.open.iter().map(unsaved).sum()
-    }
-
-    /// How long her agent may take to save more of her backlog.
-    pub fn patience(&self, directory: &Directory) -> Duration {
-        let piece = |open: &Open| {
-            let recipients = &self.sends[open.index].recipients;
-            let mut buckets = Vec::from_iter(recipients.iter().map(|it| it.bucket));
-            buckets.sort_unstable();
-            Piece {
-                text_bytes: open.text.len(),
-                members: buckets
-                    .chunk_by(PartialEq::eq)
-                    .map(<[_]>::len)
-                    .max()
-                    .unwrap_or(0),
-                is_merged: open.text.contains(NAME),
-                is_lone: recipients.len() == 1,
-            }
-        };
-        patience(directory, self.index, self.open.iter().map(piece))
     }
 
     /// Everyone in this member's bucket.
