@@ -1,4 +1,4 @@
-# After a fast clock, a restore asks for two reviews (open)
+# After a fast clock, a restore asked for two reviews (partly fixed)
 
 **Found by** a model testing the phone, 3 times of 3, and in 0.4.0 too.
 
@@ -11,6 +11,10 @@ A restored agent with no proxy dials only after its review, which writes off the
 **Tried.** Ignoring a stamp whose mark is over a minute ahead. That ends the second review, but also a needed one: if the old laptop changes its store after the review, say by a cut-off, its mark is only one higher.
 `a_review_does_not_account_for_later_ones` failed, so we undid it.
 
-**Not tried.** Dialling before the review, which would give away the address of an organizer whose backup is older than her proxy.
+**Fix.** A review that comes before the first dial now lasts until the relays have handed their stamps back, for 5 s at most. It writes those off, and only then says "Confirmed". It still dials nobody before her word.
 
-**Test.** `a_review_accounts_for_earlier_changes_whose_marks_are_ahead` is expected to fail, as `second-review`.
+**Cost.** Such a confirmation takes up to 5 s longer.
+
+**Still open.** If no relay answers in that time, the second review comes as before. A stamp that is heard later has a mark that is ahead whether its change came before the review or after. A stamp could also carry the time of its change, but a wrong clock could then hide a needed review, so that was not built.
+
+**Tests.** `a_review_accounts_for_marks_that_are_ahead_if_relays_tell_of_them_before_it_ends`. The old test has a restart between the review and the stamp, and is still expected to fail, as `a_review_with_no_relay_in_reach_accounts_for_earlier_changes_whose_marks_are_ahead`.

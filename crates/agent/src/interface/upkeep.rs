@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use super::{Agent, aside};
 use crate::profile::BackupMark;
@@ -11,6 +12,7 @@ use crate::worker::Worker;
 use crate::{AlertId, Decisions, Error, Preferences, Review};
 
 const HELD_BACKUPS: usize = 16;
+const REVIEW_POLL: Duration = Duration::from_millis(50);
 
 impl Agent {
     /// A checked copy of the whole store, which opens with the passphrase of this moment.
@@ -71,7 +73,16 @@ impl Agent {
             links.may_dial.store(true, Ordering::Relaxed);
             Ok(())
         })
-        .await
+        .await?;
+        // The decisions are on disk, whatever becomes of the agent now.
+        while let Ok(true) = self.call(|it| Ok(it.is_ending_review())).await {
+            tokio::time::sleep(REVIEW_POLL).await;
+        }
+        let end = |it: &mut Worker| {
+            it.end_review();
+            Ok(())
+        };
+        self.call(end).await.or(Ok(()))
     }
 
     pub async fn preferences(&self) -> Result<Preferences, Error> {

@@ -178,6 +178,13 @@ impl Store {
 }
 
 #[cfg(test)]
+impl Store {
+    pub fn mark_days_ahead(&self) {
+        self.put(0, &Mark(now_ms() + 72 * 3_600_000)).unwrap();
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use tempfile::TempDir;
 
@@ -236,8 +243,7 @@ mod tests {
     fn is_reviewed_twice(original_changes_after_review: bool) -> bool {
         let ((dir, lock), other) = (made(), TempDir::new().unwrap());
         std::fs::copy(dir.path().join("agent.db"), other.path().join("agent.db")).unwrap();
-        let ahead = Mark(now_ms() + 72 * 3_600_000);
-        started(&dir, &lock, &[]).0.put(0, &ahead).unwrap();
+        started(&dir, &lock, &[]).0.mark_days_ahead();
         let (original, stamps) = started(&dir, &lock, &[]);
         original.mark().unwrap();
         started(&other, &lock, &[]).0.write_off_losses().unwrap();
@@ -249,7 +255,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "open bug: second-review")]
-    fn a_review_accounts_for_earlier_changes_whose_marks_are_ahead() {
+    fn a_review_with_no_relay_in_reach_accounts_for_earlier_changes_whose_marks_are_ahead() {
         assert!(!is_reviewed_twice(false), "open bug: second-review");
     }
 

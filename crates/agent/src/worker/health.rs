@@ -30,6 +30,8 @@ pub struct Health {
     /// After a reload that failed, when to try the next.
     pub reload_at: Option<Instant>,
     pub after_reload: Option<Hook>,
+    /// While a review that was confirmed before the first dial waits for the relays, when it gives up.
+    pub review_ends: Option<Instant>,
     /// The drops that have answered lately, once all have had time to.
     pub heard_drops: Option<BTreeSet<RelayId>>,
     flushed: Instant,
@@ -44,6 +46,7 @@ impl Health {
             outages: Vec::new(),
             reload_at: None,
             after_reload: None,
+            review_ends: None,
             heard_drops: None,
             flushed: now,
         }

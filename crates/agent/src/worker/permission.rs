@@ -1,6 +1,8 @@
 //! Whether the agent may send: it must be listed where its phones look, and not be fresh from a
 //! backup, or an older copy of its folder, that its organizer has yet to review.
 
+use std::time::Duration;
+
 use lantern_protocol::OrganizerId;
 use roaring::RoaringBitmap;
 
@@ -18,6 +20,8 @@ use crate::{
 
 /// The most alerts, and the most invitations, that a review lists.
 const LISTED: usize = 1_000;
+/// Time to dial, and for the relays to hand their stamps back.
+const HEARING: Duration = Duration::from_secs(5);
 
 impl Worker {
     pub fn check_reviewed(&self) -> Result<(), Error> {
@@ -54,10 +58,18 @@ impl Worker {
 
     /// Acts on what relays have said of the store, and marks its changes.
     pub(super) fn follow_stamps(&mut self) -> Result<(), Error> {
-        if self.store.take_news() && self.dispatch.paused != self.must_pause() {
+        let has_news = self.store.take_news();
+        if self.is_ending_review() && self.store.put_back_to_ms().is_some() {
+            self.store.write_off_losses()?;
+        }
+        if has_news && self.dispatch.paused != self.must_pause() {
             self.requeue()?;
         }
-        if let Some(at_ms) = self.store.put_back_to_ms() {
+        if let Some(at_ms) = self
+            .store
+            .put_back_to_ms()
+            .filter(|_| !self.is_ending_review())
+        {
             self.ask_for_review(Some(at_ms).filter(|it| *it > 0))?;
         }
         if self.store.mark_is_due() {
@@ -65,6 +77,16 @@ impl Worker {
             let _unwritten = self.store.mark();
         }
         Ok(())
+    }
+
+    /// A review accounts for what was lost before it ended, and only clocks that were right can show that
+    /// afterwards. So one that came before the first dial lasts until the relays have had their say.
+    pub fn is_ending_review(&self) -> bool {
+        !self.clock.has_reached(self.health.review_ends) && self.store.is_in_doubt()
+    }
+
+    pub fn end_review(&mut self) {
+        self.health.review_ends = None;
     }
 
     /// Any row may be out of date then, as in a folder that was copied back.
@@ -185,6 +207,7 @@ impl Worker {
                 store.put(0, &profile)
             },
         )?;
+        self.health.review_ends = (!self.knows_route()).then(|| self.clock.instant() + HEARING);
         (self.inherited, self.profile) = (inherited, profile);
         self.attempt(|worker| {
             (cancelled.iter()).try_for_each(|number| worker.end(number, State::Cancelled))?;

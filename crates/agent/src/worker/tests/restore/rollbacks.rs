@@ -35,6 +35,35 @@ fn no_posted_reply_is_taken_until_relays_have_said_whether_the_disk_went_back() 
 }
 
 #[test]
+fn a_review_accounts_for_marks_that_are_ahead_if_relays_tell_of_them_before_it_ends() {
+    let mut bench = Bench::new(1);
+    let backup = bench.backup().unwrap();
+    bench.worker().store.mark_days_ahead();
+    let stamps = bench.worker().store.begin_stamps().unwrap();
+    let earlier = stamps.seal();
+    (0..100).for_each(|_| bench.worker().store.mark().unwrap());
+    let later = stamps.seal();
+
+    restore(&mut bench, &backup, None);
+    let stamps = bench.worker().store.begin_stamps().unwrap();
+    bench.worker().confirm(Decisions::default()).unwrap();
+    // However crowded this machine is.
+    *bench.worker().health.review_ends.as_mut().unwrap() += std::time::Duration::from_secs(3600);
+    stamps.handle_stamp(&earlier);
+    stamps.handle_all_heard();
+    bench.work();
+    assert!(!bench.worker().is_ending_review() && !bench.status().needs_review);
+    bench.worker().end_review();
+    bench.sent(to_all("hall"));
+    bench.drain();
+    assert_eq!(bench.phones_with("hall"), 1);
+
+    stamps.handle_stamp(&later);
+    bench.work();
+    assert!(bench.status().needs_review);
+}
+
+#[test]
 #[should_panic(expected = "open bug: restore-forgets-accepted")]
 fn an_alert_that_was_accepted_after_the_backup_outlasts_the_disk() {
     let mut bench = Bench::new(1);
