@@ -7,7 +7,7 @@ impl Alert {
     /// About how many bytes of [payload](Layout::payload_bytes) it takes in a channel, with so many records.
     pub fn stream_bytes(&self, records: usize, layout: Layout, spacing: Spacing) -> usize {
         self.shape(records)
-            .stream_bytes(spacing.run_columns(), layout)
+            .stream_bytes(spacing.run_columns(self.shape(1), layout), layout)
     }
 
     /// The columns that it takes by itself, in a channel with so many of its recipients and near turns.

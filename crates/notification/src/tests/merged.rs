@@ -119,3 +119,15 @@ fn fields_cannot_blow_a_text_up_past_the_limit() {
     assert!(fields::fill(&[0xf5; 3], &fields).is_none());
     assert!(fields::fill(&[0xf6], &fields).is_none());
 }
+
+#[test]
+#[should_panic(expected = "open bug: scattered-alerts")]
+fn a_long_list_starts_to_arrive_within_two_columns() {
+    let mut world = World::new(5, 40);
+    push(&mut world, &TEMPLATE);
+    (0..2).for_each(|_| _ = world.step());
+    let early = world.shown();
+    world.drain();
+    assert_eq!(world.shown(), 40);
+    assert!(early > 0, "open bug: scattered-alerts");
+}

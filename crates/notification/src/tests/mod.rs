@@ -13,6 +13,7 @@ mod lives;
 mod merged;
 mod old;
 mod randomness;
+mod spans;
 mod vectors;
 mod world;
 

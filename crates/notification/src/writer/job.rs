@@ -112,8 +112,9 @@ impl Job {
     }
 
     /// As [`Batch::columns`], for its next batch.
-    pub fn columns(&self, spacing: Spacing) -> usize {
-        self.most_columns.min(spacing.run_columns())
+    pub fn columns(&self, spacing: Spacing, layout: Layout) -> usize {
+        self.most_columns
+            .min(spacing.run_columns(self.cargo.shape(1), layout))
     }
 
     pub fn handle_given_up(&mut self, most_columns: usize, page: u64) {

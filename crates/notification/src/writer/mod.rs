@@ -299,7 +299,8 @@ impl Writer {
                 });
             (
                 *order,
-                left.sum::<usize>() + bytes(job.queue.len(), job.columns(self.spacing)),
+                left.sum::<usize>()
+                    + bytes(job.queue.len(), job.columns(self.spacing, self.layout)),
             )
         });
         jobs.filter(|it| it.1 > 0)

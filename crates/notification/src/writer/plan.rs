@@ -190,7 +190,10 @@ impl Writer {
     }
 
     fn cut(&mut self, order: Order, rng: &mut impl CryptoRng) {
-        let (columns, layout) = (self.jobs[&order].columns(self.spacing), self.layout);
+        let (columns, layout) = (
+            self.jobs[&order].columns(self.spacing, self.layout),
+            self.layout,
+        );
         let batch = self.job_mut(order).cut(columns, layout, rng);
         self.serial += 1;
         self.batches.insert((order, self.serial), batch);
