@@ -9,3 +9,5 @@
 **Why it stays.** No fix was built. [store-limits.md](../store-limits.md#disk-snapshot) has the proof.
 
 **Test.** `a_whole_disk_that_is_rolled_back_unheard_keeps_a_cut_off_or_asks`, an expected failure. It replaces an assertion that required the bug.
+
+**Checked by a second model.** The proof holds. A relay could tell the agent how long it was unlinked, but that is the same in both histories. It assumes that an agent sends unattended after a start, that a cut-off is taken offline, and that the machine has no counter off its disk.

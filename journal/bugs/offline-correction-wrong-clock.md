@@ -9,3 +9,6 @@ The first needs her text to lose, and the second needs it to win. Dating it by t
 **Why she is not asked.** Relays keep nothing that tells one copy of another's corrections. So every correction that was written before a restart would have to wait for her, which leaves a wrong text standing after any power cut.
 
 **Test.** `a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one`, which is expected to fail.
+
+**Checked by a second model.** The conclusion holds, but the two histories need a restart between the last receipt and the writing too. Without one, the uptime since that receipt tells day 6 from day 8. `Clock::present` uses that already.
+It forgets the receipt when only the program restarts. Storing it would narrow the bug to two restarts of the machine, and was not built.

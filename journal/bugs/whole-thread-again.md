@@ -8,3 +8,12 @@ It is what remains of [old-correction-again](old-correction-again.md). The backu
 Plain tags will not do, since they tell a member of corrections that went to others. It changes the format, and lengthens every correction.
 
 **Test.** `nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of`, which is expected to fail.
+
+**A second model** weighed four fixes that keep the format, on paper, and built none.
+
+| Option | Why not |
+| --- | --- |
+| Pad the list of plain tags with random ones | A true tag recurs in two corrections and a fresh one does not. A fixed pad shows when it is replaced |
+| Rank such a correction just above its original | A new correction in a repeated thread then loses to a forgotten one |
+| Refuse it for some weeks after a restore | A script's new corrections fail too, and leave a wrong text standing on every phone |
+| Derive each tag from the one before | A keyed correction's tag must follow from its draft, so it covers only an unkeyed successor |
