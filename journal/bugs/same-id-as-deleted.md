@@ -1,12 +1,22 @@
-# Open: a version with the id of one that she deleted is dropped
+# A version with the id of one that she had deleted was dropped
 
-This is what is left of [same-id-twice](same-id-twice.md). It takes two stores that change one alert, the same tag by a chance of 1 in 65,536, and a member who deletes the first version before the second comes.
+**Found by** the model that fixed [same-id-twice](same-id-twice.md), as what that left.
 
-The phone tells two versions from one repeated by their words, and keeps nothing of a deleted alert's. Two fixes were weighed on paper, and neither was built.
+**How it showed.** By reasoning. It took two stores that change one alert, the same tag by a chance of 1 in 65,536, and a member who deletes the first version before the second comes.
 
-- Keeping a hash of the words would let whoever takes the phone confirm a guess at a deleted text, such as the date in a form letter.
-- Going by the revision alone would bring back a deleted alert whenever a keyed correction is handed in again after a restore, which is far likelier.
+**Cause.** The phone told two versions from one repeated by their words, and keeps nothing of a deleted alert's. It keeps the revision, but one version can be dated again.
 
-A longer tag would close it, and needs a new record format.
+**Fix.** A revision's last byte is now a second tag, which comes from the same draw as the first and survives any dating. A higher revision with another last byte is a new version.
+That also parts two versions of one store which a restart gives the same time, so the later now has a higher base.
 
-**Test.** `a_later_version_with_the_id_of_a_deleted_one_is_shown`, which is expected to fail.
+| Option, on paper | Why not |
+| --- | --- |
+| Keep a hash of the words | Whoever takes the phone could confirm a guess at a deleted text |
+| Go by the whole revision | A keyed correction that is handed in again after a restore would bring a deleted alert back |
+| Take two bytes | Versions that two stores write within 65 s could change places |
+
+**Cost.** That can now happen within a quarter of a second. A deleted correction that 0.6.0 sent can come back once, if it is dated again.
+
+**What is left.** Both tags agree once in 16.8 million. No id of fixed length makes that zero.
+
+**Tests.** `a_later_version_with_the_id_of_a_deleted_one_is_shown` and `two_versions_keep_their_order_and_last_bytes_however_they_are_dated`.

@@ -110,7 +110,8 @@ impl Checker<'_> {
     /// Another store may revise the same alert. Its tag will differ, and the revisions say which came last.
     pub(super) fn revise(&self, alert: &mut Stored, series: &Series) -> Result<(), Error> {
         let (first, tag) = (series.first_id().unwrap_or(alert.id), alert.id.0 as u16);
-        alert.revision = Revision::first(self.store, first).written(self.present);
+        let last_byte = (alert.id.0 >> u16::BITS) as u8;
+        alert.revision = Revision::first(self.store, first).written(last_byte, self.present);
         for version in &series.versions {
             alert.revision.exceed(version.trace.revision);
             if let Some(row) = &version.row {

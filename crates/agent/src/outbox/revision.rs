@@ -3,6 +3,9 @@
 //! A first version has the alert's *base*, which is secret and the same in every copy of the store. So one
 //! revision tells a member nothing. A later version adds the time of its writing, as receipts give it.
 //! If there are none yet, this machine's clock stands in until there are.
+//!
+//! The last byte is a second tag. A version keeps it however it is dated, so a phone that has deleted the
+//! words can still tell that version from another with its id.
 
 use lantern_notification::AlertId;
 use lantern_sending::CLOCK_TOLERANCE_MS;
@@ -16,6 +19,8 @@ use crate::store::Store;
 const MARGIN: u64 = 1 << 44;
 /// Times count from late 2023, which keeps them small beside a base.
 const EPOCH_MS: u64 = 1_700_000_000_000;
+/// From one revision to the next with the same last byte.
+const STEP: u64 = 1 << u8::BITS;
 /// A clock that seems fast by less may have been right, and a receipt late. Phones may have its revision.
 const LATE_RECEIPT_MS: u64 = 3 * CLOCK_TOLERANCE_MS;
 
@@ -56,9 +61,9 @@ impl Revision {
     }
 
     /// That of a version which is written `now`, if `self` is that of the first.
-    pub(super) fn written(self, now: Present) -> Self {
+    pub(super) fn written(self, last_byte: u8, now: Present) -> Self {
         let mut revision = Self {
-            least: self.least + 1,
+            least: ending_in(last_byte, self.least + 1),
             unproved: Some(Unproved {
                 base: self.least,
                 written_ms: now.ms,
@@ -75,7 +80,11 @@ impl Revision {
             let since_ms = it.written_ms.min(it.claimed_ms).saturating_sub(EPOCH_MS);
             it.base + since_ms.min(MARGIN / 2)
         };
-        self.least.max(self.unproved.map_or(0, by_clock))
+        self.at_least(self.unproved.map_or(0, by_clock))
+    }
+
+    fn at_least(self, number: u64) -> u64 {
+        ending_in(self.least as u8, self.least.max(number))
     }
 
     /// What no clock can take away.
@@ -88,7 +97,7 @@ impl Revision {
     }
 
     pub(super) fn exceed(&mut self, number: u64) {
-        self.least = self.least.max(number + 1);
+        self.least = self.at_least(number + 1);
     }
 
     /// Goes above `earlier`, and keeps nothing of a wrong clock that both were written by.
@@ -96,7 +105,9 @@ impl Revision {
         earlier.follow(now);
         self.exceed(earlier.least);
         if let Some((own, other)) = self.unproved.as_mut().zip(earlier.unproved) {
-            own.written_ms = own.written_ms.max(other.written_ms.saturating_add(1));
+            own.written_ms = own.written_ms.max(other.written_ms);
+            // A restart can give both one time.
+            own.base = own.base.max(other.base + STEP);
         }
     }
 
@@ -124,6 +135,11 @@ impl Revision {
     }
 }
 
+/// The first number from `least` on that has this last byte.
+fn ending_in(byte: u8, least: u64) -> u64 {
+    least + u64::from(byte.wrapping_sub(least as u8))
+}
+
 #[cfg(test)]
 mod tests {
     use lantern_protocol::Hash;
@@ -146,9 +162,9 @@ mod tests {
     #[test]
     #[should_panic(expected = "open bug: offline-correction-wrong-clock")]
     fn a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one() {
-        let others = Revision::default().written(present(2, 7, 1, true));
+        let others = Revision::default().written(1, present(2, 7, 1, true));
         // It is day 8.
-        let mut hers = Revision::default().written(present(0, 6, 1, false));
+        let mut hers = Revision::default().written(1, present(0, 6, 1, false));
         hers.follow(present(1, 9, 0, true));
         assert!(
             hers.number() > others.number(),
@@ -159,7 +175,7 @@ mod tests {
     #[test]
     fn a_time_from_before_the_machine_started_counts_only_as_far_as_it_can_be_true() {
         for (claimed, is_restored, day) in [(8, false, 8), (50, false, 9), (8, true, 0)] {
-            let mut revision = Revision::default().written(present(0, claimed, 1, false));
+            let mut revision = Revision::default().written(1, present(0, claimed, 1, false));
             // It starts on day 9 with a clock that says 2, and has its first receipt a day later.
             let started = present(1, 2, 0, false);
             if is_restored {
@@ -168,7 +184,24 @@ mod tests {
             revision.follow(started);
             revision.follow(present(1, 10, 1, true));
             assert!(revision.is_proved());
-            assert_eq!(revision.number(), (day * DAY_MS).max(1));
+            assert_eq!(revision.number(), day * DAY_MS + 1);
+        }
+    }
+
+    #[test]
+    fn two_versions_keep_their_order_and_last_bytes_however_they_are_dated() {
+        for bytes in [[0, 255], [255, 0], [7, 7]] {
+            for later in [present(0, 9, 2, true), present(1, 9, 0, true)] {
+                let now = present(0, 50, 1, false);
+                let [first, mut second] = bytes.map(|it| Revision::default().written(it, now));
+                second.succeed(first, now);
+                let mut both = [first, second];
+                for now in [now, later] {
+                    both.iter_mut().for_each(|it| it.follow(now));
+                    assert!(both[0].number() < both[1].number());
+                    assert_eq!(both.map(|it| it.number() as u8), bytes);
+                }
+            }
         }
     }
 }

@@ -201,10 +201,13 @@ impl Inbox {
     }
 
     /// All that has come, or that must not any more.
-    pub fn identities(&self) -> impl Iterator<Item = (Identity, Option<Version>)> {
+    pub fn identities(&self) -> impl Iterator<Item = (Identity, Version)> {
         let held = self.iter().chain(&self.copies);
-        let deleted = self.deleted.iter().map(|(identity, _)| (*identity, None));
-        deleted.chain(held.map(|(it, _)| (it.identity(), Some(Version::of(it)))))
+        let deleted = self
+            .deleted
+            .iter()
+            .map(|(identity, it)| (*identity, Version::of_deleted(it)));
+        deleted.chain(held.map(|(it, _)| (it.identity(), Version::of(it))))
     }
 
     /// The one entry that each id names.

@@ -2,43 +2,64 @@
 //!
 //! Two stores of one organizer may give two versions the same id. One version may also come again with
 //! another revision, or with other merged fields. So it takes both to make a version of its own.
+//! Once its words are deleted, only the last byte of the revision tells, which an agent never changes.
 
 use std::collections::HashMap;
 
 use lantern_protocol::Hash;
 
-use super::inbox::{Alert, Identity, NO_ENROLMENT};
+use super::inbox::{Alert, Deleted, Identity, NO_ENROLMENT};
 use super::member::Member;
 
-/// What has come, by organizer, enrolment and id. Nothing is kept of a deleted alert's words.
-pub(crate) type Shown = HashMap<Identity, Option<Version>>;
+/// What has come, by organizer, enrolment and id.
+pub(crate) type Shown = HashMap<Identity, Version>;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Version {
     revision: u64,
-    wording: u64,
+    /// Nothing is kept of a deleted alert's.
+    wording: Option<u64>,
 }
 
 impl Version {
     pub fn of(alert: &Alert) -> Self {
-        let marks = [alert.kind as u8, alert.urgent.into()];
-        let hash = Hash::of(&[&marks, alert.text.as_bytes()]).0;
         Self {
             revision: alert.revision,
-            wording: u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")),
+            wording: Some(wording(alert)),
         }
     }
 
-    fn is_other_than(self, other: Self) -> bool {
-        self.revision != other.revision && self.wording != other.wording
+    pub fn of_deleted(deleted: &Deleted) -> Self {
+        Self {
+            revision: deleted.revision,
+            wording: None,
+        }
     }
+
+    fn is_other_than(self, alert: &Alert) -> bool {
+        match self.wording {
+            Some(own) => self.revision != alert.revision && own != wording(alert),
+            // Before release 0.6.0 the time of sending stood for a revision.
+            None => {
+                (1..alert.revision).contains(&self.revision)
+                    && self.revision as u8 != alert.revision as u8
+                    && alert.revision != alert.sent_ms
+            }
+        }
+    }
+}
+
+fn wording(alert: &Alert) -> u64 {
+    let marks = [alert.kind as u8, alert.urgent.into()];
+    let hash = Hash::of(&[&marks, alert.text.as_bytes()]).0;
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl Member {
     /// `None` if she has had it. If another version has its id, it gets one that follows from its words.
     pub(super) fn admit(&mut self, mut alert: Alert) -> Option<Alert> {
-        let version = Version::of(&alert);
-        let spare_tags = (0..=u16::MAX).map(|step| (version.wording as u16).wrapping_add(step));
+        let first_spare = wording(&alert) as u16;
+        let spare_tags = (0..=u16::MAX).map(|step| first_spare.wrapping_add(step));
         for tag in [alert.id.tag()].into_iter().chain(spare_tags) {
             alert.id = alert.id.version(tag);
             // A repair or a restore sends an alert again, to whichever pair she has by then.
@@ -46,10 +67,10 @@ impl Member {
             let held = (hers.chain([NO_ENROLMENT]))
                 .find_map(|number| self.shown.get(&(alert.organizer, number, alert.id)));
             match held {
-                Some(Some(held)) if held.is_other_than(version) => {}
+                Some(held) if held.is_other_than(&alert) => {}
                 Some(_) => break,
                 None => {
-                    self.shown.insert(alert.identity(), Some(version));
+                    self.shown.insert(alert.identity(), Version::of(&alert));
                     return Some(alert);
                 }
             }

@@ -107,7 +107,7 @@ impl State {
             }
             for (alert, got_ms) in mine.inbox.iter() {
                 if let Entry::Vacant(unshown) = self.member.shown.entry(alert.identity()) {
-                    unshown.insert(Some(Version::of(alert)));
+                    unshown.insert(Version::of(alert));
                     self.inbox.add(alert.clone(), *got_ms);
                 }
             }

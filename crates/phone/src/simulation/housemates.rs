@@ -139,13 +139,25 @@ fn two_versions_with_one_id_are_each_shown_once_and_the_later_stands() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: same-id-as-deleted")]
 fn a_later_version_with_the_id_of_a_deleted_one_is_shown() {
     let mut phone = ana_and_ben(SOMEONE_ELSE);
     phone.read(ANA, version(10, "At six"));
     phone.state.delete(&[AlertId(5)]).unwrap();
     let told = phone.read(ANA, version(20, "At seven"));
-    assert_eq!(told.len(), 1, "open bug: same-id-as-deleted");
+    assert_eq!(told.len(), 1);
+
+    // Neither comes back, even if it is dated again.
+    let later = phone.state.entries(at(BEGINS_MS))[0].alert.id;
+    phone.state.delete(&[later]).unwrap();
+    restart(&mut phone);
+    for (revision, text) in [
+        (10, "At six"),
+        (20, "At seven"),
+        (266, "At six"),
+        (532, "At seven"),
+    ] {
+        assert!(phone.read(ANA, version(revision, text)).is_empty());
+    }
 }
 
 #[test]
