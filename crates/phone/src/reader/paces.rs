@@ -141,8 +141,9 @@ pub(super) fn may_name(reading: &Reading, progress: &Progress, page: u64, versio
 }
 
 fn may_be_newest(reading: &Reading, version: u32) -> bool {
-    let has_begun =
-        |round| reading.settings().round_start_ms(round) <= reading.federation_ms() + EARLY_MS;
+    // A stalled shard makes a right clock seem fast.
+    let now_ms = reading.federation_ms().max(reading.now_ms());
+    let has_begun = |round| reading.settings().round_start_ms(round) <= now_ms + EARLY_MS;
     reading.newest().is_none_or(|it| it.directory <= version)
         && (reading.directories.version(version))
             .is_some_and(|it| !reading.timetable.trusts_clock() || has_begun(it.activation))

@@ -148,6 +148,28 @@ fn a_repair_takes_a_running_phone_back_under_a_new_sharing() {
 }
 
 #[test]
+fn so_does_one_that_goes_back_to_a_page_of_the_whole_pace() {
+    let [mut void, mut repaired] = [(); 2].map(|()| paces::at_the_whole_pace(20));
+    let mut repair = keeping_all(&repaired);
+    repair.last_round = Some(Round(repaired.round.0 - 1));
+    for world in [&mut void, &mut repaired] {
+        world.amend(crate::simulation::world::lay_out(3));
+    }
+    void.publish(20);
+    let repaired_ms = void.now_ms() + 20_000;
+    repaired.round = Round(void.round.0 + 10);
+    repaired.amend(|directory| directory.repairs.push(repair));
+    repaired.round.0 += 4;
+    let saved_ms = repaired.now_ms();
+    publish(&mut repaired, 10);
+    let (mut trial, until_ms) = (paces::agreeing(&void, 0), repaired.now_ms());
+    trial.repaired = Some((repaired_ms, repaired));
+    trial.run(&void, BEGINS_MS..until_ms, 0);
+    assert_eq!(trial.shown().len(), 3);
+    assert!(trial.shown()[2].0 < saved_ms + PROMISED_MS && trial.seemed_current(until_ms));
+}
+
+#[test]
 fn a_change_of_replicas_ends_the_sharing() {
     let mut world = with_pages(1, 10);
     let (successor, changed_ms) = (Identity::generate(&mut world.rng), world.now_ms());

@@ -8,7 +8,7 @@ use crate::simulation::at;
 use crate::simulation::world::{lay_out, to_whole};
 use crate::{AlertId, Light, Reads};
 
-fn at_the_whole_pace(pages: usize) -> World {
+pub fn at_the_whole_pace(pages: usize) -> World {
     let mut world = World::new(1, |settings| {
         settings.set_columns(RecordFormat::Revised, 204)
     });
