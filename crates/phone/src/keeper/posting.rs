@@ -19,11 +19,10 @@ impl State {
             return Ok(Vec::new());
         }
         let before = replies(&self.member);
-        let is_hers = |it: &u32| only.is_some() && self.renewed_by(organizer, *it) == only;
-        let spares = Vec::from_iter(self.spares.iter().copied().filter(is_hers));
-        let mut left = self.member.leave(organizer, only)?;
-        for spare in spares {
-            left.extend(self.member.leave(organizer, Some(spare))?);
+        let (live, ended) = self.ended_with(organizer, only)?;
+        let mut left = Vec::new();
+        for number in live.iter().chain(&ended) {
+            left.extend(self.member.leave(organizer, Some(*number))?);
         }
         // A reply that was posted later, with no leave code after it, would enrol her again.
         if self.postbag.is_by_hand() {
@@ -32,10 +31,43 @@ impl State {
                 self.postbag.withdraw(reply);
             }
         }
-        for code in left.iter().flat_map(|it| it.code.parse()) {
-            self.postbag.add(organizer, MemberCode::Leave(code), None);
+        for (nth, code) in left.iter().flat_map(|it| it.code.parse()).enumerate() {
+            match nth < live.len() || live.is_empty() {
+                true => self.postbag.add(organizer, MemberCode::Leave(code), None),
+                false => self.postbag.add_reserve(organizer, MemberCode::Leave(code)),
+            }
         }
         Ok(left)
+    }
+
+    /// The enrolments that a leave ends: those that the organizer may have, and those that she has replaced
+    /// with one of them. A person's other entry of the roster stays if the one that she names is in use too.
+    fn ended_with(
+        &self,
+        organizer: OrganizerId,
+        only: Option<u32>,
+    ) -> Result<(Vec<u32>, Vec<u32>), Error> {
+        use EnrolmentState::{Enrolled, Waiting};
+        let people = &self.member.people;
+        let is_live = |it: u32| matches!(people.state(it), Enrolled | Waiting);
+        let mut all = Vec::from_iter(self.member.with(organizer).map(|it| it.number));
+        match only {
+            None if all.is_empty() => return Err(Error::NotJoined(organizer)),
+            None => {}
+            Some(it) if !all.contains(&it) => return Err(Error::NoSuchEnrolment(organizer, it)),
+            Some(named) => {
+                let is_entrys = |it: u32| people.may_be_same_entry(named, it);
+                let is_in_use = all.iter().any(|&it| is_entrys(it) && is_live(it));
+                all.retain(|&it| {
+                    is_entrys(it)
+                        || (people.is_same_person(named, it) && !(is_in_use && is_live(it)))
+                });
+            }
+        }
+        let is_served = |one: u32| {
+            (people.of_same_entry(one)).any(|it| all.contains(&it) && people.state(it) == Enrolled)
+        };
+        Ok(all.iter().partition(|&&it| is_live(it) || !is_served(it)))
     }
 
     pub fn postings(&self) -> Vec<Posting> {

@@ -81,7 +81,7 @@ pub enum OrganizerState {
     Blocked,
     /// From the federation's directory.
     Removed,
-    /// She has not been heard to accept the latest reply. Others who share the phone may be enrolled.
+    /// She has not been heard to accept someone's latest reply. Others who share the phone may be enrolled.
     Waiting,
     /// She no longer sends to this phone.
     Unenrolled,
@@ -286,10 +286,14 @@ impl State {
         let unblocked = enrolments
             .clone()
             .filter(|it| !it.is_blocked() && !self.is_put_aside(id, it.number));
-        let states = unblocked.map(|it| status_of(it).state);
+        let states = unblocked.clone().map(|it| status_of(it).state);
         let any = |state| states.clone().any(|it| it == state);
-        // An earlier one that waits may be a first try of the same person's.
-        let newest = states.clone().last();
+        // One that waits is only a first try if the same person has a later one.
+        let (people, numbers) = (&self.member.people, unblocked.map(|it| it.number));
+        let has_later =
+            |one| (numbers.clone()).any(|it| it > one && people.is_same_person(one, it));
+        let anyone_waits = (numbers.clone())
+            .any(|it| people.state(it) == EnrolmentState::Waiting && !has_later(it));
         let left = self.member.leavers().filter(|it| it.organizer == id);
         let have_all_blocked = enrolments.clone().all(Enrolment::is_blocked);
         let is_followed = listed.is_some() && !have_all_blocked;
@@ -303,7 +307,7 @@ impl State {
                 None => OrganizerState::Left,
                 _ if have_all_blocked => OrganizerState::Blocked,
                 _ if listed.is_none() => OrganizerState::Removed,
-                _ if newest == Some(EnrolmentState::Waiting) => OrganizerState::Waiting,
+                _ if anyone_waits => OrganizerState::Waiting,
                 _ if enrolments.clone().any(|it| self.is_unreadable(it, now)) => {
                     OrganizerState::Unreadable
                 }

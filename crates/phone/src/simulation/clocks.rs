@@ -119,6 +119,37 @@ fn a_phone_that_was_restarted_before_its_first_run_reads_from_the_first_day_of_i
 }
 
 #[test]
+#[should_panic(expected = "open bug: slip-date-shows-after-reboot")]
+fn a_new_phones_first_page_does_not_follow_the_day_of_her_slip() {
+    let first_page = |days_old: u64, is_restarted: bool| {
+        let mut world = World::new(1, |it| it.round_ms = 60_000);
+        let midnight_ms = (BEGINS_MS + RATCHET_MS).next_multiple_of(RATCHET_MS);
+        world.round = (world.local.directory.settings).round_at(midnight_ms - 1_800_000);
+        let device = SigningKey::from_bytes(world.local.organizers[0].seed()).verifying_key();
+        let member = *world.pair.member();
+        let printed_ms = midnight_ms + RATCHET_MS - days_old * RATCHET_MS;
+        world.member.leave(ORGANIZER, None).unwrap();
+        let pair = Pair::from_shared_secret(&[1; 32], member, &device, printed_ms);
+        world.member.add_contact(ORGANIZER, pair);
+        world.publish(25 * 60);
+        let mut joined = at(world.now_ms());
+        if is_restarted {
+            joined.boot = Default::default();
+        }
+        world.publish(3);
+        let mut trial = Trial::new(&world, 0);
+        let record = Record::new(None, joined);
+        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        trial.run(&world, joined.wall_ms + 20_000..world.now_ms(), 0);
+        let is_page = |(_, event): &&(_, Event)| matches!(event, Event::Page(_));
+        trial.state.next_page().unwrap().0 - trial.events.iter().filter(is_page).count() as u64
+    };
+    assert_eq!(first_page(0, false), first_page(1, false));
+    let [today, yesterday] = [0, 1].map(|it| first_page(it, true));
+    assert_eq!(today, yesterday, "open bug: slip-date-shows-after-reboot");
+}
+
+#[test]
 fn a_wrong_clock_is_named_and_neither_cuts_a_phone_off_nor_expires_its_alerts() {
     for reads in every_way() {
         let mut world = world_for(reads);

@@ -16,6 +16,7 @@ mod halves;
 mod housemates;
 mod interrupted;
 mod late;
+mod leaving;
 mod lives;
 mod network;
 mod people;

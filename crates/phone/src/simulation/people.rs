@@ -516,3 +516,15 @@ fn leaving_a_spare_enrolment_neither_opts_her_out_nor_erases_keys_that_may_yet_b
         }
     }
 }
+
+#[test]
+fn an_enrolment_that_waits_counts_until_the_same_person_has_a_later_one() {
+    for (who, state) in [
+        (SOMEONE_ELSE, OrganizerState::Waiting),
+        (same_as(1), OrganizerState::Active),
+    ] {
+        let mut phone = Household::with(&[(Some(7), None), (Some(8), who)]);
+        phone.read(2, said(8, Enrolled, 1, "Cy"));
+        assert_eq!(phone.status().state, state);
+    }
+}

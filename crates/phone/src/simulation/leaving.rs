@@ -1,0 +1,80 @@
+//! What a leave ends, and what relays see of it.
+
+use lantern_notification::Notice::{Enrolled, Removed};
+use lantern_protocol::RelayId;
+
+use super::at;
+use super::people::{Household, SOMEONE_ELSE, said, same_as};
+use super::world::{BEGINS_MS, ORGANIZER};
+use crate::PostingState;
+
+/// Enrols the entries with these ids in turn, with nothing left to post.
+fn enrolled(ids: &[u8]) -> Household {
+    let mut phone = Household::new();
+    phone.state.postbag.set_by_hand(true);
+    for id in ids {
+        let number = phone.join(Some(*id), SOMEONE_ELSE).unwrap();
+        phone.read(number, said(*id, Enrolled, number.into(), "Name"));
+    }
+    phone.state.postbag.set_by_hand(false);
+    phone
+}
+
+fn held(phone: &Household) -> Vec<u32> {
+    Vec::from_iter(phone.status().enrolments.iter().map(|it| it.number))
+}
+
+/// The relays that get a post in that minute.
+fn posts(phone: &mut Household, minute: u64) -> Vec<RelayId> {
+    let (now, mut asked) = (at(BEGINS_MS + minute * 60_000), Vec::new());
+    let mut attempts = (phone.state).begin_posting(|_| true, now, &mut phone.world.rng);
+    for attempt in &mut attempts {
+        while let Some((relay, _)) = attempt.request() {
+            asked.push(relay.id);
+            attempt.answer(200);
+        }
+    }
+    phone.state.finish_posting(attempts, now);
+    asked
+}
+
+#[test]
+fn any_of_her_enrolments_leaves_for_her_and_nobody_else() {
+    for named in [2, 3] {
+        let mut phone = enrolled(&[7, 8, 8]);
+        phone.state.leave(ORGANIZER, Some(named)).unwrap();
+        assert_eq!(held(&phone), [1]);
+    }
+}
+
+#[test]
+fn her_other_entry_stays_only_if_the_one_that_she_names_is_in_use() {
+    for (first, kept) in [(Enrolled, &[2][..]), (Removed, &[])] {
+        let mut phone = enrolled(&[7]);
+        phone.read(1, said(7, first, 2, "Name"));
+        phone.join(Some(8), same_as(1)).unwrap();
+        phone.read(2, said(8, Enrolled, 3, "Name"));
+        phone.state.leave(ORGANIZER, Some(1)).unwrap();
+        assert_eq!(held(&phone), kept);
+    }
+}
+
+#[test]
+fn a_leave_posts_as_a_join_does_and_each_code_gets_all_its_copies_later() {
+    let mut joiner = Household::new();
+    joiner.join(Some(7), None).unwrap();
+    let copies = posts(&mut joiner, 1).len();
+    for ids in [&[7, 7, 7][..], &[7, 8], &[7, 8, 9], &[7, 8, 7, 8]] {
+        let mut phone = enrolled(ids);
+        phone.state.leave(ORGANIZER, None).unwrap();
+        assert_eq!(posts(&mut phone, 1).len(), copies, "{ids:?}");
+        let states = phone.state.postings().into_iter().map(|it| it.state);
+        assert!(states.eq(ids.iter().map(|_| PostingState::Posted)));
+        let later: usize = (1..24 * 140)
+            .map(|it| posts(&mut phone, it * 60).len())
+            .sum();
+        // Each code has four attempts of its own.
+        let made = usize::from(!ids.contains(&8));
+        assert_eq!(later, (ids.len() * 4 - made) * copies, "{ids:?}");
+    }
+}
