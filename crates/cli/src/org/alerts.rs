@@ -163,12 +163,24 @@ fn cancel(client: &Client, alert: AlertId, json: bool) -> Result<ExitCode> {
 fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
     let mut draft = args.draft(client)?;
     warn_of_fields(&draft);
-    let is_repeat = || {
+    let is_repeat = |draft: &Draft| {
         client
-            .post("previews", &draft)
+            .post("previews", draft)
             .is_ok_and(|it: Preview| it.repeat)
     };
-    ensure!(!has_passed(&draft) || is_repeat(), "that time has passed");
+    if args.key.is_some() && args.corrects.is_some() && args.kind.is_none() {
+        // A later correction may have changed the kind that this command took over the first time.
+        let of_kind = |kind| Draft {
+            kind: Some(kind),
+            ..draft.clone()
+        };
+        let drafts = [Kind::Vote, Kind::Eviction, Kind::Safety].map(of_kind);
+        draft = drafts.into_iter().find(is_repeat).unwrap_or(draft);
+    }
+    ensure!(
+        !has_passed(&draft) || is_repeat(&draft),
+        "that time has passed"
+    );
     if args.preview {
         answer(&client.post("previews", &draft)?, json, show::preview)?;
         return Ok(ExitCode::SUCCESS);

@@ -260,17 +260,38 @@ async fn cancel(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
 /// A draft with no `to` keeps the alert's audience. One whose list has come out empty must not.
 #[derive(serde::Deserialize)]
 #[serde(try_from = "serde_json::Value")]
-struct Edited(Draft);
+struct Edited {
+    draft: Draft,
+    keeps_urgent: bool,
+    keeps_merge: bool,
+}
+
+impl Edited {
+    /// The flags that it leaves out stay as the alert has them.
+    async fn completed(mut self, agent: &Agent, id: AlertId) -> Result<Draft, crate::Error> {
+        if self.keeps_urgent || self.keeps_merge {
+            let old = agent.alert(id).await?;
+            self.draft.urgent |= self.keeps_urgent && old.urgent;
+            self.draft.merge |= self.keeps_merge && old.merge;
+        }
+        Ok(self.draft)
+    }
+}
 
 impl TryFrom<serde_json::Value> for Edited {
     type Error = String;
 
     fn try_from(body: serde_json::Value) -> Result<Self, String> {
         let has_to = body.get("to").is_some();
+        let [keeps_urgent, keeps_merge] = ["urgent", "merge"].map(|it| body.get(it).is_none());
         let draft: Draft = serde_json::from_value(body).map_err(|it| it.to_string())?;
         match has_to && draft.to.is_unset() {
             true => Err("`to` names nobody; leave it out to keep the alert's audience".into()),
-            false => Ok(Self(draft)),
+            false => Ok(Self {
+                draft,
+                keeps_urgent,
+                keeps_merge,
+            }),
         }
     }
 }
@@ -278,8 +299,9 @@ impl TryFrom<serde_json::Value> for Edited {
 async fn edit(
     agent: Agent,
     Path(id): Path<AlertId>,
-    Json(Edited(draft)): Json<Edited>,
+    Json(edited): Json<Edited>,
 ) -> impl IntoResponse {
+    let draft = edited.completed(&agent, id).await?;
     agent.edit(id, draft).await.map(Json)
 }
 
@@ -287,8 +309,9 @@ async fn preview_edit(
     agent: Agent,
     Path(id): Path<AlertId>,
     Query(shown): Query<Shown>,
-    Json(Edited(draft)): Json<Edited>,
+    Json(edited): Json<Edited>,
 ) -> impl IntoResponse {
+    let draft = edited.completed(&agent, id).await?;
     agent
         .foresee(Submission::edit(id, draft), shown)
         .await

@@ -1,6 +1,7 @@
 //! An alert's audience, time and corrections.
 
 mod typed;
+mod versions;
 
 use std::path::Path;
 use std::process::{Child, Stdio};
