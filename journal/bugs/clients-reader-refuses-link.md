@@ -6,6 +6,6 @@
 
 **Cause.** `accept` strips one exact prefix, and decodes all the rest.
 
-**Open.** No fix was tried, for lack of time. It should find the code as `find_codes` does, ending it by its checksum.
+**Fix.** It finds the code anywhere in the text, and ends it by its checksum.
 
-**Tests.** Three expected failures in `reader/tests/test_invitations.py`.
+**Tests.** `reader/tests/test_invitations.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only `considerLink` in `joining.js` undoes the escapes.
 
-**Open.** No fix was tried, for lack of time. Links should be parsed in one place, by a URL library.
+**Fix.** `find_codes` undoes them, for every program and kind of code.
 
-**Tests.** Two expected failures in `links.test.js`.
+**Tests.** Two in `links.test.js`.

@@ -6,6 +6,6 @@
 
 **Cause.** `app_of_link` looks for the exact text `/#lantern:`.
 
-**Open.** No fix was tried, for lack of time. It needs the same fix as [escaped links](reports-pasted-link-escaped.md).
+**Fix.** It finds the fragment, escaped or not, and drops any query before it.
 
-**Tests.** An expected failure in `links.test.js`.
+**Tests.** The last in `links.test.js`.

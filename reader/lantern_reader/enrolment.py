@@ -1,6 +1,7 @@
 """Invitations, replies and daily keys (docs/notifications.md)."""
 
 import base64
+import re
 from dataclasses import dataclass
 
 from nacl import bindings as sodium
@@ -9,6 +10,8 @@ from . import Invalid
 from .primitives import Fields, h, stream, xor
 
 INVITATION = "lantern:invitation:"
+# More than any code has after its prefix, in whole blocks of base32.
+MAX_SYMBOLS = 200
 DAY_MS = 86_400_000
 
 
@@ -52,14 +55,30 @@ class Pair:
         return h("day", chain + sodium.crypto_scalarmult(self.member_secret, montgomery))
 
 
+def find_invitation(text: str) -> bytes:
+    """The body of the one invitation in a text. Only its checksum says where it ends."""
+    text = re.sub(r"[^0-9a-z:]", "", text.lower().replace("%3a", ":"))
+    bodies: set[bytes] = set()
+    for rest in text.split(INVITATION)[1:]:
+        symbols = rest.translate(str.maketrans("018", "oib", "9:"))[:MAX_SYMBOLS]
+        code = base64.b32decode(symbols.ljust(MAX_SYMBOLS, "a"), casefold=True)
+        ends = range(1, len(symbols) * 5 // 8 - 3)
+        bodies |= {
+            code[:end] for end in ends if h("checksum", code[:end], 4) == code[end : end + 4]
+        }
+    if len(bodies) > 1:
+        raise Invalid("this text has several invitations")
+    if not bodies:
+        raise Invalid("this is not an invitation, or it is mistyped")
+    return bodies.pop()
+
+
 def accept(invitation: str, member_secret: bytes, one_time_secret: bytes) -> tuple[Pair, str]:
     """Returns the pair, and the reply to hand back to the organizer."""
-    symbols = invitation.strip().removeprefix(INVITATION)
-    code = base64.b32decode(symbols + "=" * (-len(symbols) % 8), casefold=True)
-    body = code[:-4]
+    body = find_invitation(invitation)
     fields = Fields(body)
-    if h("checksum", body, 4) != code[-4:] or (version := fields.number(1)) not in (1, 2):
-        raise Invalid("this is not an invitation, or it is mistyped")
+    if (version := fields.number(1)) not in (1, 2):
+        raise Invalid("this invitation is from a newer release")
     federation, organizer, first_day = fields.take(32), fields.leb128(), fields.leb128()
     theirs = fields.take(32)
     terms = b"\1" + body[1 : len(body) - len(fields.rest)]

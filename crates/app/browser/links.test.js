@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { startFederation } from "./federation.js";
 import { newPhone, startBrowser } from "./member.js";
-import { openBug } from "./open-bug.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -37,14 +36,14 @@ test("the link as it was made works pasted, and on the command line", async () =
   assert.ok(await joins("plain", await federation.org("invite", "plain")));
 });
 
-openBug("reports-pasted-link-escaped", "the app takes escaped colons", () => isOfferedWhenPasted(escaped));
+test("the app takes escaped colons", async () => assert.ok(await isOfferedWhenPasted(escaped)));
 
-openBug("reports-pasted-link-escaped", "the command line takes escaped colons", async () => {
+test("the command line takes escaped colons", async () => {
   const link = await federation.org("invite", "escaped");
-  return joins("escaped", link.replace("lantern:invitation:", encodeURIComponent));
+  assert.ok(await joins("escaped", link.replace("lantern:invitation:", encodeURIComponent)));
 });
 
-openBug("reports-tracked-link-on-command-line", "it passes over a tracking parameter", async () => {
+test("it passes over a tracking parameter", async () => {
   const link = await federation.org("invite", "tracked");
-  return joins("tracked", link.replace("#", "?clid=Zx81aQ#"));
+  assert.ok(await joins("tracked", link.replace("#", "?clid=Zx81aQ#")));
 });

@@ -100,7 +100,7 @@ export function showOffer() {
 
 /** A browser never sends a link's fragment to the server. */
 export function considerLink() {
-  if (location.hash.length > 1) consider(location.hash.replaceAll(/%3a/gi, ":"));
+  if (location.hash.length > 1) consider(location.hash);
 }
 
 export const isJoining = () => Boolean(invitation);

@@ -49,6 +49,8 @@ pub struct Found {
 pub fn find_codes(text: &str) -> Vec<Found> {
     // Keyboards turn two hyphens, which base64 can hold, into a dash.
     let mut text = text.replace(['\u{2013}', '\u{2014}'], "--");
+    // Mail programs escape the colons of a link.
+    text = text.replace("%3A", ":").replace("%3a", ":");
     text.retain(|it| it.is_ascii_alphanumeric() || matches!(it, ':' | '-' | '_'));
     let lowercase = text.to_ascii_lowercase();
     let prefixes = [INVITATION_PREFIX, REPLY_PREFIX, LEAVE_PREFIX];

@@ -68,9 +68,14 @@ pub fn link(app: &str, code: &str) -> String {
 
 /// The app's address in the first such link of `text`, which may be quoted or among other words.
 pub fn app_of_link(text: &str) -> Option<String> {
-    let (before, _) = text.split_once("/#lantern:")?;
-    let start = ["https://", "http://"].map(|scheme| before.rfind(scheme));
-    check_web(&before[start.into_iter().max()??..]).ok()
+    let lowercase = text.to_ascii_lowercase();
+    let fragments = ["#lantern:", "#lantern%3a"].map(|it| lowercase.find(it));
+    let before = &text[..fragments.into_iter().flatten().min()?];
+    let word = before.rsplit(char::is_whitespace).next()?;
+    // A messenger may have added a query.
+    let start = ["https://", "http://"].map(|scheme| word.rfind(scheme));
+    let address = word[start.into_iter().max()??..].split('?').next()?;
+    check_web(address.strip_suffix("/index.html").unwrap_or(address)).ok()
 }
 
 #[cfg(test)]
@@ -138,6 +143,9 @@ mod tests {
     #[test]
     fn a_link_among_other_words_gives_its_app() {
         let link = link("https://example.org/app", "lantern:invitation:AB");
+        for passed_on in [link.replace('#', "?clid=Zx#"), link.replace("n:", "n%3A")] {
+            assert_eq!(app_of_link(&passed_on).unwrap(), "https://example.org/app");
+        }
         let mail = format!("See http://example.com/#top, and then <{link}>.");
         assert_eq!(app_of_link(&mail).unwrap(), "https://example.org/app");
         assert_eq!(
