@@ -6,6 +6,6 @@
 
 **Cause.** `notices.js` notes once that it has a worker, and only logs a notification that fails.
 
-**Open.** No fix was tried, for lack of time. A failure should register the worker again, and warn her until that works.
+**Fix.** Each tab asks the browser for its worker every 2 s, and warns while there is none. It registers it again once a minute. Doing so when a notification fails would show the network that an alert had come.
 
-**Tests.** An expected failure in `losses.test.js`.
+**Tests.** The first in `losses.test.js`.

@@ -6,6 +6,8 @@
 
 **Cause.** The service worker keeps whatever the server gives it under the new version.
 
-**Open.** No fix was tried, for lack of time. The build could list each file's hash, so that a mixture fails to install.
+**Fix.** The build lists each file's hash in the worker, so a mixture fails to install, and the browser keeps the release that it has.
 
-**Tests.** An expected failure in `releases.test.js`.
+**Cost.** A host must serve the files unchanged.
+
+**Tests.** The first in `releases.test.js`. Tests that make a release by editing files now list their hashes too.

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { after } from "node:test";
 import { PACE, until } from "./federation.js";
 import { card, enrol, newPhone, status, step } from "./member.js";
-import { edit, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
+import { edit, listEdit, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
 
 const { browser, federation, stop } = await startWithCertificate();
 after(stop);
@@ -54,6 +54,7 @@ step("`lantern member join` takes the same kind of link, with nothing else", asy
 
 step("new files are used once every tab has been closed, and her alerts stay", async () => {
   await page.evaluate(() => navigator.serviceWorker.ready);
+  listEdit("words-en.js", 'alerts: "Alerts"', 'alerts: "Newer alerts"');
   edit("words-en.js", 'alerts: "Alerts"', 'alerts: "Newer alerts"');
   edit("service-worker.js", '"version":"', '"version":"newer');
   await until("the newer app", async () => {

@@ -1,6 +1,7 @@
 // The browser takes its service worker or its database from an app that is open.
 
-import { after } from "node:test";
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
 import { startFederation, until } from "./federation.js";
 import { card, enrol, newPhone, notified, see, startBrowser, workerOf } from "./member.js";
 import { openBug, within } from "./open-bug.js";
@@ -11,7 +12,7 @@ const browser = await startBrowser();
 const federation = await startFederation();
 after(() => Promise.all([browser.close(), federation.stop()]));
 
-openBug("reports-notifications-die-unseen", "she is notified, or told that she cannot be", async () => {
+test("she is notified, or told that she cannot be", async () => {
   const phone = await newPhone(browser, { permissions: ["notifications"] });
   const page = await phone.newPage();
   await enrol(page, federation.link, federation.org);
@@ -31,7 +32,9 @@ openBug("reports-notifications-die-unseen", "she is notified, or told that she c
       const all = await (await navigator.serviceWorker.getRegistration())?.getNotifications();
       return all?.some((it) => it.body.includes("The second"));
     });
-  return within(PATIENCE_MS, async () => (await isNotified()) || page.locator("#permission").isVisible());
+  assert.ok(
+    await within(PATIENCE_MS, async () => (await isNotified()) || page.locator("#permission").isVisible()),
+  );
 });
 
 /** On a disk that is really full, Chromium closes the database at the first write, and cannot open it again. */

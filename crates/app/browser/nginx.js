@@ -85,3 +85,11 @@ export function edit(name, old, fresh) {
   if (!text.includes(old)) throw new Error(`${name} lacks ${old}`);
   writeFileSync(join(www, name), text.replaceAll(old, fresh));
 }
+
+/** Lists a file in the service worker as the build would, once it has had that edit.
+ * @param {string} name @param {string} old @param {string} fresh */
+export function listEdit(name, old, fresh) {
+  const text = readFileSync(join(www, name), "utf8");
+  const hash = (/** @type {string} */ it) => createHash("sha256").update(it).digest("base64");
+  edit("service-worker.js", hash(text), hash(text.replaceAll(old, fresh)));
+}

@@ -6,8 +6,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { until } from "./federation.js";
 import { newPhone } from "./member.js";
-import { edit, startNginx, startWithCertificate, stopNginx, www } from "./nginx.js";
-import { openBug } from "./open-bug.js";
+import { edit, listEdit, startNginx, startWithCertificate, stopNginx, www } from "./nginx.js";
 
 /** @import {BrowserContext} from "playwright-core" */
 
@@ -49,15 +48,16 @@ async function settle(phone) {
   return heading;
 }
 
-openBug("reports-opened-during-upgrade", "the app starts once the upload is whole", async () => {
+test("the app starts once the upload is whole", async () => {
   const phone = await install();
   // The next release renames a function, and its files arrive in the order of their names.
+  for (const name of ["main.js", "status.js"]) listEdit(name, "showStatus", "showStanding");
   edit("main.js", "showStatus", "showStanding");
   edit("service-worker.js", '"version":"', '"version":"1-');
   await settle(phone);
   edit("status.js", "showStatus", "showStanding");
   assert.equal(await settle(await install()), "Alerts", "a newcomer gets the whole release");
-  return (await settle(phone)) === "Alerts";
+  assert.equal(await settle(phone), "Alerts");
 });
 
 test("a release is taken up although its files have the old dates and lengths", async () => {
@@ -67,6 +67,7 @@ test("a release is taken up although its files have the old dates and lengths", 
   edit("service-worker.js", '"version":"', '"version":"2-');
   fixDates();
   const phone = await install();
+  listEdit("words-en.js", 'alerts: "Alerts"', 'alerts: "Alarms"');
   edit("words-en.js", 'alerts: "Alerts"', 'alerts: "Alarms"');
   edit("service-worker.js", '"version":"2-', '"version":"3-');
   fixDates();

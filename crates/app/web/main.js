@@ -84,7 +84,8 @@ setInterval(show, 1000);
 document.addEventListener("visibilitychange", show);
 if (navigator.locks && "WebAssembly" in window) {
   connect(hear, notices.raise);
-  navigator.serviceWorker?.register(script("service-worker.js")).catch(reportError);
+  if (navigator.serviceWorker)
+    notices.keepWorker(() => navigator.serviceWorker.register(script("service-worker.js")));
 } else {
   failure = words.unfitBrowser;
 }

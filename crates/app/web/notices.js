@@ -9,6 +9,8 @@ import { own, personOf, time, words } from "./words.js";
 const [CUT_OFF, TOO_OLD, STOPPED, QUESTION] = ["cut off", "too old", "stopped", "question"];
 /** A tab that was frozen in its turn holds up another's notification for no longer. */
 const TURN_MS = 2000;
+/** How often the browser is asked whether it still has the worker, and how often a missing one is fetched. */
+const [LOOK_MS, REGISTER_MS] = [2000, 60_000];
 
 const permission = () => ("Notification" in window ? Notification.permission : "denied");
 /** @param {Alert} alert */
@@ -22,10 +24,22 @@ navigator.serviceWorker?.ready.then(() => {
   hasWorker = true;
 });
 
+/** A cleaner can remove the worker of an open app. Only a timer brings it back, since fetching it when a
+ * notification fails would show the network that an alert had come. @param {() => Promise<unknown>} register */
+export function keepWorker(register) {
+  const look = async () => {
+    hasWorker = Boolean((await navigator.serviceWorker.getRegistration())?.active);
+  };
+  register().catch(reportError);
+  setInterval(() => look().catch(() => {}), LOOK_MS);
+  setInterval(() => hasWorker || register().catch(reportError), REGISTER_MS);
+}
+
 /** Tabs take turns too. If one lists notifications while another raises one, Chrome shows it but forgets
  * it, and it can never be taken back. @param {(registration: ServiceWorkerRegistration) => unknown} work */
 async function alone(work) {
-  const registration = await navigator.serviceWorker.ready;
+  const first = await navigator.serviceWorker.ready;
+  const registration = (await navigator.serviceWorker.getRegistration()) ?? first;
   const signal = AbortSignal.timeout(TURN_MS);
   try {
     await navigator.locks.request("lantern notifications", { signal }, () => work(registration));

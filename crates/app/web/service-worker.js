@@ -1,14 +1,19 @@
 // Keeps the app's files, so that it opens without a network. It reads no pages: a closed browser hears nothing.
 
-const BUILD = { version: "", files: [""] };
+const BUILD = { version: "", files: { "": "" } };
 
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 const { scope } = worker.registration;
 const CACHE = `${scope} ${BUILD.version}`;
-const FILES = ["", ...BUILD.files.filter((it) => it !== "index.html")].map((name) => scope + name);
+const HASHES = new Map(
+  Object.entries(BUILD.files).map(([name, hash]) => [scope + name.replace("index.html", ""), hash]),
+);
 
+// While the server has files of two releases this fails, and the browser tries again at its next visit.
 worker.addEventListener("install", (event) => {
-  const requests = FILES.map((address) => new Request(address, { cache: "no-cache" }));
+  const requests = [...HASHES].map(
+    ([address, integrity]) => new Request(address, { cache: "no-cache", integrity }),
+  );
   event.waitUntil(caches.open(CACHE).then((cache) => cache.addAll(requests)));
 });
 
@@ -21,7 +26,7 @@ worker.addEventListener("activate", (event) => {
 
 worker.addEventListener("fetch", (event) => {
   const address = event.request.url.replace(/(index\.html)?([?#].*)?$/, "");
-  if (!FILES.includes(address)) return;
+  if (!HASHES.has(address)) return;
   const kept = caches.match(address, { cacheName: CACHE });
   // Browsers refuse a page that came by a redirect, and a copy has no trace of one.
   event.respondWith(kept.then((it) => (it ? new Response(it.body, it) : fetch(event.request))));

@@ -1,10 +1,12 @@
 //! Builds the member's app into dist/app, with the `cargo` on the path.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use data_encoding::BASE64;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 use wasm_bindgen_cli_support::Bindgen;
@@ -12,7 +14,7 @@ use wasm_bindgen_cli_support::Bindgen;
 const TARGET: &str = "wasm32-unknown-unknown";
 const SERVICE_WORKER: &str = "service-worker.js";
 /// The line of it that is filled in. A browser takes up a new app when that file changes.
-const UNBUILT: &str = r#"const BUILD = { version: "", files: [""] };"#;
+const UNBUILT: &str = r#"const BUILD = { version: "", files: { "": "" } };"#;
 
 fn main() -> Result<()> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -47,11 +49,13 @@ fn main() -> Result<()> {
 }
 
 fn list_in_service_worker(out: &Path) -> Result<()> {
-    let (mut files, mut hash) = (names(out)?, Sha256::new());
-    for name in &files {
-        hash.update(Sha256::digest(fs::read(out.join(name))?));
+    let (mut files, mut hash) = (BTreeMap::new(), Sha256::new());
+    for name in names(out)? {
+        let digest = Sha256::digest(fs::read(out.join(&name))?);
+        hash.update(digest);
+        files.insert(name, format!("sha256-{}", BASE64.encode(&digest)));
     }
-    files.retain(|name| name != SERVICE_WORKER);
+    files.remove(SERVICE_WORKER);
     let build = json!({ "version": hex::encode(hash.finalize()), "files": files });
     let script = fs::read_to_string(out.join(SERVICE_WORKER))?;
     ensure!(script.contains(UNBUILT), "{SERVICE_WORKER} lacks {UNBUILT}");
