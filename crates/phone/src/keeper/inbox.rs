@@ -134,6 +134,10 @@ impl Alert {
         (self.organizer, self.enrolment, self.id)
     }
 
+    fn is_version_before(&self, id: AlertId, revision: u64) -> bool {
+        id.stem() == self.id.stem() && revision > self.revision
+    }
+
     fn reader(&self) -> (OrganizerId, u32) {
         (self.organizer, self.enrolment)
     }
@@ -146,6 +150,11 @@ impl Alert {
     fn outranked(&self) -> impl Iterator<Item = AlertId> {
         self.outranks.iter().map(|tag| self.id.version(*tag))
     }
+}
+
+/// For two enrolments of one reader: whether nothing says that they are two entries of the roster.
+fn is_same_entry(member: &Member, one: u32, other: u32) -> bool {
+    [one, other].contains(&NO_ENROLMENT) || member.people.may_be_same_entry(one, other)
 }
 
 /// The versions of one alert that a phone has.
@@ -245,15 +254,28 @@ impl Inbox {
 
     /// Deletes the alerts that `chosen` picks by what they are and when they came, and counts them.
     /// What they correct goes too, or it would pass for right again, even if it has yet to come.
-    pub fn delete(&mut self, member: &Member, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
+    /// What came for her other entry stays, marked as corrected, since that may be someone else's after all.
+    pub fn delete(&mut self, member: &Member, chosen: &dyn Fn(&Alert, u64) -> bool) -> usize {
         let picked = self.iter().filter(|(alert, got_ms)| chosen(alert, *got_ms));
-        let mut picked: Vec<_> = picked.map(|(alert, _)| alert.identity()).collect();
-        let before = self.alerts.len();
+        let named = Vec::from_iter(picked.map(|(alert, _)| alert.identity()));
+        if named.is_empty() {
+            return 0;
+        }
+        let held = std::mem::take(&mut self.copies).into_iter().map(|it| {
+            let original = self.original_of(member, &it.0).map(Alert::identity);
+            (it, original)
+        });
+        let copies = Vec::from_iter(held);
+        let (before, mut picked) = (self.alerts.len(), named.clone());
         while let Some(identity) = picked.pop() {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
                 (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
                 self.undated.remove(&identity);
-                picked.extend(self.corrected(member, &alert).map(Alert::identity));
+                let goes = |it: &&Alert| {
+                    is_same_entry(member, it.enrolment, alert.enrolment)
+                        || !it.is_version_before(alert.id, alert.revision)
+                };
+                picked.extend((self.corrected(member, &alert).filter(goes)).map(Alert::identity));
                 let original = (alert.corrects.into_iter().chain(alert.outranked()))
                     .map(|id| (alert.organizer, alert.enrolment, id));
                 let to_come = original.filter(|it| !self.alerts.contains_key(it));
@@ -262,23 +284,52 @@ impl Inbox {
                 self.deleted.push((identity, note(alert.revision)));
             }
         }
-        for (copy, got_ms) in std::mem::take(&mut self.copies) {
+        let (mut orphans, mut outdating) = (Vec::new(), Vec::new());
+        for ((copy, got_ms), original) in copies {
             let revision = copy.revision;
-            match before == self.alerts.len() || self.original_of(member, &copy).is_some() {
-                true => self.copies.push((copy, got_ms)),
+            match original.filter(|it| !self.alerts.contains_key(it)) {
+                None => self.copies.push((copy, got_ms)),
+                Some(it) if named.binary_search(&it).is_err() => orphans.push((copy, got_ms)),
+                Some(_) => {
+                    (self.deleted).push((copy.identity(), Deleted { got_ms, revision }));
+                    outdating.push(copy);
+                }
+            }
+        }
+        let count = before - self.alerts.len();
+        for (copy, got_ms) in orphans {
+            let revision = copy.revision;
+            let is_marked = self.deleted_after(member, &copy).next().is_some();
+            match is_marked && !self.is_outdated(member, &copy) {
+                true => self.add(copy, got_ms),
                 false => (self.deleted).push((copy.identity(), Deleted { got_ms, revision })),
             }
         }
-        before - self.alerts.len()
+        // A correction that came for both entries takes the originals of both.
+        let outdated = outdating.iter().flat_map(|it| self.corrected(member, it));
+        let outdated = outdated.filter(|it| self.is_outdated(member, it));
+        let outdated = BTreeSet::from_iter(outdated.map(Alert::identity));
+        match outdated.is_empty() {
+            true => count,
+            false => count + self.delete(member, &|it, _| outdated.contains(&it.identity())),
+        }
     }
 
-    /// Whether she has deleted a later version, without which this one would pass for right.
+    /// Whether she has deleted a later version that came for the same entry of the roster.
     pub fn is_outdated(&self, member: &Member, alert: &Alert) -> bool {
-        self.deleted.iter().any(|((organizer, enrolment, id), it)| {
-            id.stem() == alert.id.stem()
-                && it.revision > alert.revision
-                && member.is_same_reader((*organizer, *enrolment), alert.reader())
-        })
+        (self.deleted_after(member, alert)).any(|it| is_same_entry(member, it.1, alert.enrolment))
+    }
+
+    /// The later versions that she has deleted, without which this one would pass for right.
+    fn deleted_after(&self, member: &Member, alert: &Alert) -> impl Iterator<Item = Identity> {
+        let later = self
+            .deleted
+            .iter()
+            .filter(|((organizer, enrolment, id), it)| {
+                alert.is_version_before(*id, it.revision)
+                    && member.is_same_reader((*organizer, *enrolment), alert.reader())
+            });
+        later.map(|it| it.0)
     }
 
     pub fn forget_deleted(&mut self, cursor_ms: u64) {
@@ -290,6 +341,12 @@ impl Inbox {
         let earlier = Vec::from_iter(self.corrected(member, alert));
         let original_sent_ms = earlier.iter().map(|it| it.sent_ms).max();
         let lacks_original = alert.corrects.is_some() && original_sent_ms.is_none();
+        let deleted = || {
+            // Only what came for her other entry outlasts its correction.
+            let mut hers = member.people.of_same_person(alert.enrolment);
+            hers.find(|it| !is_same_entry(member, *it, alert.enrolment))?;
+            self.deleted_after(member, alert).last().map(|it| it.2)
+        };
         InboxEntry {
             alert: Alert {
                 // Its agent may not have known that another had sent her an earlier version.
@@ -297,7 +354,7 @@ impl Inbox {
                 ..alert.clone()
             },
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
-            corrected_by: self.corrections(member, alert).last().map(|it| it.id),
+            corrected_by: (self.corrections(member, alert).last().map(|it| it.id)).or_else(deleted),
             original_sent_ms,
             lacks_original,
             original_may_follow: lacks_original && is_ahead,

@@ -228,7 +228,7 @@ impl State {
     }
 
     fn delete_where(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
-        let count = self.inbox.delete(&self.member, chosen);
+        let count = self.inbox.delete(&self.member, &chosen);
         if count > 0 {
             self.member.shown.extend(self.inbox.identities());
         }

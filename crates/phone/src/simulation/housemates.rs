@@ -183,3 +183,31 @@ fn reading_again_after_an_upgrade_brings_back_no_copy_of_what_she_had_deleted() 
     phone.read(BEN, alert(5, "3 May"));
     assert!(holders(&phone).is_empty());
 }
+
+#[test]
+fn deleting_her_correction_takes_his_text_only_if_it_came_for_him_too() {
+    let correction = Content {
+        id: AlertId(5).version(1),
+        corrects: Some(AlertId(5)),
+        ..version(20, "Off")
+    };
+    for his in ["3 May", "9 June"] {
+        for (corrected, kept) in [(&[ANA][..], &[BEN][..]), (&[ANA, BEN], &[])] {
+            for comes_late in [false, true] {
+                let mut phone = ana_and_ben(same_as(ANA));
+                phone.read(ANA, version(10, "3 May"));
+                if !comes_late {
+                    phone.read(BEN, version(10, his));
+                }
+                (corrected.iter()).for_each(|it| _ = phone.read(*it, correction.clone()));
+                phone.state.delete(&[correction.id]).unwrap();
+                phone.read(BEN, version(10, his));
+                restart(&mut phone);
+                assert_eq!(phone.marked(), kept, "{his} {corrected:?} {comes_late}");
+                (phone.state.identify(ORGANIZER, BEN, Who::SomeoneElse)).unwrap();
+                assert_eq!(holders(&phone), kept);
+                assert!(phone.marked().is_empty());
+            }
+        }
+    }
+}
