@@ -2,7 +2,7 @@
 
 **Found by** a model testing the clients.
 
-**How it showed.** Two phones joined together, with slips of different days, and rebooted. Each then read from the start of its slip's day, which may tell a relay the batch, and so the organizer.
+**How it showed.** In simulation, two phones joined together, with slips of different days, and rebooted. Each then read from the start of its slip's day, which may tell a relay the batch, and so the organizer. On real processes it needs over a day of pages: with less, both began at page 0.
 
 **Cause.** After a reboot only the wall clock says when the phone joined, and it may have been fast. The keys' first day is the only sure bound.
 
