@@ -40,6 +40,8 @@ pub struct Mending {
     /// Its last pages were made while the relays' clocks were ahead. They stand.
     pub is_ahead: bool,
     silent: Vec<RelayId>,
+    /// The version that the last page names.
+    named: u32,
 }
 
 /// The repairs that the scope's shard needs, or without one, those of every shard whose replicas differ.
@@ -99,6 +101,11 @@ pub(crate) fn mend(next: &mut Directory, mendings: &[Mending], outline: &mut Out
             if silent.len() > 1 {
                 outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
             }
+        }
+        // A revocation that has taken effect stays so, although by true clocks its time has not come.
+        let named = outline.directories().version(mending.named);
+        if let Some(named) = named.filter(|it| it.activation > next.activation) {
+            (next.organizers).retain(|it| named.organizer_with_key(&it.card.signing).is_some());
         }
         unseat(next, repair.shard, &mending.finding.liars, outline.survey);
         next.repairs.push(repair.clone());
@@ -194,6 +201,7 @@ fn examine_shard(
     let no_heads = vec![Hash::default(); directory.settings.buckets_of(shard).len()];
     // The log goes on after the last page, and the time after the last that was true.
     let true_round = |it: &Served| ahead.into_iter().fold(it.round, Round::min);
+    let named = last.as_ref().map_or(0, |it| it.directory);
     let repair = Repair {
         shard,
         page: PageNumber(finding.first_void),
@@ -206,6 +214,7 @@ fn examine_shard(
         repair,
         finding,
         silent,
+        named,
     }))
 }
 

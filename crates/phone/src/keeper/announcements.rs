@@ -74,8 +74,8 @@ impl State {
         } else if self.may_be_blocked(&alert, now) {
             // If it is, a copy in another page may not be.
             self.member.shown.remove(&alert.identity());
-            let is_new = !self.unjudged.contains(&alert);
-            return self.unjudged.extend(is_new.then_some(alert));
+            let waits = !self.unjudged.contains(&alert) && !self.is_blocked(&alert, now);
+            return self.unjudged.extend(waits.then_some(alert));
         }
         // Too early a time would have it deleted before she has seen it.
         let by_clock_ms = Some(self.corrected_clock_ms(now))

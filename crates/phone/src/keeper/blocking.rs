@@ -95,7 +95,7 @@ impl State {
                 .max(by_relays_ms.unwrap_or(0))
                 .max(noted.unread_ms)
         };
-        let page_ms = self.member.taken_ms(alert, self.directories.latest());
+        let page_ms = self.judged_ms(alert, now);
         (self.enrolment_of(alert)).is_some_and(|it| it.blocks.may_hide(page_ms, guess_ms))
     }
 
@@ -106,13 +106,31 @@ impl State {
         }
         for alert in std::mem::take(&mut self.unjudged) {
             self.unsaved = true;
-            let page_ms = self.member.taken_ms(&alert, self.directories.latest());
-            if (self.enrolment_of(&alert)).is_some_and(|it| !it.blocks.hide(page_ms))
+            if !self.is_blocked(&alert, now)
                 && let Some(alert) = self.member.admit(alert)
             {
                 self.add_to_inbox(alert, now);
             }
         }
+    }
+
+    pub(super) fn is_blocked(&self, alert: &Alert, now: Moment) -> bool {
+        (self.enrolment_of(alert)).is_none_or(|it| it.blocks.hide(self.judged_ms(alert, now)))
+    }
+
+    /// A page's own time may be by clocks that were ahead, and so fall in a block that she began afterwards.
+    fn judged_ms(&self, alert: &Alert, now: Moment) -> u64 {
+        let taken_ms = self.member.taken_ms(alert, self.directories.latest());
+        if taken_ms > self.latest_time_ms(now).max(now.wall_ms) + CLOCK_TOLERANCE_MS {
+            return self.run.before_future_ms.unwrap_or(0);
+        }
+        let gap_ms = |ms| self.directories.at_time(ms).settings.page_gap_ms();
+        let by_later_pages_ms = self.run.furthest.and_then(|(next, ms)| {
+            let pages = next.0.checked_sub(alert.page.0 + 1)?;
+            ms.checked_sub(pages.saturating_mul(gap_ms(ms).min(gap_ms(taken_ms))))
+        });
+        let slack_ms = CLOCK_TOLERANCE_MS + gap_ms(taken_ms);
+        (by_later_pages_ms.filter(|ms| ms + slack_ms < taken_ms)).unwrap_or(taken_ms)
     }
 
     fn enrolment_of(&self, alert: &Alert) -> Option<&Enrolment> {

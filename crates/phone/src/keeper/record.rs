@@ -40,6 +40,8 @@ pub(super) struct Run {
     pub newest_ms: Option<u64>,
     /// One past the highest page that has come, and its time.
     pub furthest: Option<(PageNumber, u64)>,
+    /// How far the phone had read when the first page came that is dated after its clock.
+    pub before_future_ms: Option<u64>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
     /// The versions of the directory, in force and latest, by which `revoked` are so.

@@ -30,6 +30,10 @@ impl State {
     pub(super) fn note_newest(&mut self, page: &VerifiedPage, now: Moment) {
         let (next, page_ms) = (page.header().number.next(), page.time_ms());
         let passed = (self.progress.cursor.map(|it| it.next)).zip(self.progress.as_of_ms);
+        if page_ms > now.wall_ms + CLOCK_TOLERANCE_MS {
+            let read_ms = self.progress.as_of_ms.filter(|ms| *ms <= now.wall_ms);
+            self.run.before_future_ms = self.run.before_future_ms.or(read_ms);
+        }
         let last = self.run.furthest.max(passed);
         self.run.furthest = last.max(Some((next, page_ms)));
         if last.is_some_and(|(last, last_ms)| last < next && last_ms > page_ms) {

@@ -362,3 +362,46 @@ fn an_alert_that_false_clocks_dated_ahead_is_listed_below_those_sent_after_the_r
         assert_eq!(listed, [2, 1], "was away: {was_away}");
     }
 }
+
+#[test]
+fn a_block_hides_an_alert_that_false_clocks_dated_ahead_only_if_it_began_first() {
+    // She reads before the false time has come, or after.
+    for (minutes, is_blocked_first) in [(5, false), (90, false), (5, true), (90, true)] {
+        let (mut world, events) = (world(), &mut Vec::new());
+        let mut state = Trial::new(&world, 0).state;
+        let time = Report::Time {
+            federation_ms: world.now_ms(),
+        };
+        for report in [time, pages(&world, 0..5)] {
+            state.apply(report, at(world.now_ms()), events).unwrap();
+        }
+        (state.set_blocked(ORGANIZER, is_blocked_first, at(world.now_ms()))).unwrap();
+        world.publish(3);
+        (state.apply(pages(&world, 5..8), at(world.now_ms()), events)).unwrap();
+        world.round.0 += 60;
+        world.send_content(Content::new(
+            AlertId(1),
+            Kind::Safety,
+            world.now_ms(),
+            "Leave now",
+        ));
+        world.publish(2);
+        world.round.0 -= 60;
+        world.publish(2);
+        (state.set_blocked(ORGANIZER, true, at(world.now_ms()))).unwrap();
+        world.publish(minutes);
+        let end = world.pages.len();
+        let Report::Pages(newest) = pages(&world, end - 1..end) else {
+            unreachable!()
+        };
+        for report in [Report::Preview(newest), pages(&world, 8..end)] {
+            state.apply(report, at(world.now_ms()), events).unwrap();
+        }
+        let shown = state.entries(at(world.now_ms())).len();
+        assert_eq!(
+            shown,
+            usize::from(!is_blocked_first),
+            "{minutes} {is_blocked_first}"
+        );
+    }
+}
