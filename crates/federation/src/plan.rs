@@ -53,7 +53,9 @@ fn forestalled(directories: &Directories, round: Round) -> Vec<[&Directory; 2]> 
     };
     let before = Timeline::up_to(directories, sooner.version - 1).effective();
     let is_dropped = |step: &[&Directory; 2]| {
+        let mut later = directories.iter().skip(sooner.version as usize);
         step[1].activation > round
+            && later.all(|it| it.activation != step[1].activation)
             && carry_over(sooner.taking_effect(round), [*step].into_iter()).len() == 1
     };
     Vec::from_iter(before.array_windows().copied().filter(is_dropped))
@@ -308,6 +310,19 @@ mod tests {
         admin.sign(withdraw(&admin.directories, Round(1), Round(5), slip).unwrap());
         let listed = [49, 50, 999, 1000].map(|round| admin.at(round).organizers.len());
         assert_eq!(listed, [8, 7, 7, 6]);
+    }
+
+    #[test]
+    fn a_withdrawal_brings_back_no_plan_that_was_withdrawn() {
+        let mut admin = Administrator::new();
+        admin.change(500, |next| next.settings.pace += 1);
+        admin.change(1000, |next| next.settings.pace -= 1);
+        admin.revoke(100, 0);
+        for round in [1000, 100] {
+            let version = admin.at(round).version;
+            admin.sign(withdraw(&admin.directories, Round(1), Round(5), version).unwrap());
+        }
+        assert_eq!(admin.at(1000).settings.pace, admin.at(0).settings.pace + 1);
     }
 
     #[test]

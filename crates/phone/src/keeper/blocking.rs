@@ -95,7 +95,8 @@ impl State {
                 .max(by_relays_ms.unwrap_or(0))
                 .max(noted.unread_ms)
         };
-        let page_ms = self.judged_ms(alert, now);
+        let taken_ms = self.member.taken_ms(alert, self.directories.latest());
+        let page_ms = self.judged_ms(alert, now).unwrap_or(taken_ms);
         (self.enrolment_of(alert)).is_some_and(|it| it.blocks.may_hide(page_ms, guess_ms))
     }
 
@@ -115,14 +116,19 @@ impl State {
     }
 
     pub(super) fn is_blocked(&self, alert: &Alert, now: Moment) -> bool {
-        (self.enrolment_of(alert)).is_none_or(|it| it.blocks.hide(self.judged_ms(alert, now)))
+        (self.enrolment_of(alert)).is_none_or(|it| {
+            self.judged_ms(alert, now)
+                .is_some_and(|ms| it.blocks.hide(ms))
+        })
     }
 
     /// A page's own time may be by clocks that were ahead, and so fall in a block that she began afterwards.
-    fn judged_ms(&self, alert: &Alert, now: Moment) -> u64 {
+    /// `None` until the phone can tell that from a slow clock of its own.
+    fn judged_ms(&self, alert: &Alert, now: Moment) -> Option<u64> {
         let taken_ms = self.member.taken_ms(alert, self.directories.latest());
-        if taken_ms > self.latest_time_ms(now).max(now.wall_ms) + CLOCK_TOLERANCE_MS {
-            return self.run.before_future_ms.unwrap_or(0);
+        let is_after = |ms| taken_ms > ms + CLOCK_TOLERANCE_MS;
+        if is_after(now.wall_ms) && is_after(self.present(now)?.latest_ms) {
+            return self.run.before_future_ms.or(Some(0));
         }
         let gap_ms = |ms| self.directories.at_time(ms).settings.page_gap_ms();
         let by_later_pages_ms = self.run.furthest.and_then(|(next, ms)| {
@@ -130,7 +136,7 @@ impl State {
             ms.checked_sub(pages.saturating_mul(gap_ms(ms).min(gap_ms(taken_ms))))
         });
         let slack_ms = CLOCK_TOLERANCE_MS + gap_ms(taken_ms);
-        (by_later_pages_ms.filter(|ms| ms + slack_ms < taken_ms)).unwrap_or(taken_ms)
+        (by_later_pages_ms.filter(|ms| ms + slack_ms < taken_ms)).or(Some(taken_ms))
     }
 
     fn enrolment_of(&self, alert: &Alert) -> Option<&Enrolment> {

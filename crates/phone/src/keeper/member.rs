@@ -396,9 +396,7 @@ impl Member {
                     let last = others.clone().find(|it| it.time_ms() == published_ms);
                     let last = last.map_or(number, |it| it.header().number);
                     let alert = Alert::new(to, self.people.name(to.number), name, verified, last);
-                    if !to.blocks.hide(self.taken_ms(&alert, directory)) {
-                        found.extend(self.admit(alert).map(Found::Alert));
-                    }
+                    found.extend(self.admit(alert).map(Found::Alert));
                 }
             }
         }
