@@ -24,4 +24,5 @@ A version is closed from some round on. Pages from the future name an old versio
 After a repair, they are judged by what was closed at the repair. After going back, each replica reports its `latest_round`, and `fed` closes nothing before that.
 
 The first guess was that agents would need much work. They already discarded offers from the future, for repairs. Only the receipt of the page that goes back was misread, as one for a skipped round.
+An agent that was off meanwhile missed the step at first, as a model testing the fix found. It now compares its first receipt with its last expiry and its 256 newest open alerts.
 An agent answers each round once, so after going back by under a minute it offers nothing until it reaches a new round.

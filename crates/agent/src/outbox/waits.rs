@@ -55,6 +55,12 @@ impl Waits {
             .any(Basis::is_unproved)
     }
 
+    pub fn proved_ms(self) -> Option<u64> {
+        (self.send.iter().chain(&self.expires))
+            .filter_map(|it| it.proved_ms)
+            .max()
+    }
+
     /// After a repair of the pages of those times. Returns whether one follows the clock again.
     pub fn doubt(&mut self, void_ms: &Range<u64>, now: ClockSetting) -> bool {
         (self.send.iter_mut().chain(&mut self.expires)).for_each(|it| it.doubt(void_ms, now));

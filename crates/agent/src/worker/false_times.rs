@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use lantern_protocol::Shard;
+use lantern_sending::CLOCK_TOLERANCE_MS;
 
 use super::Worker;
 use crate::outbox::Stored;
@@ -18,16 +19,30 @@ pub struct ShardTimes {
     pub back_to_ms: Option<u64>,
 }
 
-impl ShardTimes {
-    /// Returns whether the shard has gone back.
-    pub fn handle_receipt(&mut self, shard: Shard, ms: u64) -> bool {
-        let has_gone_back = self.last_ms.insert(shard, ms) > Some(ms);
-        self.back_to_ms = has_gone_back.then_some(ms).or(self.back_to_ms);
-        has_gone_back
-    }
-}
-
 impl Worker {
+    pub(super) fn note_shard_time(&mut self, shard: Shard, ms: u64) {
+        // A shard that has stopped gives an old receipt first, so this machine's clock must agree.
+        let now_ms = ms.max(self.clock.wall_ms());
+        let was_ahead = self.shard_times.last_ms.is_empty()
+            && self.latest_stored_ms() > Some(now_ms + CLOCK_TOLERANCE_MS);
+        let has_gone_back = self.shard_times.last_ms.insert(shard, ms) > Some(ms);
+        if was_ahead || has_gone_back {
+            self.shard_times.back_to_ms = Some(now_ms);
+            self.clock.handle_repair();
+        }
+    }
+
+    /// The latest time that receipts have borne out, by the last expiry and the newest open alerts.
+    fn latest_stored_ms(&self) -> Option<u64> {
+        const NEWEST: usize = 256;
+        let newest = self.outbox.open.numbers.iter().rev().take(NEWEST);
+        let proved =
+            newest.filter_map(|it| self.outbox.read(&self.store, it).ok()?.waits.proved_ms());
+        proved
+            .chain(self.outbox.lately.expired.map(|it| it.1))
+            .max()
+    }
+
     pub(super) fn follow_going_back(&mut self) -> Result<(), Error> {
         let false_ms = 0..self.shard_times.back_to_ms.unwrap_or(u64::MAX);
         self.settle()?;

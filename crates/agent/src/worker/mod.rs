@@ -189,9 +189,7 @@ impl Worker {
                 let certified_ms = self.settings().round_start_ms(receipt.round);
                 self.clock
                     .expect_receipts_every(self.settings().page_gap_ms());
-                if self.shard_times.handle_receipt(receipt.shard, certified_ms) {
-                    self.clock.handle_repair();
-                }
+                self.note_shard_time(receipt.shard, certified_ms);
                 self.clock.handle_receipt(certified_ms);
                 self.listing.handle_receipt(receipt.directory);
                 self.outbox.doubts.handle_receipt();

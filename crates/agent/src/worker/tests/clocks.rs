@@ -281,3 +281,13 @@ fn a_scheduled_alert_waits_although_all_clocks_jump_ahead_together() {
         "open bug: early-start-by-clocks-ahead"
     );
 }
+
+#[test]
+fn a_wait_is_as_long_after_a_shard_has_gone_back_while_the_agent_was_off() {
+    let mut bench = Bench::new(1);
+    bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+    let vote = send_by(&mut bench, 2 * HOUR, later(to_all("Vote"), HOUR_MS));
+    bench.stop_and_start();
+    bench.round(|_| true);
+    assert!(bench.alert(vote).send_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS);
+}
