@@ -22,4 +22,5 @@ Pages more than 160 back, or from before the other relay's restart, had one copy
 **Why that is forced.** The promise lets one replica of one save a page while it reaches no other relay. If its disk then goes back, no relay holds a trace of the page, and the start is the same as one after a plain reboot.
 So it either never goes on after a reboot, or uses the number again. The only other way is to save nothing without the second relay, which would let either relay stop every shard, and leave no majority to retire it with.
 
-**Closed** by [even shards](../even-shards.md): no new shard has one replica, and `fed rebalance` gives an old one a peer. It no longer takes pages back.
+**Closed** by [even shards](../even-shards.md): no new shard has one replica, and `fed rebalance` gives an old one a peer.
+Release 0.6.0 also stopped taking pages back. That is restored with its two tests, for a replica that has no peer yet.

@@ -29,7 +29,7 @@ impl Witness {
         let directories = versions.get();
         for shard in directories.latest().settings.all_shards() {
             if let Ok(page) = fs::read(folder.join(shard.to_string())) {
-                inner.note_page(&directories, shard, &page.into());
+                inner.note_pages(&directories, shard, &[page.into()]);
             }
         }
         Self {
@@ -52,7 +52,7 @@ impl Witness {
     /// Takes a round of a shard that the relay follows. The page certifies itself, so a write that
     /// fails or is lost leaves less to show, and nothing false.
     pub fn note_pages(&self, shard: Shard, pages: &[Bytes]) {
-        let is_newest = (self.inner.lock()).note_page(&self.versions.get(), shard, &pages[0]);
+        let is_newest = (self.inner.lock()).note_pages(&self.versions.get(), shard, pages);
         if is_newest && let Err(error) = self.save(shard, &pages[0]) {
             tracing::debug!(%shard, %error, "cannot note the newest page");
         }

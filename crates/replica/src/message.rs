@@ -76,6 +76,8 @@ pub(crate) enum Body {
         directory: u32,
         page: Option<Bytes>,
     },
+    /// Answers a [`RecallRequest`] with each bucket's page.
+    Recalled(Vec<Bytes>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +135,20 @@ impl WitnessRequest {
     }
 }
 
+/// A lone replica's request to another relay for the pages of this number.
+pub(crate) struct RecallRequest(pub u64);
+
+impl RecallRequest {
+    pub fn encode(&self) -> Bytes {
+        [SEEN_REQUEST, &self.0.to_le_bytes()].concat().into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let number = bytes.strip_prefix(SEEN_REQUEST)?.try_into().ok()?;
+        Some(Self(u64::from_le_bytes(number)))
+    }
+}
+
 /// Whether a message has copies of certified pages, for which no live round should wait.
 pub fn is_catching_up(message: &[u8]) -> bool {
     message.starts_with(&[COPIES])
@@ -175,7 +191,8 @@ impl Body {
             Self::Confirm { .. }
             | Self::Vouch { .. }
             | Self::Signatures { .. }
-            | Self::Seen { .. } => true,
+            | Self::Seen { .. }
+            | Self::Recalled(_) => true,
         }
     }
 }

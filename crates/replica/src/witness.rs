@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use lantern_protocol::{Directories, Directory, Hash, RelayId, Shard};
 
-use crate::message::{Body, Envelope, SEEN_REQUEST, WitnessRequest};
+use crate::message::{Body, Envelope, RecallRequest, SEEN_REQUEST, WitnessRequest};
 use crate::repair::last_repair;
 use crate::seen::Seen;
 
@@ -60,10 +60,10 @@ struct Witnessed {
 }
 
 impl Witness {
-    /// Takes one page of a round. Returns whether it is the newest of a shard with one replica, which
+    /// Takes a round's pages. Returns whether it is the newest of a shard with one replica, which
     /// asks for it after a restart.
-    pub fn note_page(&mut self, directories: &Directories, shard: Shard, page: &Bytes) -> bool {
-        self.seen.note(directories, shard, page)
+    pub fn note_pages(&mut self, directories: &Directories, shard: Shard, pages: &[Bytes]) -> bool {
+        self.seen.note(directories, shard, pages)
     }
 
     /// The answers to send, or `None` if the message is for a replica.
@@ -74,8 +74,9 @@ impl Witness {
         from: RelayId,
         message: &[u8],
     ) -> Option<Vec<(RelayId, Bytes)>> {
-        if message == SEEN_REQUEST {
-            let answer = self.seen.answer(directories, shard, from);
+        let wanted = RecallRequest::decode(message).map(|it| it.0);
+        if message == SEEN_REQUEST || wanted.is_some() {
+            let answer = self.seen.answer((directories, shard), from, wanted);
             return Some(Vec::from_iter(answer.map(|answer| (from, answer))));
         }
         let request = WitnessRequest::decode(message)?;

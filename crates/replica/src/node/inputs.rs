@@ -2,6 +2,7 @@
 
 use lantern_protocol::{Directories, RelayId};
 
+use super::alone::take_back;
 use super::currency::Currency;
 use super::restarts::note_starts;
 use super::retreat::Retreat;
@@ -13,7 +14,7 @@ use crate::certified::Certified;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::membership::raft_id;
-use crate::message::{Body, Envelope, RaftMessage};
+use crate::message::{Body, Envelope, RaftMessage, RecallRequest};
 use crate::position::Position;
 use crate::proposal::Proposal;
 use crate::starts::Incarnations;
@@ -101,6 +102,11 @@ impl<S: Store> Node<S> {
             Body::Seen { directory, page } => {
                 let shard = (&self.group.setup.directories, shard);
                 gate.shown.note(shard, (from, directory), page);
+            }
+            Body::Recalled(pages) => {
+                if let Some(next) = take_back(&mut self.group, pages) {
+                    self.outbox.ask_witness(from, RecallRequest(next).encode());
+                }
             }
             _ => self.handle_replica(from, envelope),
         }

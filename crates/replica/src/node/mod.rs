@@ -7,6 +7,7 @@
 //! parts that it needs. `state`, `inputs`, `flush` and `status` put them together.
 
 mod ageing;
+mod alone;
 mod apply;
 mod compaction;
 mod currency;

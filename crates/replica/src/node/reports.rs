@@ -10,7 +10,7 @@ use super::late::rounds_held;
 use super::outbox::Outbox;
 use super::restarts::followers_to_ask;
 use crate::membership::majority;
-use crate::message::{Body, SEEN_REQUEST};
+use crate::message::{Body, RecallRequest, SEEN_REQUEST};
 use crate::recovery::Report;
 
 const REPORT_EVERY_MS: u64 = 1_000;
@@ -97,8 +97,12 @@ impl Reports {
         }
         if std::mem::take(&mut self.is_due) {
             let followers = followers_to_ask(group, &own).into_iter().flatten();
-            for follower in followers.filter(|it| !group.gate.shown.has_answered(*it)) {
-                outbox.ask_witness(follower, SEEN_REQUEST.into());
+            for follower in followers {
+                if !group.gate.shown.has_answered(follower) {
+                    outbox.ask_witness(follower, SEEN_REQUEST.into());
+                } else if group.gate.shown.beyond(own.pages_logged) > 0 {
+                    outbox.ask_witness(follower, RecallRequest(own.pages_logged).encode());
+                }
             }
         }
     }

@@ -64,15 +64,27 @@ fn a_page_that_was_served_outlasts_a_power_cut_while_the_gate_is_shut() -> Outco
 }
 
 #[test]
-fn a_lone_replica_with_an_old_disk_waits_for_a_repair() -> Outcome {
-    for (damage, forgotten) in [(Damage::Rollback, 1), (Damage::Restore, 170)] {
+fn a_lone_replica_takes_back_what_its_old_disk_lacks() -> Outcome {
+    for damage in [Damage::Rollback, Damage::Restore] {
+        let mut world = started(1);
+        world.back_up(0);
+        world.publish(40, 30_000)?;
+        world.damage(0, damage);
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lone_replica_whose_disk_is_too_old_to_mend_waits_for_a_repair() -> Outcome {
+    for damage in [Damage::Rollback, Damage::Restore] {
         let mut world = started(1);
         world.proposing = false;
         world.run_for(ROUND_MS)?;
         world.back_up(0);
         let kept = world.checker.pages();
         world.proposing = true;
-        world.publish(forgotten, 100_000)?;
+        world.publish(170, 100_000)?;
         world.damage(0, damage);
         world.start(0);
         world.run_for(20_000)?;

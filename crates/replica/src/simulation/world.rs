@@ -19,7 +19,7 @@ use crate::agreement::fill_all_seats;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
-use crate::message::{Body, Envelope, RaftMessage, SEEN_REQUEST, WitnessRequest};
+use crate::message::{Body, Envelope, RaftMessage, RecallRequest, SEEN_REQUEST, WitnessRequest};
 use crate::node::{Node, TICK_MS};
 use crate::setup::Setup;
 use crate::store::{Image, Pages};
@@ -500,6 +500,7 @@ impl World {
                 assert!(
                     body.is_some()
                         || WitnessRequest::decode(&message).is_some()
+                        || RecallRequest::decode(&message).is_some()
                         || message == SEEN_REQUEST,
                     "replicas send well-formed messages"
                 );
@@ -531,7 +532,8 @@ impl World {
             }
             Event::Certified(page) => {
                 let follower = self.machines.last_mut().unwrap();
-                (follower.witness).note_page(&follower.directories, SHARD, &page.pages[0].1);
+                let pages = [page.pages[0].1.clone()];
+                (follower.witness).note_pages(&follower.directories, SHARD, &pages);
                 self.checker
                     .served(&page, &self.directories, self.latest_ms())
             }

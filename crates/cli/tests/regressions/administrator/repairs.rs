@@ -91,7 +91,20 @@ fn put_the_snapshot_back(world: &mut World, replica: RelayId) {
 }
 
 #[test]
-fn a_lone_replica_with_an_old_disk_waits_and_a_repair_says_what_is_lost() {
+fn a_lone_replica_with_an_old_disk_takes_its_pages_back_from_the_other_relay() {
+    let (mut world, replica) = lone();
+    save_after_a_snapshot(&mut world, replica);
+    world.kill(&format!("r{replica}"));
+    let pages = world.pages(RelayId(1 - replica.0));
+    put_the_snapshot_back(&mut world, replica);
+    world.wait_for("new pages", || world.pages(replica).len() > pages.len());
+    let now = world.pages(replica);
+    assert!(pages.iter().zip(&now).all(|(a, b)| a.page == b.page));
+    world.deliver("ana", "after");
+}
+
+#[test]
+fn with_the_pages_gone_from_both_it_waits_and_a_repair_says_what_is_lost() {
     let (mut world, replica) = lone();
     save_after_a_snapshot(&mut world, replica);
     let other = 1 - replica.0;
