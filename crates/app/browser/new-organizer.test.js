@@ -1,11 +1,11 @@
 // A member opens the link of an organizer whose listing is published, but has yet to take effect.
 
+import assert from "node:assert/strict";
 import { cpSync, renameSync } from "node:fs";
 import { join } from "node:path";
-import { after } from "node:test";
+import { after, test } from "node:test";
 import { startFederation, until } from "./federation.js";
 import { enrol, newPhone, startBrowser } from "./member.js";
-import { openBug } from "./open-bug.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -14,7 +14,7 @@ let agent;
 after(() => Promise.all([browser.close(), agent?.kill(), federation.stop()]));
 const { lantern, root } = federation;
 
-openBug("app-cannot-join-new-organizer", "she can join a newly published organizer", async () => {
+test("she can join a newly published organizer", async () => {
   const page = await (await newPhone(browser)).newPage();
   await enrol(page, federation.link, federation.org);
   await page.evaluate(`import("./connection.js").then((it) => it.ask({ do: "carry", by_hand: false }))`);
@@ -31,9 +31,12 @@ openBug("app-cannot-join-new-organizer", "she can join a newly published organiz
   const printed = await until("an invitation", () =>
     lantern("org", "invite", "ana", "--dir", "new").catch(() => ""),
   );
+  // The second is in a page of a later round than the publishing.
+  for (const text of ["First notice", "Second notice"]) await federation.send("you", text);
+  await page.getByText("Second notice").first().waitFor();
   await page.goto(String(printed.match(/http\S+/)));
   const offer = page.locator("#offer");
   const joins = offer.getByRole("button", { name: "Join", exact: true });
   await joins.or(offer.getByText("does not list this organizer")).waitFor();
-  return joins.isVisible();
+  assert.ok(await joins.isVisible());
 });

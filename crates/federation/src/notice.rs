@@ -1,4 +1,4 @@
-//! Announcing a change of pace, or a new layout, before it takes effect.
+//! Announcing a change of pace, a new layout or a new organizer before it takes effect.
 
 use lantern_protocol::{Directory, Round};
 
@@ -72,15 +72,21 @@ pub fn lay_out_from(
     Ok(())
 }
 
-/// The versions to sign ahead of `versions`, if those bring another layout or `ask` members. A phone looks for new
-/// versions only when a page names one, so the first changes nothing and takes effect at once. The
-/// others are the plans that it overtakes.
+/// The versions to sign ahead of `versions`, if those bring another layout or organizer, or `ask` members.
+/// A phone looks for new versions only when a page names one, so the first changes nothing and takes effect
+/// at once. The others are the plans that it overtakes.
 pub fn heralds(survey: &Survey, versions: &[Directory], ask: bool) -> Vec<Directory> {
     let (directories, until) = (&survey.directories, versions[0].activation);
     // It lets a repair or a step that is about to take effect go first.
     let imminent = directories.at(survey.round_in(SHORT_DELAY_S).min(until));
     let from = imminent.activation.max(survey.round()).next();
-    let is_known = |it: &Directory| have_same_pages(it, directories.at(it.activation));
+    let is_known = |it: &Directory| {
+        let known = directories.at(it.activation);
+        let mut devices = it.organizers.iter().map(|entry| &entry.card.signing);
+        let is_imminent = it.activation <= survey.round_in(SHORT_DELAY_S);
+        have_same_pages(it, known)
+            && (is_imminent || devices.all(|key| known.organizer_with_key(key).is_some()))
+    };
     if from >= until || (!ask && versions.iter().all(is_known)) {
         return Vec::new();
     }

@@ -174,7 +174,7 @@ fn many_organizers_join_in_one_version_and_are_compared_with_each_other() {
     );
     city.sign(add([0, 1]));
     let latest = city.directories.latest();
-    assert_eq!((latest.version, &*latest.organizers[301].name), (2, "Cy"));
+    assert_eq!((latest.version, &*latest.organizers[301].name), (3, "Cy"));
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
     world.ok("fed set --retention-days 30 --in 86400");
     world.ok("org --dir cy init --name Cy --roster 1");
     world.ok("fed add-organizer cy/request.json --in 90000");
-    assert!(world.ok("fed show").contains("NOT PUBLISHED: version 4"));
+    assert!(world.ok("fed show").contains("NOT PUBLISHED: version 6"));
     world.ok("fed publish");
     world.deliver("bo", "before");
 
@@ -58,20 +58,20 @@ fn a_revocation_overtakes_plans_and_a_plan_can_be_withdrawn() {
     let shown = world.ok("fed show");
     let (in_force, planned) = shown.split_once("Planned for").unwrap();
     assert!(
-        in_force.contains("version 5") && !shown.contains("Ana"),
+        in_force.contains("version 7") && !shown.contains("Ana"),
         "{shown}"
     );
     assert!(
-        planned.contains("version 6:\n  retention_rounds"),
+        planned.contains("version 8:\n  retention_rounds"),
         "{shown}"
     );
     assert!(
-        planned.contains("version 7:\n  Cy is organizer 2"),
+        planned.contains("version 9:\n  Cy is organizer 2"),
         "{shown}"
     );
 
     world.refused("fed withdraw 3", "not planned");
-    world.change("withdraw 7");
+    world.change("withdraw 9");
     let shown = world.ok("fed show");
     assert!(
         shown.contains("retention_rounds") && !shown.contains("Cy"),

@@ -212,7 +212,7 @@ fn an_organizer_whose_listing_was_withdrawn_gets_the_same_id_again() {
     }
     for line in [
         "add-organizer bo/request.json --in 600",
-        "withdraw 2",
+        "withdraw 3",
         "add-organizer cy/request.json bo/request.json",
     ] {
         world.ok(&format!("fed --offline {line}"));
