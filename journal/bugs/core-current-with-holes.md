@@ -1,4 +1,4 @@
-# A restarted replica says `current` while it lacks old pages (open)
+# A restarted replica said `current` while it lacked old pages
 
 **Found by** a model testing the core.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Currency` looks at the archive's end, and old pages are fetched newest first. The relay's status does list them as missing. Waiting for them all would keep phones off a relay for as long as its copy takes.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** Until it has looked for every page, its head and status say `copying` in place of `current`. It serves new pages as before, and phones and `lantern fed` count it as in touch.
 
-**Test.** `a_restarted_replica_is_current_only_with_every_page_from_before_its_start` is expected to fail.
+**Cost.** A phone of 0.6.0 does not count such a replica when it asks whether a shard has stopped, and the Python reader refuses it.
+
+**Test.** `a_restarted_replica_is_current_only_with_every_page_from_before_its_start`.

@@ -88,7 +88,7 @@ impl<'a> Forecast<'a> {
         let listed = today.replicas(shard);
         let reports = listed.iter().filter_map(|it| survey.replica(*it, shard));
         let known = reports.filter(|it| !it.voters.is_empty());
-        let best = known.max_by_key(|it| (it.current, it.last_round));
+        let best = known.max_by_key(|it| (it.keeps_up(), it.last_round));
         let voters = best.map_or(listed, |it| &it.voters).to_vec();
         let is_sound = |it: &RelayId| survey.replica(*it, shard).is_none_or(|it| it.is_sound());
         Self {

@@ -241,7 +241,7 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
 pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let directory: &Directory = survey.in_force();
     let (replicas, majority) = (directory.replicas(shard), directory.settings.majority());
-    let current = |relay: &RelayId| survey.replica(*relay, shard).filter(|it| it.current);
+    let current = |relay: &RelayId| survey.replica(*relay, shard).filter(|it| it.keeps_up());
     let is_whole = |relay: &RelayId| {
         current(relay).is_some_and(|it| {
             let is_swapping_in = !it.outgoing.is_empty() && !it.outgoing.contains(relay);

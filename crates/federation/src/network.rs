@@ -66,7 +66,9 @@ pub struct ReplicaReport {
     pub shard: Shard,
     #[serde(default)]
     role: String,
-    pub current: bool,
+    current: bool,
+    #[serde(default)]
+    copying: bool,
     pub leader: Option<RelayId>,
     pub next_page: u64,
     pub last_round: Option<Round>,
@@ -98,6 +100,11 @@ pub struct Dispute {
 }
 
 impl ReplicaReport {
+    /// Whether it has the newest pages, though perhaps not yet all older ones.
+    pub fn keeps_up(&self) -> bool {
+        self.current || self.copying
+    }
+
     /// Whether it has shown that it holds all that it may have acknowledged.
     pub fn is_sound(&self) -> bool {
         self.role != "recovering"

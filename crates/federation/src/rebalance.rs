@@ -72,7 +72,7 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
             // So does a shard that can go on only by a repair, once it lists others.
             || survey.is_stranded(shard) && replicas.iter().copied().any(is_gone)
             || reports.any(|report| {
-                report.current
+                report.keeps_up()
                     && replicas
                         .iter()
                         .any(|it| is_gone(*it) && !report.voters.contains(it))

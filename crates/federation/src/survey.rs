@@ -131,7 +131,7 @@ impl Survey {
             gone > 0 && 2 * gone >= voters.len()
         };
         newest.is_some_and(|it| {
-            !it.current && (lacks_a_majority(&it.voters) || lacks_a_majority(&it.outgoing))
+            !it.keeps_up() && (lacks_a_majority(&it.voters) || lacks_a_majority(&it.outgoing))
         })
     }
 

@@ -43,6 +43,8 @@ pub enum Plan {
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Head {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    copying: bool,
     current: bool,
     first: u64,
     next: u64,
@@ -57,6 +59,8 @@ pub struct Held {
     is_replica: bool,
     /// It is a replica whose copy is still empty, so older pages are yet to come.
     is_filling: bool,
+    /// Some of those numbers are yet to be fetched.
+    pub is_copying: bool,
     is_current: bool,
 }
 
@@ -118,6 +122,7 @@ impl Held {
                 numbers,
                 is_replica,
                 is_filling,
+                is_copying: false,
                 is_current,
             }),
             false => Err(Refusal::CatchingUp),
@@ -155,7 +160,8 @@ impl Held {
                 Plan::Pages(numbers, self.class_of(from))
             }
             Ask::Head => Plan::Head(Head {
-                current: self.is_current,
+                copying: self.is_current && self.is_copying,
+                current: self.is_current && !self.is_copying,
                 first: start,
                 next: end,
                 replica: self.is_replica,

@@ -107,6 +107,10 @@ impl Source for Public {
             || holder(self, bucket).is_ok_and(|held| held.is_current())
     }
 
+    fn is_copying(&self, bucket: Bucket) -> bool {
+        holder(self, bucket).is_ok_and(|held| held.is_copying())
+    }
+
     fn words(&self, bucket: Bucket) -> Vec<lantern_protocol::Word> {
         let shard = self.versions.get().latest().settings.shard_of(bucket);
         shard.map_or(Vec::new(), |shard| self.monitor.following.words(shard))

@@ -96,6 +96,10 @@ impl Held {
         self.lag().is_none()
     }
 
+    pub fn is_copying(&self) -> bool {
+        self.replica.status().copying
+    }
+
     /// Why the replica is not doing its part, if it is not.
     pub fn problem(&self) -> Option<Refusal> {
         let full = self.replica.status().refusal == Some(lantern_replica::Refusal::DiskFull);
@@ -302,7 +306,7 @@ fn extent(
 
 fn trouble(status: &Status) -> Option<Refusal> {
     match status.role {
-        _ if status.current => None,
+        _ if status.keeps_up() => None,
         _ if status.refusal == Some(lantern_replica::Refusal::DiskFull) => Some(Refusal::DiskFull),
         _ if status.refusal == Some(lantern_replica::Refusal::Stuck) => Some(Refusal::CatchingUp),
         Role::Recovering | Role::Learner => Some(Refusal::CatchingUp),

@@ -368,7 +368,7 @@ impl Worker {
             status.latest_round = self.latest_round.with(status.last_round);
             outlet.update_status(|shared| {
                 shared.refreshed = Instant::now();
-                shared.current_at = status.current.then_some(flushed).or(shared.current_at);
+                shared.current_at = status.keeps_up().then_some(flushed).or(shared.current_at);
                 Some(status)
             });
             if let Some(note) = self.note.as_ref().filter(|_| Instant::now() >= note_due) {

@@ -67,8 +67,11 @@ pub struct Status {
     pub leader: Option<RelayId>,
     /// `None` if this replica leads and may propose.
     pub refusal: Option<Refusal>,
-    /// Recently in touch with a leader, and holds the newest pages.
+    /// Recently in touch with a leader, and holds every page that its peers could give.
     pub current: bool,
+    /// It would be current, but has older pages left to look for or fetch.
+    #[serde(default)]
+    pub copying: bool,
     /// One past the newest certified page here.
     pub next_page: PageNumber,
     /// The version of the directory that this page names.
@@ -108,6 +111,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether it has the newest pages, and new ones will come.
+    pub fn keeps_up(&self) -> bool {
+        self.current || self.copying
+    }
+
     /// What is left of it when the replica no longer runs to keep it true.
     pub(crate) fn stuck(self) -> Self {
         Self {
@@ -118,6 +126,7 @@ impl Status {
             leader: None,
             refusal: Some(Refusal::Stuck),
             current: false,
+            copying: false,
             caught_up: Vec::new(),
             ..self
         }

@@ -49,7 +49,9 @@ impl PageCache {
         // First, since it vouches only for pages that are read after it.
         let is_current = self.is_current(bucket);
         let recent = self.recent(bucket).map(|recent| recent.borrow().held());
-        Held::new(self.source.pages(bucket), recent, is_current)
+        let mut held = Held::new(self.source.pages(bucket), recent, is_current)?;
+        held.is_copying = self.source.is_copying(bucket);
+        Ok(held)
     }
 
     /// Returns whether it is the bucket's newest page.

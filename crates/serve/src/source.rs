@@ -35,6 +35,10 @@ pub trait Source: Send + Sync + 'static {
     /// Whether the relay is in touch with the bucket's shard, so that new pages will come. Must not block.
     /// Ask before reading the pages that it is to vouch for: the relay may catch up between two calls.
     fn is_current(&self, bucket: Bucket) -> bool;
+    /// Whether its replica has yet to fetch older pages. Must not block. Ask after [`Self::is_current`].
+    fn is_copying(&self, _: Bucket) -> bool {
+        false
+    }
     /// Its replicas' words that the bucket's shard has no newer page. Must not block.
     fn words(&self, _: Bucket) -> Vec<lantern_protocol::Word> {
         Vec::new()

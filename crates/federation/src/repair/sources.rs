@@ -64,7 +64,7 @@ impl<'a> Sources<'a> {
                         let held = match &replica {
                             Some(it) if it.next_page == 0 => 0..0,
                             // A new replica also serves the pages that it followed, which a repair would not keep.
-                            Some(it) if !it.current => {
+                            Some(it) if !it.keeps_up() => {
                                 let served = sources.held(id)?;
                                 served.start..served.end.min(it.next_page)
                             }
@@ -99,7 +99,7 @@ impl<'a> Sources<'a> {
     /// One past the newest page that any mere follower can show, or a replica that may have been one.
     pub fn followed_end(&mut self) -> u64 {
         let mut followers = self.heard.clone();
-        followers.retain(|it| self.replicas.get(it).is_none_or(|it| !it.current));
+        followers.retain(|it| self.replicas.get(it).is_none_or(|it| !it.keeps_up()));
         let shown = |relay| {
             let newest = self.held(relay).ok()?.next_back()?;
             self.fetch(relay, newest).ok().map(|_| newest + 1)

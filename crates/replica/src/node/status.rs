@@ -33,11 +33,13 @@ impl<S: Store> Node<S> {
         let dissenters = dissent.peers.iter().copied();
         let dissenters = Vec::from_iter(dissenters.filter(|&id| membership.votes(id)));
         let is_alone = !group.is_sound() && followers_to_ask(group, &self.report()).is_some();
+        let keeps_up = works && self.currency.is_current(group, signing, shelf);
         Status {
             role,
             leader: group.leader().filter(|_| works),
             refusal: self.refusal(),
-            current: works && self.currency.is_current(group, signing, shelf),
+            current: keeps_up && shelf.is_swept(),
+            copying: keeps_up && !shelf.is_swept(),
             next_page: PageNumber(shelf.end()),
             page_directory: shelf.newest_directory(),
             missing_pages: shelf.missing(signing),

@@ -71,7 +71,7 @@ impl Checker {
             self.committed.entry(round).or_default().insert(machine);
         }
         self.dissent |= !status.dissenters.is_empty();
-        self.stale_start |= status.current && status.next_page.0 < pages_at_start;
+        self.stale_start |= status.keeps_up() && status.next_page.0 < pages_at_start;
     }
 
     /// A liar sent the machine this round. If no other had it, it was on no majority, and so was never saved.

@@ -8,7 +8,6 @@ use crate::store::Pages;
 const MISSED: u64 = 300;
 
 #[test]
-#[should_panic(expected = "open bug: core-current-with-holes")]
 fn a_restarted_replica_is_current_only_with_every_page_from_before_its_start() {
     let mut world = running_among(4, 1);
     world.amend(|next| next.settings.uplink_mbit = Some(1));
@@ -19,7 +18,7 @@ fn a_restarted_replica_is_current_only_with_every_page_from_before_its_start() {
     let is_current = |it: &World| it.status(3).unwrap().current;
     world.run_until(300_000, "currency", is_current).unwrap();
     let hole = world.hole(3, announced);
-    assert_eq!(hole, None, "open bug: core-current-with-holes");
+    assert_eq!(hole, None);
 }
 
 #[test]

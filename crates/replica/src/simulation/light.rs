@@ -70,7 +70,7 @@ fn a_wiped_disk_fetches_a_city_s_pages_from_all_followers_at_once_and_costs_no_p
     let bits = 8 * PAGES * world.machines[0].disk.get(9).unwrap().bytes() as u64;
     world.damage(4, Damage::Wipe);
     world.start(4);
-    world.run_until(5_000, "new pages", |it| it.status(4).unwrap().current)?;
+    world.run_until(5_000, "new pages", |it| it.status(4).unwrap().keeps_up())?;
     let before = world.checker.pages();
     let took_ms = world.run_until(60_000, "old ones", |it| it.hole(4, PAGES).is_none())?;
     let mbit = bits / took_ms / 1_000;

@@ -45,10 +45,7 @@ fn a_relay_that_was_down_when_it_was_replaced_is_told_by_those_that_it_dials() {
     world.init_relay(4);
     world.ok("fed replace-relay 0 r4/request.json --yes --in 2");
     world.publish("");
-    let due = world.newest().activation;
-    world.wait_for("its time", || {
-        world.newest_page().is_some_and(|it| it.round >= due)
-    });
+    world.wait_until_in_force();
     world.change("set --retention-days 30 --yes");
     // Where nobody can call on it.
     world.start("r0", "relay --dir r0 run --mesh-listen 127.0.0.1:0");

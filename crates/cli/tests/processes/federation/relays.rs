@@ -20,10 +20,7 @@ fn relays_are_replaced_and_restarted_and_the_pace_changes_with_no_page_lost() {
     world.init_relay(6);
     world.ok("fed replace-relay 0 r6/request.json --in 2");
     world.publish("");
-    let due = world.newest().activation;
-    world.wait_for("its time", || {
-        world.newest_page().is_some_and(|it| it.round >= due)
-    });
+    world.wait_until_in_force();
     world.hand_directories_to(6);
     world.start_relay(6);
     world.wait_until_clean();

@@ -227,6 +227,14 @@ impl World {
         });
     }
 
+    /// Pages do not name the newest version while its newcomer is off.
+    pub fn wait_until_in_force(&self) {
+        let due = self.newest().activation;
+        self.wait_for("its time", || {
+            self.newest_page().is_some_and(|it| it.round >= due)
+        });
+    }
+
     pub fn newest(&self) -> SignedDirectory {
         self.store().load().unwrap().latest().clone()
     }

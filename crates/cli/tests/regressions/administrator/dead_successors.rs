@@ -12,10 +12,7 @@ fn reboot_during_a_step(mut world: World, dead: RelayId) {
     assert!(world.newest().shards[0].contains(&dead));
     world.kill(&format!("r{dead}"));
     world.ok("fed publish --yes");
-    let due = world.newest().activation;
-    world.wait_for("its time", || {
-        world.newest_page().is_some_and(|it| it.round >= due)
-    });
+    world.wait_until_in_force();
     let pages = world.pages(before.shards[0][0]);
     let voters = &before.shards[0];
     voters.iter().for_each(|it| world.kill(&format!("r{it}")));

@@ -166,10 +166,7 @@ fn a_reboot_before_a_newcomer_has_its_vote_does_not_stop_the_shard() {
     world.init_relay(3);
     world.ok("fed replace-relay 2 r3/request.json --in 2");
     world.publish("");
-    let due = world.newest().activation;
-    world.wait_for("its time", || {
-        world.newest_page().is_some_and(|it| it.round >= due)
-    });
+    world.wait_until_in_force();
     world.hand_directories_to(3);
     // Links are reviewed every second.
     std::thread::sleep(Duration::from_secs(3));
