@@ -18,6 +18,6 @@ Then `repair` names `replace-relay`. Relays do not report whether a disk is lost
 **Its tester** showed both sides of the four pages. A voter that had merely been off for eight gets no step. A restored disk that is one page old gets one, which left it the only replica: `repair` refused until `add-relay`, `rebalance --offline` and `publish`.
 Nothing was lost. Replacing the successor ended the wait in both, so the advice now names that first. The step stays, since a plain power cut is likelier.
 
-**A failed attempt.** We let the survey go on without a listed successor if no disk is lost and its own log has a page from after that successor was due: `experiments/late-successor.patch`.
+**A failed attempt.** We let the survey go on without a listed successor if no disk is lost and its own log has a page from after that successor was due: `experiments/late-successor`.
 The expected failure passed, and `two_rollbacks_to_the_days_before_a_late_successor_came_wait_for_it` forked. The two runs have the same disks, so no rule in the survey can tell them apart.
 A second signed version, once the newcomer has caught up, would. That makes every replacement need the key twice, and was not built.
