@@ -14,14 +14,14 @@ const TRIAL_AFTER_MS: u64 = 40_000;
 /// With no leader for this long, and for as long as an election may take, no other can.
 const LEADERLESS_MS: u64 = 3_000;
 /// A leader that makes too few pages has this many times as long as one that makes none.
-const ARREARS_TIMES: u64 = 2;
+const ARREARS_TIMES: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Watch {
     pages: u64,
     /// How long each replica has led since the last page, so that taking turns hides nothing.
     idle_ms: BTreeMap<RelayId, u64>,
-    /// The same, but each page takes off only one and a half gaps and a sync. So it grows while a third are lost.
+    /// The same, but each page takes off only what an honest leader may need for one, and half a gap more.
     arrears_ms: BTreeMap<RelayId, u64>,
     leaderless_ms: u64,
     /// Oldest first, each with the time at which it may lead again.
@@ -52,7 +52,8 @@ impl Watch {
         self.failing = self.failing.filter(|it| Some(it.0) == leader);
         let made = pages.abs_diff(std::mem::replace(&mut self.pages, pages));
         if made > 0 {
-            let earned_ms = made.saturating_mul(page_gap_ms * 3 / 2 + sync_ms);
+            // Full uplinks may have every second round left out.
+            let earned_ms = made.saturating_mul(page_gap_ms * 5 / 2 + sync_ms);
             (self.arrears_ms.values_mut()).for_each(|it| *it = it.saturating_sub(earned_ms));
             self.idle_ms.clear();
             self.failing = None;

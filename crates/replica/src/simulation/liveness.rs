@@ -293,8 +293,22 @@ fn three_of_five_go_on_after_one_of_them_reboots() {
 }
 
 #[test]
+fn a_leader_that_leaves_out_every_second_round_stays() -> Outcome {
+    let mut world = running(1);
+    world.run_for(ROUND_MS - world.now_ms % ROUND_MS)?;
+    for round in 0..400 {
+        world.idle = (round % 2 != 0).then_some(0).into_iter().collect();
+        world.run_for(ROUND_MS)?;
+        assert_eq!(world.leader(), Some(0));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_leader_that_runs_one_round_in_four_is_replaced() {
     let mut world = running(1);
+    // A turn that began within a round would take in the next one too.
+    world.run_for(ROUND_MS - world.now_ms % ROUND_MS).unwrap();
     let mut pages_in = |rounds: u64| {
         let before = world.checker.pages();
         for round in 0..rounds {
