@@ -32,8 +32,8 @@ fn with_full_replicas(world: &World, seed: u64, count: usize) -> Trial {
 }
 
 /// All phones start together, and the first `down` relays have the fault. From [`CURRENT_MS`] after that
-/// has ended, every phone must have every page in time. Returns the handshakes made since it began.
-fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> usize {
+/// has ended, every phone must have every page in time. Returns the handshakes and dials since it began.
+fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> [usize; 2] {
     let world = with_pages(1, 20);
     let mut trial = new(&world, 0);
     (0..down).for_each(|id| trial.suffer(RelayId(id), fault, DOWN_MS));
@@ -68,12 +68,14 @@ fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> usize {
             now_ms - back_ms
         );
     }
-    wires.borrow().link.doors.as_ref().unwrap().handshakes
+    let link = &wires.borrow().link;
+    let dials = link.dials.iter().filter(|it| it.0 >= DOWN_MS.start);
+    [link.doors.as_ref().unwrap().handshakes, dials.count()]
 }
 
 #[test]
 fn a_crowd_is_current_within_15_s_of_all_relays_restarting() {
-    let handshakes = play_crowd(Trial::with_trusted_clock, 6, Fault::Dead);
+    let [handshakes, _] = play_crowd(Trial::with_trusted_clock, 6, Fault::Dead);
     assert!(handshakes <= 2 * PHONES, "{handshakes}");
 }
 
@@ -90,6 +92,16 @@ fn so_it_is_after_all_relays_were_paused() {
 #[test]
 fn so_is_a_crowd_that_starts_together_and_must_ask_the_time() {
     play_crowd(Trial::new, 0, Fault::Dead);
+}
+
+#[test]
+#[should_panic(expected = "open bug: restart-storm")]
+fn relays_that_fall_behind_together_are_not_dialled_past_their_room() {
+    let [_, dials] = play_crowd(Trial::with_trusted_clock, 6, Fault::OutOfTouch);
+    assert!(
+        PHONES + dials <= 6 * CONNECTIONS,
+        "open bug: restart-storm, {dials} dials"
+    );
 }
 
 #[test]
