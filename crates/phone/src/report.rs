@@ -105,9 +105,12 @@ pub(crate) enum Report {
 
 impl Report {
     /// The time of the newest page that it brings.
-    pub fn newest_ms(&self) -> Option<u64> {
+    pub fn newest_ms(&self, from: Option<PageNumber>) -> Option<u64> {
         match self {
-            Self::Pages(pages) | Self::Preview(pages) => pages.last().map(VerifiedPage::time_ms),
+            Self::Pages(pages) | Self::Preview(pages) => pages
+                .last()
+                .filter(|it| Some(it.header().number) >= from)
+                .map(VerifiedPage::time_ms),
             _ => None,
         }
     }

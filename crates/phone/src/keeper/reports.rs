@@ -153,7 +153,8 @@ impl State {
         events: &mut Vec<Event>,
     ) -> Result<(), Error> {
         let is_reading = matches!(report, Report::Pages(_) | Report::Level);
-        self.run.newest_ms = self.run.newest_ms.max(report.newest_ms());
+        let unseen = self.run.furthest.filter(|_| self.run.newest_ms.is_some());
+        self.run.newest_ms = (report.newest_ms(unseen.map(|it| it.0))).or(self.run.newest_ms);
         match report {
             Report::Spent(spent) => self.consent.spent = spent,
             Report::WentBack => {

@@ -38,6 +38,7 @@ impl State {
         self.run.furthest = last.max(Some((next, page_ms)));
         if last.is_some_and(|(last, last_ms)| last < next && last_ms > page_ms) {
             self.go_back_in_time(page_ms, now);
+            self.run.newest_ms = Some(page_ms);
         }
     }
 

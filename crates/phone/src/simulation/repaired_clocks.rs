@@ -405,3 +405,52 @@ fn a_block_hides_an_alert_that_false_clocks_dated_ahead_only_if_it_began_first()
         );
     }
 }
+
+#[test]
+fn a_backlog_that_false_clocks_dated_ahead_does_not_make_a_new_alert_seem_expired() {
+    let (mut world, events) = (world(), &mut Vec::new());
+    let mut state = Trial::new(&world, 0).state;
+    world.round.0 += 60;
+    world.publish(2);
+    world.round.0 -= 60;
+    world.publish(1);
+    world.send_content(Content {
+        expires_ms: Some(world.now_ms() + 600_000),
+        ..Content::new(AlertId(1), Kind::Safety, world.now_ms(), "Leave now")
+    });
+    world.publish(2);
+    let preview = |numbers| match pages(&world, numbers) {
+        Report::Pages(pages) => Report::Preview(pages),
+        _ => unreachable!(),
+    };
+    for report in [preview(7..8), pages(&world, 0..7), preview(8..10)] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
+    }
+    assert!(
+        events
+            .iter()
+            .any(|it| matches!(it, Event::Shown(it) if !it.expired)),
+        "{events:?}"
+    );
+}
+
+#[test]
+fn a_phone_hears_soon_of_a_repair_for_which_a_shortened_log_has_waited_long() {
+    let [mut lost, mut repaired] = [(); 2].map(|()| World::read_by(Reads::Stream, |_| {}));
+    lost.publish(200);
+    repaired.publish(5);
+    repair(&mut repaired, 400);
+    repaired.send_content(Content::new(
+        AlertId(1),
+        Kind::Vote,
+        repaired.now_ms(),
+        "At six",
+    ));
+    repaired.publish(6);
+    for seed in 0..4 {
+        let mut trial = Trial::new(&lost, seed);
+        trial.run(&lost, BEGINS_MS..lost.now_ms(), 0);
+        trial.run(&repaired, lost.now_ms() + 2500..repaired.now_ms(), 0);
+        assert_eq!(trial.shown_ids(), [AlertId(1)], "{seed}");
+    }
+}

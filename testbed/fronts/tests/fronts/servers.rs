@@ -177,7 +177,7 @@ fn a_websocket_carries_the_same_frames() {
         let (mut socket, _) = tokio_tungstenite::client_async(url, stream).await.unwrap();
         for request in [
             subscriber.subscribe(archive, &keys[..4], &mut rand::rng()),
-            subscriber.follow(archive.end() - 4),
+            subscriber.fetch(0..20),
         ] {
             socket
                 .send(Message::binary(request.encode()))
@@ -185,16 +185,22 @@ fn a_websocket_carries_the_same_frames() {
                 .unwrap();
         }
         let (mut bytes, mut pages) = (Vec::new(), Vec::new());
-        while pages.len() < 4 {
+        while pages.len() < 20 {
             match framed_bytes(&bytes).filter(|length| *length <= bytes.len()) {
                 Some(length) => {
                     let reply = Reply::decode(bytes.drain(..length).collect()).unwrap();
                     pages.extend(subscriber.check(archive, &reply));
+                    if let Reply::Fetched { answered, .. } = reply
+                        && answered.end < 20
+                    {
+                        let rest = subscriber.fetch(answered.end..20).encode();
+                        socket.send(Message::binary(rest)).await.unwrap();
+                    }
                 }
                 None => bytes.extend(socket.next().await.unwrap().unwrap().into_data()),
             }
         }
-        assert_eq!(pages, [16, 17, 18, 19]);
+        assert_eq!(pages, Vec::from_iter(0..20));
     });
 }
 

@@ -242,7 +242,7 @@ impl Scheduler {
         } = self;
         match live {
             Live::Fed(fed) => {
-                fed.whole.look_for_directory(reading, progress).await;
+                fed.whole.look_for_directory(reading).await;
                 let only_newest = match is_mixed {
                     // Earlier pages may not be read whole.
                     true => Some(1),

@@ -296,7 +296,7 @@ impl Whole {
     }
 
     /// After a repair the shard goes on from an earlier page, so no page may name the directory.
-    pub async fn look_for_directory(&mut self, reading: &mut Reading, progress: &Progress) {
+    pub async fn look_for_directory(&mut self, reading: &mut Reading) {
         let has_newer = self.lookout.listen(reading, &self.feeds);
         self.suggests_directory = has_newer.or(self.suggests_directory);
         if self.suggests_directory.is_some()
@@ -310,10 +310,9 @@ impl Whole {
                 self.watch.end(reading);
             }
             reading.connections.hang_up();
-            // A fork ends only by a repair, and no alert comes until the phone has heard of that.
-            if progress.is_contradicted() {
-                self.looks.reset();
-            }
+            // A fork ends only by a repair, and so does a log that has lost its end. No alert comes until
+            // the phone has heard of that.
+            self.looks.reset();
             self.looks.note_try(reading);
         }
     }
