@@ -10,6 +10,7 @@
 Only a leader that the new version lists may stay for this reason, and followers allow it 10 s more than they took to hear the newcomers.
 
 **A first version** let any leader stay. Two tests of a liar failed, since the replaced leader could then hide its own replacement.
+A second also put off other relays' new addresses, and a model testing it stranded a phone that way. A new address now ends this wait: `a_new_address_does_not_wait_for_a_newcomer`.
 
 **Cost.** Until the newcomer runs, phones that read whole pages may not learn of the replacement, and the old version cannot be closed. Replicas still cut their links to the dropped relay at once.
 After the death, taking it back costs 6 to 8 s.

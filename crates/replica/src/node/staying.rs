@@ -57,7 +57,16 @@ fn version_without_newcomers(group: &Group, round: Round, least_ms: u64) -> Opti
     };
     let voters = &group.chain.membership.voters;
     let lists_voters = old.len() == voters.len() && old.iter().all(|it| voters.contains(it));
-    (waits && lists_voters).then_some(last.version)
+    (waits && lists_voters && !moves_a_relay(last, in_force)).then_some(last.version)
+}
+
+/// Phones learn of a new address only from a page that names its version.
+fn moves_a_relay(last: &Directory, next: &Directory) -> bool {
+    last.relays.iter().any(|was| {
+        next.relay(was.id).is_some_and(|is| {
+            (&was.public_address, &was.web_address) != (&is.public_address, &is.web_address)
+        })
+    })
 }
 
 /// The replaced version, while only its list has a majority.

@@ -53,3 +53,15 @@ fn a_majority_goes_on_whether_the_newcomer_is_early_late_or_absent() {
         world.settle()
     });
 }
+
+#[test]
+fn a_new_address_does_not_wait_for_a_newcomer() -> Outcome {
+    let mut world = running_among(4, 1);
+    world.replace(3, 0);
+    (0..=4).for_each(|index| world.spread_directories(index));
+    world.publish(4, 10_000)?;
+    world.amend(|next| next.relays[1].public_address = "moved.example:443".parse().unwrap());
+    world.publish(4, 10_000)?;
+    assert_eq!(world.status(1).unwrap().page_directory, Some(3));
+    Ok(())
+}
