@@ -156,7 +156,7 @@ impl State {
         let unseen = self.run.furthest.filter(|_| self.run.newest_ms.is_some());
         self.run.newest_ms = (report.newest_ms(unseen.map(|it| it.0))).or(self.run.newest_ms);
         match report {
-            Report::Spent(spent) => self.consent.spent = spent,
+            Report::Spent(spent) => (self.consent.spent, self.unsaved) = (spent, true),
             Report::WentBack => {
                 self.run.gap = Some(Gap::Closing);
                 self.heed_choices();

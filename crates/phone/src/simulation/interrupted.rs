@@ -428,3 +428,13 @@ fn the_search_after_an_upgrade_goes_on_from_where_a_short_run_left_it() {
     );
     assert_eq!([(4700, true), (4200, true)].map(next_start), [4700, 4200]);
 }
+
+#[test]
+fn spare_data_that_is_spent_is_saved_without_waiting_for_the_runs_end() {
+    let world = super::repaired_clocks::world();
+    let mut state = Trial::new(&world, 0).state;
+    state.unsaved = false;
+    let spent = Report::Spent(state.consent.spent.and(1000, world.now_ms()));
+    (state.apply(spent, at(world.now_ms()), &mut Vec::new())).unwrap();
+    assert!(state.unsaved);
+}
