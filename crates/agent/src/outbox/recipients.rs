@@ -123,9 +123,23 @@ impl Checker<'_> {
         }
         Ok(Some(Stored {
             to: Audience::RecipientsOf(id),
-            left_out: alert.left_out.clone(),
-            ..self.looked_up(alert)?
+            ..self.refreshed(alert)?
         }))
+    }
+
+    /// A scheduled alert as it is stored after another look at the roster.
+    pub fn refreshed(&self, alert: &Stored) -> Result<Stored, Error> {
+        let mut now = self.looked_up(alert)?;
+        // It has yet to start.
+        now.left_out = alert.left_out.clone();
+        // Its row may be the only record of those who are between phones.
+        let audience = match alert.to {
+            Audience::People(_) => alert.recipients().clone(),
+            Audience::RecipientsOf(_) => self.audience_now(alert)?,
+            _ => return Ok(now),
+        };
+        now.replan(|it| it.expected = audience);
+        Ok(now)
     }
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.

@@ -105,7 +105,13 @@ impl Worker {
             was_saved: None,
         };
         // An edit must not drop someone who was named and is between phones.
-        if alert.state() == State::Scheduled && matches!(alert.to, Audience::People(_)) {
+        // Nor one of the recipients of an alert that has been erased since.
+        let is_only_record = match alert.to {
+            Audience::People(_) => true,
+            Audience::RecipientsOf(_) => original.is_some() && !alert.follows(),
+            _ => false,
+        };
+        if alert.state() == State::Scheduled && is_only_record {
             alert.replan(|it| it.expected |= checked.not_enrolled);
         }
         let (mut allowance, per_minute) =

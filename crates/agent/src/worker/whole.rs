@@ -42,12 +42,7 @@ impl Worker {
             if is_named && alert.texts.is_none() {
                 continue;
             }
-            let mut now = self.checker().looked_up(&alert)?;
-            // It has yet to start.
-            now.left_out = alert.left_out.clone();
-            if is_named {
-                now.replan(|it| it.expected = alert.recipients().clone());
-            }
+            let now = self.checker().refreshed(&alert)?;
             self.outbox.change(&self.store, number, |it| *it = now)?;
         }
         self.outbox.flush(&self.store)

@@ -202,6 +202,34 @@ fn a_follow_up_goes_to_those_who_got_the_first_though_that_is_corrected_or_erase
 }
 
 #[test]
+fn a_follow_up_reaches_someone_who_was_between_phones_when_the_first_was_erased() {
+    for (is_listed, is_edited) in [(false, false), (true, false), (false, true)] {
+        crate::worker::clock::SKIPPED_MS.set(0);
+        let mut bench = Bench::new(2);
+        let first = bench.sent(to_all("strike"));
+        bench.drain();
+        let follow_up = Draft {
+            to: Audience::RecipientsOf(first),
+            ..to_all("more")
+        };
+        let mut second = bench.sent(later(follow_up, HOUR_MS));
+        bench.worker().cut_off(vec!["1".into()], None).unwrap();
+        bench.worker().erase(&[first]).unwrap();
+        if is_listed {
+            let list = vec![crate::Change::Put(crate::Person::with_id("7".into()))];
+            bench.import(list, serde_json::json!([])).unwrap();
+        }
+        if is_edited {
+            second = edit(&mut bench, second, to_all("more")).unwrap();
+        }
+        bench.enrol("1", "new");
+        assert_eq!(bench.alert(second).recipients, 2);
+        bench.drain_after(second);
+        assert_eq!(bench.texts("new"), ["more"], "{is_listed} {is_edited}");
+    }
+}
+
+#[test]
 fn a_correction_that_was_cancelled_part_way_is_what_the_next_starts_from() {
     let mut bench = Bench::new(300);
     let first = bench.sent(to_all("Friday"));
