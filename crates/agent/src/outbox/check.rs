@@ -137,15 +137,20 @@ impl Checker<'_> {
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }
 
-    /// An edit or a correction has the editions of its series.
-    fn view(&self, submission: &Submission) -> Result<View, Error> {
+    /// An edit or a correction has the editions of its series. If there are any, its original's audience comes too.
+    fn view(&self, submission: &Submission) -> Result<(View, RoaringBitmap), Error> {
         let original = submission.edits.or(submission.draft.corrects);
         let Some(id) = original.filter(|_| submission.draft.merge) else {
-            return Ok(View::default());
+            return Ok(Default::default());
         };
         let (number, original) = self.outbox.find(self.store, id)?;
         let series = original.place.series.unwrap_or(number);
-        View::load(self.store, series, submission.edits.and(Some(number)))
+        let view = View::load(self.store, series, submission.edits.and(Some(number)))?;
+        let earlier = match view.editions.0.is_empty() {
+            true => RoaringBitmap::new(),
+            false => self.audience_now(&original)?,
+        };
+        Ok((view, earlier))
     }
 
     /// The alert with no recipients yet, its original, and its audience, enrolled or not.

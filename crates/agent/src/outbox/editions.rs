@@ -10,6 +10,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
+use crate::group_key;
 use crate::store::{Row, Store, Table};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +74,11 @@ impl Editions {
             store.delete::<Self>(series..=series)?;
         }
         Ok(has_any)
+    }
+
+    /// Whether the field was kept from before she had a value for it.
+    pub fn withholds(&self, field: &str, person: u32) -> bool {
+        (self.of(&group_key(field))).is_some_and(|it| !it.has(person) || it.blanks.contains(person))
     }
 
     pub fn of(&self, key: &str) -> Option<&Edition> {

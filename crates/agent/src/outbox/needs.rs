@@ -27,7 +27,7 @@ enum Need<'a> {
     Merged(usize, &'a str),
 }
 
-/// The merged alerts that have ended, and that a shard's repair may send again. Each row is read once.
+/// The merged alerts that have ended, and may be sent again or corrected. Each row is read once.
 #[derive(Default)]
 pub struct Ended {
     alerts: BTreeMap<u32, Arc<Merging>>,
@@ -120,6 +120,9 @@ impl Ended {
             (self.alerts).insert(number, alert.merging(number, alert.recipients().clone()));
         } else if alert.state() == State::Scheduled || (alert.merge && alert.is_open()) {
             self.were_open.insert(number);
+        } else if alert.merge && alert.started_ms().is_some() {
+            // It was stopped part way. It makes no more texts, but its correction needs its editions.
+            (self.alerts).insert(number, alert.merging(number, RoaringBitmap::new()));
         }
     }
 }

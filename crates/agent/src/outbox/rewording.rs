@@ -150,9 +150,11 @@ impl Rewording {
                 let edition = alerts.edition(alert, &key);
                 alert.fields.contains(field) && edition.is_some_and(|it| alerts.is_latest(it))
             };
+            let is_named = self.takes_new.contains_key(&Some(key.clone()));
             match self.takes_new(field) {
-                Some(false) => drop(self.close(alerts, key)),
-                Some(true) => {}
+                Some(false) if is_named => drop(self.close(alerts, key)),
+                // An answer for all fields keeps only those that change for someone on the roster.
+                Some(_) => {}
                 None => {
                     if let Some(alert) = alerts.growing.iter().find(lacks_her)
                         && asked.insert(key)

@@ -13,7 +13,7 @@ use super::alert::Draft;
 use super::audience::Audience;
 use super::express;
 use super::kept::View;
-use super::merge::Template;
+use super::merge::{Template, Unfilled};
 use super::texts::{Readers, Texts, check_text};
 use crate::error::{Affected, Error};
 use crate::roster::roles::Roles;
@@ -148,10 +148,11 @@ impl Merges {
     }
 
     /// Tries those of `recipients` who have not been tried. A damaged entry refuses nobody's alert.
+    /// Nor does someone in the `earlier` version's audience whose text an edition holds.
     pub fn try_on<'a>(
         &mut self,
         roster: (&Store, &Roles),
-        view: &View,
+        (view, earlier): &(View, RoaringBitmap),
         texts: impl Iterator<Item = &'a str>,
         readers: &Readers,
         recipients: &RoaringBitmap,
@@ -165,6 +166,8 @@ impl Merges {
             };
             let hers = readers.text_of(number);
             match templates[hers].fill(&person) {
+                Err(Unfilled::NoValue(field))
+                    if earlier.contains(number) && view.editions.withholds(&field, number) => {}
                 Err(reason) => (self.failed).add(&person.id, &person.name, reason.to_string()),
                 Ok(text) => {
                     let hash = Sha256::new_with_prefix(number.to_be_bytes()).chain_update(&text);

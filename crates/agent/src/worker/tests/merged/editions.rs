@@ -143,3 +143,68 @@ fn a_correction_has_a_mended_value_that_nobody_said_to_keep() {
     bench.drain();
     assert_eq!(bench.phones_with("sorry, right"), 1);
 }
+
+#[test]
+fn keeping_all_fields_leaves_alone_one_that_changes_for_nobody() {
+    let tenant = |id, flat: &str, code| {
+        let mut person = having(id, "Code", code);
+        person.fields.insert("Flat".into(), flat.into());
+        Change::Put(person)
+    };
+    let mut bench = Bench::new(1);
+    answer(&mut bench, vec![tenant(0, "1A", "rent0")], "take_new");
+    bench.sent(later(ballot(), SOON_MS));
+    let gas = bench.sent(later(merged(to_all("gas {{Flat}}")), SOON_MS));
+    let list = vec![tenant(7, "3C", "board7"), tenant(0, "1A", "board0")];
+    answer(&mut bench, list, "keep");
+    bench.enrol("7", "new");
+    start(&mut bench, gas);
+    assert_eq!(bench.texts("new"), ["gas 3C"]);
+    let mended = vec![tenant(0, "7A", "board0")];
+    bench.import(mended, json!([])).unwrap();
+    bench.sent(merged(correction(gas, "sorry, {{Flat}}")));
+    (0..10).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.phones_with("sorry, 7A"), 1);
+}
+
+#[test]
+fn a_held_newcomer_stops_no_edit_or_correction_and_stays_held() {
+    for (is_edit, has_started) in [(true, false), (false, false), (false, true)] {
+        let mut bench = with_codes();
+        let first = kept(&mut bench, ballot());
+        answer(&mut bench, one(7, "board7"), "keep");
+        bench.enrol("7", "new");
+        if has_started {
+            start(&mut bench, first);
+        }
+        if is_edit {
+            let second = edit(&mut bench, first, to_all("now {{Code}}"));
+            bench.skip_to(second);
+        } else {
+            bench.sent(merged(correction(first, "now {{Code}}")));
+            bench.skip_to(first);
+        }
+        (0..10).for_each(|_| bench.round(|_| true));
+        assert_eq!(bench.phones_with("now rent1"), 1);
+        assert!(bench.texts("new").is_empty());
+        answer(&mut bench, one(7, "rent7"), "take_new");
+        bench.drain();
+        assert_eq!(bench.texts("new"), ["now rent7"]);
+    }
+}
+
+#[test]
+fn the_correction_of_a_ballot_that_was_cancelled_part_way_has_its_codes() {
+    let mut bench = with_codes();
+    let first = bench.sent(later(ballot(), SOON_MS));
+    answer(&mut bench, one(1, ""), "take_new");
+    start(&mut bench, first);
+    bench.worker().cancel(first).unwrap();
+    answer(&mut bench, codes("Code", "board"), "keep");
+    bench.sent(Draft {
+        corrects: Some(first),
+        ..merged(to("0", "by Friday, {{Code}}"))
+    });
+    bench.drain();
+    assert_eq!(bench.phones_with("by Friday, rent0"), 1);
+}
