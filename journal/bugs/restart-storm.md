@@ -1,6 +1,6 @@
 # After all relays restart, phones' tries can keep them overloaded
 
-Open, as `restart-storm`.
+Open, as `restart-storm`. It takes a larger crowd than it did, and ends sooner.
 
 **Found by** the row `machines-restart` on [separate machines](../separate-machines.md). All relays are down for 10 s in a surge, with 6,250 subscribers each.
 The target is that phones are current 15 s after a majority is. With 500 phones to a relay it had been met.
@@ -27,6 +27,26 @@ A real network card carries far more packets than those tunnels. But a real rela
 - Three dials at once changed nothing that we could see. A full relay hangs up quickly, so the limit seldom holds a phone back.
 - The wait needs replicas that say they are full. On 8 relays they had room again after half a minute, and were only slow. It can also hold a phone for a minute, so we took it out.
 
-**Not tried.** A relay that takes new sharings only as fast as its partners answer in time, and tells the rest how long to wait. A phone cannot tell slow replicas from dead ones, but a relay can.
+## The second attempt
 
-**Test.** The phone's simulation counts dials while all six replicas are full. It shows the rate of tries, and not the storm.
+Relays now queue, and phones keep their place: see [deadlines and queues](../deadlines-and-queues.md). A relay also accepts all that its kernel holds, and partners pass the phones.
+
+Six relays shared one core of a busy machine, and were down for 10 s. Runs of the same code differ widely.
+
+| Phones | Before | After |
+| --- | --- | --- |
+| 6,000 | Every relay filled up. The worst wait was 9.9 s | Calm within 10 s, with nobody turned away. The worst was 7.1 s |
+| 9,000 | Not calm after 49 s. The worst was 31 s, and a third of the notifications were not yet saved | In three runs 0, 437 and 70 of about 12,200 were late. The worst were 9.5, 19 and 12 s |
+| 18,000 | Not calm after 146 s. 53% were late, the worst by 141 s. This run shared its cores with other work | One run was calm after about 45 s, with 31% late, the worst 38 s, and nothing lost or doubled. Another was not calm after 79 s, with 51% late and 97 still to come when we stopped |
+
+These runs came before the fix of [dead-queues-block-dials](dead-queues-block-dials.md).
+
+**Why it stays open.**
+
+- That core took about 7 s to bring back 6,000 phones. Unless handshakes and unsealing get cheaper, 18,000 need about 20 s in any order. Unsealing is a quarter of the work, in a slower X25519 than the handshake's.
+- The rest is still self-inflicted. When starved relays fall behind together, no front has a majority's words, so every phone that is already served dials three more replicas. Fronts could pass on the signed word of replicas that are out of touch too.
+
+**Wrong guesses.** Partners' links stayed down in three runs, and we blamed the machine's ports. The name by which a partner passes the queue was never sent. Simulated phones were also slow, since they ranked every team in sets at every step. We did not measure the faster accepting alone.
+
+**Tests.** 240 phones against relays that can fill up are all current within 15 s of a restart, a majority's return, a pause or a common start. Those relays are short of handshakes and room, and not of processor time.
+`relays_that_fall_behind_together_are_not_dialled_past_their_room` is the expected failure.

@@ -440,8 +440,26 @@ impl Lines {
         }
     }
 
+    /// A queue looks like a machine that lost its power just after taking the dial. So while no more may be
+    /// joined, the phone keeps her best places, and trades the last for a new dial whenever it has been silent.
+    fn trade_last_place(&mut self, reading: &mut Reading) {
+        let queued = self.open.iter().filter(|(_, line)| line.is_queued());
+        if let Some((&id, line)) = queued.max_by_key(|(id, _)| id.1)
+            && self.queues() > MAY_BE_FAULTY
+            && line.answered.is_none()
+            && reading
+                .clock
+                .has_come(line.connection.heard_ms + UNREACHED_MS)
+        {
+            self.fail(reading, id, timed_out());
+            // The next pass dials.
+            reading.clock.has_come(reading.now_ms() + 1);
+        }
+    }
+
     /// Sends what the pass has asked, and closes the lines that nothing needs.
     pub fn flush(&mut self, reading: &mut Reading) {
+        self.trade_last_place(reading);
         let is_seeking = std::mem::take(&mut self.is_seeking);
         self.open.retain(|id, line| {
             let stays = !line.sharings.is_empty()

@@ -105,6 +105,22 @@ fn relays_that_fall_behind_together_are_not_dialled_past_their_room() {
 }
 
 #[test]
+fn dials_that_hung_machines_took_do_not_keep_a_phone_from_them_once_they_are_back() {
+    let world = with_pages(1, 20);
+    for seed in 0..16 {
+        let (mut trial, dead_ms) = (Trial::with_trusted_clock(&world, seed), BEGINS_MS + 10_000);
+        let back_ms = dead_ms + 10_000 + 2500 * seed;
+        for relay in (0..6).map(RelayId) {
+            trial.suffer(relay, Fault::Dead, dead_ms..dead_ms + 100);
+            trial.suffer(relay, Fault::Frozen, dead_ms + 100..back_ms);
+        }
+        trial.run_to_the_last_page(&world);
+        let wait_ms = trial.longest_wait_ms(&world, back_ms..u64::MAX);
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
+    }
+}
+
+#[test]
 fn two_replicas_that_say_they_are_full_cannot_make_a_phone_wait() {
     let world = with_pages(1, 60);
     for seed in 0..20 {
