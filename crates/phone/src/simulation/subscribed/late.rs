@@ -164,6 +164,16 @@ fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
     assert!(catches_up_in_time(6, &NO_TEAM));
 }
 
+#[test]
+#[should_panic(expected = "open bug: stopgap-waits-for-silent")]
+fn so_it_is_if_the_other_two_are_silent_and_refuse_no_dial() {
+    let faults = NO_TEAM.map(|it| if it == Fault::Dead { Fault::Frozen } else { it });
+    assert!(
+        catches_up_in_time(6, &faults),
+        "open bug: stopgap-waits-for-silent"
+    );
+}
+
 /// Two runs with no team, of a phone whose spare data for the day is down to so many whole pages.
 fn with_spare_pages(world: &World, pages: u64) -> Trial {
     let (mut trial, back_ms) = (Trial::new(world, 0), world.now_ms());
