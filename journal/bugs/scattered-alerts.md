@@ -25,5 +25,6 @@ The cure is the sender's: a rota would have to give a small organizer her column
 The packer kept a list within four pages where that was cheap, and the rule went with it. It is back: a list is cut into runs of four pages if its text and proof take a twentieth of such a run, or less.
 That is 90 random bytes through six lanes. It costs up to a twentieth more columns, and does nothing for a small organizer. `a_long_list_repeats_its_text_for_a_twentieth_more_columns` is restored, with its figures.
 
-Two more tests are expected to fail. `nobody_needs_an_earlier_page_for_a_list_that_goes_through_one_lane` would cost about a quarter more columns, and no cut helps once her turns are four pages apart.
+Three more tests are expected to fail. `nobody_needs_an_earlier_page_for_a_list_that_goes_through_one_lane` would cost about a quarter more columns, and no cut helps once her turns are four pages apart.
 `a_long_list_starts_to_arrive_within_two_columns` would cost another text and proof in every channel of every list, and bring all but its first few recipients their alert later.
+`an_alert_to_which_keys_give_way_reaches_some_phones_in_one_round` asks the same of the agent, as its test of audience keys once did.

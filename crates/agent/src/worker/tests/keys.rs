@@ -198,8 +198,8 @@ fn a_phone_that_was_taken_off_gets_nothing_by_its_cohort_even_after_a_crash() {
     }
 }
 
-#[test]
-fn keys_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
+/// One round after "first" was sent to all, while keys filled her lanes.
+fn with_an_alert_among_keys() -> Bench {
     let mut bench = with_groups();
     bench.worker().plan_cohorts().unwrap();
     let mut columns = 0;
@@ -210,6 +210,20 @@ fn keys_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
     assert_eq!(columns, 12);
     bench.send(to_all("first")).unwrap();
     bench.round(|_| true);
+    bench
+}
+
+#[test]
+#[should_panic(expected = "open bug: scattered-alerts")]
+fn an_alert_to_which_keys_give_way_reaches_some_phones_in_one_round() {
+    let shown = with_an_alert_among_keys().phones_with("first");
+    assert!(shown >= 4, "open bug: scattered-alerts: {shown} have it");
+}
+
+#[test]
+fn keys_give_way_to_alerts_and_are_not_used_before_they_are_saved() {
+    let mut bench = with_an_alert_among_keys();
+    assert!(bench.phones_with("first") <= WITHOUT_KEYS);
     assert_eq!(bench.status().audience_keys.cohorts, 0);
     (0..2).for_each(|_| bench.round(|_| true));
     assert_eq!(bench.phones_with("first"), PEOPLE);
