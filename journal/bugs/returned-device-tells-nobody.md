@@ -10,6 +10,6 @@
 
 **Cost.** One notice to every member, as after a restore. That is paid even if the other device's listing never took effect.
 
-**Not changed.** The returned device asks for no review, and does not know whom the other cut off or removed. That was read, and not run.
+**Not changed.** The returned device asks for no review, and does not know whom the other cut off or removed. That is [still open](returned-device-forgets-cut-offs.md).
 
 **Test.** `a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore`.

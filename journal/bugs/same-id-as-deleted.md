@@ -15,7 +15,7 @@ That also parts two versions of one store which a restart gives the same time, s
 | Go by the whole revision | A keyed correction that is handed in again after a restore would bring a deleted alert back |
 | Take two bytes | Versions that two stores write within 65 s could change places |
 
-**Cost.** That can now happen within a quarter of a second. A deleted correction that 0.6.0 sent can come back once, if it is dated again.
+**Cost.** That can now happen within a quarter of a second. A deleted correction that 0.6.0 sent [can come back once](deleted-correction-returns.md), if it is dated again.
 
 **What is left.** Both tags agree once in 16.8 million. No id of fixed length makes that zero.
 

@@ -2,6 +2,7 @@
 //!
 //! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone schedules` runs those fault schedules.
 
+mod blocked_backlogs;
 mod blocks;
 mod channels;
 mod clocks;

@@ -2,7 +2,7 @@
 //!
 //! Times are minutes from the review. The alert is for a group that has "0", and is due at 60.
 
-use super::restore::successor;
+use super::restore::{restore, successor};
 use super::steps::*;
 use super::*;
 use crate::AlertId;
@@ -210,6 +210,41 @@ fn so_may_one_beside_which_she_was_listed_by_mistake() {
     it.sign(&[Old, New], 10).publish().run_at(20);
     it.sign(&[New], 80).publish().run_at(30);
     it.waits_and_can_be_corrected_at(90);
+}
+
+#[test]
+#[should_panic(expected = "open bug: returned-device-forgets-cut-offs")]
+fn a_device_that_has_its_place_back_sends_nothing_to_a_phone_that_its_successor_cut_off() {
+    let mut it = Story::on_old_device();
+    it.bench.worker().cancel(it.alert).unwrap();
+    it.bench.put("ana", "Ana", &[]);
+    it.bench.enrol("ana", "lost");
+    it.bench.drain();
+    let backup = it.bench.backup().unwrap();
+    it.bench.worker = None;
+    let old_folder = std::mem::replace(&mut it.bench.dir, TempDir::new().unwrap());
+    restore(&mut it.bench, &backup, Some(&it.device));
+    it.bench.worker().confirm(Default::default()).unwrap();
+    it.sign(&[New], 10).publish().run_at(20);
+    it.bench.sent(to_all("Before"));
+    it.bench.drain();
+
+    let new = it.bench.pair("ana".into());
+    it.bench.worker().enrol(vec![new]).unwrap();
+    it.bench.sent(to_all("After"));
+    it.run_at(25).bench.drain();
+    assert_eq!(it.bench.texts("ana"), ["After"]);
+    assert_eq!(it.bench.texts("lost"), ["Before"]);
+
+    (it.bench.worker, it.bench.dir) = (None, old_folder);
+    it.sign(&[Old], 30).publish().run_at(40);
+    // It may refuse until she has reviewed the roster.
+    _ = it.bench.send(to_all("Secret"));
+    it.run_at(45);
+    assert!(
+        !it.bench.texts("lost").contains(&"Secret"),
+        "open bug: returned-device-forgets-cut-offs"
+    );
 }
 
 #[test]
