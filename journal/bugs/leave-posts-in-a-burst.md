@@ -1,4 +1,4 @@
-# A leave posted several codes at once
+# A leave posts several codes at once
 
 **Found by** a model testing the clients.
 
@@ -6,8 +6,11 @@
 
 **Cause.** Each enrolment has a leave code, and each code made its own attempt.
 
-**Fix.** The codes of enrolments in use share one attempt's three posts, and each gets copies of its own later. Those of replaced enrolments first go days later. Plain spacing was rejected, since a phone that has left may never run again.
+**Open. A fix was undone.** The codes of enrolments in use shared one attempt's three posts, and those of replaced enrolments first went days later. A model testing that found two lost leaves, since a phone that has left may never run again:
 
-**Cost.** Until the phone runs again an hour or two later, a household's code may be at only one relay. A leave for more than three enrolments in use takes more than three posts, which relays can tell if they compare notes.
+- With one relay of four down, one person of a household of three had her code at no relay, in six runs of six.
+- After a restore, the agent needed the code of the replaced enrolment, which had not gone.
 
-**Test.** `a_leave_posts_as_a_join_does_and_each_code_gets_all_its_copies_later`.
+A lost leave is worse than this leak. One post that holds several codes would cure both, and changes the drop's format.
+
+**Test.** `a_leave_posts_as_a_join_does` is expected to fail.

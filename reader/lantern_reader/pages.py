@@ -57,12 +57,12 @@ def admit(signed: bytes, versions: list[Directory], bucket: int, before: Page | 
         raise Invalid("the page does not fit its directory")
     shard = directory.shard(bucket)
     repairs = [(by, it) for by in versions[version:] for it in by.repairs if it["shard"] == shard]
+    if any(it["page"] <= place[2] for _, it in repairs):
+        raise Invalid("a repair has made the page void")
     judged_at = min([round_, *(by.activation - 1 for by, _ in repairs)])
     in_force = next(it for it in reversed(versions) if it.activation <= judged_at)
     if version < in_force.oldest_named or (before and version < before.directory.version):
         raise Invalid("the page names a directory that is closed")
-    if any(it["page"] <= place[2] for _, it in repairs):
-        raise Invalid("a repair has made the page void")
     if previous != (before.head if before else bytes(32)):
         raise Invalid("the page forks the log")
     return Page(

@@ -3,8 +3,6 @@
 //! The schedule follows only the member's own act and what relays answer. It never learns whether the
 //! organizer has confirmed, or a relay could keep a reply from chosen agents and watch who posts again.
 //! For the same reason every code is repeated alike, whether it joins or leaves.
-//!
-//! A join makes one code, and a leave may make several. They share one attempt, so that no relay gets two.
 
 use lantern_notification::{Code, MemberCode};
 use lantern_protocol::reply_drop::{COPIES, Sealed};
@@ -24,10 +22,6 @@ const GAPS_MS: [u64; 4] = [60_000, 600_000, 3_600_000, 21_600_000];
 const REPEAT_DAYS: [u64; 3] = [3, 12, 48];
 const FIRST_REPEAT: usize = GAPS_MS.len() + 1;
 const DAY_MS: u64 = 86_400_000;
-/// From a shared attempt to a code's own, if no relay took it and if one did. These are drawn likewise.
-const OWN_TURN_MS: [u64; 2] = [60_000, 3_600_000];
-/// Before a reserve is first posted, drawn likewise.
-const RESERVE_MS: u64 = REPEAT_DAYS[0] * DAY_MS;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Postbag {
@@ -69,30 +63,21 @@ pub enum PostingState {
 
 /// One try at placing a code's copies. Post what [`Attempt::request`] gives until it gives nothing.
 pub struct Attempt {
-    /// The requests carry these in turn.
-    shares: Vec<Share>,
-    asked: usize,
+    code: MemberCode,
     /// The next is the last. Each is sealed afresh, so that relays cannot match them.
     unasked: Vec<(RelayEntry, Sealed)>,
     wanted: usize,
-    is_answered: bool,
-}
-
-/// One code's part in an attempt.
-struct Share {
-    code: MemberCode,
     takers: Vec<RelayId>,
-    /// What a day counts for in the wait after it.
+    is_answered: bool,
+    /// What each of [`REPEAT_DAYS`] counts for in the wait after it.
     day_ms: u64,
 }
 
 impl Attempt {
     pub fn request(&self) -> Option<&(RelayEntry, Sealed)> {
-        self.unasked.last().filter(|_| self.taken() < self.wanted)
-    }
-
-    fn taken(&self) -> usize {
-        self.shares.iter().map(|it| it.takers.len()).sum()
+        self.unasked
+            .last()
+            .filter(|_| self.takers.len() < self.wanted)
     }
 
     /// For a shell that posts elsewhere: all the requests in order, and how many must succeed.
@@ -103,9 +88,7 @@ impl Attempt {
     /// The HTTP status, or 0 if none came.
     pub fn answer(&mut self, status: u16) {
         let asked = self.unasked.pop().map(|it| it.0.id);
-        let turn = self.asked % self.shares.len();
-        (self.shares[turn].takers).extend(asked.filter(|_| status == 200));
-        self.asked += 1;
+        self.takers.extend(asked.filter(|_| status == 200));
         // These come from a busy relay, or from the web server before a dead one.
         self.is_answered |= !matches!(status, 0 | 502..=504);
     }
@@ -134,36 +117,25 @@ impl Postbag {
         }));
     }
 
-    /// For a code that matters only if the organizer restores a backup. It goes days after the one that
-    /// was added before it, and until then stands as that does.
-    pub fn add_reserve(&mut self, organizer: OrganizerId, code: MemberCode) {
-        self.add(organizer, code.clone(), None);
-        if let Some(letter) = self.letters.last_mut().filter(|it| it.code == code) {
-            letter.next = Some((0, RESERVE_MS));
-        }
-    }
-
     pub fn withdraw(&mut self, code: &MemberCode) {
         self.letters.retain(|it| it.code != *code);
     }
 
     pub fn postings(&self, is_shown: impl Fn(&MemberCode) -> bool) -> Vec<Posting> {
-        let mut state = PostingState::Waiting;
-        let posting = |it: &Letter| {
-            state = match (it.holders.len(), it.attempts) {
-                _ if it.is_reserve() => state,
+        let posting = |it: &Letter| Posting {
+            organizer: it.organizer,
+            code: Code::from(it.code.clone()).to_string(),
+            state: match (it.holders.len(), it.attempts) {
                 (0, 0) => PostingState::Waiting,
                 (0, _) => PostingState::Refused,
                 _ => PostingState::Posted,
-            };
-            let is_carried = self.by_hand && state != PostingState::Posted;
-            (is_shown(&it.code) && !is_carried).then(|| Posting {
-                organizer: it.organizer,
-                code: Code::from(it.code.clone()).to_string(),
-                state,
-            })
+            },
         };
-        self.letters.iter().filter_map(posting).collect()
+        self.letters
+            .iter()
+            .filter(|it| is_shown(&it.code) && !(self.by_hand && it.holders.is_empty()))
+            .map(posting)
+            .collect()
     }
 
     /// The attempts that are due. One that is never finished counts as unanswered.
@@ -176,33 +148,24 @@ impl Postbag {
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
-        for letter in &mut self.letters {
-            letter.undo_early_repeat(now_ms, rng);
-            if letter.next == Some((0, RESERVE_MS)) {
-                letter.next = Some((now_ms, rng.random_range(RESERVE_MS..2 * RESERVE_MS)));
-            }
-        }
+        (self.letters.iter_mut()).for_each(|it| it.undo_early_repeat(now_ms, rng));
         let is_due = |it: &&mut Letter| {
             !self.by_hand
                 && it
                     .next
                     .is_some_and(|(last, gap)| now_ms.abs_diff(last) >= gap)
         };
-        let mut due = Vec::from_iter(self.letters.iter_mut().filter(is_due));
-        (due.iter_mut()).for_each(|it| it.next = Some((now_ms, OFFLINE_GAP_MS)));
-        let begin = |letters: &[&mut Letter]| {
+        let begin = |letter: &mut Letter| {
+            letter.next = Some((now_ms, OFFLINE_GAP_MS));
             let mut relays = Vec::from_iter(directories.at_time(now_ms).working_relays());
-            let is_repeat = letters[0].attempts >= FIRST_REPEAT;
-            let holders = match is_repeat || letters[0].attempts == 0 {
-                true => &[][..],
-                false => &letters[0].holders,
-            };
+            let is_repeat = letter.attempts >= FIRST_REPEAT;
+            let holders = if is_repeat { &[][..] } else { &letter.holders };
             relays.retain(|it| is_reachable(it) && !holders.contains(&it.id));
             relays.shuffle(rng);
             let nobody = Identity::from_seed(&rng.random()).public_key();
-            let seal = |(it, letter): (&RelayEntry, &&mut Letter)| {
-                let is_cover = is_repeat && !is_open(&letter.code);
-                let hers = letter.key(directories).filter(|_| !is_cover);
+            let is_cover = is_repeat && !is_open(&letter.code);
+            let hers = letter.key(directories).filter(|_| !is_cover);
+            let seal = |it: &RelayEntry| {
                 // Otherwise an organizer whose key takes no seal would silence just her members' repeats.
                 let mut keys = hers.into_iter().chain(is_repeat.then_some(nobody));
                 Some((
@@ -210,78 +173,46 @@ impl Postbag {
                     keys.find_map(|it| letter.code.seal(&it, rng).ok())?,
                 ))
             };
-            let turns = relays
-                .into_iter()
-                .take(ASKED)
-                .rev()
-                .zip(letters.iter().cycle());
-            let mut unasked = Vec::from_iter(turns.filter_map(seal));
-            unasked.reverse();
-            let share = |it: &&mut Letter| Share {
-                code: it.code.clone(),
-                takers: Vec::new(),
-                day_ms: rng.random_range(DAY_MS..2 * DAY_MS),
-            };
-            let copies = COPIES.max(letters.len());
+            let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
             Attempt {
-                shares: letters.iter().map(share).collect(),
-                asked: 0,
-                wanted: copies.saturating_sub(holders.len()).min(unasked.len()),
+                code: letter.code.clone(),
+                wanted: COPIES.saturating_sub(holders.len()).min(unasked.len()),
+                takers: Vec::new(),
                 is_answered: unasked.is_empty(),
+                day_ms: rng.random_range(DAY_MS..2 * DAY_MS),
                 unasked,
             }
         };
-        let go_together = |one: &&mut Letter, other: &&mut Letter| {
-            one.organizer == other.organizer && one.is_new_leave() && other.is_new_leave()
-        };
-        due.chunk_by(go_together).map(begin).collect()
+        self.letters.iter_mut().filter(is_due).map(begin).collect()
     }
 
     pub fn finish(&mut self, attempt: Attempt, now_ms: u64) {
-        for share in &attempt.shares {
-            let mut open = self.letters.iter_mut().filter(|it| it.next.is_some());
-            if let Some(letter) = open.find(|it| it.code == share.code) {
-                letter.finish(&attempt, share, now_ms);
-            }
+        let mut open = self.letters.iter_mut().filter(|it| it.next.is_some());
+        let Some(letter) = open.find(|it| it.code == attempt.code) else {
+            return;
+        };
+        let is_short = attempt.takers.len() < attempt.wanted;
+        letter.holders.extend(attempt.takers);
+        let is_repeat = letter.attempts >= FIRST_REPEAT;
+        if !attempt.is_answered && (is_repeat || letter.holders.is_empty()) {
+            return;
         }
+        let gap_ms = match GAPS_MS.get(letter.attempts).filter(|_| is_short) {
+            Some(gap_ms) => {
+                letter.attempts += 1;
+                Some(*gap_ms)
+            }
+            None => {
+                letter.attempts = FIRST_REPEAT.max(letter.attempts + 1);
+                let days = REPEAT_DAYS.get(letter.attempts - FIRST_REPEAT);
+                days.map(|days| days * attempt.day_ms)
+            }
+        };
+        letter.next = gap_ms.map(|gap_ms| (now_ms, gap_ms));
     }
 }
 
 impl Letter {
-    fn is_new_leave(&self) -> bool {
-        matches!(self.code, MemberCode::Leave(_)) && self.attempts == 0 && self.holders.is_empty()
-    }
-
-    fn is_reserve(&self) -> bool {
-        self.is_new_leave() && self.next.is_some_and(|(_, gap_ms)| gap_ms >= RESERVE_MS)
-    }
-
-    fn finish(&mut self, attempt: &Attempt, share: &Share, now_ms: u64) {
-        self.holders.retain(|it| !share.takers.contains(it));
-        self.holders.extend(&share.takers);
-        let is_repeat = self.attempts >= FIRST_REPEAT;
-        if !attempt.is_answered && (is_repeat || self.attempts == 0 || self.holders.is_empty()) {
-            return;
-        }
-        let is_short = attempt.taken() < attempt.wanted;
-        let gap_ms = match GAPS_MS.get(self.attempts).filter(|_| is_short) {
-            _ if attempt.shares.len() > 1 => {
-                self.attempts = usize::from(attempt.taken() == 0);
-                Some(OWN_TURN_MS[usize::from(!self.holders.is_empty())] * share.day_ms / DAY_MS)
-            }
-            Some(gap_ms) => {
-                self.attempts += 1;
-                Some(*gap_ms)
-            }
-            None => {
-                self.attempts = FIRST_REPEAT.max(self.attempts + 1);
-                let days = REPEAT_DAYS.get(self.attempts - FIRST_REPEAT);
-                days.map(|days| days * share.day_ms)
-            }
-        };
-        self.next = gap_ms.map(|gap_ms| (now_ms, gap_ms));
-    }
-
     /// A clock that has gone back by days was fast. A repeat that it brought on does not count.
     fn undo_early_repeat(&mut self, now_ms: u64, rng: &mut impl CryptoRng) {
         let was_fast = self.next.is_some_and(|it| it.0 > now_ms + DAY_MS);

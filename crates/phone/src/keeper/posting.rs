@@ -19,10 +19,9 @@ impl State {
             return Ok(Vec::new());
         }
         let before = replies(&self.member);
-        let (live, ended) = self.ended_with(organizer, only)?;
         let mut left = Vec::new();
-        for number in live.iter().chain(&ended) {
-            left.extend(self.member.leave(organizer, Some(*number))?);
+        for number in self.ended_with(organizer, only)? {
+            left.extend(self.member.leave(organizer, Some(number))?);
         }
         // A reply that was posted later, with no leave code after it, would enrol her again.
         if self.postbag.is_by_hand() {
@@ -31,22 +30,15 @@ impl State {
                 self.postbag.withdraw(reply);
             }
         }
-        for (nth, code) in left.iter().flat_map(|it| it.code.parse()).enumerate() {
-            match nth < live.len() || live.is_empty() {
-                true => self.postbag.add(organizer, MemberCode::Leave(code), None),
-                false => self.postbag.add_reserve(organizer, MemberCode::Leave(code)),
-            }
+        for code in left.iter().flat_map(|it| it.code.parse()) {
+            self.postbag.add(organizer, MemberCode::Leave(code), None);
         }
         Ok(left)
     }
 
-    /// The enrolments that a leave ends: those that the organizer may have, and those that she has replaced
-    /// with one of them. A person's other entry of the roster stays if the one that she names is in use too.
-    fn ended_with(
-        &self,
-        organizer: OrganizerId,
-        only: Option<u32>,
-    ) -> Result<(Vec<u32>, Vec<u32>), Error> {
+    /// The enrolments that a leave ends. A person's other entry of the roster stays if
+    /// the one that she names is in use too.
+    fn ended_with(&self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<u32>, Error> {
         use EnrolmentState::{Enrolled, Waiting};
         let people = &self.member.people;
         let is_live = |it: u32| matches!(people.state(it), Enrolled | Waiting);
@@ -64,10 +56,7 @@ impl State {
                 });
             }
         }
-        let is_served = |one: u32| {
-            (people.of_same_entry(one)).any(|it| all.contains(&it) && people.state(it) == Enrolled)
-        };
-        Ok(all.iter().partition(|&&it| is_live(it) || !is_served(it)))
+        Ok(all)
     }
 
     pub fn postings(&self) -> Vec<Posting> {
