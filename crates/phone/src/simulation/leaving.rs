@@ -47,16 +47,29 @@ fn any_of_her_enrolments_leaves_for_her_and_nobody_else() {
     }
 }
 
+/// What is kept when she leaves by the first of two entries that are said to be one person.
+fn kept_if_the_first_is(first: lantern_notification::Notice) -> Vec<u32> {
+    let mut phone = enrolled(&[7]);
+    phone.read(1, said(7, first, 2, "Name"));
+    phone.join(Some(8), same_as(1)).unwrap();
+    phone.read(2, said(8, Enrolled, 3, "Name"));
+    phone.state.leave(ORGANIZER, Some(1)).unwrap();
+    held(&phone)
+}
+
 #[test]
-fn her_other_entry_stays_only_if_the_one_that_she_names_is_in_use() {
-    for (first, kept) in [(Enrolled, &[2][..]), (Removed, &[])] {
-        let mut phone = enrolled(&[7]);
-        phone.read(1, said(7, first, 2, "Name"));
-        phone.join(Some(8), same_as(1)).unwrap();
-        phone.read(2, said(8, Enrolled, 3, "Name"));
-        phone.state.leave(ORGANIZER, Some(1)).unwrap();
-        assert_eq!(held(&phone), kept);
-    }
+fn her_other_entry_stays_if_the_one_that_she_names_is_in_use() {
+    assert_eq!(kept_if_the_first_is(Enrolled), [2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: ended-leave-opts-out-housemate")]
+fn it_stays_too_if_the_one_that_she_names_has_ended() {
+    assert_eq!(
+        kept_if_the_first_is(Removed),
+        [2],
+        "open bug: ended-leave-opts-out-housemate"
+    );
 }
 
 #[test]

@@ -454,3 +454,34 @@ fn a_phone_hears_soon_of_a_repair_for_which_a_shortened_log_has_waited_long() {
         assert_eq!(trial.shown_ids(), [AlertId(1)], "{seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: old-block-judges-future-alert")]
+fn a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date() {
+    let (mut world, events) = (world(), &mut Vec::new());
+    let mut state = Trial::new(&world, 0).state;
+    let time = Report::Time {
+        federation_ms: world.now_ms(),
+    };
+    for report in [time, pages(&world, 0..5)] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
+    }
+    (state.set_blocked(ORGANIZER, true, at(world.now_ms()))).unwrap();
+    world.publish(3);
+    (state.apply(pages(&world, 5..8), at(world.now_ms()), events)).unwrap();
+    (state.set_blocked(ORGANIZER, false, at(world.now_ms()))).unwrap();
+    world.publish(3);
+    world.round.0 += 60;
+    world.send_content(Content::new(AlertId(1), Kind::Safety, world.now_ms(), "Go"));
+    world.publish(2);
+    world.round.0 -= 60;
+    world.publish(2);
+    let Report::Pages(newest) = pages(&world, 11..15) else {
+        unreachable!()
+    };
+    for report in [Report::Preview(newest), pages(&world, 8..15)] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
+    }
+    let shown = state.entries(at(world.now_ms())).len();
+    assert_eq!(shown, 1, "open bug: old-block-judges-future-alert");
+}
