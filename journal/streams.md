@@ -107,6 +107,10 @@ The same seed then had 894 of 900 in `collusion`. The new rule failed the surge 
 It now does both at once, which gave 44 of 75. Slow disks leave a surge's run half a trial, so that is judged by its columns too.
 Under a budget, half the alerts on slow disks found no page in their trial, since the floor has one in three rounds. Those trials now take six rounds.
 
+Judging by columns left the end of a run unwatched. So at the whole pace those trials now go on for as long as one run takes, and someone must be saved again. On the same seed that gave 300 of 300 in `collusion`, 22 of 25 huge alerts, 75 of 75 merged ones and 75 of 75 on slow disks.
+The huge alert has its own scenario, `privacy-huge`, and `collusion` has 50 long trials where it had 150 short ones. Its control keeps the short ones.
+At the light pace that length gave 0 of 25 huge alerts, since it is worked out from the rota and not from a channel. There they are still judged by their columns.
+
 At the light pace `control-disks` was missed, on two seeds of two. Its 12 s of lies were three pages, in which no list was saved whole. The only saved alerts were to live phones, which had shown them before the power went.
 So nothing that was saved was lost. The 18 pages that were replaced break promise 2, which this control does not test. It now waits until an alert to a member without a phone is accepted and saved on the lying disks.
 

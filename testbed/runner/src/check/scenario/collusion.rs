@@ -58,7 +58,9 @@ struct Insiders {
 }
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
-    let trials = options.trials(1).max(FEWEST_TRIALS);
+    // At the whole pace each takes about as long as four usual ones.
+    let length = if options.subscribes() { 1 } else { 4 };
+    let trials = options.trials(length).max(FEWEST_TRIALS);
     compare(&options.plain(), folder, trials, false)
 }
 
@@ -163,10 +165,20 @@ impl Insiders {
     }
 
     fn trial(&mut self, workload: Workload, start_ms: u64) -> Result<()> {
-        let view = self.twin.trial(workload, start_ms, None)?;
+        let view = self
+            .twin
+            .trial(workload, (start_ms, self.end_ms(start_ms)), None)?;
         self.trials.push((start_ms, view));
         self.keep_arrivals();
         Ok(())
+    }
+
+    /// The control's leaks come early in a trial, and need nobody saved.
+    fn end_ms(&self, start_ms: u64) -> u64 {
+        match self.leaks {
+            Some(_) => start_ms + self.twin.testbed.options.trial_ms(),
+            None => start_ms + self.twin.trial_ms(WORKLOADS[0]),
+        }
     }
 
     fn keep_arrivals(&mut self) {
@@ -180,7 +192,7 @@ impl Insiders {
     fn rounds(&self, shard: Shard, start_ms: u64) -> Range<(Shard, Round)> {
         let testbed = &self.twin.testbed;
         let at = |unix_ms| (shard, testbed.directory().next_round(shard, unix_ms));
-        at(start_ms)..at(start_ms + testbed.options.trial_ms())
+        at(start_ms)..at(self.end_ms(start_ms))
     }
 
     /// For each trial, what was seen from outside, with the invites and offers of its rounds. Those

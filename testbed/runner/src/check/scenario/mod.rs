@@ -89,6 +89,11 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
     let crush = Duration::from_secs(if minutes > 5 { 120 } else { 40 });
     let mut all = vec![
         scenario(
+            "privacy-huge",
+            Tests(twins::RULES),
+            move |options, folder| twins::huge(options, folder, roster),
+        ),
+        scenario(
             "privacy-twins",
             Tests(twins::RULES),
             move |options, folder| twins::run(options, folder, roster),

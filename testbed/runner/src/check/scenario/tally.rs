@@ -26,7 +26,7 @@ pub struct Sent {
 
 /// What must be saved of an alert, beside a column in one of its trial's rounds.
 pub enum Due {
-    /// Its runs can outlast the trial, and save nobody until they end.
+    /// At the light pace its runs can outlast the trial, and save nobody until they end.
     NothingMore,
     Member,
     /// A cohort's record, after the so many that she had saved before. Members' own come later.

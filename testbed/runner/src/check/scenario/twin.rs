@@ -24,6 +24,11 @@ const CROWD: usize = 4;
 const ROSTER_KEYS_TIMEOUT: Duration = Duration::from_secs(900);
 /// An alert's few syncs still fit in a trial.
 const SLOW_SYNC_MS: i64 = 100;
+/// The most recipients that one run has.
+const LONGEST_LIST: u64 = 512;
+/// So many recipients fit in a column, and so many with their names, with room to spare.
+const RECORDS_PER_COLUMN: u64 = 11;
+const NAMES_PER_COLUMN: u64 = 3;
 
 /// What sets one pair of twins apart from the usual.
 #[derive(Clone, Copy, PartialEq)]
@@ -129,23 +134,32 @@ impl Twin {
         Ok(())
     }
 
-    /// A slow disk takes half a trial to accept an alert, and a budget's floor often has no page in the other
-    /// half. Such trials go on until it is sure to have one.
-    fn trial_ms(&self) -> u64 {
-        let (options, budget) = (
-            &self.testbed.options,
-            self.testbed.directory().settings.budget,
-        );
-        let budget = budget.filter(|_| self.setting == Setting::Hindered);
-        let more_rounds = budget.map_or(0, |it| u64::from(it.floor_rounds) - 1);
-        options.trial_ms() + more_rounds * options.trial_round_ms
+    /// How long both twins take, if this is the heavier of their workloads.
+    pub fn trial_ms(&self, workload: Workload) -> u64 {
+        let (options, directory) = (&self.testbed.options, self.testbed.directory());
+        // A run saves nobody until it ends, so the trial goes on until one has.
+        let in_bucket = (MEMBERS as u64).div_ceil(directory.settings.buckets.into());
+        let run_columns = match (self.setting, workload) {
+            // A share of the rota says nothing of how fast a channel is.
+            _ if options.subscribes() => 0,
+            (Setting::Roster(_), Workload::Huge) => LONGEST_LIST.div_ceil(RECORDS_PER_COLUMN),
+            (Setting::Hindered, Workload::Surge) => in_bucket.div_ceil(RECORDS_PER_COLUMN),
+            (_, Workload::Merged) => in_bucket.div_ceil(NAMES_PER_COLUMN),
+            _ => 0,
+        };
+        let run_rounds = directory.shares()[0].rounds(run_columns);
+        // A slow disk takes half a trial to accept an alert, and a budget's floor often has no page in the other
+        // half. Such trials go on until it is sure to have one.
+        let budget = (directory.settings.budget).filter(|_| self.setting == Setting::Hindered);
+        let floor_rounds = budget.map_or(0, |it| u64::from(it.floor_rounds) - 1);
+        options.trial_ms() + (run_rounds + floor_rounds) * options.trial_round_ms
     }
 
     /// The view is taken on the clock, however long the agents take to answer.
     pub fn trial(
         &mut self,
         workload: Workload,
-        start_ms: u64,
+        (start_ms, end_ms): (u64, u64),
         fault: Option<&[Action; 2]>,
     ) -> Result<View> {
         let everyone: Vec<usize> = (0..MEMBERS).collect();
@@ -167,7 +181,7 @@ impl Twin {
         };
         let text = format!("{greeting}{}", MARKER.repeat(8));
         let round_ms = self.testbed.options.trial_round_ms;
-        let end_ms = start_ms + self.trial_ms();
+        let is_light = self.testbed.options.subscribes();
         let organize = || {
             sleep_until_ms(start_ms + rounds * round_ms);
             let new_keys = (workload == Workload::NewKeys).then_some(1);
@@ -182,7 +196,11 @@ impl Twin {
                 let due = match (self.setting, workload) {
                     (Setting::KeyedRoster(_), _) => Due::Cohort(agent.progress()?.cohort_records),
                     (_, Workload::Merged | Workload::Huge)
-                    | (Setting::Hindered, Workload::Surge) => Due::NothingMore,
+                    | (Setting::Hindered, Workload::Surge)
+                        if is_light =>
+                    {
+                        Due::NothingMore
+                    }
                     _ => Due::Member,
                 };
                 let id = agent.send(&start_ms.to_string(), members, &text)?;

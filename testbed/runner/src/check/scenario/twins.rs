@@ -20,20 +20,15 @@ pub const RULES: &[Rule] = &[Rule::Published, Rule::Sizes, Rule::Timing];
 const FEWEST_TRIALS: usize = 25;
 const KEYED_ROSTER: usize = 50_000;
 
-/// A name, whether the workloads differ in load, and the workloads.
+/// A name, whether the workloads differ in load, and the workloads, the heavier first.
 type Pairing = (&'static str, bool, [Workload; 2]);
 
 const ALERT: Workload = Workload::One(0, 0, 0);
-const PAIRINGS: [Pairing; 8] = [
+const PAIRINGS: [Pairing; 7] = [
     (
         "a surge against silence",
         true,
         [Workload::Surge, Workload::Silence],
-    ),
-    (
-        "a huge alert against silence",
-        true,
-        [Workload::Huge, Workload::Silence],
     ),
     ("one alert against none", false, [ALERT, Workload::Silence]),
     ("another time", false, [ALERT, Workload::One(0, 0, 2)]),
@@ -76,22 +71,39 @@ pub fn run(options: &Options, folder: &Path, roster: usize) -> Result<Record> {
     compare(options, folder, &pairings, trials, Setting::Roster(roster))
 }
 
-/// It is a surge, and so runs with no budget.
+/// Its trials are so long that it has twins of its own.
+pub fn huge(options: &Options, folder: &Path, roster: usize) -> Result<Record> {
+    let name = "a huge alert against silence";
+    let trials = options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
+    compare_huge(options, folder, name, trials, Setting::Roster(roster))
+}
+
 pub fn keyed(options: &Options, folder: &Path) -> Result<Record> {
+    let name = "a huge alert with audience keys against silence";
+    let trials = 2 * options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
+    compare_huge(
+        options,
+        folder,
+        name,
+        trials,
+        Setting::KeyedRoster(KEYED_ROSTER),
+    )
+}
+
+/// It is a surge, and so runs with no budget.
+fn compare_huge(
+    options: &Options,
+    folder: &Path,
+    name: &'static str,
+    trials: usize,
+    setting: Setting,
+) -> Result<Record> {
     let options = &Options {
         epsilon: 0.0,
         ..options.clone()
     };
-    let name = "a huge alert with audience keys against silence";
     let pairings = [(name, true, [Workload::Huge, Workload::Silence])];
-    let trials = 2 * options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
-    compare(
-        options,
-        folder,
-        &pairings,
-        trials,
-        Setting::KeyedRoster(KEYED_ROSTER),
-    )
+    compare(options, folder, &pairings, trials, setting)
 }
 
 pub fn hindered(options: &Options, folder: &Path) -> Result<Record> {
@@ -146,8 +158,9 @@ fn compare(
         let faulty = (trial + 1).is_multiple_of(fault_every) && setting != Setting::Leaky;
         let fault = faulty.then(|| fault(&mut rng, options.relays));
         let (coin, workloads) = (usize::from(rng.random::<bool>()), pairings[index].2);
+        let times = (start_ms, start_ms + twins[0].trial_ms(workloads[0]));
         let play =
-            |twin: &mut Twin, side: usize| twin.trial(workloads[side], start_ms, fault.as_ref());
+            |twin: &mut Twin, side: usize| twin.trial(workloads[side], times, fault.as_ref());
         let [left, right] = &mut twins;
         let mut views: [View; 2] = both(|| play(left, coin), || play(right, 1 - coin))?.into();
         views.swap(0, coin);
