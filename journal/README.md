@@ -97,6 +97,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A series of corrections is one thing](series.md)
 - [Who may have an alert](who-may-have-it.md)
 - [A merged alert keeps its values](kept-values.md)
+- [Phones are tested against the real front](real-fronts-in-tests.md)
 
 ## Replication
 
@@ -113,6 +114,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A short log and a long archive](replica-storage.md)
 - [Three stalls, of which one is forced](replication-limits.md)
 - [K14, K17: six replicas](six-replicas.md)
+- [Going back after clocks that were ahead](going-back.md)
 
 ## Links
 
@@ -173,6 +175,8 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Consent as terms](consent-as-terms.md)
 - [Pages are the truth, and the directory is a plan](pages-are-the-truth.md)
 - [A block begins and ends when she says so](when-a-block-begins.md)
+- [A light reader with a bare majority](borrowed-pages.md)
+- [Deadlines and queues at the light pace](deadlines-and-queues.md)
 
 ## Administration
 
@@ -212,6 +216,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [What the fixes since 0.4.0 cost in time](what-the-fixes-cost.md)
 - [The known issues of 0.6.0](known-issues-0.6.0.md)
 - [What the first fixes after 0.6.0 cost](cost-of-the-first-fixes.md)
+- [What the fixes for stalls and late alerts cost](cost-of-the-fixes-for-stalls.md)
 
 ## Bugs
 

@@ -71,6 +71,19 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A mover stayed in her old block](mover-stays-in-old-block.md)
 - [Lin An passed for Li Nan](other-name-same-letters.md)
 - [A reply from before she left undid her opt-out](earlier-reply-undoes-leave.md)
+- [A later answer was enrolled while the relays with hers were down](answer-behind-dead-relays.md)
+- [A leave by an ended enrolment opts out a housemate](ended-leave-opts-out-housemate.md)
+- [A junk row that is like a member's in every cell is imported (open)](junk-like-a-member.md)
+- [Leaving by a replaced enrolment left nothing](leave-for-one-person-leaves-nothing.md)
+- [A leave posts several codes at once](leave-posts-in-a-burst.md)
+- [The next copy of a waiting answer enrolled its phone](repeat-enrols-waiting.md)
+- [A phone's repeats of a code could be used up, or silenced](repeats-of-codes.md)
+- [A reply that is accepted between two leaves enrols erased keys (open)](reply-between-leaves.md)
+- [A second list of movers left them in their old group](second-movers-stay.md)
+- [A reboot before the first run shows the day of her slip (open)](slip-date-shows-after-reboot.md)
+- [Ending a spare enrolment opted her out](spare-leave-opts-out.md)
+- [With no team, a light reader waits for replicas that are silent (open)](stopgap-waits-for-silent.md)
+- [Deleting her correction took a housemate's text](wrong-answer-loses-text.md)
 
 ## Corrections, edits and scheduled alerts
 
@@ -125,6 +138,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An import blanked a scheduled alert's field](user-scheduled-merge-field-taken-away.md)
 - ["Yes" at the question sent nothing](user-yes-sends-nothing.md)
 - [Open: a whole thread is handed in again after a restore](whole-thread-again.md)
+- [A cancelled ballot's correction had the next code](cancelled-ballot-takes-next-code.md)
+- [A deleted correction from 0.6.0 can be shown again](deleted-correction-returns.md)
+- [An edit of the text dropped merging and urgency](edit-drops-merge-and-urgency.md)
+- [A follow-up went to other people than the first alert](follow-up-goes-astray.md)
+- ["Keep" froze a field that had not changed](keep-freezes-unchanged-field.md)
+- [A keyed correction could not be repeated](keyed-correction-retry-refused.md)
+- [A newcomer blocked every edit of a kept ballot](newcomer-blocks-edit.md)
 
 ## The console
 
@@ -198,6 +218,8 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [At a budget's floor, an agent saves nothing for over 45 s (open)](stall-at-the-floor.md)
 - [An agent did not take its new key if there was a revocation before or after](new-key-never-taken.md)
 - [A very thin link publishes nothing (open)](very-thin-link.md)
+- [An agent that was often away for minutes never called a long alert saved](long-gaps-repeat.md)
+- [An agent reads a whole mailing before it sends (open)](slow-start-in-a-mailing.md)
 
 ## The agent: its store and clock
 
@@ -226,6 +248,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An erasure that failed had been made](agent-failed-erasure-is-made.md)
 - [The status said nothing of a full disk](agent-full-disk-status-says-well.md)
 - [An alert went although its renewal was refused](agent-refused-renew-is-sent.md)
+- [One failed write brought a review at the agent's next start](brief-full-disk-brings-review.md)
 
 ## Backups, restores and handovers
 
@@ -273,6 +296,8 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A missing backup folder gave "os error 2"](missing-backup-folder.md)
 - [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
 - [Open: a forgotten phone that misses the mark says "enrolled"](restore-mark-pruned.md)
+- [A device that has its place back sends to phones that its successor cut off](returned-device-forgets-cut-offs.md)
+- [A device that had its place back told no phone](returned-device-tells-nobody.md)
 
 ## Phones: reading and showing alerts
 
@@ -353,6 +378,26 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
 - [The app cannot join an organizer whose listing has yet to take effect](app-cannot-join-new-organizer.md)
 - [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
+- [A backlog can undo a block that was lifted](backlog-undoes-block.md)
+- [A block hid an earlier alert that false clocks had dated ahead](block-hides-alert-from-the-future.md)
+- [A front that answered just in time held a backlog for 25 s](dawdling-front.md)
+- [Three dead dials kept a subscriber from dialling](dead-queues-block-dials.md)
+- [A false claim of pruning made a phone skip the oldest kept page](false-pruning-skips-a-page.md)
+- [A returning phone called a new alert expired, after clocks had been ahead](fresh-alert-called-expired.md)
+- [Replicas that restarted in quick waves made a subscriber late](hasty-waves.md)
+- [A phone that was killed forgot the spare data that it had spent](kills-refill-spare-data.md)
+- [One lagging relay passed for a full network](lagging-relay.md)
+- [A repair back across a change of pace cut light readers off](light-reader-misses-repair.md)
+- [A light reader with no team waits once her spare data is used (open)](light-spare-data-runs-out.md)
+- [Many cut links between replicas made a subscriber late](many-cut-links.md)
+- [A newcomer who is added alone gets the next ballot's code](newcomer-alone-gets-next-value.md)
+- [An alert with a false date is judged by her word from when the phone went off](old-block-judges-future-alert.md)
+- [Her answer was taken for terms that she had not been shown](open-question-changes-unasked.md)
+- [Phones heard late of a repair that a shard had long waited for](phones-miss-repair.md)
+- [A phone whose change of keys was set aside needs the true folder (open in part)](set-aside-keys-need-folder.md)
+- [Four small faults in what an organizer is told](small-faults-of-reports.md)
+- [Two faulty replicas made a subscriber late](two-faulty-partners.md)
+- [A housemate's enrolment hid one that waited](waiting-housemate-counts-as-well.md)
 
 ## Phones: clocks
 
@@ -373,6 +418,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [One relay's wrong clock cut off light readers](fast-relay-cuts-off-light.md)
 - [A fast clock and an announced change stopped all reading](phone-fast-clock-never-reads.md)
 - [One fast relay of two kept `run --once` from ending](phone-once-hangs-on-fast-relay.md)
+- [A block across a reboot goes by a clock that was changed (open)](block-by-a-changed-clock.md)
 
 ## Phones: storage
 
@@ -418,6 +464,8 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A new layout fills the fronts (open)](new-layout-fills-fronts.md)
 - [A planned address was dialled too soon](operator-planned-move-cuts-partners.md)
 - [nginx's stock limit turns browsers away](reports-nginx-runs-out.md)
+- [One address could push others out of three waiting rooms](one-address-pushes-others-out.md)
+- [A full relay refused the partners that it needed](partners-wait-with-phones.md)
 
 ## Light reads, which subscriptions replaced
 
@@ -470,6 +518,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Open: a bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
 - [Open: a rollback that leaves no trace, beside a second bad disk, loses a saved page](unseen-rollbacks.md)
 - [Two torn logs of three stopped a shard](torn-logs-stop-shard.md)
+- [Clocks that were ahead past midnight stop a shard until that day, or a repair](clocks-ahead-past-midnight.md)
+- [Open: a majority of copied disks waits for a repair though it lacks nothing](copies-await-repair.md)
+- [A shard that had once been repaired used page numbers again](repaired-shard-forgets.md)
+- [Relays that are short of processor time stop, and do not only slow down](starved-relays-stop.md)
 
 ## Replication: replacing and adding relays
 
@@ -497,6 +549,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Relays that were replaced while down went on with the old log](replaced-relays-return.md)
 - [A restored relay never rejoined if the others had moved or been replaced](restored-relay-knows-nobody.md)
 - [Two new relays published their folder](two-newcomers-publish.md)
+- [Open: a revocation stops a shard while most of its listed replicas are down](change-while-newcomer-is-late.md)
+- [One death stopped a shard whose newcomer was late](death-while-newcomer-is-late.md)
+- [Relays that were moved waited for a newcomer that had been withdrawn](withdrawn-newcomer-stops-move.md)
 
 ## Repairs and forks
 
@@ -538,6 +593,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An expired certificate shuts browsers out, and no status says so (open)](reports-renewal-unread.md)
 - [`fed set` signed web addresses that no browser can use](unusable-web-addresses.md)
 - ["3 of 2 other relays answer"](user-three-of-two-relays.md)
+- [The guide let a replaced relay be switched off too soon](guide-frees-replaced-relay-early.md)
+- [Mending clocks that were ahead undid a revocation](mended-clocks-undo-revocation.md)
+- [`fed publish` gave up on relays whose disks were only slow](publish-gives-up-on-slow-disks.md)
+- [Withdrawing a change also dropped a later plan for the same thing](withdrawal-drops-other-plan.md)
 
 ## Upgrades
 
