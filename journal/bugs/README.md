@@ -597,6 +597,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Mending clocks that were ahead undid a revocation](mended-clocks-undo-revocation.md)
 - [`fed publish` gave up on relays whose disks were only slow](publish-gives-up-on-slow-disks.md)
 - [Withdrawing a change also dropped a later plan for the same thing](withdrawal-drops-other-plan.md)
+- [A repair after false clocks shuts out a device that nobody revoked](repair-shuts-out-new-device.md)
 
 ## Upgrades
 

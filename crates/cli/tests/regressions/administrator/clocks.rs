@@ -182,6 +182,24 @@ fn a_revocation_stands_when_clocks_that_were_ahead_are_mended() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: repair-shuts-out-new-device")]
+fn a_repair_keeps_an_organizer_who_was_added_while_false_clocks_stopped_the_shard() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let mend = put_ahead(&mut world, 3 * 86_400);
+    world.change("set --retention-days 30");
+    mend();
+    world.wait_for("the advice", || {
+        super::said(&world.run("fed status")).contains("from the future")
+    });
+    world.ok("org --dir bo init --name Bo --roster 50");
+    world.ok("fed add-organizer bo/request.json --yes --in 2");
+    world.publish("--yes");
+    world.ok("fed repair --yes --in 2");
+    let listed = world.newest().organizers.len();
+    assert_eq!(listed, 2, "open bug: repair-shuts-out-new-device");
+}
+
+#[test]
 fn a_relays_date_goes_back_with_its_clock() {
     let mut world = World::founded_with(2, "--buckets 1");
     let shim = Shim::new(&world.path("shim"), 0, 0).unwrap();
