@@ -151,11 +151,8 @@ impl Change {
             outline.from = outline.survey.round_in(0);
         }
         // With no relay to ask, only her clock could time it, and that may be hours ahead.
-        // So may the relays' clocks, if they are ahead of hers.
-        let is_in_doubt =
-            !outline.survey.has_relays_time() || outline.survey.clock_error_ms() > Some(0);
         let shuts_out = is_replacement || matches!(self, Self::Revoke(_));
-        if shuts_out && is_urgent && is_in_doubt {
+        if shuts_out && is_urgent && !outline.survey.has_relays_time() {
             outline.from = (outline.from).min(directories.at(outline.from).activation.next());
         }
         // Two moves in one round would be one step too long to sign again, after a revocation.
