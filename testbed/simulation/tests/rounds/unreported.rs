@@ -65,7 +65,12 @@ fn break_15_a_leader_that_runs_one_round_in_four_is_reported() {
             assert_eq!(slow, is_reported.then_some(vec![Shard(0)]));
             world.run(ROUND_MS);
         }
-        assert_eq!(world.leader(Shard(0)), Some(first_leader(&world)));
+        let is_replaced = (0..150).any(|_| {
+            let is_other = world.leader(Shard(0)) != Some(first_leader(&world));
+            world.run(ROUND_MS);
+            is_other
+        });
+        assert_eq!(is_replaced, is_reported, "one round in {period}");
     }
 }
 
