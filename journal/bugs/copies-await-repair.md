@@ -8,3 +8,5 @@
 `two_old_copies_of_three_use_no_number_again` plays that run.
 
 **Tests.** The expected failures `two_copies_of_three_that_lack_nothing_go_on` and `a_copy_and_an_empty_disk_of_three_that_lack_nothing_go_on`. The second restores a demand that the earlier fix had dropped from a test.
+
+**Witnesses do not end it.** [An agent's receipt](lost-majority.md#witnesses) proves that a page exists, and nothing proves that there is no later one: the agent that saved it may be off. Copies are now also doubted beside a third whose process alone was restarted.

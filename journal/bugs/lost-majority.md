@@ -25,3 +25,18 @@
 - The second was too wide. After a true move, a majority holds the newest committed entry. Backups of different ages fail that check, so they now wait for a repair: `backups_of_different_ages_do_not_pass_for_a_move`. Only copies of one moment still pass.
 
 A [repaired shard](repaired-shard-forgets.md) also escaped the wait. Its cost is listed as [copies-await-repair](copies-await-repair.md).
+
+## Witnesses
+
+| Change | Closes | Test |
+| --- | --- | --- |
+| A sound replica tells lost ones if it has had no leader since its process started. It then counts as rebooted, unless they started within four pages of its last | The survivor that was off | `nor_do_two_lost_disks_beside_a_third_that_was_away_and_did_not_reboot` |
+| An agent shows its newest receipt to a stopped shard's replicas. The survey treats that page as one in an archive | Both cases, while some agent has run since the lost pages and reaches the replicas within their 3 s at the gate | `an_agents_receipt_…`, in the simulation and on real processes |
+
+The receipt is certified, so a stolen laptop cannot stop a shard with it. `fed repair` also no longer says that "0 pages" become void, when nobody can know how many.
+
+**Cost.** Two lost disks of three now need a repair if the third's process was restarted too, even if nothing was lost. Each stop costs an agent one receipt for each replica.
+
+**Wrong first versions.** A field in the report would have kept 0.6.0's replicas from hearing upgraded ones, so it is a message that they drop. The survivor's time was first that of its archive, which can trail its log.
+
+**Still open** with no such agent: a survivor that was only cut off, and copies of all disks from one moment. Each has a twin that lacks nothing and must go on, with the same disks and messages. An agent keeps the receipt only in memory, and followers and phones show none.

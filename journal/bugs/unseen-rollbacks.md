@@ -7,9 +7,12 @@
 **Why the replicas cannot fix it.** Take a second run in which that page was never made, a only reboots, b is wiped and c is dead. The three have the same bytes and hear the same. That run has one lost disk and one dead relay of four, and must go on. So the first goes on too.
 A longer wait than 3 s only needs a longer silence. [Even shards](../even-shards.md) has the same argument for three.
 
-**Untried.** An agent that kept its last receipt could notice the loss afterwards, and send again.
+**Untried.** An agent could also notice the loss afterwards, and send again.
 
 **Tests.** Expected failures in `simulation/lost_majority.rs` and `forgotten_swaps.rs`.
 
 **A second reader's verdict.** The argument holds for the replicas: the two runs give them the same disks and messages. It does not cover the whole system, since agents and followers hold certificates of the lost page.
 They could shorten the loss but not rule it out, as they may all be silent too. One rollback that did leave a trace was being missed, and is [now counted](torn-logs-stop-shard.md): zeros in place of synced frames.
+
+**Narrowed.** Agents now [show their newest receipts](lost-majority.md#witnesses). With one running, the three wait for c and nothing is lost: `it_makes_a_rollback_and_a_wiped_disk_wait_for_the_silent_replica_that_has_the_page`.
+The expected failures have no agent. If every replica answers and none looks lost, the gate opens at once, and so can come before the receipt.

@@ -82,11 +82,22 @@ impl Certified {
             let placed = (header.bucket, header.number) == (*bucket, self.number);
             page.verify(directory).ok().filter(|_| placed)
         };
-        let sound = (receipt.shard, receipt.number, receipt.round)
-            == (shard, self.number, self.round)
+        let sound = (receipt.number, receipt.round) == (self.number, self.round)
             && (directory.settings.buckets_of(shard)).eq(self.pages.iter().map(|page| page.0))
-            && !directories.is_void(shard, self.number, receipt.directory)
-            && certified.verify(directory).is_ok();
+            && receipt_stands(directories, shard, &certified);
         sound.then(|| self.pages.iter().map(head).collect())?
     }
+}
+
+/// Whether it is this shard's, certified and not void.
+pub(crate) fn receipt_stands(
+    directories: &Directories,
+    shard: Shard,
+    certified: &CertifiedReceipt,
+) -> bool {
+    let receipt = &certified.receipt;
+    receipt.shard == shard
+        && !directories.is_void(shard, receipt.number, receipt.directory)
+        && (directories.named_in(shard, receipt.directory, receipt.round))
+            .is_ok_and(|directory| certified.verify(directory).is_ok())
 }

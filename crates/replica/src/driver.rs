@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directories, Identity, RelayId, Shard, SignedDirectory};
+use lantern_protocol::{CertifiedReceipt, Directories, Identity, RelayId, Shard, SignedDirectory};
 use parking_lot::Mutex;
 
+use crate::certified::receipt_stands;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::clock_note::ClockNote;
@@ -73,6 +74,8 @@ struct Shared {
     current_at: Option<Instant>,
     /// Kept out of the queue, which may drop things.
     directories: Directories,
+    /// One past the newest page whose receipt an agent has shown.
+    shown_end: u64,
     queued: BTreeMap<RelayId, usize>,
 }
 
@@ -161,6 +164,7 @@ impl Replica {
             status: node.status(),
             refreshed: started,
             current_at: None,
+            shown_end: 0,
             queued: BTreeMap::new(),
             directories,
         }));
@@ -221,6 +225,20 @@ impl Replica {
         self.enqueue(Input::Propose(proposal))
             .then_some(())
             .ok_or(Refusal::Overloaded)
+    }
+
+    /// Takes an agent's proof that a page was saved. A replica that is recovering waits for a log that has it.
+    pub fn show(&self, certified: &CertifiedReceipt) {
+        let (shared, number) = (self.shared.lock(), certified.receipt.number.0);
+        if shared.status.role != Role::Recovering || number < shared.shown_end {
+            return;
+        }
+        let directories = shared.directories.clone();
+        drop(shared);
+        if receipt_stands(&directories, self.shard, certified) {
+            let end = &mut self.shared.lock().shown_end;
+            *end = number.saturating_add(1).max(*end);
+        }
     }
 
     /// Says that the link to `peer` has closed. If it led, the election starts without waiting.
@@ -340,6 +358,7 @@ impl Worker {
                 directory_version = shared.directories.latest().version;
                 self.node.set_directories(shared.directories.clone());
             }
+            self.node.note_saved(shared.shown_end);
             drop(shared);
             for input in first
                 .into_iter()

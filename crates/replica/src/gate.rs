@@ -1,6 +1,6 @@
 //! How far a replica has come through [`crate::recovery`], and what its peers have reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::RelayId;
 
@@ -15,6 +15,12 @@ pub(crate) struct Gate {
     pub trust: Trust,
     /// As in its reports.
     pub may_have_forgotten: bool,
+    /// It has had no leader since it started.
+    pub was_absent: bool,
+    /// The peers that have said the same.
+    pub absentees: BTreeSet<RelayId>,
+    /// When the replica started. Unlike `since_ms`, it stays when the gate is passed again.
+    pub started_ms: u64,
     pub incarnations: Incarnations,
     /// `None` until a survey succeeds. Until then Raft hears nothing and says nothing.
     pub floor: Option<Position>,
@@ -46,6 +52,9 @@ impl Gate {
         Self {
             trust,
             may_have_forgotten: !sound,
+            was_absent: true,
+            absentees: BTreeSet::new(),
+            started_ms: now.steady_ms,
             incarnations,
             floor: sound.then(Position::default),
             reports: BTreeMap::new(),

@@ -78,6 +78,8 @@ pub(crate) enum Body {
     },
     /// Answers a [`RecallRequest`] with each bucket's page.
     Recalled(Vec<Bytes>),
+    /// To a replica whose disk is lost: the sender has had no leader since its process started.
+    Absent,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,7 +194,8 @@ impl Body {
             | Self::Vouch { .. }
             | Self::Signatures { .. }
             | Self::Seen { .. }
-            | Self::Recalled(_) => true,
+            | Self::Recalled(_)
+            | Self::Absent => true,
         }
     }
 }

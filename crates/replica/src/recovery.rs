@@ -189,6 +189,18 @@ pub(crate) fn needs_repair(reports: &BTreeMap<RelayId, &Report>) -> bool {
             .is_some_and(|it| is_lost(&it.membership.voters) || is_lost(&it.membership.outgoing))
 }
 
+/// Whether every voter has answered, and a certified page is in none of their logs.
+pub(crate) fn has_lost_a_page(reports: &BTreeMap<RelayId, &Report>) -> bool {
+    let most = |of: fn(&Report) -> u64| reports.values().map(|it| of(it)).max();
+    let newest = reports.values().max_by_key(|it| it.commit.index);
+    let have_answered = |it: &Membership| {
+        let mut voters = it.voters.iter().chain(&it.outgoing);
+        !it.voters.is_empty() && voters.all(|id| reports.contains_key(id))
+    };
+    newest.is_some_and(|it| have_answered(&it.membership))
+        && most(|it| it.pages_logged) < most(|it| it.pages_archived)
+}
+
 /// The floor if `peer` were silent, provided that every majority includes a sound replica even so.
 pub(crate) fn survey_without(reports: &BTreeMap<RelayId, &Report>, peer: RelayId) -> Option<Floor> {
     let mut others = reports.clone();

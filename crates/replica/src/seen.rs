@@ -92,7 +92,7 @@ pub(crate) fn verify(
     stands.then_some((page, head))
 }
 
-/// What the followers have shown a lone replica since its start.
+/// What a replica has been shown since its start: by agents, and if it is alone, by the followers.
 #[derive(Default)]
 pub(crate) struct Shown {
     answered: BTreeSet<RelayId>,
@@ -113,6 +113,10 @@ impl Shown {
             self.end = self.end.max(page.and_then(end_of).unwrap_or(0));
             self.answered.insert(from);
         }
+    }
+
+    pub fn note_end(&mut self, end: u64) {
+        self.end = self.end.max(end);
     }
 
     pub fn has_answered(&self, relay: RelayId) -> bool {

@@ -31,6 +31,8 @@ pub enum ToRelay {
     Stamp([u8; 32]),
     /// Asks a replica for one receipt that the agent has skipped. One that lacks it says nothing.
     Recall { shard: Shard, number: PageNumber },
+    /// Her newest receipt of a shard that has stopped. A replica that is starting does not go on without that page.
+    Show(Box<CertifiedReceipt>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

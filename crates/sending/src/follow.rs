@@ -325,6 +325,6 @@ fn grace_ms(settings: &Settings) -> u64 {
 }
 
 /// How long a replica may send nothing.
-fn silence_ms(settings: &Settings) -> u64 {
+pub(crate) fn silence_ms(settings: &Settings) -> u64 {
     settings.page_gap_ms() + u64::from(settings.page_lag_ms())
 }

@@ -25,6 +25,7 @@ mod queue;
 mod recall;
 mod sender;
 mod shard;
+mod testimony;
 mod time;
 mod traffic;
 mod turns;

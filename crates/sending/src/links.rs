@@ -25,6 +25,7 @@ use rand::CryptoRng;
 use crate::follow::is_genuine;
 use crate::portion::Ration;
 use crate::recall::Recalls;
+use crate::testimony::Testimony;
 use crate::traffic::{Outage, Traffic, count, outage_ms};
 use crate::turns::{Fate, Turn};
 use crate::{
@@ -43,6 +44,10 @@ pub trait Transport {
     fn state(&self, relay: RelayId) -> LinkState;
     /// How many relays are linked, and how many should be.
     fn counts(&self) -> (usize, usize);
+    /// How many of those that are linked are reached only through another.
+    fn detours(&self) -> usize {
+        0
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,6 +94,7 @@ pub struct Links {
     ration: Ration,
     followers: Followers,
     recalls: Recalls,
+    testimony: Testimony,
     claimant: Claimant,
     /// Offers that wait for their time, oldest first.
     made: VecDeque<Made>,
@@ -97,6 +103,8 @@ pub struct Links {
     tick_due_ms: u64,
     /// After a pause, the frames that she hears until then may have waited through it.
     waking_until_ms: u64,
+    /// When an invite or a receipt last showed the relays' time.
+    timed_ms: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -131,11 +139,13 @@ impl Links {
             ration: Ration::new(settings),
             followers: Followers::new(settings, key),
             recalls: Recalls::new(settings, &key),
+            testimony: Testimony::default(),
             claimant: Claimant::new(key),
             made: VecDeque::new(),
             making_since_ms: None,
             tick_due_ms: now.steady_ms,
             waking_until_ms: 0,
+            timed_ms: 0,
             outputs: VecDeque::new(),
             directories,
         }
@@ -159,6 +169,7 @@ impl Links {
 
     pub fn handle_unlinked(&mut self, relay: RelayId) {
         self.invites.handle_loss(relay);
+        self.testimony.handle_loss(relay);
         (self.followers).handle_loss(relay, &self.directories.latest().settings);
     }
 
@@ -196,6 +207,9 @@ impl Links {
             ToAgent::CannotFollow { shard, refusal } => {
                 let refused = &mut self.shared.traffic.lock().receipts_refused;
                 count(refused, refusal.to_string());
+                if refusal == Refusal::CatchingUp {
+                    self.testimony.handle_catching_up(shard);
+                }
                 if let Some(follower) = self.followers.of(shard) {
                     follower.handle_loss(relay, &self.directories.latest().settings);
                 }
@@ -266,6 +280,7 @@ impl Links {
             return;
         }
         let taken = (self.invites).handle_invite(from, invite, &self.directories, now.unix_ms);
+        self.timed_ms = now.steady_ms;
         if let Err(rejection) = taken {
             let mut traffic = self.shared.traffic.lock();
             traffic.clock_is_off |= rejection == Rejection::Untimely;
@@ -309,6 +324,7 @@ impl Links {
             let start_ms = self.settings().round_start_ms(receipt.round);
             // Her next turn on a rota may be minutes away.
             traffic.clock_is_off &= start_ms.abs_diff(now.unix_ms) > CLOCK_TOLERANCE_MS;
+            self.timed_ms = now.steady_ms;
             traffic.note_receipt(shard, now.unix_ms);
             if let Some(is_left_out) = is_left_out {
                 traffic.note_turn(shard, is_left_out.then_some(start_ms));
@@ -324,6 +340,7 @@ impl Links {
                 checked_lately,
             };
             (self.outputs).push_back(Output::Notice(Notice::Receipt(outcome)));
+            self.testimony.handle_receipt(certified, now.steady_ms);
         }
     }
 
@@ -457,6 +474,7 @@ impl Links {
         let directory = self.directories.at_time(now.unix_ms);
         let is_linked = |relay| transport.is_linked(relay);
         let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
+        let shown = self.testimony.poll(directory, is_linked, now.steady_ms);
         if self.followers.is_crowded() {
             self.ration.limit.handle_crowded();
         }
@@ -467,10 +485,12 @@ impl Links {
         let shares = (self.claimant).poll_shares(&self.directories, now.unix_ms, rng);
         let shares = shares.into_iter().flatten();
         let shares = shares.map(|(relay, share)| (relay, ToRelay::Budget(share.into())));
-        let frames = requests.into_iter().chain(shares);
+        let frames = requests.into_iter().chain(shown).chain(shares);
         (self.outputs).extend(frames.map(|(relay, frame)| Output::Frame(relay, frame)));
         let mut traffic = self.shared.traffic.lock();
         traffic.note_links(transport.counts(), now.unix_ms);
+        traffic.detours = transport.detours();
+        traffic.note_silence(now.steady_ms.saturating_sub(self.timed_ms));
         traffic.follow(directory);
     }
 

@@ -43,6 +43,9 @@ pub enum Trouble {
 pub struct Traffic {
     pub relays: usize,
     pub relays_linked: usize,
+    /// Those of them that are reached only through another.
+    #[serde(default)]
+    pub detours: usize,
     pub last_offer_ms: Option<u64>,
     /// Sound invites name rounds that are far from this machine's clock.
     pub clock_is_off: bool,
@@ -180,6 +183,11 @@ impl Traffic {
                 .for_each(|it| it.pages_since_offer = 0);
         }
         self.looked_ms = now_ms;
+    }
+
+    /// Relays that have long given no time may have had the wrong one themselves.
+    pub(crate) fn note_silence(&mut self, for_ms: u64) {
+        self.clock_is_off &= for_ms <= self.longest_gap_ms;
     }
 
     pub(crate) fn note_shard_offer(&mut self, task: (Shard, Round), to: RelayId, now_ms: u64) {
@@ -356,6 +364,10 @@ mod tests {
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::NoRelays]);
         traffic.clock_is_off = true;
         assert_eq!(traffic.troubles(NOW_MS), [Trouble::Clock]);
+        traffic.note_silence(traffic.longest_gap_ms);
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::Clock]);
+        traffic.note_silence(traffic.longest_gap_ms + 1);
+        assert_eq!(traffic.troubles(NOW_MS), [Trouble::NoRelays]);
     }
 
     #[test]

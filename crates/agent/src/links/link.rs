@@ -15,7 +15,8 @@ use tokio::time::sleep;
 const DIRECTORY_PAUSE: Duration = Duration::from_millis(50);
 
 pub enum LinkEvent {
-    Up(Sender),
+    /// With the go-between, if it is a detour.
+    Up(Sender, Option<PublicKey>),
     Frame(ToAgent),
     /// The relay took a newer link with this agent's key, so another copy is running. `Down` follows.
     Displaced,
@@ -46,7 +47,8 @@ impl RelayLink {
         if is_up.swap(true, Ordering::Relaxed) {
             self.report(LinkEvent::Down).await;
         }
-        self.report(LinkEvent::Up(link.sender)).await;
+        self.report(LinkEvent::Up(link.sender, link.go_between))
+            .await;
         let Err(cause) = self.read(link.receiver).await;
         is_up.store(false, Ordering::Relaxed);
         if is_displaced(&cause) {

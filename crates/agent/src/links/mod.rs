@@ -133,7 +133,7 @@ impl Links {
     fn handle(&mut self, relay: RelayId, event: LinkEvent) {
         let now = now(self.started);
         match event {
-            LinkEvent::Up(_) => self.core.handle_linked(relay),
+            LinkEvent::Up(..) => self.core.handle_linked(relay),
             LinkEvent::Displaced => self.core.handle_displaced(relay, now),
             LinkEvent::Down => {
                 self.stamper.handle_loss(relay);

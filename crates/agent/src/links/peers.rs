@@ -22,6 +22,7 @@ struct Peer {
     address: String,
     task: JoinHandle<()>,
     sender: Option<Sender>,
+    is_detour: bool,
 }
 
 pub struct Peers {
@@ -83,6 +84,7 @@ impl Peers {
                     address: relay.mesh_address.clone(),
                     task: tokio::spawn(link.run()),
                     sender: None,
+                    is_detour: false,
                 }
             });
         }
@@ -96,8 +98,10 @@ impl Peers {
     pub async fn next_event(&mut self) -> (RelayId, LinkEvent) {
         let (relay, event) = self.events.recv().await.expect("a sender is kept here");
         match (&event, self.peers.get_mut(&relay)) {
-            (LinkEvent::Up(sender), Some(peer)) => peer.sender = Some(sender.clone()),
-            (LinkEvent::Down, Some(peer)) => peer.sender = None,
+            (LinkEvent::Up(sender, go_between), Some(peer)) => {
+                (peer.sender, peer.is_detour) = (Some(sender.clone()), go_between.is_some())
+            }
+            (LinkEvent::Down, Some(peer)) => (peer.sender, peer.is_detour) = (None, false),
             _ => {}
         }
         (relay, event)
@@ -133,6 +137,10 @@ impl Transport for Peers {
     fn counts(&self) -> (usize, usize) {
         let linked = self.peers.values().filter(|peer| peer.sender.is_some());
         (linked.count(), self.peers.len())
+    }
+
+    fn detours(&self) -> usize {
+        self.peers.values().filter(|peer| peer.is_detour).count()
     }
 }
 

@@ -100,6 +100,10 @@ pub async fn read_requests(
             ToRelay::Recall { shard, number } => {
                 feeds.recall((mesh, agent), shard, number, &sender)?
             }
+            ToRelay::Show(certified) => {
+                (mesh.shards.get(certified.receipt.shard))
+                    .inspect(|it| it.replica.show(&certified));
+            }
             ToRelay::Stamp(stamp) => mesh.contacts.note_stamp(agent, stamp),
             ToRelay::Budget(message) => mesh.pass_on(Input::AgentBudget(agent, message)).await,
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use lantern_feed::Load;
 use lantern_link::WebCertificate;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{LastContact, Pass, PublicKey, RelayId, Round, Settings, Shard};
 use lantern_serve::{Server, SubscriptionCounts};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,10 @@ use crate::versions::Versions;
 const FULL: &str = "it turns phones away, having no room for their subscriptions; raise \
     `--max-subscriptions`, `--max-share-mib` or `--uplink-mbit` as far as this machine allows, or else \
     tell the administrator";
+
+/// A shard has stopped once it has missed so many pages, over longer than two changes of leader take.
+const STOPPED_PAGES: u64 = 10;
+const STOPPED_MS: u64 = 60_000;
 
 /// What a status is read from.
 pub(crate) struct Monitor {
@@ -65,6 +69,9 @@ pub struct Status {
     pub agents: u64,
     /// The other relays that this one has ever heard from.
     pub peers: Vec<(RelayId, LastContact)>,
+    /// The relays that it reaches only through another.
+    #[serde(default)]
+    pub detours: usize,
     /// Under a budget, the recent sums that set the pace, by the round that starts their period.
     pub noisy_sums: Vec<(Round, i64)>,
     #[serde(flatten)]
@@ -80,6 +87,9 @@ pub struct Status {
     pub load: Load,
     #[serde(default)]
     pub subscriptions: SubscriptionCounts,
+    /// Its certificate for browsers has expired, or cannot be read.
+    #[serde(default)]
+    pub has_bad_certificate: bool,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
     pub problems: Vec<String>,
 }
@@ -122,7 +132,7 @@ impl Status {
         problems.extend(unstarted.map(|shard| format!("shard {shard}: starting")));
         for (shard, held) in &held {
             let is_listed = in_force.replicas(*shard).contains(&monitor.me);
-            let found = shard_problems(held, is_listed).into_iter();
+            let found = shard_problems(held, is_listed, &in_force.settings).into_iter();
             problems.extend(found.map(|problem| format!("shard {shard}: {problem}")));
         }
 
@@ -135,9 +145,9 @@ impl Status {
             .map(|it| (it.load(), it.subscriptions()))
             .unwrap_or_default();
         problems.extend(uplink_problem(&load));
-        problems.extend(
-            (monitor.web_certificate.iter()).flat_map(|it| browsers::problems(it, now_ms())),
-        );
+        let web = (monitor.web_certificate.iter()).flat_map(|it| browsers::problems(it, now_ms()));
+        let web = Vec::from_iter(web);
+        problems.extend_from_slice(&web);
         problems.extend(subscriptions.is_full.then(|| FULL.into()));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
@@ -152,6 +162,7 @@ impl Status {
             directory: directories.latest().version,
             agents: monitor.agents.get() as u64,
             peers: peers.collect(),
+            detours: monitor.peers.by_detour(),
             noisy_sums: monitor.sums.get().iter().collect(),
             vitals,
             shards: shards.collect(),
@@ -159,6 +170,7 @@ impl Status {
             forked: monitor.following.forked(),
             load,
             subscriptions,
+            has_bad_certificate: !web.is_empty(),
             problems,
         }
     }
@@ -176,7 +188,7 @@ fn uplink_problem(load: &Load) -> Option<String> {
 }
 
 /// A shard that the relay is yet to take on, or is handing over, is not expected to be whole.
-fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
+fn shard_problems(held: &Held, is_listed: bool, settings: &Settings) -> Vec<String> {
     let status = held.replica.status();
     let mut problems = Vec::new();
     let stuck = status
@@ -188,6 +200,11 @@ fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
             held.problem()
                 .filter(|_| stuck.is_none())
                 .map(|it| it.to_string()),
+        );
+        let last = status.last_round.filter(|_| problems.is_empty());
+        problems.extend(
+            last.and_then(|it| stall(it, settings, now_ms()))
+                .map(String::from),
         );
         if let missing @ 1.. = status.missing_pages {
             problems.push(format!(
@@ -211,6 +228,16 @@ fn shard_problems(held: &Held, is_listed: bool) -> Vec<String> {
         )
     }));
     problems
+}
+
+/// A replica can be current in a shard that makes no pages.
+fn stall(last: Round, settings: &Settings, now_ms: u64) -> Option<&'static str> {
+    let last_ms = settings.round_start_ms(last);
+    let allowed_ms = STOPPED_MS.max(STOPPED_PAGES * settings.page_gap_ms());
+    (last_ms.abs_diff(now_ms) > allowed_ms).then_some(match last_ms > now_ms {
+        true => "its last page is from the future; if this clock is right, tell the administrator",
+        false => "it has stopped making pages; tell the administrator",
+    })
 }
 
 #[cfg(test)]

@@ -99,6 +99,8 @@ impl Group {
         let memory = (trust, self.gate.incarnations.clone());
         self.gate = Gate {
             may_have_forgotten: self.gate.may_have_forgotten,
+            was_absent: self.gate.was_absent,
+            started_ms: self.gate.started_ms,
             ..Gate::new(&self.setup, memory, self.rng.random(), self.now)
         };
         self.step_down();

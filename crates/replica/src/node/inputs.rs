@@ -145,6 +145,7 @@ impl<S: Store> Node<S> {
             Body::Raft { term, message } => self.handle_raft(from, term, message),
             Body::Report { report, .. } if report.term > limit => {}
             Body::Report { report, .. } => self.reports.handle(group, from, report, is_fresh),
+            Body::Absent => _ = group.gate.absentees.insert(from),
             Body::Fetch(mut numbers) => {
                 numbers.retain(|it| !self.signing.repeat(group, from, *it, &mut self.outbox));
                 self.disk.read_for(from, numbers);

@@ -61,6 +61,7 @@ impl Reports {
 
     pub fn tick(&mut self, group: &mut Group, is_following: bool) {
         let now_ms = group.now.steady_ms;
+        group.gate.was_absent &= group.leader().is_none();
         if now_ms >= group.gate.report_due_ms {
             // A replica that is not following may have been replaced, and nobody would say so unasked.
             let surveying = !group.is_sound() || !is_following;
@@ -82,6 +83,10 @@ impl Reports {
     pub fn send(&mut self, group: &Group, mut own: Report, outbox: &mut Outbox) {
         own.rounds_held = rounds_held(group, own.certified_round);
         for (to, wants_reply) in std::mem::take(&mut self.owed) {
+            let is_lost = (group.gate.report_of(to)).is_some_and(|it| !it.trust.looks_intact());
+            if is_lost && group.gate.was_absent && group.is_sound() {
+                outbox.send(to, Body::Absent);
+            }
             let echo = group.gate.report_of(to).map(|theirs| theirs.challenge);
             let report = Report {
                 echo,

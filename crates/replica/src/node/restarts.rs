@@ -1,15 +1,31 @@
 //! The node's side of [`crate::recovery`]: passing the gate, and what a peer's restart makes void.
 
+use std::collections::BTreeMap;
+
 use lantern_protocol::RelayId;
 use raft::{INVALID_ID, Progress};
 
 use super::apply::Acknowledgements;
 use super::group::Group;
+use super::state::Node;
 use super::timing::APPENDS_IN_FLIGHT;
 use crate::membership::raft_id;
 use crate::position::Position;
-use crate::recovery::{Report, SURVEY_WAIT_MS, Trust, needs_repair, survey, survey_without};
+use crate::recovery::{
+    Report, SURVEY_WAIT_MS, Trust, has_lost_a_page, needs_repair, survey, survey_without,
+};
 use crate::starts::Incarnations;
+use crate::store::Store;
+
+/// A round's page is certified within the time of so many pages.
+const PAGES_UNDER_WAY: u64 = 4;
+
+impl<S: Store> Node<S> {
+    /// Takes it as proved that the pages before `end` were certified.
+    pub fn note_saved(&mut self, end: u64) {
+        self.group.gate.shown.note_end(end);
+    }
+}
 
 /// Takes in starts that we did not know of. If one is ours this disk has forgotten it, so we need a newer one.
 pub(super) fn note_starts(group: &mut Group, news: &Incarnations, acks: &mut Acknowledgements) {
@@ -61,6 +77,11 @@ pub(super) fn followers_to_ask(group: &Group, own: &Report) -> Option<Vec<RelayI
 /// hear an old log, so it takes no floor if most disks are lost.
 pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     let (gate, now_ms) = (&group.gate, group.now.steady_ms);
+    // A page that we have been shown counts as one in an archive does.
+    let own = &Report {
+        pages_archived: own.pages_archived + gate.shown.beyond(own.pages_archived),
+        ..own.clone()
+    };
     let reports = gate.reports().chain([(group.setup.me, own)]).collect();
     let waited_ms = now_ms - gate.since_ms;
     let is_borne_out = followers_to_ask(group, own)
@@ -77,11 +98,14 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     let has_waited = waited_ms >= SURVEY_WAIT_MS;
     let peers = gate.reports().map(|it| it.0).filter(|_| has_waited);
     let without_one = peers.filter_map(|peer| survey_without(&reports, peer));
+    let is_unwitnessed = needs_repair_without_absentees(group, &reports);
     let found = found
+        .filter(|_| !is_unwitnessed)
         .into_iter()
         .chain(without_one)
         .min_by_key(|it| it.last);
-    let awaits_repair = gate.floor.is_none() && needs_repair(&reports);
+    let has_lost = is_borne_out && has_waited && has_lost_a_page(&reports);
+    let awaits_repair = gate.floor.is_none() && (is_unwitnessed || has_lost);
     let gate = &mut group.gate;
     gate.awaits_repair = awaits_repair && found.is_none();
     // Those who have answered get time to send a directory that lists successors.
@@ -108,4 +132,25 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
         (gate.trust, gate.may_have_forgotten, gate.report_due_ms) = (Trust::Sound, false, 0);
         tracing::info!(shard = %group.setup.shard, "recovered");
     }
+}
+
+/// A sound replica that was off may have missed what the lost disks saved, and so counts as one in doubt.
+/// That is unless we started while its last page was still new, which left no time for others.
+fn needs_repair_without_absentees(group: &Group, reports: &BTreeMap<RelayId, &Report>) -> bool {
+    let started_ms =
+        (group.now.wall_ms).saturating_sub(group.now.steady_ms - group.gate.started_ms);
+    let new_ms = started_ms.saturating_sub(PAGES_UNDER_WAY * group.page_gap_ms());
+    let new = group.setup.settings().round_at(new_ms);
+    let judged = Vec::from_iter(reports.iter().map(|(id, &report)| {
+        let unarchived = report.pages_logged.saturating_sub(report.pages_archived);
+        let logged = report
+            .certified_round
+            .map(|it| it.0.saturating_add(unarchived));
+        let mut report = report.clone();
+        if group.gate.absentees.contains(id) && logged < Some(new.0) {
+            report.trust = report.trust.min(Trust::Unproven);
+        }
+        report
+    }));
+    needs_repair(&reports.keys().copied().zip(&judged).collect())
 }

@@ -3,7 +3,8 @@
 //! A page is signed by the replicas of the version that it names, and pages never go back a version.
 //! So they go on naming the version before until the newcomers are heard, and a majority of the new list.
 //! Each replica judges this by what it hears itself, so a leader cannot put off its own replacement.
-//! Nothing else is ever put off, least of all a revocation.
+//! Nothing else is ever put off, least of all a revocation. For such a change the federation signs a bridge: a
+//! version that is never in force, and makes the same change among the old replicas.
 
 use lantern_protocol::{Directory, RelayId, Round};
 
@@ -81,12 +82,17 @@ fn version_to_stay_on(group: &Group, round: Round) -> Option<u32> {
     stays.then_some(last.version)
 }
 
-/// The log's version, if only relays have changed between it and this round.
+/// The newest version with the log's replicas from which this round's differs only in its relays.
 fn replaced(group: &Group, round: Round) -> Option<&Directory> {
-    let directories = &group.setup.directories;
+    let (directories, shard) = (&group.setup.directories, group.setup.shard);
     let last = group.chain.directory.max(group.chain.membership.version);
     let (last, in_force) = (directories.named(last, round).ok()?, directories.at(round));
-    (last.version < in_force.version && last.differs_only_in_relays(in_force)).then_some(last)
+    let since = (last.version..in_force.version).filter_map(|it| directories.version(it));
+    since.map(|it| &**it).rfind(|it| {
+        (it.version == last.version || it.activation <= round)
+            && it.replicas(shard) == last.replicas(shard)
+            && it.differs_only_in_relays(in_force)
+    })
 }
 
 fn hears_majority(group: &Group, directory: &Directory, within_ms: u64) -> bool {

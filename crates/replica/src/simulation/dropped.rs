@@ -320,6 +320,32 @@ fn a_revocation_never_waits_with_it() -> Outcome {
 }
 
 #[test]
+fn with_a_bridge_the_next_page_has_the_revocation_and_the_shard_goes_on() -> Outcome {
+    for replicas in 3..=6 {
+        let mut world = plan_before_deaths(replicas, 1)?;
+        world.publish(2, 15_000)?;
+        let [old, new] = [1, 2].map(|it| world.directories.version(it).unwrap().shards.clone());
+        let card = Identity::from_seed(&[9; 32]).card();
+        world.amend(|next| (next.organizers[0].card, next.shards) = (card, old));
+        world.amend(|next| next.shards = new);
+        world.publish(24, 30_000)?;
+        let meanwhile = 0..world.checker.pages();
+        world.settle()?;
+        let disk = &world.machines[usize::from(replicas) - 1].disk;
+        let pages = meanwhile.map(|it| disk.get(it).unwrap());
+        let since = pages.filter(|it| it.round >= world.directories.latest().activation);
+        let named = Vec::from_iter(since.map(|it| it.directory()));
+        assert!(
+            named.len() >= 8 && named.iter().all(|it| *it == Some(3)),
+            "{replicas}: {named:?}"
+        );
+        assert_eq!(version_of_pages(&world, replicas), Some(4));
+    }
+    Ok(())
+}
+
+/// A change that is signed offline, or before the newcomer is late, has no bridge.
+#[test]
 #[should_panic(expected = "open bug: change-while-newcomer-is-late")]
 fn nor_does_it_stop_the_shard() {
     let mut world = revoke_while_a_plan_waits().unwrap();

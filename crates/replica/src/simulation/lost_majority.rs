@@ -64,13 +64,68 @@ fn after_a_reboot_a_majority_of_lost_disks_uses_no_number_again_until_a_repair()
     Ok(())
 }
 
-/// The third hears the same as when the two saved nothing without it.
 #[test]
-#[should_panic(expected = "open bug: lost-majority")]
 fn nor_do_two_lost_disks_beside_a_third_that_was_away_and_did_not_reboot() {
     let mut world = after_saving_alone(3, &[Wipe; 2]).unwrap();
     world.start_all();
+    world.run_for(20_000).unwrap();
+    assert!(world.awaits_repair() && world.repair_lost_disks() > 0);
+    world.settle().unwrap();
+}
+
+fn two_lost_beside_one_that_was_cut_off() -> Result<World, Violation> {
+    let mut world = running_among(3, 1);
+    world.network.isolate(&[2], world.machines.len());
+    world.publish(8, 30_000)?;
+    (0..2).for_each(|index| world.damage(index, Wipe));
+    world.network.heal();
+    world.start_all();
+    Ok(world)
+}
+
+/// No agent is on, and the third hears the same as when the two died at the moment of the cut.
+#[test]
+#[should_panic(expected = "open bug: lost-majority")]
+fn nor_do_they_beside_a_third_that_was_cut_off() {
+    let mut world = two_lost_beside_one_that_was_cut_off().unwrap();
     forked_by("lost-majority", world.run_for(20_000));
+}
+
+/// Runs for 20 s. After the first two, an agent has shown every replica the newest receipt.
+fn run_with_an_agent(world: &mut World) -> Outcome {
+    let end = world.checker.pages();
+    world.run_for(2_000)?;
+    for _ in 0..180 {
+        let nodes = world.machines.iter_mut().filter_map(|it| it.node.as_mut());
+        nodes.for_each(|it| it.note_saved(end));
+        world.run_for(100)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_agents_receipt_for_a_page_that_no_disk_has_calls_for_a_repair() -> Outcome {
+    for world in [
+        two_lost_beside_one_that_was_cut_off(),
+        after_saving_alone(4, &[Restore; 4]),
+    ] {
+        let mut world = world?;
+        world.start_all();
+        run_with_an_agent(&mut world)?;
+        assert!(world.awaits_repair() && world.repair_lost_disks() > 0);
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn it_makes_a_rollback_and_a_wiped_disk_wait_for_the_silent_replica_that_has_the_page() -> Outcome {
+    let mut world = after_saving_alone(4, &[Rollback, Wipe])?;
+    world.kill(2);
+    [0, 1, 3].into_iter().for_each(|index| world.start(index));
+    run_with_an_agent(&mut world)?;
+    assert!(!world.awaits_repair());
+    world.settle()
 }
 
 #[test]
