@@ -44,7 +44,6 @@ We expected detours to end all four bugs. The new replica's test did pass, but o
 
 - A silent cut takes about 3 s to go round, by the timers. A turn in that time is lost, which at the whole pace is up to half a cycle.
 - Two cuts in a row are not bridged, and a shard of one replica has no go-between.
-- `fed status` and `org status` count a detour as a link. Only the relay's log and metrics show one, and only between relays.
 
 ## Tests
 

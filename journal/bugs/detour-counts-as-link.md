@@ -1,11 +1,11 @@
-# Statuses count a detour as a link (open)
+# Statuses counted a detour as a link
 
 **Found by** [the work on detours](../detours.md).
 
-**How it shows.** `org status` and `fed status` count a relay that is reached only through another as linked.
+**How it showed.** `org status` and `fed status` counted a relay that is reached only through another as linked. An agent that depended on one relay seemed to have several.
 
-**Cause.** The counts do not say which way a link goes. An agent that depends on one relay therefore seems to have several.
+**Cause.** The counts did not say which way a link goes.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** Agents and relays report `detours`, and both commands print it. Exit codes are as before, since a detour works.
 
-**Test.** `her_status_tells_a_detour_from_a_link` is expected to fail. It covers `org status` alone.
+**Tests.** `her_status_tells_a_detour_from_a_link`, and the two stars in `replication/cuts.rs`.

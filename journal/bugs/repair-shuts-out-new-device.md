@@ -6,6 +6,6 @@
 
 **Cause.** `mend` keeps only the devices that the last page's version lists, and hers is newer.
 
-**Open.** No fix has been tried. It should drop only those that an earlier version listed.
+**Fix.** It drops only the devices that were shut out by that version. One that was replaced gives its place to its successor. It costs nothing.
 
-**Test.** `a_repair_keeps_an_organizer_who_was_added_while_false_clocks_stopped_the_shard` is expected to fail.
+**Test.** `a_repair_keeps_an_organizer_who_was_added_while_false_clocks_stopped_the_shard`.

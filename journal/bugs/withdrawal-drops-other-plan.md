@@ -6,8 +6,8 @@
 
 **Cause.** Plans are signed again on top of a sooner change, unless they no longer change anything. A withdrawal looked only at the plans that were left.
 
-**Fix.** `withdraw` also finds the plans that the withdrawn change had made needless, in the versions before it. It costs nothing. A plan that the change made only partly needless comes back without that part.
+**Fix.** `withdraw` also finds the plans that the withdrawn change had made needless, in the versions before it. It costs nothing. A later fix also brings back the part of a plan that was only partly needless, and the command now says which of the withdrawn changes will still happen.
 
-The first fix also brought back a withdrawn plan that undid an earlier one, as a model testing it found. A plan that was ever signed again now does not count as dropped.
+The first fix also brought back a withdrawn plan that undid an earlier one, as a model testing it found. A plan now counts as withdrawn if it was left out while it still had something to change.
 
-**Test.** `withdrawing_a_change_leaves_the_plan_that_it_had_forestalled`.
+**Tests.** `withdrawing_a_change_leaves_the_plan_that_it_had_forestalled`, the test after it, and `nor_is_a_revocation_that_another_plan_still_makes`.

@@ -7,7 +7,7 @@ use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{harm, light_pace, members, notice, request, uplinks};
+use crate::{bridge, browsers, harm, light_pace, members, notice, request, uplinks};
 
 pub struct Amendment {
     /// Signed ahead of the others, so that phones hear of those in time. They change nothing.
@@ -75,6 +75,8 @@ impl Amendment {
         }
         (outline.doubts).extend(uplinks::overfull(pairs));
         (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
+        let displaced = before.at(versions[0].activation);
+        (outline.doubts).extend(browsers::newly_cut_off(displaced, &versions[0]));
         let asks = !members::newly_asked(&before, &after, survey.round()).is_empty();
         (outline.remarks).extend(asks.then_some(Remark::MembersAreAsked));
         let moves_shards = matches!(change, Change::Step | Change::ReplaceRelay(..));
@@ -92,18 +94,33 @@ impl Amendment {
         })
     }
 
-    /// `before`, with all of the amendment's versions added.
-    pub(crate) fn sign(&self, before: &Directories, by: &Signers) -> Result<Directories, Error> {
+    /// The survey's versions, with all of the amendment's added.
+    pub(crate) fn sign(&self, survey: &Survey, by: &Signers) -> Result<Directories, Error> {
+        let before = &survey.directories;
+        // A repair names its replicas outright, and keys pass on from the first version.
+        let may_bridge = by.keys.is_none() && !self.change.moves_shards();
+        let add_bridge = |directories: &mut Directories, next: &Directory| {
+            if let Some(bridge) = bridge::before(next, survey).filter(|_| may_bridge)
+                && directories.at(next.activation).shards == next.shards
+            {
+                let bridge = directories.latest().successor_with(bridge);
+                // One that is too long a step back must not stop a revocation.
+                _ = bridge.sign(&by.first).and_then(|it| directories.add(it));
+            }
+        };
         let (first, plans) = self.versions.split_first().expect("there is a change");
         let mut directories = before.clone();
         for herald in &self.heralds {
+            add_bridge(&mut directories, herald);
             let next = directories.latest().successor_with(herald.clone());
             add(&mut directories, next, &by.first)?;
         }
+        add_bridge(&mut directories, first);
         let mut next = directories.latest().successor_with(first.clone());
         next.keys = by.keys.or(next.keys);
         add(&mut directories, next, &by.first)?;
         for plan in plans {
+            add_bridge(&mut directories, plan);
             let next = directories.latest().successor_with(plan.clone());
             let planned = before.at(plan.activation).version;
             add(&mut directories, next, &by.signing)

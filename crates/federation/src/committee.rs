@@ -61,7 +61,7 @@ mod tests {
             let survey = Survey::offline(directories, now_ms);
             let amendment = Amendment::new(&survey, change.clone(), Some(delay_s)).unwrap();
             assert_eq!(amendment.doubts, []);
-            directories = amendment.sign(&survey.directories, &signers).unwrap();
+            directories = amendment.sign(&survey, &signers).unwrap();
         }
         Directory::clone(directories.at(Round(u64::MAX)))
     }

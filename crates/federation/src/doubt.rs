@@ -111,6 +111,11 @@ pub enum Doubt {
          missed it only once its organizer's agent has sent it again"
     )]
     VoidsPages(Shard, PageNumber),
+    #[error(
+        "the member's app would be cut off in shards {}, until more of their replicas have a --web-address",
+        ids(.0)
+    )]
+    CutsOffApp(Vec<Shard>),
     #[error("a repair cannot be withdrawn")]
     RepairIsFinal,
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use lantern_protocol::{Directories, DirectoryStore, Identity, Pass, PublicKey, files};
 
 use crate::error::Error;
+use crate::survey::Reached;
 
 pub struct Folder(PathBuf);
 
@@ -81,6 +82,18 @@ impl Folder {
     pub(crate) fn store_pass(&self, key: &Identity) -> Result<(), Error> {
         let line = format!("{}\n", Pass::new(key));
         files::replace(&self.pass_path(), line.as_bytes()).map_err(self.failed())
+    }
+
+    pub(crate) fn reached(&self) -> Option<Reached> {
+        serde_json::from_slice(&fs::read(self.reached_path()).ok()?).ok()
+    }
+
+    /// The first note of a version is the best, since it has the earliest round.
+    pub(crate) fn store_reached(&self, reached: &Reached) -> io::Result<()> {
+        match self.reached().is_some_and(|it| it.id == reached.id) {
+            true => Ok(()),
+            false => files::replace(&self.reached_path(), &serde_json::to_vec(reached)?),
+        }
     }
 
     pub fn directories(&self) -> Result<Directories, Error> {
@@ -158,6 +171,10 @@ impl Folder {
 
     pub fn key_path(&self) -> PathBuf {
         self.0.join("federation.key")
+    }
+
+    fn reached_path(&self) -> PathBuf {
+        self.0.join("reached.json")
     }
 
     fn pass_path(&self) -> PathBuf {

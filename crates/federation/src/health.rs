@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::folder::Folder;
 use crate::network::{Network, ReplicaReport};
 use crate::survey::Survey;
-use crate::sync;
+use crate::{browsers, sync};
 
 /// 1 is for a mesh that needs attention, and 2 for a mistake in the arguments.
 const EXIT_STOPPED: u8 = 3;
@@ -61,6 +61,8 @@ pub struct RelayHealth {
     pub fill: Option<f64>,
     /// It has no room for their subscriptions. As a `problem`, that would hold up the rebalance that relieves it.
     pub turns_phones_away: bool,
+    /// The relays that it reaches only through another.
+    pub detours: usize,
     /// Of all its shards together.
     pub missing_pages: u64,
     /// What the relay tells its own volunteer.
@@ -112,6 +114,9 @@ impl Health {
         let mut health = Self::of(&survey);
         let stale = sync::staleness(&held, &survey.directories);
         health.problems.extend(stale.map(|stale| stale.to_string()));
+        health.problems.extend(browsers::problem(&survey));
+        // The folder may be on a disk that cannot be written.
+        _ = survey.reached().map(|it| folder.store_reached(&it));
         let are_rounds_held = health.shards.iter().any(|it| it.stopped.is_none());
         let ask = |pass| contact::organizers(&survey, network, &pass, are_rounds_held);
         health.organizers = folder.pass().and_then(ask);
@@ -175,6 +180,7 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
             let subscribed = it.subscriptions.percent_full as f64 / 100.0;
             Some(it.load?.fill().max(subscribed))
         }),
+        detours: report.map_or(0, |it| it.detours),
         turns_phones_away: report.is_some_and(|it| it.subscriptions.is_full),
         missing_pages,
         warnings: Vec::from_iter(warnings.cloned()),
@@ -252,7 +258,13 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
 
     let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
-    let stopped = if following.len() < majority && reports.any(|it| it.awaits_repair) {
+    let stopped = if following.len() < majority
+        && following
+            .iter()
+            .any(|it| goes_on_with_former_relays(survey, it))
+    {
+        None
+    } else if following.len() < majority && reports.any(|it| it.awaits_repair) {
         Some(NO_DISKS)
     } else if awaited_successor(survey, shard).is_some() {
         Some(NO_SUCCESSOR)
@@ -318,14 +330,27 @@ fn allowed_ms(settings: &Settings) -> u64 {
 
 /// Whether no majority of `following`, which is one itself, has seen a round lately.
 fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
+    let fresh = following.iter().filter(|it| is_fresh(survey, it));
+    fresh.count() < survey.in_force().settings.majority()
+}
+
+fn is_fresh(survey: &Survey, replica: &ReplicaReport) -> bool {
     let settings = &survey.in_force().settings;
     let allowed_ms = allowed_ms(settings);
     let oldest = settings.round_at(survey.began_ms().saturating_sub(allowed_ms));
     // A round from the future, made while clocks were ahead, blocks all before it.
     let lately = oldest..=settings.round_at(survey.now_ms() + allowed_ms);
-    let fresh =
-        (following.iter()).filter(|it| it.last_round.is_some_and(|it| lately.contains(&it)));
-    fresh.count() < settings.majority()
+    replica.last_round.is_some_and(|it| lately.contains(&it))
+}
+
+/// Whether a current replica's new pages are signed by an earlier list, as while a newcomer is late.
+fn goes_on_with_former_relays(survey: &Survey, replica: &ReplicaReport) -> bool {
+    let (in_force, shard) = (survey.in_force(), replica.shard);
+    let named = (replica.page_directory).and_then(|it| survey.directories.version(it));
+    is_fresh(survey, replica)
+        && named.is_some_and(|it| {
+            it.replicas(shard) != in_force.replicas(shard) && it.differs_only_in_relays(in_force)
+        })
 }
 
 #[cfg(test)]

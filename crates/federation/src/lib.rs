@@ -9,6 +9,8 @@
 //! 4. [`sync::publish`] sends it to the relays.
 
 mod amendment;
+pub mod bridge;
+pub mod browsers;
 pub mod change;
 mod committee;
 pub mod contact;

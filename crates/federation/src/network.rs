@@ -44,10 +44,16 @@ pub struct Report {
     pub agents: usize,
     /// Releases up to 0.3.0 keep no contacts.
     pub peers: Option<Vec<(RelayId, LastContact)>>,
+    /// The relays that it reaches only through another.
+    #[serde(default)]
+    pub detours: usize,
     pub shards: Vec<ReplicaReport>,
     /// The shards that it only follows, and of which it has seen two certified histories.
     #[serde(default)]
     pub forked: Vec<Shard>,
+    /// Its certificate for browsers has expired, or cannot be read.
+    #[serde(default)]
+    pub has_bad_certificate: bool,
     pub load: Option<Load>,
     #[serde(default)]
     pub subscriptions: SubscriptionReport,

@@ -41,24 +41,51 @@ pub fn withdraw(
     let unchanged = timeline[0].taking_effect(from.min(planned[0].activation));
     let steps = timeline.array_windows().copied();
     let kept = steps.filter(|[_, after]| after.version != version);
-    let mut steps = Vec::from_iter(kept.chain(forestalled(directories, activation)));
+    let restored = forestalled(directories, activation);
+    let mut steps = Vec::from_iter(restored.iter().map(|it| it.each_ref()).chain(kept));
     steps.sort_by_key(|[_, after]| after.activation);
-    Ok(carry_over(unchanged, steps.into_iter()))
+    let mut versions = carry_over(unchanged, steps.into_iter());
+    // The two parts of a plan become one version again.
+    let plans = versions.split_off(1);
+    let plans = plans.chunk_by(|one, other| one.activation == other.activation);
+    versions.extend(plans.filter_map(|parts| parts.last().cloned()));
+    Ok(versions)
 }
 
-/// The plans that were dropped because the one for this round made the same change sooner.
-fn forestalled(directories: &Directories, round: Round) -> Vec<[&Directory; 2]> {
-    let Some(sooner) = directories.iter().find(|it| it.activation == round) else {
+/// The parts of plans that were dropped because the one for this round made the same change sooner.
+fn forestalled(directories: &Directories, round: Round) -> Vec<[Directory; 2]> {
+    let mut versions = Timeline::of(directories).0.into_iter();
+    let Some(sooner) = versions.find(|it| it.activation == round) else {
         return Vec::new();
     };
-    let before = Timeline::up_to(directories, sooner.version - 1).effective();
-    let is_dropped = |step: &[&Directory; 2]| {
-        let mut later = directories.iter().skip(sooner.version as usize);
-        step[1].activation > round
-            && later.all(|it| it.activation != step[1].activation)
-            && carry_over(sooner.taking_effect(round), [*step].into_iter()).len() == 1
+    let plans = Timeline::up_to(directories, sooner.version - 1).effective();
+    let (mut now, mut parts) = (sooner.taking_effect(round), Vec::new());
+    for &[before, after] in plans.array_windows().filter(|it| it[1].activation > round) {
+        let next = redone(&now, [before, after]);
+        let with_the_rest = redone(before, [&now, &next]);
+        if !is_withdrawn(directories, after.activation) {
+            parts.push([with_the_rest, after.clone()]);
+        }
+        now = next;
+    }
+    parts
+}
+
+/// Whether the plan for this round was left out although it still had something to change.
+fn is_withdrawn(directories: &Directories, round: Round) -> bool {
+    let Some(last) = directories.iter().rfind(|it| it.activation == round) else {
+        return true;
     };
-    Vec::from_iter(before.array_windows().copied().filter(is_dropped))
+    let before = Timeline::up_to(directories, last.version - 1).at(round);
+    let mut later = directories.iter().skip(last.version as usize);
+    (later.find(|it| it.activation < round))
+        .is_some_and(|it| redone(it, [before, last]) != it.taking_effect(round))
+}
+
+/// `now` after the step.
+fn redone(now: &Directory, step: [&Directory; 2]) -> Directory {
+    let mut versions = carry_over(now.taking_effect(step[1].activation), [step].into_iter());
+    versions.pop().expect("it has the first")
 }
 
 /// The version in force in `round`, and those planned after it.
@@ -310,6 +337,30 @@ mod tests {
         admin.sign(withdraw(&admin.directories, Round(1), Round(5), slip).unwrap());
         let listed = [49, 50, 999, 1000].map(|round| admin.at(round).organizers.len());
         assert_eq!(listed, [8, 7, 7, 6]);
+    }
+
+    #[test]
+    fn it_leaves_its_part_of_a_plan_that_changes_more_unless_that_is_withdrawn_too() {
+        for withdrawn in [&[100][..], &[1000, 100], &[100, 1000]] {
+            let mut admin = Administrator::new();
+            let settings = |it: &Directory| (it.settings.pace, it.settings.express_per_minute);
+            let was = settings(admin.at(0));
+            admin.change(1000, |next| {
+                next.settings.pace += 1;
+                next.settings.express_per_minute += 1;
+            });
+            admin.change(100, |next| next.settings.pace += 1);
+            for &round in withdrawn {
+                let version = admin.at(round).version;
+                admin.sign(withdraw(&admin.directories, Round(1), Round(5), version).unwrap());
+            }
+            let planned = if withdrawn == [100] {
+                (was.0 + 1, was.1 + 1)
+            } else {
+                was
+            };
+            assert_eq!([999, 1000].map(|it| settings(admin.at(it))), [was, planned]);
+        }
     }
 
     #[test]

@@ -53,6 +53,7 @@ impl<'a> Session<'a> {
             true => Survey::offline(self.held.clone(), self.network.now_ms()),
             false => sync::survey(&self.held, self.network)?,
         };
+        self.survey.noted = self.folder.reached().filter(|_| self.offline);
         match sync::staleness(&self.held, &self.survey.directories) {
             Some(_) => {
                 (self.folder).store_from(self.held.latest().version + 1, &self.survey.directories)
@@ -85,7 +86,7 @@ impl<'a> Session<'a> {
     pub fn sign(&self, amendment: &Amendment) -> Result<Directories, Error> {
         let before = &self.survey.directories;
         let signers = self.signers(&amendment.change)?;
-        let directories = amendment.sign(before, &signers)?;
+        let directories = amendment.sign(&self.survey, &signers)?;
         (self.folder).store_from(before.latest().version + 1, &directories)?;
         self.folder.signing_key(signers.signing.public_key())?;
         self.folder.store_pass(&signers.signing)?;

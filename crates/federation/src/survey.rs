@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use lantern_protocol::{
     Directories, Directory, Hash, RelayEntry, RelayId, Release, Round, Shard, SignedDirectory,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::network::{self, Connection, Network, ReplicaReport, Report, Unheard};
@@ -25,11 +26,22 @@ pub struct Answer {
     pub newest: (u32, Hash),
 }
 
+/// A version that every shard's pages have reached. That stays true, so it can be carried to a key that is offline.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Reached {
+    version: u32,
+    pub id: Hash,
+    /// No page that names an older version is from a later round.
+    by: Option<Round>,
+}
+
 pub struct Survey {
     /// The folder's versions, or the relays' if those go further or more relays hold them.
     pub directories: Directories,
     /// From every relay that is listed now or will be.
     pub answers: BTreeMap<RelayId, Result<Answer, Unheard>>,
+    /// What an earlier survey found, if this one asks nobody.
+    pub(crate) noted: Option<Reached>,
     /// By this machine's clock.
     began_ms: u64,
     ended_ms: u64,
@@ -41,6 +53,7 @@ impl Survey {
         Self {
             directories,
             answers: BTreeMap::new(),
+            noted: None,
             began_ms: now_ms,
             ended_ms: now_ms,
         }
@@ -217,12 +230,27 @@ impl Survey {
         oldest.filter(|version| *version <= directory.version)
     }
 
+    pub(crate) fn reached(&self) -> Option<Reached> {
+        let id_of = |version| self.directories.version(version).map(|it| it.id());
+        let Some(version) = self.version_of_pages() else {
+            return self.noted.filter(|it| id_of(it.version) == Some(it.id));
+        };
+        Some(Reached {
+            version,
+            id: id_of(version)?,
+            by: self.newest_round(|it| it.latest_round.max(it.last_round)),
+        })
+    }
+
     /// The version from which to close older ones, if one of those has fewer replicas or one that `next`
     /// does not list, and the pages are known to have left it behind before `next` takes effect.
     pub(crate) fn closable(&self, next: &Directory) -> Option<u32> {
-        let is_later =
-            self.newest_round(|it| it.latest_round.max(it.last_round)) < Some(next.activation);
-        let reached = self.version_of_pages().filter(|_| is_later)?;
+        let reached = self.reached().filter(|it| it.by < Some(next.activation))?;
+        (self.leaves_open(next, reached.version)).then_some(reached.version)
+    }
+
+    /// Whether, under `next`, a version before `reached` lets former relays certify pages, or too few.
+    pub fn leaves_open(&self, next: &Directory, reached: u32) -> bool {
         let open = next.oldest_named.unwrap_or(1)..reached;
         let is_outgrown = |it: &SignedDirectory| {
             let mut replicas = it.shards.iter().flatten();
@@ -234,7 +262,7 @@ impl Survey {
                 || replicas.any(|relay| next.relay(*relay).is_none())
         };
         let mut open = open.filter_map(|version| self.directories.version(version));
-        open.any(is_outgrown).then_some(reached)
+        open.any(is_outgrown)
     }
 
     /// How many relays hold `version` as `directories` has it.

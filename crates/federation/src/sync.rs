@@ -80,7 +80,10 @@ fn doubts(survey: &Survey) -> Vec<Doubt> {
         Timeline::of(directories),
     );
     // A recovery has asked about the keys that were shut out before its time.
-    let mut new = after.0.array_windows().skip(published as usize - 1);
+    let mut new = after
+        .0
+        .array_windows()
+        .filter(|[_, it]| it.version > published);
     let recovery = new.find(|[last, next]| last.keys().recovery == Some(next.keys().signed_by));
     let asked = recovery.map(|[_, it]| before.shut_out(Round(it.activation.0.saturating_sub(1))));
     let shut_out = &before.shut_out(now) - &asked.unwrap_or_default();

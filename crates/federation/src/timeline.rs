@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use lantern_protocol::{Directories, Directory, OrganizerEntry, PublicKey, Round};
 
-/// From version 1 on.
+use crate::bridge::is_bridge;
+
+/// From version 1 on, without bridges.
 pub struct Timeline<'a>(pub Vec<&'a Directory>);
 
 impl<'a> Timeline<'a> {
@@ -13,9 +15,12 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn up_to(directories: &'a Directories, version: u32) -> Self {
-        Self(Vec::from_iter(
-            directories.iter().take(version as usize).map(|it| &**it),
-        ))
+        let versions = directories.iter().take(version as usize).map(|it| &**it);
+        Self(
+            versions
+                .filter(|it| !is_bridge(directories, it.version))
+                .collect(),
+        )
     }
 
     pub fn at(&self, round: Round) -> &'a Directory {

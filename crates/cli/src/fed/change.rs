@@ -179,7 +179,7 @@ pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
             session = signing::begin(folder, offline)?;
         }
     }
-    signing::make(folder, &mut session, change.clone(), &how)?;
+    let signed = signing::make(folder, &mut session, change.clone(), &how)?;
     match change {
         Change::AddRelays(..) => println!(
             "Give each volunteer the directories folder, for `lantern relay run` without `found`.\n\
@@ -191,10 +191,7 @@ pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
         Change::ReplaceOrganizer(..) => println!(
             "Once this is published, the old device is shut out for good. What it has not sent by then stays unsent."
         ),
-        Change::Withdraw(version) => {
-            println!("Version {version} is withdrawn, so this will not happen:");
-            describe::print_plan(&session.survey, version);
-        }
+        Change::Withdraw(version) => describe::print_withdrawal(&session.survey, &signed, version),
         Change::RotateKey | Change::Recover(_) => println!(
             "{} is the new key: back it up. The old one can sign nothing once this is published.",
             folder.key_path().display()

@@ -1,6 +1,10 @@
 //! What a version of the directory changes, in words.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lantern_federation::Survey;
+use lantern_federation::bridge::is_bridge;
+use lantern_federation::browsers::unserved;
 use lantern_protocol::{Directories, Directory, PaceFor, RelayEntry};
 use serde_json::Value;
 
@@ -31,7 +35,13 @@ pub fn print_clock(survey: &Survey) {
 
 /// Prints what `version` changed when it was signed.
 pub fn print_version(directories: &Directories, version: u32) {
-    let mut earlier = directories.iter().take(version as usize - 1);
+    if is_bridge(directories, version) {
+        return print_lines(&[
+            "the next version's change, for shards whose new relay had not started".into(),
+        ]);
+    }
+    let earlier = directories.iter().take(version as usize - 1);
+    let mut earlier = earlier.filter(|it| !is_bridge(directories, it.version));
     let after = directories.version(version).expect("the version is here");
     let before = earlier
         .clone()
@@ -44,11 +54,33 @@ pub fn print_version(directories: &Directories, version: u32) {
 
 /// Prints what a planned version would change when its time came.
 pub fn print_plan(survey: &Survey, version: u32) {
-    let timeline = Vec::from_iter(survey.directories.current_and_coming(survey.now_ms()));
-    let step = timeline
-        .array_windows()
-        .find(|[_, it]| it.version == version);
-    step.inspect(|[before, after]| print(before, after));
+    let plans = plans(&survey.directories, survey);
+    plans.get(&version).inspect(|lines| print_lines(lines));
+}
+
+/// Prints what a withdrawn version would have changed, and which of that `signed` still plans.
+pub fn print_withdrawal(survey: &Survey, signed: &Directories, version: u32) {
+    let (mut before, left) = (plans(&survey.directories, survey), plans(signed, survey));
+    let lines = before.remove(&version).into_iter().flatten();
+    let (kept, dropped): (Vec<_>, _) =
+        lines.partition(|it| left.values().any(|plan| plan.contains(it)));
+    if dropped.is_empty() {
+        println!("Version {version} is withdrawn.");
+    } else {
+        println!("Version {version} is withdrawn, so this will not happen:");
+        print_lines(&dropped);
+    }
+    if !kept.is_empty() {
+        println!("This will still happen, by another plan that is shown above:");
+        print_lines(&kept);
+    }
+}
+
+/// What each planned version changes.
+fn plans(directories: &Directories, survey: &Survey) -> BTreeMap<u32, Vec<String>> {
+    let timeline = Vec::from_iter(directories.current_and_coming(survey.now_ms()));
+    let steps = timeline.array_windows();
+    BTreeMap::from_iter(steps.map(|[before, after]| (after.version, changes(before, after))))
 }
 
 /// Prints what happens when `after` takes effect. Keys and repairs do not wait for that.
@@ -216,29 +248,6 @@ fn web(before: &Directory, after: &Directory) -> Vec<String> {
     lines
 }
 
-/// The app learns the time from a majority of its shard's replicas.
-pub fn unserved(directory: &Directory) -> Option<String> {
-    directory.app_address.as_ref()?;
-    let is_served = |id: &&_| {
-        directory
-            .relay(**id)
-            .is_some_and(|it| it.web_address.is_some())
-    };
-    let served = directory
-        .shards
-        .iter()
-        .map(|it| it.iter().filter(is_served).count());
-    let short = served
-        .filter(|it| *it < directory.settings.majority())
-        .count();
-    (short > 0).then(|| {
-        format!(
-            "the app stays cut off in {short} of {} shards, where too few replicas have a --web-address",
-            directory.shards.len()
-        )
-    })
-}
-
 pub fn uplink(relay: &RelayEntry) -> String {
     let own = |kbit| format!("{} Mbit/s", f64::from(kbit) / 1000.0);
     relay.uplink_kbit.map_or("the usual".into(), own)
@@ -253,7 +262,7 @@ fn settings(before: &Directory, after: &Directory) -> Vec<String> {
         serde_json::to_value(settings).expect("settings are plain data")
     });
     let names = [&was, &is].into_iter().filter_map(Value::as_object);
-    let names = std::collections::BTreeSet::from_iter(names.flat_map(|fields| fields.keys()));
+    let names = BTreeSet::from_iter(names.flat_map(|fields| fields.keys()));
     let changed = names.into_iter().filter(|name| was[name] != is[name]);
     let shown = |value: &Value| match value {
         Value::Null => "unset".into(),

@@ -45,6 +45,12 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
             Next::Done => {
                 let result = survey.directories.at(survey.round_in(delay_s));
                 print_result(result);
+                if offline && survey.leaves_open(result, result.version) {
+                    println!(
+                        "Careful: former relays can still certify pages. Run `lantern fed status` with the network, \
+                         bring its folder's reached.json to this one, and run this again."
+                    );
+                }
                 let mut plans = survey.directories.current_and_coming(survey.now_ms());
                 let is_later = |it: &Directory| it.version > result.version;
                 if let Some(plan) = plans.find(|it| is_later(it) && it.relays != result.relays) {

@@ -71,10 +71,20 @@ fn print_finding(mending: &Mending) {
         (None, true) if mending.is_lost => {
             println!("Shard {shard}'s replicas have lost pages that they had published.")
         }
+        (None, true) if mending.may_void_more => {
+            println!("Shard {shard}'s replicas have lost or old disks.")
+        }
         (None, true) => println!(
             "Shard {shard} has no second certified history, and nothing shows who lied, if anyone did."
         ),
     }
     let (first, void) = (finding.first_void, finding.end - finding.first_void);
-    println!("It will go on from page {first}, which makes {void} published pages void.");
+    match mending.may_void_more {
+        true => println!(
+            "It will go on from page {first}. Any later pages that those disks held become void, and agents send their alerts again."
+        ),
+        false => {
+            println!("It will go on from page {first}, which makes {void} published pages void.")
+        }
+    }
 }

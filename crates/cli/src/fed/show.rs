@@ -83,7 +83,7 @@ pub fn list(directory: &Directory) {
         (relay.web_address.iter()).for_each(|it| println!("{:15}for browsers: {}", "", plain(it)));
     }
     (directory.app_address.iter()).for_each(|it| println!("{:15}{}", "app", plain(it)));
-    describe::unserved(directory).inspect(|it| println!("Careful: {it}."));
+    lantern_federation::browsers::unserved(directory).inspect(|it| println!("Careful: {it}."));
     (directory.organizers.iter()).for_each(|it| println!("{}", organizer(directory, it)));
 }
 

@@ -1,6 +1,7 @@
 //! The way of every change at the terminal: ask about its doubts, sign it, and say what it does.
 
 use anyhow::Result;
+use lantern_federation::bridge::is_bridge;
 use lantern_federation::{Change, Folder, Remark, Session, Survey, ids};
 use lantern_protocol::{Directories, sizing};
 
@@ -40,23 +41,32 @@ pub fn make(
         folder,
         &session.survey,
         &directories,
-        amendment.heralds.len() as u32,
+        amendment.heralds.len(),
     );
     (amendment.remarks.iter()).for_each(|remark| print_remark(remark, &session.survey));
     Ok(directories)
 }
 
-fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories, heralds: u32) {
-    let first = survey.directories.latest().version + 1 + heralds;
-    for path in (first - heralds..first).map(|it| folder.path(it)) {
+fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories, heralds: usize) {
+    let signed = directories.iter().skip(survey.directories.iter().len());
+    let (bridges, signed): (Vec<_>, Vec<_>) =
+        signed.partition(|it| is_bridge(directories, it.version));
+    for path in bridges.iter().map(|it| folder.path(it.version)) {
+        println!(
+            "Signed {}, by which shards go on until their new relay has started.",
+            path.display()
+        );
+    }
+    let (heralds, changes) = signed.split_at(heralds);
+    for path in heralds.iter().map(|it| folder.path(it.version)) {
         println!(
             "Signed {}, which changes nothing, so that phones hear of what follows.",
             path.display()
         );
     }
-    for signed in directories.iter().filter(|it| it.version >= first) {
+    for signed in changes.iter().copied() {
         let (path, when) = (folder.path(signed.version), describe::when(signed, survey));
-        match signed.version == first {
+        match signed.version == changes[0].version {
             true => println!("Signed {}. It takes effect {when}:", path.display()),
             false => println!(
                 "Signed {}, for what is still planned {when}:",

@@ -52,6 +52,12 @@ fn print(health: &Health) {
         };
         let who = format!("relay {}", relay.relay);
         print_row(&who, relay.release.as_deref(), relay.last_contact_ms, state);
+        if let count @ 1.. = relay.detours {
+            println!(
+                "{:48} it reaches {count} of the relays only by a detour",
+                ""
+            );
+        }
         for warning in &relay.warnings {
             println!("{:48} it says: {warning}", "");
         }

@@ -37,14 +37,18 @@ fn describe(status: &Status) -> String {
             status.directory
         ),
         format!(
-            "Linked to {} of {} relays{}",
+            "Linked to {} of {} relays{}{}",
             traffic.relays_linked,
             traffic.relays,
             status
                 .proxy
                 .as_ref()
                 .map(|it| plain(&format!(", through {it}")))
-                .unwrap_or_default()
+                .unwrap_or_default(),
+            match traffic.detours {
+                0 => String::new(),
+                count => format!(", {count} of them only by a detour through another"),
+            }
         ),
         format!("{} people, {} enrolled", status.people, status.enrolled),
         format!(

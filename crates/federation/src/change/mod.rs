@@ -75,6 +75,10 @@ impl Change {
         }
     }
 
+    pub(crate) fn moves_shards(&self) -> bool {
+        matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(..))
+    }
+
     /// The same change, for the relays as they are now.
     pub(crate) fn renewed(self, survey: &Survey, network: &dyn Network) -> Result<Self, Error> {
         let Self::Repair(scope, before) = self else {
@@ -150,14 +154,12 @@ impl Change {
             }
             outline.from = outline.survey.round_in(0);
         }
-        // With no relay to ask, only her clock could time it, and that may be hours ahead.
         let shuts_out = is_replacement || matches!(self, Self::Revoke(_));
-        if shuts_out && is_urgent && !outline.survey.has_relays_time() {
+        if shuts_out && is_time_in_doubt(outline) {
             outline.from = (outline.from).min(directories.at(outline.from).activation.next());
         }
         // Two moves in one round would be one step too long to sign again, after a revocation.
-        let moves_shards = matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(..));
-        while moves_shards && directories.at(outline.from).activation == outline.from {
+        while self.moves_shards() && directories.at(outline.from).activation == outline.from {
             outline.from = outline.from.next();
         }
         let mut next = directories.at(outline.from).taking_effect(outline.from);
@@ -200,6 +202,20 @@ impl Change {
         }
         Ok(plan::followed_by_plans(directories, next))
     }
+}
+
+/// Whether a change that is due soon might be timed by clocks that are ahead, and so wait long once they are
+/// mended. With no relay to ask, that is hers. If the relays' are ahead of hers, either may be the wrong one.
+fn is_time_in_doubt(outline: &Outline) -> bool {
+    let survey = outline.survey;
+    let soon_s = match survey.clock_error_ms() {
+        Some(ahead_ms @ 1..) => {
+            (ahead_ms / 1000).clamp(SHORT_DELAY_S.into(), ORDINARY_DELAY_S.into()) as u32
+        }
+        _ if survey.has_relays_time() => return false,
+        _ => SHORT_DELAY_S,
+    };
+    outline.from <= survey.round_in(soon_s)
 }
 
 /// Keys and repairs hold once their version is known, whatever is in force.

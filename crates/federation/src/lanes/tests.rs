@@ -88,10 +88,8 @@ impl Past {
     /// By what factor the upgrade misses the lanes of a true roster, at worst. Nothing tells apart those
     /// whose lanes were capped, so they are held to their mean.
     fn error(self) -> f64 {
-        let signed = self
-            .upgrade()
-            .sign(&self.directories, &self.signers)
-            .unwrap();
+        let survey = Survey::offline(self.directories.clone(), 0);
+        let signed = self.upgrade().sign(&survey, &self.signers).unwrap();
         let (after, all) = (signed.latest(), self.rosters.iter().sum::<u32>());
         let right = |id: &OrganizerId| {
             let roster = self.rosters[id.0 as usize];

@@ -49,7 +49,8 @@ impl City {
             signing: self.key.clone(),
             keys: None,
         };
-        self.directories = amendment.sign(&self.directories, &signers).unwrap();
+        let survey = Survey::offline(self.directories.clone(), 0);
+        self.directories = amendment.sign(&survey, &signers).unwrap();
         self.now_s += 200;
         let versions = Vec::from_iter(
             self.directories

@@ -6,7 +6,7 @@ mod sources;
 use std::collections::BTreeSet;
 
 use lantern_protocol::{
-    Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
+    Card, Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
 };
 
 pub use self::evidence::Finding;
@@ -18,6 +18,7 @@ use crate::health;
 use crate::network::Network;
 use crate::outline::Outline;
 use crate::survey::Survey;
+use crate::timeline::Timeline;
 
 /// What the administrator asks to have repaired.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -37,6 +38,8 @@ pub struct Mending {
     pub finding: Finding,
     /// The pages that become void do so because the replicas' disks have lost them.
     pub is_lost: bool,
+    /// Most replicas' disks are lost, so there may have been more pages than any relay can show.
+    pub may_void_more: bool,
     /// Its last pages were made while the relays' clocks were ahead. They stand.
     pub is_ahead: bool,
     silent: Vec<RelayId>,
@@ -102,15 +105,31 @@ pub(crate) fn mend(next: &mut Directory, mendings: &[Mending], outline: &mut Out
                 outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
             }
         }
-        // A revocation that has taken effect stays so, although by true clocks its time has not come.
-        let named = outline.directories().version(mending.named);
-        if let Some(named) = named.filter(|it| it.activation > next.activation) {
-            (next.organizers).retain(|it| named.organizer_with_key(&it.card.signing).is_some());
-        }
+        keep_revocations(next, outline.directories(), mending.named);
         unseat(next, repair.shard, &mending.finding.liars, outline.survey);
         next.repairs.push(repair.clone());
     }
     outline.doubts.push(Doubt::RepairIsFinal);
+}
+
+/// A device that was shut out by the version that the last page names stays so, although by true clocks
+/// that version's time has not come. Its successor keeps its place.
+fn keep_revocations(next: &mut Directory, directories: &Directories, named: u32) {
+    let Some(named) = (directories.version(named)).filter(|it| it.activation > next.activation)
+    else {
+        return;
+    };
+    let shut_out = Timeline::up_to(directories, named.version).shut_out(named.activation);
+    let listed = next.clone();
+    next.organizers.retain_mut(|entry| {
+        if !shut_out.contains(&entry.card.signing) {
+            return true;
+        }
+        let successor = directories.at(named.activation).organizer(entry.id);
+        let is_new = |it: &Card| listed.organizer_with_key(&it.signing).is_none();
+        let card = successor.map(|it| it.card).filter(is_new);
+        card.inspect(|it| entry.card = *it).is_some()
+    });
 }
 
 fn examine_shard(
@@ -210,6 +229,7 @@ fn examine_shard(
     };
     Ok(Some(Mending {
         is_ahead: ahead.is_some(),
+        may_void_more: sources.replicas.values().any(|it| it.awaits_repair),
         is_lost: finding.first_void < finding.end && !is_forked,
         repair,
         finding,

@@ -194,7 +194,11 @@ impl Administrator {
             {
                 asked_ms = paces::with_next_layout(asked_ms, &before);
             }
-            rules::timed(&change, asked_ms, offline, &before, first)?;
+            let soon_ms = self.cluster().now_ms + error_ms.unsigned_abs().clamp(10_000, 120_000);
+            match shuts_out && !offline && error_ms < -5_000 && asked_ms <= soon_ms {
+                true => rules::timed_by_no_clock(asked_ms, &before, first)?,
+                false => rules::timed(&change, asked_ms, offline, &before, first)?,
+            }
             paces::signed(&change, &amendment, now, &before, &after)?;
         }
         rules::signed(&change, first, now, &before, &after).map(|()| true)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use lantern_federation::bridge::is_bridge;
 use lantern_federation::change::{Chosen, Reads, Tuning};
 use lantern_federation::{Amendment, Change, Doubt, Remark};
 use lantern_protocol::founding::{Request, Role};
@@ -64,9 +65,11 @@ pub fn heralded<'a>(
     before: &Directories,
     after: &'a Directories,
 ) -> Result<&'a Directory, String> {
-    let versions = after
-        .iter()
-        .take(before.iter().len() + amendment.heralds.len());
+    let new = after.iter().skip(before.iter().len());
+    let new = Vec::from_iter(new.filter(|it| !is_bridge(after, it.version)));
+    let (heralds, changes) = new.split_at(amendment.heralds.len());
+    let last = heralds.last().copied().unwrap_or(before.latest());
+    let versions = after.iter().take(last.version as usize);
     let heralded = Directories::from_versions(versions.cloned().map(Ok)).unwrap();
     let until = amendment.versions[0].activation;
     for round in moments(now, &heralded)
@@ -80,7 +83,7 @@ pub fn heralded<'a>(
         });
         require(was == is, "starting a notice changes something")?;
     }
-    Ok(after.version(heralded.latest().version + 1).unwrap())
+    Ok(changes[0])
 }
 
 /// The time that stands for `asked_ms`, when an organizer waits for a layout.

@@ -128,6 +128,16 @@ pub fn timed(
     )
 }
 
+/// Nothing tells her slow clock from relays that are ahead, so a device is then shut out right after the
+/// version before.
+pub fn timed_by_no_clock(asked_ms: u64, before: &Directories, first: &Directory) -> Verdict {
+    let due = first.settings.round_at(asked_ms).next();
+    require(
+        first.activation == before.at(due).activation.next().min(due),
+        "a clock that is in doubt times a revocation",
+    )
+}
+
 /// Judges a publication by what follows from it, if no relay starts or stops.
 pub fn published(before: &Cluster, after: &Cluster) -> Verdict {
     let (mut without, mut with) = (before.clone(), after.clone());

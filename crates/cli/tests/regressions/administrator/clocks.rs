@@ -150,6 +150,10 @@ fn a_repair_brings_back_a_shard_whose_clocks_were_days_ahead_and_voids_no_page()
         world.wait_for("the advice", || {
             super::said(&world.run("fed status")).contains("from the future")
         });
+        world.wait_for("the relay to say so too", || {
+            let status = world.run("relay --dir r0 status");
+            !status.status.success() && super::said(&status).contains("from the future")
+        });
         assert!(
             world
                 .ok("fed repair --yes --in 2")
@@ -185,16 +189,28 @@ fn a_revocation_stands_when_clocks_that_were_ahead_are_mended() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: mended-clocks-undo-revocation")]
 fn it_stands_without_a_repair_too() {
-    assert!(
-        stays_revoked(false),
-        "open bug: mended-clocks-undo-revocation"
-    );
+    assert!(stays_revoked(false));
+}
+
+/// It is signed and published by false clocks, which are mended before any page has named it.
+#[test]
+#[should_panic(expected = "open bug: mended-clocks-undo-revocation")]
+fn and_if_her_clock_was_as_far_ahead_as_theirs() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let mend = put_ahead(&mut world, 86_400);
+    ["r1", "r2"].into_iter().for_each(|it| world.kill(it));
+    // A little further, so that no delay can make hers seem slow.
+    for line in ["fed revoke 0", "fed publish"] {
+        with_clock(&world, 86_460, line);
+    }
+    mend();
+    let directories = world.store().load().unwrap();
+    let is_out = directories.at_time(now_ms() + 15_000).organizers.is_empty();
+    assert!(is_out, "open bug: mended-clocks-undo-revocation");
 }
 
 #[test]
-#[should_panic(expected = "open bug: repair-shuts-out-new-device")]
 fn a_repair_keeps_an_organizer_who_was_added_while_false_clocks_stopped_the_shard() {
     let mut world = World::founded_with(3, "--buckets 1");
     let mend = put_ahead(&mut world, 3 * 86_400);
@@ -208,7 +224,7 @@ fn a_repair_keeps_an_organizer_who_was_added_while_false_clocks_stopped_the_shar
     world.publish("--yes");
     world.ok("fed repair --yes --in 2");
     let listed = world.newest().organizers.len();
-    assert_eq!(listed, 2, "open bug: repair-shuts-out-new-device");
+    assert_eq!(listed, 2);
 }
 
 #[test]

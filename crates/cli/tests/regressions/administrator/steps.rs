@@ -21,6 +21,18 @@ fn a_change_of_keys_is_never_said_to_be_withdrawn() {
 }
 
 #[test]
+fn nor_is_a_revocation_that_another_plan_still_makes() {
+    let world = World::founded_with(2, "--buckets 1");
+    world.ok("fed revoke 0 --in 86400");
+    world.ok("fed revoke 0 --in 3600");
+    let said = world.ok("fed withdraw 3");
+    assert!(
+        said.contains("will still happen") && !said.contains("not happen"),
+        "{said}"
+    );
+}
+
+#[test]
 fn a_relay_counts_no_more_peers_than_are_listed() {
     let mut world = World::founded_with(3, "--buckets 1");
     world.init_relay(3);
@@ -220,4 +232,41 @@ fn an_organizer_whose_listing_was_withdrawn_gets_the_same_id_again() {
     let newest = world.newest();
     let listed = newest.organizers.iter().map(|it| (it.id.0, &*it.name));
     assert_eq!(Vec::from_iter(listed), [(0, "Ana"), (1, "bo"), (2, "cy")]);
+}
+
+#[test]
+fn a_key_that_is_offline_closes_the_versions_of_a_replaced_relay() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.init_relay_of(3, "c0");
+    world.ok("fed --offline replace-relay 0 r3/request.json --in 2");
+    world.publish("");
+    let said = world.ok("fed --offline rebalance");
+    assert!(said.contains("can still certify"), "{said}");
+    world.hand_directories_to(3);
+    world.start_relay(3);
+    world.wait_for("the closing", || {
+        world.run("fed status");
+        world.ok("fed --offline rebalance --in 2");
+        world.newest().oldest_named == Some(2)
+    });
+    world.publish("");
+    world.wait_for_page_after(2);
+    world.deliver("ana", "after");
+}
+
+#[test]
+fn a_change_that_cuts_off_the_app_asks_first_and_fails_the_status() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    world.change(
+        "set --app-address https://a.example --web-address 0=https://b.example --web-address 1=https://c.example",
+    );
+    world.wait_until_clean();
+    world.init_relay_of(3, "c0");
+    let replace = "fed replace-relay 0 r3/request.json --in 2";
+    world.refused(replace, "app would be cut off");
+    world.ok(&format!("{replace} --yes"));
+    world.publish("");
+    world.wait_for("the problem", || {
+        said(&world.run("fed status")).contains("Careful: the app stays cut off")
+    });
 }

@@ -32,6 +32,9 @@ fn assert_a_star_publishes(mut world: World) {
     let is_in_time = within(Duration::from_secs(60), all_serve).is_some();
     assert!(is_in_time, "{:?} of {goal} pages", served());
     world.deliver("ana", "star");
+    world.wait_for("the status to tell of it", || {
+        String::from_utf8_lossy(&world.run("fed status").stdout).contains("only by a detour")
+    });
 }
 
 #[test]
@@ -77,13 +80,13 @@ fn an_agent_that_reaches_only_one_follower_is_served_by_the_same_leader() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: detour-counts-as-link")]
 fn her_status_tells_a_detour_from_a_link() {
     let world = with_an_agent_that_reaches_only_one_follower();
-    let overstated = within(Duration::from_secs(120), || {
+    let status = within(Duration::from_secs(120), || {
         let status = String::from_utf8(world.run("org --dir ana status").stdout).unwrap();
         let has_more = (2..=6).any(|it| status.contains(&format!("Linked to {it} of 6")));
-        (has_more && !status.contains("detour")).then_some(status)
+        has_more.then_some(status)
     });
-    assert_eq!(overstated, None, "open bug: detour-counts-as-link");
+    let status = status.expect("she has detours");
+    assert!(status.contains("only by a detour"), "{status}");
 }
