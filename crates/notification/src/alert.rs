@@ -194,6 +194,9 @@ impl fmt::Debug for Alert {
 }
 
 impl Content {
+    /// A revision that ends in this byte may have had another, so it tells no two versions apart.
+    pub const UNTAGGED: u8 = 0;
+
     /// An alert that is not urgent, never expires and corrects nothing.
     pub fn new(id: AlertId, kind: Kind, sent_ms: u64, text: impl Into<String>) -> Self {
         Self {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alert::{Draft, State};
 use super::checker::Checker;
-use super::revision::Revision;
+use super::revision::{Revision, last_byte};
 use super::series::Series;
 use super::stored::{Fingerprint, Stored};
 use super::submission::Submission;
@@ -110,7 +110,12 @@ impl Checker<'_> {
     /// Another store may revise the same alert. Its tag will differ, and the revisions say which came last.
     pub(super) fn revise(&self, alert: &mut Stored, series: &Series) -> Result<(), Error> {
         let (first, tag) = (series.first_id().unwrap_or(alert.id), alert.id.0 as u16);
-        let last_byte = (alert.id.0 >> u16::BITS) as u8;
+        let last_byte = last_byte(
+            self.store,
+            alert.id,
+            alert.origin.key.is_some(),
+            self.now_ms,
+        )?;
         alert.revision = Revision::first(self.store, first).written(last_byte, self.present);
         for version in &series.versions {
             alert.revision.exceed(version.trace.revision);

@@ -7,12 +7,13 @@
 //! The last byte is a second tag. A version keeps it however it is dated, so a phone that has deleted the
 //! words can still tell that version from another with its id.
 
-use lantern_notification::AlertId;
+use lantern_notification::{AlertId, Content};
 use lantern_sending::CLOCK_TOLERANCE_MS;
 use serde::{Deserialize, Serialize};
 
 use super::clock_setting::ClockSetting;
-use crate::store::Store;
+use crate::error::Error;
+use crate::store::{Row, Store, Table, unless_damaged};
 
 /// A revision has 48 bits. Bases keep this far from both ends: below are the times that earlier
 /// releases sent, and above is room for what is added.
@@ -23,6 +24,16 @@ const EPOCH_MS: u64 = 1_700_000_000_000;
 const STEP: u64 = 1 << u8::BITS;
 /// A clock that seems fast by less may have been right, and a receipt late. Phones may have its revision.
 const LATE_RECEIPT_MS: u64 = 3 * CLOCK_TOLERANCE_MS;
+/// A little longer than phones remember an alert that was deleted.
+const REMEMBERED_MS: u64 = 31 * 86_400_000;
+
+/// When a store of release 0.6.0 was upgraded.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Upgraded(pub u64);
+
+impl Row for Upgraded {
+    const TABLE: Table = Table::Upgraded;
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Revision {
@@ -133,6 +144,21 @@ impl Revision {
             (self.least, self.unproved) = (self.number(), None);
         }
     }
+}
+
+/// For a version that has `drawn` its tags. Release 0.6.0 may have sent the same keyed version with any
+/// last byte, after this store's backup.
+pub(crate) fn last_byte(
+    store: &Store,
+    drawn: AlertId,
+    is_keyed: bool,
+    now_ms: u64,
+) -> Result<u8, Error> {
+    let upgraded = unless_damaged(store.find(0))?.flatten();
+    Ok(match upgraded {
+        Some(Upgraded(ms)) if is_keyed && now_ms < ms + REMEMBERED_MS => Content::UNTAGGED,
+        _ => ((drawn.0 >> u16::BITS) as u8).max(Content::UNTAGGED + 1),
+    })
 }
 
 /// The first number from `least` on that has this last byte.

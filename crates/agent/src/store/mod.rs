@@ -88,6 +88,7 @@ pub(crate) enum Table {
     DropMarks = 81,
     CodeLog = 82,
     HeldReplies = 83,
+    Upgraded = 84,
 }
 
 impl Table {
@@ -100,7 +101,7 @@ impl Table {
             Self::Alerts | Self::UsedKeys => "an alert",
             Self::KeptValues | Self::Editions => "the values that an alert keeps",
             Self::Ledger | Self::LedgerGap => "the budget's ledger",
-            Self::Profile | Self::Inherited | Self::Restored => "the settings",
+            Self::Profile | Self::Inherited | Self::Restored | Self::Upgraded => "the settings",
             Self::OpenAlerts | Self::Lately | Self::RosterSummary | Self::Mark => "an index",
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Series => "a series of corrections",

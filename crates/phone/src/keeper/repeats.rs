@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 
+use lantern_notification::Content;
 use lantern_protocol::Hash;
 
 use super::inbox::{Alert, Deleted, Identity, NO_ENROLMENT};
@@ -43,6 +44,7 @@ impl Version {
             None => {
                 (1..alert.revision).contains(&self.revision)
                     && self.revision as u8 != alert.revision as u8
+                    && alert.revision as u8 != Content::UNTAGGED
                     && alert.revision != alert.sent_ms
             }
         }

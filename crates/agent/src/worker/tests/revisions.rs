@@ -391,3 +391,19 @@ fn nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of() {
         "open bug: whole-thread-again"
     );
 }
+
+#[test]
+fn only_keyed_versions_soon_after_an_upgrade_are_untagged() {
+    use crate::outbox::revision::{Upgraded, last_byte};
+    let mut bench = Bench::new(0);
+    let store = &bench.worker().store;
+    let byte = |drawn: u64, is_keyed, days: u64| {
+        last_byte(store, AlertId(drawn << 16), is_keyed, days * 24 * HOUR_MS).unwrap()
+    };
+    assert_eq!([byte(7, true, 0), byte(0, true, 0)], [7, 1]);
+    store.put(0, &Upgraded(0)).unwrap();
+    assert_eq!(
+        [byte(7, true, 30), byte(7, false, 30), byte(7, true, 31)],
+        [0, 7, 7]
+    );
+}

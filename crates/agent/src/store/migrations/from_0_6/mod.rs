@@ -5,6 +5,7 @@
 
 mod enrolments;
 mod roster;
+mod upgraded;
 mod whole;
 
 use rusqlite::Transaction;
@@ -17,5 +18,6 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let tally = whole::prove(db, vault)?;
     roster::convert(db, vault)?;
     enrolments::convert(db, vault)?;
+    upgraded::note(db, vault)?;
     Ok(whole::sum_up(db, vault, tally)?)
 }
