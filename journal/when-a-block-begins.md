@@ -1,7 +1,11 @@
 # A block begins and ends when she says so
 
+**An alert is skipped only if a block surely held for all the time in which it can have been saved.** Earlier designs chose one time for each alert and each word, and every wrong choice was a bug.
+
+## When she gave her word
+
 A block is a stretch of the federation's time. She may block or unblock when the phone does not know that time: after a restart, or whenever the app has just been opened.
-So each end is first *noted*, with both of the phone's clocks, and *settled* once the time is known.
+So each end is first *noted*, with both of the phone's clocks, and *dated* once the time is known. If time then goes back past it, it is dated again from the note.
 
 | When the phone learns the time | Her word was given at |
 | --- | --- |
@@ -9,9 +13,25 @@ So each end is first *noted*, with both of the phone's clocks, and *settled* onc
 | After a restart, with the same error in its clock as before her word | The wall clock's reading, less that error |
 | After a restart, with another error or an impossible reading | Any time from her cursor to the restart. The block is made as short as that allows |
 
-Behind a cache the phone may never be told the time. It then settles by the newest page, once it is up to date.
+Behind a cache the phone may never be told the time. It then goes by the newest page, once it is up to date.
 
-A run finds alerts before it is told the time. Those that an unsettled block may cover are stored aside, and judged when it is settled. One that comes after an unblock, by the phone's clock and by all that relays have shown, does not wait.
+## When the alert was saved
+
+A page's date can be false. The phone keeps the places where dates jump forward or step back, and these widen the time.
+
+| What it has seen | The alert may have been saved |
+| --- | --- |
+| Only jumps, which are outages | At its date |
+| A later step back, or a date after the present | Earlier, by that step or by the jumps before it |
+| An earlier step back, and a later jump | Later, by the smaller of the two |
+| A jump, and relays that have gained on the phone's clock since her word | Earlier or later, by the smaller of the two |
+| A jump over midnight or a new version, while the phone was away | Earlier by that jump, since the shard may have waited for a false time |
+
+An alert is shown as soon as no block surely covers it. Otherwise it is stored aside until the phone is up to date, since the next page may raise a doubt.
+
+The cost is alerts that she had blocked and gets anyway. The likeliest case is the last row: she blocks around a real outage over midnight UTC, and her phone is off when it ends. For as long as the outage lasted, alerts in that backlog can come.
+
+A test tries every order of block, alert, unblock, wrong clocks and mended ones. It found one more loss: a shard that has gone back repeats dates, and an alert was given the number of the first page with its date.
 
 | Weighed on paper | Why not |
 | --- | --- |

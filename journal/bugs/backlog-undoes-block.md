@@ -1,12 +1,14 @@
 # A backlog can undo a block that was lifted
 
-**Found by** a model testing clocks. **Open**, as `backlog-undoes-block`.
+**Found by** a model testing clocks.
 
 **How it showed.** The relays' clocks were an hour ahead for a few rounds, and a phone went off. With all clocks right again, the member blocked an organizer, an alert was saved, and she unblocked. The phone then started, and showed the alert that it should have skipped for good.
 
-**Cause.** When time goes back, `go_back_in_time` ends every lifted block at that time, in case false pages had dated its end. In a backlog that time is an old page's, so a block that came later and was dated rightly covers nothing.
+**Cause.** When time went back, `go_back_in_time` ended every lifted block at that time, in case false pages had dated its end. In a backlog that time is an old page's, so a block that came later and was dated rightly covers nothing.
 A repair takes the same path. In the simulation, a repair while the phone is off does it with no wrong clock at all.
 
-**No fix was tried,** for lack of time. A block's end would have to record whether pages had a part in dating it.
+**Fix.** By [the rule for blocks](../when-a-block-begins.md), the phone keeps its note of each word, and dates it again when time goes back.
 
-**Tests.** `so_it_is_if_the_relays_clocks_were_ahead_before_the_block` and `so_it_is_if_the_shard_was_repaired_before_the_block` are expected failures. The same story passes with neither.
+**Cost.** A block that 0.6.0 stored has no such note, and is still cut short.
+
+**Tests.** `so_it_is_if_the_relays_clocks_were_ahead_before_the_block` and `so_it_is_if_the_shard_was_repaired_before_the_block`.

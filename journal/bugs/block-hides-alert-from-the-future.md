@@ -4,7 +4,6 @@
 
 **Cause.** A block covers a stretch of time, and the page's false time fell in it.
 
-**Fix.** An alert that is dated after the present is judged by how far the phone had read before the jump. Once that time has passed, the newest page bounds it: each page since took at least one gap.
-That bound is too late if the shard stood still in between, so a block that she began during that stop can still hide the alert.
+**Fix.** The first fix judged the alert by how far the phone had read, and [lost another](old-block-judges-future-alert.md). It also missed a block that began while the shard stood still and waited for its false time. Both now follow [the rule for blocks](../when-a-block-begins.md).
 
-**Test.** `a_block_hides_an_alert_that_false_clocks_dated_ahead_only_if_it_began_first`.
+**Tests.** `a_block_hides_an_alert_that_false_clocks_dated_ahead_only_if_it_began_first` and `a_block_that_begins_while_the_shard_waits_for_a_false_time_hides_no_earlier_alert`.

@@ -4,8 +4,10 @@
 
 **How it showed.** A housemate had wrongly answered that he is her. She moved to her own phone, and left by her ended enrolment on the shared one. He was opted out.
 
-**Cause.** If the entry that she names is not in use, `ended_with` takes the live enrolments of the same person's other entries.
+**Cause.** If the entry that she named was not in use, the leave took the live enrolments of the same person's other entries.
 
-**Open.** No fix has been tried. Leaving those alone would do, if she is told that they remain.
+**Fix.** A leave ends the enrolments of one entry of the roster, whatever she has said about others. The command names those that stay, and the app lists them.
 
-**Test.** `it_stays_too_if_the_one_that_she_names_has_ended` is expected to fail.
+**Cost.** Someone who really has two entries leaves twice, or leaves the organizer as a whole.
+
+**Test.** `it_stays_too_if_the_one_that_she_names_has_ended`.

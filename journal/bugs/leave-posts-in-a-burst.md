@@ -6,11 +6,13 @@
 
 **Cause.** Each enrolment has a leave code, and each code made its own attempt.
 
-**Open. A fix was undone.** The codes of enrolments in use shared one attempt's three posts, and those of replaced enrolments first went days later. A model testing that found two lost leaves, since a phone that has left may never run again:
+**A first fix was undone.** The codes of enrolments in use shared one attempt's three posts, and those of replaced enrolments first went days later. A model testing that found two lost leaves, since a phone that has left may never run again:
 
 - With one relay of four down, one person of a household of three had her code at no relay, in six runs of six.
 - After a restore, the agent needed the code of the replaced enrolment, which had not gone.
 
-A lost leave is worse than this leak. One post that holds several codes would cure both, and changes the drop's format.
+**Fix.** Enrolments that end together have [one code](../joint-leave.md), which fits one post.
 
-**Test.** `a_leave_posts_as_a_join_does` is expected to fail.
+**What is left.** A leave of over 11 enrolments takes a second code.
+
+**Test.** `a_leave_posts_as_a_join_does`.

@@ -4,8 +4,8 @@
 
 **How it showed.** She lifted a block while the phone was off. An alert was then saved under clocks that were ahead, and the phone skipped it. With block and unblock swapped, it showed a blocked alert.
 
-**Cause.** `before_future_ms` is how far the phone had read when the first such page came. A backlog comes newest first, so that is when it went off.
+**Cause.** It was judged by how far the phone had read when the first such page came. A backlog comes newest first, so that is when it went off.
 
-**Open.** No fix has been tried. The alert could wait until the true pages on both sides are read, and be hidden only if a block covers both.
+**Fix.** That guess is gone. By [the rule for blocks](../when-a-block-begins.md), the alert waits for the pages around it, and is skipped only if a block covers all the time between them.
 
-**Test.** `a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date` is expected to fail.
+**Test.** `a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date`.

@@ -1,4 +1,4 @@
-# A reply that is accepted between two leaves enrols erased keys (open)
+# A reply that is accepted between two leaves enrols erased keys
 
 **Found by** a model, while fixing [earlier-reply-undoes-leave](earlier-reply-undoes-leave.md).
 
@@ -6,6 +6,8 @@
 
 **Why the agent cannot tell.** A leave code depends only on her key and its own pair. A reply depends only on her key, the slip and fresh randomness. So "answered, then left" and "left, then answered" give the agent the same bytes, and [the second must enrol her](member-app-leave-voids-new-invitation.md).
 
-**Left to try.** A new format of leave code could name the phone's other replies. It would not help phones of earlier releases.
+**Fix.** Enrolments that end together have [one code](../joint-leave.md). The agent keeps it for replies that come later.
 
-**Test.** `a_reply_that_is_accepted_between_her_two_leaves_enrols_no_erased_keys`, expected to fail. It also checks that the second leave ends the enrolment.
+**What is left.** A phone of 0.6.0 still makes two codes.
+
+**Test.** `a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys`. It replaces the expected failure, which made the two codes itself.

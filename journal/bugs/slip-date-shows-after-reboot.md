@@ -1,4 +1,4 @@
-# A reboot before the first run shows the day of her slip (open)
+# A reboot before the first run shows the day of her slip (open in part)
 
 **Found by** a model testing the clients.
 
@@ -6,12 +6,14 @@
 
 **Cause.** After a reboot only the wall clock says when the phone joined, and it may have been fast. The keys' first day is the only sure bound.
 
-**Open.** Three designs were weighed, and none was built.
+**Fix.** The relays that take her reply date their answers, and the phone keeps the earliest date. After a reboot it begins there, or by its own clock if that is earlier. It makes no new request.
+
+**Still open** if she carries her code, or reaches no relay before the reboot. Nothing but the slip then bounds the time of her join.
 
 | Design | Why not |
 | --- | --- |
 | Trust the wall clock, less a fixed margin | A clock that was faster than that loses alerts |
 | Round the day to a week | Shows less, but still shows |
-| Read all that relays hold | Shows nothing, but costs the whole retention in data, and needs a new rule for when to say `MISSED`. This is the one to try |
+| Read all that relays hold | Shows nothing, but by default relays keep pages for ever |
 
-**Test.** `a_new_phones_first_page_does_not_follow_the_day_of_her_slip`, expected to fail.
+**Tests.** `a_phone_that_posted_before_a_reboot_begins_where_she_joined_whatever_its_slip_and_clock`, and `a_new_phones_first_page_does_not_follow_the_day_of_her_slip`, expected to fail.

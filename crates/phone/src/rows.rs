@@ -41,6 +41,7 @@ const ANNOUNCEMENTS: Key = (7, 0);
 const OPENED: Key = (8, 0);
 const WATCHED: Key = (12, 1);
 const ABSENCES: Key = (12, 2);
+const BREAKS: Key = (24, 0);
 const POSTBAG: Key = (13, 0);
 const SPARES: Key = (13, 1);
 
@@ -84,6 +85,7 @@ impl Rows {
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
         ]);
+        rows.put(BREAKS, &state.breaks);
         rows.put(UNDATED, &state.inbox.undated);
         rows.put_all(COPY, &state.inbox.copies);
         rows.put_all(UNJUDGED, &state.unjudged);
@@ -147,6 +149,7 @@ impl Rows {
         state.absences = self.get(ABSENCES).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.unjudged = self.all(UNJUDGED).collect();
+        state.breaks = self.get(BREAKS).unwrap_or_default();
         state.inbox.undated = self.get(UNDATED).unwrap_or_default();
         state.inbox.copies = self.all(COPY).collect();
         state.inbox.deleted = self.get(DELETED).unwrap_or_default();

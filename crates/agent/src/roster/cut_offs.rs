@@ -93,8 +93,7 @@ impl LeaveChecks {
         self.0.insert((phone(check.0.member()), number));
     }
 
-    pub fn candidates(&self, member: &[u8; 32]) -> impl Iterator<Item = u32> {
-        let phone = phone(member);
+    pub fn candidates(&self, phone: Phone) -> impl Iterator<Item = u32> {
         self.0.range((phone, 0)..=(phone, u32::MAX)).map(|it| it.1)
     }
 }

@@ -39,8 +39,8 @@ fn load<R: Row + Default>(store: &Store, number: u32) -> Result<R, Error> {
     Ok((unless_damaged(store.find(number))?.flatten()).unwrap_or_default())
 }
 
-fn first_row(store: &Store, member: &[u8; 32]) -> u32 {
-    let [high, low, ..] = store.tag("early leave", member);
+fn first_row(store: &Store, phone: &[u8; 8]) -> u32 {
+    let [high, low, ..] = store.tag("early leave", phone);
     SPAN * u32::from_be_bytes([0, 0, high, low]).max(1)
 }
 
@@ -52,7 +52,7 @@ pub fn keep<'a>(store: &Store, leaves: impl Iterator<Item = &'a Leave>) -> Resul
             count = count.saturating_sub(erase_any(store)?);
         }
         let [high, low, ..] = tag(store, &MemberCode::Leave(leave.clone()));
-        let number = first_row(store, &leave.member()) + u32::from_be_bytes([0, 0, high, low]);
+        let number = first_row(store, &leave.phone()) + u32::from_be_bytes([0, 0, high, low]);
         let mut row: Leaves = load(store, number)?;
         if !row.0.contains(leave) {
             row.0.push(leave.clone());
@@ -76,7 +76,7 @@ fn erase_any(store: &Store) -> Result<u32, Error> {
 
 /// All that name this member, among a few that do not.
 pub fn near(store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>, Error> {
-    let (first, mut leaves) = (first_row(store, member), Vec::new());
+    let (first, mut leaves) = (first_row(store, &member.as_chunks().0[0]), Vec::new());
     store.scan(first, |number, row: Option<Leaves>| {
         if number - first >= SPAN {
             return ControlFlow::Break(());

@@ -348,7 +348,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Of an entry that has been damaged since the start, only the id and an opt-out are left.
-    fn entry(&mut self, number: u32) -> Result<&mut Entry, Error> {
+    pub(super) fn entry(&mut self, number: u32) -> Result<&mut Entry, Error> {
         if !self.entries.contains_key(&number) {
             let before = unless_damaged(self.store.get::<Entry>(number))?;
             let after = before.clone().unwrap_or_else(|| {

@@ -1,16 +1,17 @@
 //! Invitations, and the codes that come back.
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{InvitationSecret, Leave, Notice, Reply};
+use lantern_notification::{InvitationSecret, Leave, Notice, Pair, Reply};
 use lantern_protocol::fresh;
 use lantern_protocol::{OrganizerId, PublicKey};
+use roaring::RoaringBitmap;
 
 use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
 use super::index::Roster;
 use super::person::{Enrolment, Invited, LeftBehind, Named, Person, ReplyOutcome};
 use super::ratchet::Floors;
-use super::rows;
+use super::rows::{self, Entry};
 use crate::error::Error;
 use crate::store::{Store, unless_damaged};
 
@@ -179,22 +180,29 @@ impl Edit<'_> {
         ))
     }
 
-    /// Those whose enrolment the code ends.
-    pub(super) fn leavers(&mut self, leave: &Leave) -> Result<Vec<u32>, Error> {
-        let (member, mut leavers) = (leave.member(), Vec::new());
-        for number in self.on_phone(&member)? {
-            let pair = self.record(number)?.pair.as_ref();
-            leavers.extend(
-                pair.is_some_and(|it| leave.verify(it).is_ok())
-                    .then_some(number),
-            );
+    /// Those whose enrolment the code ends, each with her phone.
+    pub(super) fn leavers(&mut self, leave: &Leave) -> Result<Vec<(u32, [u8; 32])>, Error> {
+        let (phone, mut leavers) = (leave.phone(), Vec::new());
+        let ended = |number, pair: &Pair| leave.verify(pair).map(|()| (number, *pair.member()));
+        let before = RoaringBitmap::from_iter(self.roster.candidates(&phone));
+        for number in before | &self.changes.gained_phone {
+            if let Entry::Present(record) = self.entry(number)? {
+                let pair = record
+                    .pair
+                    .iter()
+                    .find(|it| it.member().starts_with(&phone));
+                leavers.extend(pair.and_then(|it| ended(number, it).ok()));
+            }
         }
-        for number in self.roster.leave_checks.candidates(&member) {
-            let check = unless_damaged(self.store.find(number))?.flatten();
-            let is_hers = |it: LeaveCheck| leave.verify(&it.0).is_ok();
+        for number in self.roster.leave_checks.candidates(phone) {
             let is_kept =
                 !self.leave_checks.contains_key(&number) && self.roster.id(number).is_some();
-            leavers.extend((is_kept && check.is_some_and(is_hers)).then_some(number));
+            let check: Option<LeaveCheck> = unless_damaged(self.store.find(number))?.flatten();
+            leavers.extend(
+                check
+                    .filter(|_| is_kept)
+                    .and_then(|it| ended(number, &it.0).ok()),
+            );
         }
         Ok(leavers)
     }

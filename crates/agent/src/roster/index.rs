@@ -290,7 +290,7 @@ impl Roster {
     }
 
     /// Everyone who is enrolled with this member key, and rarely someone who is not.
-    pub(super) fn candidates(&self, member: &[u8; 32]) -> impl Iterator<Item = u32> {
+    pub(super) fn candidates(&self, member: &[u8]) -> impl Iterator<Item = u32> {
         let prefix = prefix(member);
         let phones = self.phones.range((prefix, 0)..=(prefix, u32::MAX));
         phones.map(|(_, number)| *number)
@@ -421,6 +421,6 @@ impl Roster {
     }
 }
 
-fn prefix(member: &[u8; 32]) -> u32 {
+fn prefix(member: &[u8]) -> u32 {
     u32::from_le_bytes(member.as_chunks().0[0])
 }

@@ -181,11 +181,11 @@ impl Edit<'_> {
         Ok(taken)
     }
 
-    /// If it matches nobody, its reply may still be in a drop, or waiting for a decision.
+    /// If it matches nobody or ends several enrolments, a reply may still be in a drop, or waiting for a decision.
     fn leave_or_keep(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
         let people = self.leave(leave, desk)?;
         let tag = tag(self.store, &MemberCode::Leave(leave.clone()));
-        if self.code_log()?.line_of(tag).is_none() {
+        if leave.is_joint() || self.code_log()?.line_of(tag).is_none() {
             self.code_log()?.keep_early(leave);
         }
         Ok(people)
@@ -193,7 +193,7 @@ impl Edit<'_> {
 
     fn leave(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
         let mut people = Vec::new();
-        for number in self.leavers(leave)? {
+        for (number, phone) in self.leavers(leave)? {
             people.push(self.record(number)?.person.named());
             // She may be leaving in order to join with it.
             let slip = self.record(number)?.invitation.take();
@@ -205,7 +205,7 @@ impl Edit<'_> {
                 MemberCode::Leave(leave.clone()),
                 desk,
             )?;
-            self.held(number)?.left_by = Some(phone_tag(self.store, &leave.member()));
+            self.held(number)?.left_by = Some(phone_tag(self.store, &phone));
         }
         Ok(people)
     }

@@ -92,7 +92,7 @@ impl Demo<'_> {
         self.cluster.wait_for_pages(TIMEOUT)?;
 
         println!(
-            "2. Enrolling {}: an invitation out, a reply code back.",
+            "2. Enrolling {}, each with an invitation.",
             MEMBERS.join(", ")
         );
         MEMBERS.iter().try_for_each(|member| self.enrol(member))?;

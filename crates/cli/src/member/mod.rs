@@ -199,6 +199,9 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             let left = phone.leave(organizer, enrolment)?;
             let posted = way_back::post(&mut phone, left.iter().map(|it| it.code.clone()));
             show::left(out, &left, &posted, json)?;
+            if !json && !left.is_empty() {
+                show::staying(&phone, organizer);
+            }
         }
         Command::Delete { mut ids, all } => {
             let mut phone = open()?;

@@ -7,6 +7,7 @@ use lantern_phone::{
     EnrolmentState, EnrolmentStatus, Event, InboxEntry, Joined, Kind, Left, OrganizerState,
     PaceStatus, Phone, Posting, PostingState, Status, Trouble,
 };
+use lantern_protocol::OrganizerId;
 use serde_json::{Value, json};
 
 use super::pace;
@@ -260,7 +261,7 @@ pub fn left(
     posted: &[Option<PostingState>],
     as_json: bool,
 ) -> io::Result<()> {
-    let mut each = left.iter().zip(posted);
+    let each = left.iter().zip(posted);
     if as_json {
         return json(
             out,
@@ -272,10 +273,26 @@ pub fn left(
             "That spare enrolment is put aside, and you have not left: alerts come as before. To leave, give no `--enrolment`, or that person's first."
         );
     }
-    each.try_for_each(|(it, state)| {
+    let mut codes = Vec::from_iter(each);
+    codes.dedup_by_key(|(it, _)| &it.code);
+    codes.into_iter().try_for_each(|(it, state)| {
         eprintln!("You have left. {}", advice(*state));
         writeln!(out, "{}", it.code)
     })
+}
+
+/// She may take one of these for her own, and think that it has ended too.
+pub fn staying(phone: &Phone, organizer: OrganizerId) {
+    let hers = phone.status().organizers.into_iter();
+    for it in hers
+        .filter(|it| it.id == organizer)
+        .flat_map(|it| it.enrolments)
+    {
+        eprintln!(
+            "Enrolment {0} stays on this phone. To end it too, leave with `--enrolment {0}`.",
+            it.number
+        );
+    }
 }
 
 pub fn postings(out: &mut impl Write, postings: &[Posting]) -> io::Result<()> {

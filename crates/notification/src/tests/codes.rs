@@ -148,7 +148,7 @@ fn a_leave_code_holds_for_one_enrolment_and_only_its_member_makes_it() {
     let key = MemberKey::generate(&mut world.rng);
     let (_, _, mut pair) = enrol(&mut world, &key);
     let leave = Leave::new(&key, &pair);
-    assert_eq!(leave.member(), key.public());
+    assert_eq!(leave.phone(), key.public()[..8]);
     assert_eq!(leave.verify(&pair), Ok(()));
 
     let (_, _, again) = enrol(&mut world, &key);
@@ -160,11 +160,45 @@ fn a_leave_code_holds_for_one_enrolment_and_only_its_member_makes_it() {
     let start = ..fields.len() - 64;
     fields[start].copy_from_slice(&postcard::to_stdvec(&leave).unwrap()[start]);
     let relabelled: Leave = postcard::from_bytes(&fields).unwrap();
-    assert_eq!(relabelled.member(), key.public());
+    assert_eq!(relabelled.phone(), key.public()[..8]);
     assert_eq!(relabelled.verify(&pair), Err(Error::WrongLeave));
 
     pair.forget_before(Era::EARLY, NOW_MS + 700 * RATCHET_MS);
     let new_device = SigningKey::from_bytes(&[8; 32]);
     pair.bind_as_organizer(&new_device).unwrap();
     assert_eq!(leave.verify(&pair), Ok(()));
+}
+
+#[test]
+fn a_joint_leave_code_holds_for_the_enrolments_that_its_member_named_and_fits_one_post() {
+    let mut world = World::new(4, 0);
+    // Half of all keys are the one Edwards point, and half the other.
+    for count in 2..=Leave::MOST_ENROLMENTS {
+        let [key, thief] = [(); 2].map(|()| MemberKey::generate(&mut world.rng));
+        let mut pairs = Vec::from_iter((0..=count).map(|_| enrol(&mut world, &key).2));
+        let all = Vec::from_iter(&pairs);
+        let leave = Leave::of_all(&key, &all[1..]);
+        assert_eq!(leave.to_string().parse(), Ok(leave.clone()));
+        assert!(Leave::signed_by(&key.public())(&leave));
+
+        let [hers, mut forged] = [&leave, &Leave::of_all(&key, &all[..count])]
+            .map(|it| postcard::to_stdvec(it).unwrap());
+        forged[hers.len() - 64..].copy_from_slice(&hers[hers.len() - 64..]);
+        let renamed = postcard::from_bytes(&forged).unwrap();
+        for code in [&leave, &renamed, &Leave::of_all(&thief, &all[..count])] {
+            assert_eq!(code.verify(&pairs[0]), Err(Error::WrongLeave));
+        }
+        for pair in &mut pairs[1..] {
+            pair.forget_before(Era::EARLY, NOW_MS + 700 * RATCHET_MS);
+            assert_eq!(leave.verify(pair), Ok(()));
+        }
+
+        let (code, device) = (
+            crate::MemberCode::Leave(leave),
+            SigningKey::from_bytes(&[8; 32]),
+        );
+        let public = lantern_protocol::PublicKey(device.verifying_key().to_bytes());
+        let sealed = code.seal(&public, &mut world.rng).unwrap();
+        assert_eq!(crate::ReplyKey::of(&device).open(&sealed), Some(code));
+    }
 }

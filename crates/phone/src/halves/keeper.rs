@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{Invitation, MemberCode, Reply};
+use lantern_notification::{Invitation, Reply};
 use lantern_protocol::{Directories, Hash, OrganizerId};
 use rand::CryptoRng;
 
@@ -253,17 +253,12 @@ impl KeeperHalf {
         self.state.postings()
     }
 
-    /// As [`crate::Phone::set_by_hand`]. The replies that she was to carry are posted once she no longer will.
+    /// As [`crate::Phone::set_by_hand`]. The codes that she was to carry are posted once she no longer will.
     pub fn set_by_hand(&mut self, by_hand: bool) {
         let was_by_hand = self.is_by_hand();
         self.state.postbag.set_by_hand(by_hand);
-        let member = &self.state.member;
-        for it in member.enrolments.iter().filter(|_| was_by_hand && !by_hand) {
-            if let (EnrolmentState::Waiting, Some(answer)) =
-                (member.people.state(it.number), &it.answer)
-            {
-                (self.state.postbag).add(it.organizer, MemberCode::Reply(answer.1.clone()), None);
-            }
+        if was_by_hand && !by_hand {
+            self.state.post_carried_codes();
         }
         self.state.unsaved = true;
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::blocking::Ruling;
 use super::event::Event;
 use super::inbox::{Alert, Identity};
 use super::state::State;
@@ -71,10 +72,12 @@ impl State {
     pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
         if self.inbox.is_outdated(&self.member, &alert) || self.was_deleted_before_upgrade(&alert) {
             return;
-        } else if self.may_be_blocked(&alert, now) {
-            // If it is, a copy in another page may not be.
+        }
+        let ruling = self.ruling(&alert, now);
+        if ruling != Ruling::Show {
+            // A copy in another page may be outside the block.
             self.member.shown.remove(&alert.identity());
-            let waits = !self.unjudged.contains(&alert) && !self.is_blocked(&alert, now);
+            let waits = ruling == Ruling::Wait && !self.unjudged.contains(&alert);
             return self.unjudged.extend(waits.then_some(alert));
         }
         // Too early a time would have it deleted before she has seen it.

@@ -1,5 +1,9 @@
 //! Blocking and unblocking, and finding when that was in the federation's time.
+//!
+//! An alert is skipped only if a block surely held for all the time in which it can have been saved.
+//! It is shown as soon as that is in doubt, and skipped only once the phone is up to date.
 
+use lantern_notification::RATCHET_MS;
 use lantern_protocol::{Directory, OrganizerId, Round};
 
 use super::blocks::Noted;
@@ -13,6 +17,15 @@ use crate::error::Error;
 
 /// A leader may ask for a page's alerts this late.
 const LATE_OFFER_MS: u64 = 2000;
+/// Older pages cannot be opened again.
+const REMEMBERED_MS: u64 = 2 * RATCHET_MS;
+
+#[derive(PartialEq)]
+pub(super) enum Ruling {
+    Show,
+    Wait,
+    Skip,
+}
 
 /// The federation's time at a moment, as far as the phone can tell.
 #[derive(Clone, Copy)]
@@ -26,7 +39,8 @@ impl Present {
     /// The earliest and the latest time at which she can have given that word.
     fn bounds_ms(self, noted: Noted) -> [u64; 2] {
         let ago = |ms| [self.earliest_ms, self.latest_ms].map(|it| it.saturating_sub(ms));
-        if let Some(ms) = self.now.since(noted.at) {
+        let has_run_on = self.now.uptime_ms >= noted.at.uptime_ms;
+        if let Some(ms) = self.now.since(noted.at).filter(|_| has_run_on) {
             return ago(ms);
         }
         // Only the wall clock spans a restart. It counts if its error was the same before and after.
@@ -37,6 +51,18 @@ impl Present {
                 && noted.clock_ms < latest_ms + CLOCK_TOLERANCE_MS
         };
         by_wall_ms.filter(is_borne_out).unwrap_or([0, surely_by_ms])
+    }
+
+    /// What the relays' clocks have gained and lost on the phone's, since they said `then_ms` at her word.
+    fn shift_ms(self, noted: Noted, then_ms: u64) -> [u64; 2] {
+        let expected_ms = (then_ms + self.now.wall_ms).saturating_sub(noted.at.wall_ms);
+        let counts = noted.at != Moment::default()
+            && expected_ms.abs_diff(self.earliest_ms) > CLOCK_TOLERANCE_MS;
+        [
+            (self.earliest_ms, expected_ms),
+            (expected_ms, self.earliest_ms),
+        ]
+        .map(|(one, other)| one.saturating_sub(other) * u64::from(counts))
     }
 }
 
@@ -71,7 +97,7 @@ impl State {
             unread_ms: self.as_of_ms().map_or(0, |ms| ms + 1),
         };
         (self.member).change_blocks(id, only, |blocks| blocks.set(blocked, noted))?;
-        self.settle_blocks(now);
+        self.date_blocks(now);
         Ok(())
     }
 
@@ -84,73 +110,98 @@ impl State {
         self.set_blocked_for(id, None, blocked, now)
     }
 
-    /// Whether the alert must wait, because a block that is not yet settled may cover it.
-    pub(super) fn may_be_blocked(&self, alert: &Alert, now: Moment) -> bool {
-        let by_source_ms = (self.run.dated).and_then(|(ms, then)| Some(ms + now.since(then)?));
-        let now_ms = (by_source_ms.max(self.run.newest_ms)).unwrap_or(0);
-        let guess_ms = |noted: Noted| {
-            let by_relays_ms = now.since(noted.at).map(|ms| now_ms.saturating_sub(ms));
-            let by_clock_ms = noted.clock_ms.min(self.corrected_clock_ms(now));
-            by_clock_ms
-                .max(by_relays_ms.unwrap_or(0))
-                .max(noted.unread_ms)
+    pub(super) fn ruling(&self, alert: &Alert, now: Moment) -> Ruling {
+        let Some(blocks) = self.enrolment_of(alert).map(|it| &it.blocks) else {
+            return Ruling::Skip;
         };
-        let taken_ms = self.member.taken_ms(alert, self.directories.latest());
-        let page_ms = self.judged_ms(alert, now).unwrap_or(taken_ms);
-        (self.enrolment_of(alert)).is_some_and(|it| it.blocks.may_hide(page_ms, guess_ms))
+        if blocks.is_empty() {
+            return Ruling::Show;
+        }
+        let (present, is_up_to_date) = (self.present(now), self.is_up_to_date(now));
+        let dated_ms = self.member.taken_ms(alert, self.directories.latest());
+        let now_ms = present.map_or(self.corrected_clock_ms(now), |it| it.latest_ms);
+        let future_ms = Some(dated_ms.saturating_sub(now_ms.max(now.wall_ms)))
+            .filter(|ms| *ms > CLOCK_TOLERANCE_MS);
+        let shift_ms = |noted, ms| present.map_or([0; 2], |it| it.shift_ms(noted, ms));
+        let is_after = |noted, start_ms| {
+            let [gain_ms, _] = shift_ms(noted, start_ms);
+            let ahead_ms = (self.breaks).ahead_ms(alert.page, future_ms.unwrap_or(0), gain_ms);
+            start_ms <= dated_ms.saturating_sub(ahead_ms)
+        };
+        let round_ms = self.directories.latest().settings.round_ms.into();
+        let is_before = |noted: Noted, end_ms| {
+            let gain_ms = u64::saturating_sub(end_ms, noted.clock_ms);
+            let shift_ms = [gain_ms, shift_ms(noted, end_ms)[1]];
+            self.breaks
+                .latest_ms(alert.page, [dated_ms, round_ms], shift_ms)
+                < end_ms
+        };
+        let is_final = is_up_to_date && present.is_some();
+        match blocks.surely_cover(is_after, is_before) {
+            true if is_final => Ruling::Skip,
+            true => Ruling::Wait,
+            // The pages around it will say when it was saved.
+            false if future_ms.is_some() && present.is_some() && self.has_backlog() => Ruling::Wait,
+            false if blocks.may_cover(dated_ms, |it| self.likeliest_ms(it, now)) => Ruling::Wait,
+            false => Ruling::Show,
+        }
     }
 
-    /// Once the time is known, each alert that waited goes to the inbox, or is skipped for good.
-    pub(super) fn judge_waiting_alerts(&mut self, now: Moment) {
-        if !self.settle_blocks(now) {
-            return;
+    /// Of a word that has yet to be dated.
+    fn likeliest_ms(&self, noted: Noted, now: Moment) -> u64 {
+        if now.uptime_ms < noted.at.uptime_ms && now.wall_ms < noted.at.wall_ms {
+            return noted.unread_ms;
         }
+        let by_source_ms = (self.run.dated).and_then(|(ms, then)| Some(ms + now.since(then)?));
+        let now_ms = (by_source_ms.max(self.run.newest_ms)).unwrap_or(0);
+        let by_relays_ms = now.since(noted.at).map(|ms| now_ms.saturating_sub(ms));
+        let by_clock_ms = noted.clock_ms.min(self.corrected_clock_ms(now));
+        by_clock_ms
+            .max(by_relays_ms.unwrap_or(0))
+            .max(noted.unread_ms)
+    }
+
+    pub(super) fn judge_waiting_alerts(&mut self, now: Moment) {
+        self.date_blocks(now);
         for alert in std::mem::take(&mut self.unjudged) {
-            self.unsaved = true;
-            if !self.is_blocked(&alert, now)
+            let ruling = self.ruling(&alert, now);
+            self.unsaved |= ruling != Ruling::Wait;
+            if ruling == Ruling::Wait {
+                self.unjudged.push(alert);
+            } else if ruling == Ruling::Show
                 && let Some(alert) = self.member.admit(alert)
             {
                 self.add_to_inbox(alert, now);
             }
         }
-    }
-
-    pub(super) fn is_blocked(&self, alert: &Alert, now: Moment) -> bool {
-        (self.enrolment_of(alert)).is_none_or(|it| {
-            self.judged_ms(alert, now)
-                .is_some_and(|ms| it.blocks.hide(ms))
-        })
-    }
-
-    /// A page's own time may be by clocks that were ahead, and so fall in a block that she began afterwards.
-    /// `None` until the phone can tell that from a slow clock of its own.
-    fn judged_ms(&self, alert: &Alert, now: Moment) -> Option<u64> {
-        let taken_ms = self.member.taken_ms(alert, self.directories.latest());
-        let is_after = |ms| taken_ms > ms + CLOCK_TOLERANCE_MS;
-        if is_after(now.wall_ms) && is_after(self.present(now)?.latest_ms) {
-            return self.run.before_future_ms.or(Some(0));
+        if self.unjudged.is_empty() && self.is_up_to_date(now) && !self.must_read_again() {
+            let read_ms = self.as_of_ms().unwrap_or(0).min(now.wall_ms);
+            let oldest_ms = read_ms.saturating_sub(REMEMBERED_MS);
+            (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.forget_before(oldest_ms));
+            self.breaks.close(oldest_ms);
         }
-        let gap_ms = |ms| self.directories.at_time(ms).settings.page_gap_ms();
-        let by_later_pages_ms = self.run.furthest.and_then(|(next, ms)| {
-            let pages = next.0.checked_sub(alert.page.0 + 1)?;
-            ms.checked_sub(pages.saturating_mul(gap_ms(ms).min(gap_ms(taken_ms))))
-        });
-        let slack_ms = CLOCK_TOLERANCE_MS + gap_ms(taken_ms);
-        (by_later_pages_ms.filter(|ms| ms + slack_ms < taken_ms)).or(Some(taken_ms))
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.run.furthest.map(|it| it.0) > self.next_page()
+    }
+
+    /// Until then, a page may yet show that earlier dates were false.
+    fn is_up_to_date(&self, now: Moment) -> bool {
+        !self.has_backlog() && self.current_for_ms(now) > 0
     }
 
     fn enrolment_of(&self, alert: &Alert) -> Option<&Enrolment> {
         (self.member.enrolments.iter()).find(|it| it.number == alert.enrolment)
     }
 
-    /// Returns whether the time is known well enough for that.
-    fn settle_blocks(&mut self, now: Moment) -> bool {
+    fn date_blocks(&mut self, now: Moment) {
         let Some(present) = self.present(now) else {
-            return false;
+            return;
         };
         for index in 0..self.member.enrolments.len() {
             let mut blocks = std::mem::take(&mut self.member.enrolments[index].blocks);
-            self.unsaved |= blocks.settle(|noted| {
+            self.unsaved |= blocks.date(|noted| {
                 let [earliest_ms, latest_ms] = present.bounds_ms(noted);
                 [earliest_ms.saturating_sub(LATE_OFFER_MS), latest_ms].map(|ms| {
                     ms.saturating_sub(self.offer_phase_ms())
@@ -159,7 +210,6 @@ impl State {
             });
             self.member.enrolments[index].blocks = blocks;
         }
-        true
     }
 
     fn offer_phase_ms(&self) -> u64 {

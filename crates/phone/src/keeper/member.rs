@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    Columns, Contact, Era, Invitation, Leave, MemberKey, Notice, Pair, RATCHET_MS, Reply, Verified,
+    Columns, Contact, Era, Invitation, Leave, MemberKey, Notice, Pair, Reply, Verified,
 };
 use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -48,7 +48,7 @@ pub struct Joined {
 pub struct Left {
     pub organizer: OrganizerId,
     pub person: Option<String>,
-    /// With this the organizer marks the person as opted out.
+    /// With this the organizer marks the person as opted out. Enrolments that ended together share one.
     pub code: String,
 }
 
@@ -214,20 +214,32 @@ impl Member {
         })
     }
 
-    /// Erases the secrets of one enrolment with the organizer, or of all.
+    /// Erases the secrets of all enrolments with the organizer, or of those for the same entry of her roster
+    /// as one. Another entry stays even if it is said to be the same person's, since that may be wrong.
     pub(crate) fn leave(&mut self, id: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        let chosen = |it: &mut Enrolment| it.organizer == id && only.is_none_or(|n| n == it.number);
-        let end = |enrolment: Enrolment| Left {
-            organizer: id,
-            code: Leave::new(&self.key, enrolment.contact.pair()).to_string(),
-            person: self.people.name(enrolment.number),
-        };
-        let left: Vec<_> = self.enrolments.extract_if(.., chosen).map(end).collect();
-        if left.is_empty() {
-            return Err(only.map_or(Error::NotJoined(id), |n| Error::NoSuchEnrolment(id, n)));
+        match only {
+            Some(enrolment) => self.check_held(id, Who::SameAs { enrolment })?,
+            None => _ = self.with(id).next().ok_or(Error::NotJoined(id))?,
         }
-        self.left.extend_from_slice(&left);
-        Ok(left)
+        let is_hers = |it: &u32| only.is_none_or(|hers| self.people.may_be_same_entry(hers, *it));
+        let numbers = Vec::from_iter(self.with(id).map(|it| it.number).filter(is_hers));
+        Ok(self.end(id, &numbers))
+    }
+
+    pub(crate) fn end(&mut self, id: OrganizerId, numbers: &[u32]) -> Vec<Left> {
+        let chosen = |it: &mut Enrolment| numbers.contains(&it.number);
+        let ended = Vec::from_iter(self.enrolments.extract_if(.., chosen));
+        let before = self.left.len();
+        for ended in ended.chunks(Leave::MOST_ENROLMENTS) {
+            let pairs = Vec::from_iter(ended.iter().map(|it| it.contact.pair()));
+            let code = Leave::of_all(&self.key, &pairs).to_string();
+            self.left.extend(ended.iter().map(|it| Left {
+                organizer: id,
+                code: code.clone(),
+                person: self.people.name(it.number),
+            }));
+        }
+        self.left[before..].to_vec()
     }
 
     /// Those who have left, and have not been enrolled again.
@@ -355,7 +367,7 @@ impl Member {
         others: impl Iterator<Item = &'a VerifiedPage> + Clone,
         pass: Pass,
     ) -> Vec<Found> {
-        let (mut found, mut marks) = (Vec::new(), Vec::new());
+        let (mut found, mut marks, page_ms) = (Vec::new(), Vec::new(), page.time_ms());
         for index in 0..self.enrolments.len() {
             let organizer = self.enrolments[index].organizer;
             let Some(((name, device), directory)) = devices.get(organizer).zip(devices.directory())
@@ -392,8 +404,9 @@ impl Member {
                 }
                 let (to, published_ms) = (&self.enrolments[index], verified.published_ms());
                 if verified.content().notice.is_none() {
-                    // Out of order, the page that completes it need not be its last.
-                    let last = others.clone().find(|it| it.time_ms() == published_ms);
+                    // Out of order, the page that completes it need not be its last. A shard that went back repeats dates.
+                    let last = (others.clone())
+                        .find(|it| it.time_ms() == published_ms && published_ms != page_ms);
                     let last = last.map_or(number, |it| it.header().number);
                     let alert = Alert::new(to, self.people.name(to.number), name, verified, last);
                     found.extend(self.admit(alert).map(Found::Alert));
@@ -491,10 +504,7 @@ impl Member {
 
     /// Erases the secrets that open pages from before the day of `time_ms`.
     pub(crate) fn forget_before(&mut self, era: Era, time_ms: u64) {
-        for enrolment in &mut self.enrolments {
-            enrolment.contact.forget_before(era, time_ms);
-            (enrolment.blocks).forget_before(time_ms.saturating_sub(2 * RATCHET_MS));
-        }
+        (self.enrolments.iter_mut()).for_each(|it| it.contact.forget_before(era, time_ms));
     }
 }
 

@@ -4,6 +4,7 @@ mod absence;
 mod announcements;
 mod blocking;
 mod blocks;
+mod breaks;
 mod enrolment;
 mod entry;
 mod entry_id;

@@ -19,10 +19,7 @@ impl State {
             return Ok(Vec::new());
         }
         let before = replies(&self.member);
-        let mut left = Vec::new();
-        for number in self.ended_with(organizer, only)? {
-            left.extend(self.member.leave(organizer, Some(number))?);
-        }
+        let left = self.member.leave(organizer, only)?;
         // A reply that was posted later, with no leave code after it, would enrol her again.
         if self.postbag.is_by_hand() {
             let kept = replies(&self.member);
@@ -36,27 +33,23 @@ impl State {
         Ok(left)
     }
 
-    /// The enrolments that a leave ends. A person's other entry of the roster stays if
-    /// the one that she names is in use too.
-    fn ended_with(&self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<u32>, Error> {
-        use EnrolmentState::{Enrolled, Waiting};
-        let people = &self.member.people;
-        let is_live = |it: u32| matches!(people.state(it), Enrolled | Waiting);
-        let mut all = Vec::from_iter(self.member.with(organizer).map(|it| it.number));
-        match only {
-            None if all.is_empty() => return Err(Error::NotJoined(organizer)),
-            None => {}
-            Some(it) if !all.contains(&it) => return Err(Error::NoSuchEnrolment(organizer, it)),
-            Some(named) => {
-                let is_entrys = |it: u32| people.may_be_same_entry(named, it);
-                let is_in_use = all.iter().any(|&it| is_entrys(it) && is_live(it));
-                all.retain(|&it| {
-                    is_entrys(it)
-                        || (people.is_same_person(named, it) && !(is_in_use && is_live(it)))
-                });
-            }
+    /// Those that she is still told to give to their organizers.
+    pub fn post_carried_codes(&mut self) {
+        let member = &self.member;
+        let replies = (member.enrolments.iter()).filter_map(|it| {
+            Some((
+                it.organizer,
+                MemberCode::Reply(it.answer.as_ref()?.1.clone()),
+            ))
+        });
+        let postings = self.postings();
+        let unposted =
+            (member.leavers()).filter(|left| postings.iter().all(|it| it.code != left.code));
+        let leaves = unposted
+            .filter_map(|it| Some((it.organizer, MemberCode::Leave(it.code.parse().ok()?))));
+        for (organizer, code) in replies.chain(leaves).filter(|it| is_open(member, &it.1)) {
+            self.postbag.add(organizer, code, None);
         }
-        Ok(all)
     }
 
     pub fn postings(&self) -> Vec<Posting> {
@@ -87,6 +80,10 @@ impl State {
 
     pub fn finish_posting(&mut self, attempts: impl IntoIterator<Item = Attempt>, now: Moment) {
         for attempt in attempts {
+            if let Some((dated_ms, age_ms)) = attempt.dated_ms.zip(now.since(self.record.created)) {
+                let created_ms = dated_ms.saturating_sub(age_ms);
+                self.record.created_by_relays_ms.get_or_insert(created_ms);
+            }
             self.postbag.finish(attempt, self.posting_time_ms(now));
             self.unsaved = true;
         }

@@ -40,8 +40,6 @@ pub(super) struct Run {
     pub newest_ms: Option<u64>,
     /// One past the highest page that has come, and its time.
     pub furthest: Option<(PageNumber, u64)>,
-    /// How far the phone had read when the first page came that is dated after its clock.
-    pub before_future_ms: Option<u64>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
     /// The versions of the directory, in force and latest, by which `revoked` are so.
@@ -113,6 +111,9 @@ pub(crate) struct Record {
     /// And whether relays have another in the place of one that cannot give way, since it changed a key.
     #[serde(skip)]
     pub is_disputed: bool,
+    /// And the earliest that the phone can have been set up, by the relays to which it posted in that boot.
+    #[serde(skip)]
+    pub created_by_relays_ms: Option<u64>,
 }
 
 /// The part of the state that changes with every page.

@@ -95,8 +95,16 @@ impl State {
             trusts_clock: self.trusts_clock(now),
             created_ms: created.wall_ms,
             aged_ms: now.wall_ms,
-            first_day_ms: self.member.first_day_ms(),
+            first_day_ms: self.first_owed_ms(),
         }
+    }
+
+    /// No alert for her is older. The first day of her keys would show relays when her slip was printed,
+    /// so it counts only if they have not dated her join.
+    fn first_owed_ms(&self) -> Option<u64> {
+        let is_new = self.progress.cursor.is_none() && !self.record.damaged;
+        let by_relays_ms = self.record.created_by_relays_ms.filter(|_| is_new);
+        Some(self.member.first_day_ms()?.max(by_relays_ms.unwrap_or(0)))
     }
 
     /// Whether the window ends at the cursor, with all that the phone has read of the look-back.
@@ -292,6 +300,7 @@ impl State {
     fn forget_pages_from(&mut self, first: PageNumber) {
         self.forks.retain(|fork| fork.page < first);
         self.absences.forget_from(first);
+        self.breaks.forget_from(first);
         (self.record.owed.declined).take_if(|it| first <= it.from.next);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);

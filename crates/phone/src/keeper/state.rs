@@ -9,6 +9,7 @@ use rand::CryptoRng;
 
 use super::absence::Absences;
 use super::announcements::Announcements;
+use super::breaks::Breaks;
 use super::enrolment::Enrolment;
 use super::entry_id::EntryId;
 use super::event::{Event, Fork};
@@ -37,8 +38,9 @@ pub(crate) struct State {
     pub postbag: Postbag,
     pub record: Record,
     pub inbox: Inbox,
-    /// Alerts that a block may cover. They wait until the phone knows the time.
+    /// Alerts that a block may cover. They wait until the phone is up to date.
     pub unjudged: Vec<Alert>,
+    pub breaks: Breaks,
     pub announcements: Announcements,
     pub forks: Vec<Fork>,
     /// Ahead of the record's checkpoint during a run.
@@ -77,6 +79,7 @@ impl State {
             record,
             inbox: Inbox::default(),
             unjudged: Vec::new(),
+            breaks: Breaks::default(),
             announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
@@ -95,6 +98,7 @@ impl State {
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
         (self.searched, self.announcements) = (mine.searched, mine.announcements);
         (self.absences, self.unjudged) = (mine.absences, mine.unjudged);
+        self.breaks = mine.breaks;
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {

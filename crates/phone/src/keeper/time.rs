@@ -16,23 +16,25 @@ impl State {
     pub(super) fn learn_time(&mut self, federation_ms: u64, now: Moment) -> Option<Event> {
         (self.record.time, self.unsaved) = (Some((federation_ms, now)), true);
         self.run.has_time = true;
-        self.end_lifted_blocks_by(federation_ms);
-        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.start_by(federation_ms));
+        self.doubt_blocks_after(federation_ms);
         self.inbox.learn_time(federation_ms);
         (self.clock_ahead_ms(now)).map(|ahead_ms| Event::WrongClock { ahead_ms })
     }
 
-    pub(super) fn end_lifted_blocks_by(&mut self, time_ms: u64) {
-        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.end_by(time_ms));
+    fn doubt_blocks_after(&mut self, time_ms: u64) {
+        (self.member.enrolments.iter_mut()).for_each(|it| it.blocks.doubt_after(time_ms));
     }
 
     /// A page that is dated before one with a lower number shows that the shard's clocks were ahead.
     pub(super) fn note_newest(&mut self, page: &VerifiedPage, now: Moment) {
         let (next, page_ms) = (page.header().number.next(), page.time_ms());
         let passed = (self.progress.cursor.map(|it| it.next)).zip(self.progress.as_of_ms);
-        if page_ms > now.wall_ms + CLOCK_TOLERANCE_MS {
-            let read_ms = self.progress.as_of_ms.filter(|ms| *ms <= now.wall_ms);
-            self.run.before_future_ms = self.run.before_future_ms.or(read_ms);
+        if let Some((_, last_ms)) = passed.filter(|it| it.0 == page.header().number) {
+            let (number, now_ms) = (page.header().number, self.time_ms(now));
+            (self.breaks).note(number, [last_ms, page_ms], &self.directories, now_ms);
+            if page_ms < last_ms {
+                self.doubt_blocks_after(page_ms);
+            }
         }
         let last = self.run.furthest.max(passed);
         self.run.furthest = last.max(Some((next, page_ms)));
@@ -44,8 +46,8 @@ impl State {
 
     /// A time that is ahead of the clock may stem from pages of the future. The reader tells it again.
     pub(super) fn go_back_in_time(&mut self, to_ms: u64, now: Moment) {
-        // They may also have given the time at which a block was lifted, or an alert came.
-        self.end_lifted_blocks_by(to_ms);
+        // They may also have given the time at which she blocked or unblocked, or an alert came.
+        self.doubt_blocks_after(to_ms);
         self.inbox.note_all_got_by(to_ms.max(now.wall_ms));
         self.run.newest_ms = None;
         if self.time_ms(now) > now.wall_ms {

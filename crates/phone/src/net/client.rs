@@ -83,6 +83,12 @@ impl Client {
         self.request(Request::Post(path, body))
     }
 
+    /// The date of the last answer, if that was a good one.
+    pub(super) fn date_ms(&self) -> Option<u64> {
+        // This client's clock stands at zero.
+        Some(self.open.as_ref()?.1.lead?.most_ms.unsigned_abs())
+    }
+
     fn request(&mut self, request: Request<'_>) -> Result<Bytes, ClientError> {
         let trouble = match self.exchange(request, SignedDirectory::MAX_BYTES) {
             Ok(answer) => return Ok(answer.into()),

@@ -22,9 +22,9 @@ pub(crate) struct Courier(Option<JoinHandle<Vec<Attempt>>>);
 pub(crate) fn post(mut attempts: Vec<Attempt>, control: &Control) -> Vec<Attempt> {
     for attempt in &mut attempts {
         while let Some((relay, sealed)) = attempt.request().filter(|_| !control.is_stopped()) {
-            let answer = Client::new(relay, POST_LIMIT)
-                .under(control)
-                .post(PATH, sealed);
+            let mut client = Client::new(relay, POST_LIMIT).under(control);
+            let answer = client.post(PATH, sealed);
+            attempt.dated_ms = attempt.dated_ms.into_iter().chain(client.date_ms()).min();
             attempt.answer(match answer {
                 Ok(_) => 200,
                 Err(

@@ -11,6 +11,7 @@ pub(crate) const ERASURE: Key = (11, 2);
 const STUCK_RUNS: Key = (11, 3);
 pub(crate) const OWED: Key = (11, 4);
 pub(crate) const UNCONFIRMED: Key = (11, 5);
+const CREATED_BY_RELAYS: Key = (11, 6);
 
 pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(RECORD, record);
@@ -19,6 +20,7 @@ pub(super) fn write(record: &Record, rows: &mut Rows) {
     rows.put(NEEDED_FORMAT, &record.needed_format);
     rows.put(ERASURE, &record.erasure);
     rows.put(STUCK_RUNS, &record.stuck_runs);
+    rows.put(CREATED_BY_RELAYS, &record.created_by_relays_ms);
     rows.put(OWED, &record.owed);
     rows.put(UNCONFIRMED, &(record.unconfirmed, record.is_disputed));
 }
@@ -31,6 +33,7 @@ pub(super) fn read(rows: &Rows, state: &mut State) {
         needed_format: rows.get(NEEDED_FORMAT).unwrap_or_default(),
         erasure: rows.get(ERASURE).unwrap_or_default(),
         stuck_runs: rows.get(STUCK_RUNS).unwrap_or_default(),
+        created_by_relays_ms: rows.get(CREATED_BY_RELAYS).flatten(),
         ..rows.get(RECORD).unwrap_or_default()
     };
     state.progress = state.record.checkpoint.clone();

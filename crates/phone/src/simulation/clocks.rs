@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use lantern_notification::{Content, Pair, RATCHET_MS};
+use lantern_notification::{Content, Leave, MemberCode, MemberKey, Pair, RATCHET_MS};
 use lantern_protocol::PageNumber;
 
 use super::faults::{Fault, FaultPeriod};
@@ -118,34 +118,53 @@ fn a_phone_that_was_restarted_before_its_first_run_reads_from_the_first_day_of_i
     assert_eq!(first_run(other_boot, 0, Reads::Stream), 200);
 }
 
+/// Of a phone that joins at page 1,500, with a slip that is so old.
+fn first_page(days_old: u64, is_restarted: bool, posts_with_clock_ahead_ms: Option<u64>) -> u64 {
+    let mut world = World::new(1, |it| it.round_ms = 60_000);
+    let midnight_ms = (BEGINS_MS + RATCHET_MS).next_multiple_of(RATCHET_MS);
+    world.round = (world.local.directory.settings).round_at(midnight_ms - 1_800_000);
+    let device = SigningKey::from_bytes(world.local.organizers[0].seed()).verifying_key();
+    let member = *world.pair.member();
+    let printed_ms = midnight_ms + RATCHET_MS - days_old * RATCHET_MS;
+    world.member.leave(ORGANIZER, None).unwrap();
+    let pair = Pair::from_shared_secret(&[1; 32], member, &device, printed_ms);
+    world.member.add_contact(ORGANIZER, pair);
+    world.publish(25 * 60);
+    let mut joined = at(world.now_ms());
+    if is_restarted {
+        joined.boot = Default::default();
+    }
+    world.publish(3);
+    let mut trial = Trial::new(&world, 0);
+    let record = Record::new(None, joined);
+    trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+    if let Some(ahead_ms) = posts_with_clock_ahead_ms {
+        trial.state.record.created.wall_ms += ahead_ms;
+        let code = MemberCode::Leave(Leave::new(&MemberKey::from_seed([1; 32]), &world.pair));
+        trial.state.postbag.add(ORGANIZER, code, None);
+        let mut attempts = (trial.state).begin_posting(|_| true, joined, &mut world.rng);
+        attempts[0].dated_ms = Some(joined.wall_ms);
+        trial.state.finish_posting(attempts, joined);
+        trial.state = crate::rows::Rows::of(&trial.state, 0).state().unwrap();
+    }
+    trial.run(&world, joined.wall_ms + 20_000..world.now_ms(), 0);
+    let is_page = |(_, event): &&(_, Event)| matches!(event, Event::Page(_));
+    trial.state.next_page().unwrap().0 - trial.events.iter().filter(is_page).count() as u64
+}
+
+#[test]
+fn a_phone_that_posted_before_a_reboot_begins_where_she_joined_whatever_its_slip_and_clock() {
+    for (days_old, ahead_ms) in [(0, 0), (1, 0), (0, 120_000), (1, 3_600_000)] {
+        let first = first_page(days_old, true, Some(ahead_ms));
+        assert!((1497..=1500).contains(&first), "{first}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "open bug: slip-date-shows-after-reboot")]
 fn a_new_phones_first_page_does_not_follow_the_day_of_her_slip() {
-    let first_page = |days_old: u64, is_restarted: bool| {
-        let mut world = World::new(1, |it| it.round_ms = 60_000);
-        let midnight_ms = (BEGINS_MS + RATCHET_MS).next_multiple_of(RATCHET_MS);
-        world.round = (world.local.directory.settings).round_at(midnight_ms - 1_800_000);
-        let device = SigningKey::from_bytes(world.local.organizers[0].seed()).verifying_key();
-        let member = *world.pair.member();
-        let printed_ms = midnight_ms + RATCHET_MS - days_old * RATCHET_MS;
-        world.member.leave(ORGANIZER, None).unwrap();
-        let pair = Pair::from_shared_secret(&[1; 32], member, &device, printed_ms);
-        world.member.add_contact(ORGANIZER, pair);
-        world.publish(25 * 60);
-        let mut joined = at(world.now_ms());
-        if is_restarted {
-            joined.boot = Default::default();
-        }
-        world.publish(3);
-        let mut trial = Trial::new(&world, 0);
-        let record = Record::new(None, joined);
-        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
-        trial.run(&world, joined.wall_ms + 20_000..world.now_ms(), 0);
-        let is_page = |(_, event): &&(_, Event)| matches!(event, Event::Page(_));
-        trial.state.next_page().unwrap().0 - trial.events.iter().filter(is_page).count() as u64
-    };
-    assert_eq!(first_page(0, false), first_page(1, false));
-    let [today, yesterday] = [0, 1].map(|it| first_page(it, true));
+    assert_eq!(first_page(0, false, None), first_page(1, false, None));
+    let [today, yesterday] = [0, 1].map(|it| first_page(it, true, None));
     assert_eq!(today, yesterday, "open bug: slip-date-shows-after-reboot");
 }
 

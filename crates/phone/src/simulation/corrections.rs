@@ -204,7 +204,7 @@ fn a_correction_finds_the_original_of_her_earlier_enrolment_and_not_another_pers
             let mut phone = namesakes(&[(7, None), later]);
             phone.read(1, nth(0, None));
             if has_left {
-                phone.state.member.leave(ORGANIZER, Some(1)).unwrap();
+                phone.state.member.end(ORGANIZER, &[1]);
             }
             phone.read(2, nth(1, Some(0)));
             let [correction, original] = &phone.state.entries(at(BEGINS_MS))[..] else {

@@ -63,30 +63,33 @@ fn her_other_entry_stays_if_the_one_that_she_names_is_in_use() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: ended-leave-opts-out-housemate")]
 fn it_stays_too_if_the_one_that_she_names_has_ended() {
-    assert_eq!(
-        kept_if_the_first_is(Removed),
-        [2],
-        "open bug: ended-leave-opts-out-housemate"
-    );
+    assert_eq!(kept_if_the_first_is(Removed), [2]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: leave-posts-in-a-burst")]
 fn a_leave_posts_as_a_join_does() {
     let mut joiner = Household::new();
     joiner.join(Some(7), None).unwrap();
     let copies = posts(&mut joiner, 1).len();
     for ids in [&[7, 7, 7][..], &[7, 8], &[7, 8, 9], &[7, 8, 7, 8]] {
         let mut phone = enrolled(ids);
-        phone.state.leave(ORGANIZER, None).unwrap();
-        assert_eq!(
-            posts(&mut phone, 1).len(),
-            copies,
-            "open bug: leave-posts-in-a-burst"
-        );
-        let states = phone.state.postings().into_iter().map(|it| it.state);
+        let left = phone.state.leave(ORGANIZER, None).unwrap();
+        assert_eq!(posts(&mut phone, 1).len(), copies);
+        let postings = phone.state.postings();
+        let of = |code: &str| postings.iter().find(|it| it.code == code).unwrap().state;
+        let states = left.iter().map(|it| of(&it.code));
         assert!(states.eq(ids.iter().map(|_| PostingState::Posted)));
     }
+}
+
+#[test]
+fn a_leave_that_she_was_to_carry_is_posted_once_she_no_longer_will() {
+    let mut phone = enrolled(&[7]);
+    phone.state.postbag.set_by_hand(true);
+    let left = phone.state.leave(ORGANIZER, None).unwrap();
+    phone.state.postbag.set_by_hand(false);
+    phone.state.post_carried_codes();
+    assert_eq!(posts(&mut phone, 1).len(), 3);
+    assert_eq!(phone.state.postings()[0].code, left[0].code);
 }

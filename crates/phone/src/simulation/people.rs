@@ -273,7 +273,7 @@ fn a_phone_that_lacks_her_newer_enrolment_does_not_go_on_saying_enrolled() {
         if !leaves_first {
             phone.read(2, said(7, Enrolled, 3, "Ana"));
         }
-        phone.state.member.leave(ORGANIZER, Some(2)).unwrap();
+        phone.state.member.end(ORGANIZER, &[2]);
         if leaves_first {
             assert_eq!(phone.read(1, said(7, Renewed, 2, "")).len(), 1);
         }
@@ -407,7 +407,7 @@ fn someone_who_left_her_removed_enrolment_and_is_added_again_has_no_warning() {
     let mut phone = Household::with(&ANA_TWICE);
     phone.read(1, said(7, Renewed, 2, ""));
     phone.read(2, said(7, Removed, 4, ""));
-    phone.state.member.leave(ORGANIZER, Some(2)).unwrap();
+    phone.state.member.end(ORGANIZER, &[2]);
     phone.join(Some(8), same_as(1)).unwrap();
     phone.read(3, said(8, Enrolled, 1, "Ana"));
     assert_eq!(phone.status().superseded, [1]);

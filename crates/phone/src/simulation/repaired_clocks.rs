@@ -456,7 +456,6 @@ fn a_phone_hears_soon_of_a_repair_for_which_a_shortened_log_has_waited_long() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: old-block-judges-future-alert")]
 fn a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date() {
     let (mut world, events) = (world(), &mut Vec::new());
     let mut state = Trial::new(&world, 0).state;
@@ -483,5 +482,5 @@ fn a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date() {
         state.apply(report, at(world.now_ms()), events).unwrap();
     }
     let shown = state.entries(at(world.now_ms())).len();
-    assert_eq!(shown, 1, "open bug: old-block-judges-future-alert");
+    assert_eq!(shown, 1);
 }

@@ -49,7 +49,7 @@ fn an_enrolment_that_a_restore_forgot_ends_with_her_next() {
             let mut state = after(&history);
             assert_eq!(organizer(&state).state, OrganizerState::Unenrolled);
             assert!(organizer(&state).superseded.is_empty());
-            state.member.leave(ORGANIZER, Some(2)).unwrap();
+            state.member.end(ORGANIZER, &[2]);
             assert_eq!(organizer(&state).state, OrganizerState::Unenrolled);
             history.rotate_left(1);
         }

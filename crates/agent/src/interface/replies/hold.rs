@@ -1,6 +1,6 @@
 //! What one drop gave waits here until the others have been read as far.
 //!
-//! A reply is in only three drops, and drops have no order among them. So the first answer to a slip
+//! A reply is in only a few drops, and drops have no order among them. So the first answer to a slip
 //! that is fetched may be the later of two. Every batch waits alike, whatever opened in it, since its
 //! mark is stored only afterwards and relays see that at the next start.
 //!
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use lantern_notification::{MemberCode, Reply};
 use lantern_protocol::RelayId;
-use lantern_protocol::reply_drop::{BATCH_REPLIES, CAPACITY, COPIES};
+use lantern_protocol::reply_drop::{BATCH_REPLIES, CAPACITY, copies};
 use tokio::time::Instant;
 
 use crate::links::drops::Fetch;
@@ -33,6 +33,8 @@ struct Waiting {
     came: Instant,
     /// The relays that may still have something older.
     unread: BTreeSet<RelayId>,
+    /// In how many drops an older reply would be.
+    copies: usize,
     /// How many fetches each relay has answered since.
     fetches: BTreeMap<RelayId, usize>,
 }
@@ -69,6 +71,7 @@ impl Hold {
             codes,
             came: fetch.ended,
             unread: &*fetch.relays - &[fetch.relay].into(),
+            copies: copies(fetch.relays.len()),
             fetches: BTreeMap::new(),
         });
     }
@@ -93,11 +96,7 @@ impl Hold {
 impl Waiting {
     fn is_due(&self) -> bool {
         let periods = self.fetches.values().max().map_or(0, |it| it - 1);
-        match self.unread.len() {
-            0 => true,
-            1..COPIES => periods >= 1,
-            _ => false,
-        }
+        self.unread.is_empty() || (self.unread.len() < self.copies && periods >= 1)
     }
 }
 
@@ -120,8 +119,15 @@ mod tests {
     /// Relay 0 of seven gives a reply. `gives` says how many a relay gives in each later period, if it
     /// answers. Returns the period in which that reply is released.
     fn released_in(gives: impl Fn(usize, usize) -> Option<usize>) -> Option<usize> {
+        released_among(7, gives)
+    }
+
+    fn released_among(
+        relays: usize,
+        gives: impl Fn(usize, usize) -> Option<usize>,
+    ) -> Option<usize> {
         let (mut hold, mut now) = (Hold::default(), Instant::now());
-        let relays = Arc::new(BTreeSet::from_iter((0..7).map(RelayId)));
+        let relays = Arc::new(BTreeSet::from_iter((0..).take(relays).map(RelayId)));
         (0..200).find(|&period| {
             for (index, &relay) in relays.iter().enumerate() {
                 let first = ((index, period) == (0, 0)).then_some(1);
@@ -148,6 +154,16 @@ mod tests {
         for (alive, period) in [(7, 0), (5, 1), (4, 150)] {
             let gives = |relay, period| (relay < alive || period >= 150).then_some(0);
             assert_eq!(released_in(gives), Some(period));
+        }
+    }
+
+    #[test]
+    fn five_dead_relays_of_eight_or_more_hold_no_reply_up_and_six_do() {
+        for relays in [8, 48] {
+            for (dead, period) in [(3, 1), (5, 1), (6, 150)] {
+                let gives = |relay, period| (relay < relays - dead || period >= 150).then_some(0);
+                assert_eq!(released_among(relays, gives), Some(period));
+            }
         }
     }
 

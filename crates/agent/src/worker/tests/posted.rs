@@ -1,9 +1,13 @@
 //! Codes from the drop, which come in any order and which anyone can post again.
 
-use lantern_notification::{Code, Leave, MemberCode};
+use lantern_notification::{Code, Leave, MemberCode, Pair};
 
 use super::*;
 use crate::{Doubt, Happened, Stage};
+
+fn leave_of(phone: u8, pairs: &[&Pair]) -> MemberCode {
+    MemberCode::Leave(Leave::of_all(&MemberKey::from_seed([phone; 32]), pairs))
+}
 
 impl Bench {
     fn slip(&mut self, id: &str) -> Invitation {
@@ -11,17 +15,19 @@ impl Bench {
         self.invite(id, false).parse().unwrap()
     }
 
-    /// A phone's reply and its leave code.
-    fn codes(&mut self, slip: &Invitation, phone: u8) -> [MemberCode; 2] {
+    fn answer_slip(&mut self, slip: &Invitation, phone: u8) -> (MemberCode, Pair) {
         let (key, device) = (
             MemberKey::from_seed([phone; 32]),
             self.worker().listing.device.verifying_key(),
         );
         let (pair, reply) = slip.accept(&key, &device, &mut self.rng).unwrap();
-        [
-            MemberCode::Reply(reply),
-            MemberCode::Leave(Leave::new(&key, &pair)),
-        ]
+        (MemberCode::Reply(reply), pair)
+    }
+
+    /// A phone's reply and its leave code.
+    fn codes(&mut self, slip: &Invitation, phone: u8) -> [MemberCode; 2] {
+        let (reply, pair) = self.answer_slip(slip, phone);
+        [reply, leave_of(phone, &[&pair])]
     }
 
     /// Returns the questions that then stand, each with its number of codes.
@@ -298,20 +304,32 @@ fn a_reply_from_before_she_left_does_not_undo_her_leaving() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: reply-between-leaves")]
-fn a_reply_that_is_accepted_between_her_two_leaves_enrols_no_erased_keys() {
+fn a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys() {
     let mut bench = Bench::new(0);
     let slip = bench.slip("ana");
-    let [first, first_leave] = bench.codes(&slip, 1);
+    let (first, first_pair) = bench.answer_slip(&slip, 1);
     bench.post(&[first]);
     let slip = bench.slip("ana");
-    let [second, second_leave] = bench.codes(&slip, 1);
-    bench.post(&[first_leave]);
-    bench.accept(&Code::from(second).to_string());
-    let is_enrolled = !bench.worker().roster.enrolled().is_empty();
-    bench.post(&[second_leave]);
+    let (second, second_pair) = bench.answer_slip(&slip, 1);
+    bench.post(&[leave_of(1, &[&first_pair, &second_pair])]);
+    let outcome = bench.accept(&Code::from(second).to_string());
+    assert!(matches!(outcome, ReplyOutcome::OptedOut { .. }));
+    assert!(bench.worker().roster.enrolled().is_empty());
     assert!(bench.worker().person("ana").unwrap().opted_out);
-    assert!(!is_enrolled, "open bug: reply-between-leaves");
+}
+
+#[test]
+fn one_code_opts_out_all_whom_it_names_and_no_housemate() {
+    let mut bench = Bench::new(0);
+    let [ana, bo, _] = ["ana", "bo", "cy"].map(|id| {
+        let slip = bench.slip(id);
+        let (reply, pair) = bench.answer_slip(&slip, 1);
+        bench.post(&[reply]);
+        pair
+    });
+    bench.post(&[leave_of(1, &[&ana, &bo])]);
+    let out = ["ana", "bo", "cy"].map(|id| bench.worker().person(id).unwrap().opted_out);
+    assert_eq!(out, [true, true, false]);
 }
 
 #[test]
