@@ -6,6 +6,9 @@
 
 **Cause.** From reading the code: Chromium closes the database after the failed write. That ends the keeper, and the next cannot open the store. Earlier tests only lowered a quota.
 
-**Open.** No fix was tried, for lack of time. The keeper must go on from memory, and still tell this from storage that was erased.
+**Fix.** A closed database is opened again at each write, and the keeper goes on from memory while that fails. It ends only if the database opens without its stamp, which means that it was erased.
+On a real full disk that was not enough: aborting a transaction that the browser had already ended threw, which ended the keeper too.
 
-**Tests.** An expected failure in `losses.test.js`. Mounting a small disk needs privileges, so it closes the database itself and makes opening fail.
+**What is left.** If she closes the app meanwhile, it cannot read her keys until the browser opens the database again.
+
+**Test.** In `losses.test.js`. Mounting a small disk needs privileges, so it closes the database itself and makes opening fail.

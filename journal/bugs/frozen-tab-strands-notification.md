@@ -1,4 +1,4 @@
-# Beside a frozen tab, a notification can stay for good (open)
+# Beside a frozen tab, a notification can stay for good
 
 **Found by** a review of [the tabs' lock](notification-forgotten.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** After 2 s a tab goes on without the lock. If another lists notifications just as it raises one, Chrome forgets that one.
 
-**Not attempted.** There was no time for a fix.
+**Fix.** After 2 s a tab takes the lock away from the frozen one, and no tab works without it. A second lock keeps two from both doing that.
 
-**Test.** Its step in `crates/app/browser/device.test.js` passes only while the bug shows. The race is inside Chrome, so it skips the 2 s and tries up to 1,000 times.
+**Test.** "Beside a frozen tab, two others still take turns", in `device.test.js`.

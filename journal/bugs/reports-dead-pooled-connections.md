@@ -6,6 +6,8 @@
 
 **Cause.** The reader gives up on a request, but the browser sends the next down the same dead HTTP/2 connection.
 
-**Open.** No fix was tried, for lack of time. A script cannot close the browser's connections, but a WebSocket or HTTP/1.1 may avoid the pool.
+**Fix.** The shipped nginx files use HTTP/1.1, where giving up on a request closes its connection, and a relay's site keeps no idle ones.
 
-**Tests.** An expected failure in `connections.test.js`. It first uses a connection to every relay, so the reader's random choice does not matter. The alert then took about 25 s.
+**Cost.** Behind nginx, each request takes a handshake. A feed or a subscription is one request.
+
+**Test.** "An alert is on time after her router restarts", in `connections.test.js`.

@@ -7,10 +7,9 @@ import { get } from "node:https";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { REPOSITORY, until } from "./federation.js";
+import { REPOSITORY, until, within } from "./federation.js";
 import { card, enrol, newPhone, workerOf } from "./member.js";
 import { certificate, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
-import { openBug, within } from "./open-bug.js";
 
 /** @import {AddressInfo, Socket} from "node:net" */
 
@@ -48,7 +47,7 @@ async function listRouters(front) {
   return routers;
 }
 
-openBug("reports-dead-pooled-connections", "an alert is on time after her router restarts", async () => {
+test("an alert is on time after her router restarts", async () => {
   const [, front] = await startNginx(relays);
   // Twice, since a phone that gets no answer also tries a relay's former address.
   const routers = [...(await listRouters(front)), ...(await listRouters(front))];
@@ -74,7 +73,7 @@ openBug("reports-dead-pooled-connections", "an alert is on time after her router
   const isOnTime = await within(patienceMs, () => card(page, "After.").isVisible());
   await card(page, "After.").waitFor();
   await page.close();
-  return isOnTime;
+  assert.ok(isOnTime);
 });
 
 test("1,000 browsers are served with the limit that the shipped file gives", async () => {

@@ -31,6 +31,11 @@ async function save() {
   await page.locator("#saved", { hasText: "Saved" }).waitFor();
 }
 
+/** Another tab may take the turn away. */
+const freezeInTurn = () =>
+  page.evaluate(`new Promise((hasTurn) => navigator.locks
+    .request("lantern notifications", () => new Promise((end) => hasTurn(self.endTurn = end))).catch(() => {}))`);
+
 step("she joins", () => enrol(page, federation.link, federation.org));
 
 step("if the tab dies before an alert's notification is raised, the next one raises it", async () => {
@@ -85,8 +90,7 @@ step("no notification is forgotten while another tab takes one back", async () =
 });
 
 step("a tab that is frozen in its turn does not keep back another's notification", async () => {
-  await page.evaluate(`new Promise((hasTurn) =>
-    navigator.locks.request("lantern notifications", () => new Promise((end) => hasTurn(self.endTurn = end))))`);
+  await freezeInTurn();
   await page.evaluate(
     `import("./notices.js").then((it) => it.raise([{ is: "unreachable", organizer: "Thaw" }]))`,
   );
@@ -94,22 +98,22 @@ step("a tab that is frozen in its turn does not keep back another's notification
   assert.match(await notified(page), /Thaw/);
 });
 
-// This fails once the bug is gone. A notification that is not listed can never be taken back.
-step("open bug: frozen-tab-strands-notification", async () => {
+step("beside a frozen tab, two others still take turns", async () => {
   const tabs = [await phone.newPage(), await phone.newPage()];
   for (const tab of tabs) {
     await tab.goto(app);
-    // The two tabs must meet by chance, so each try is spared its wait for the frozen one.
-    await tab.evaluate("AbortSignal.timeout = () => AbortSignal.abort(); 0");
+    // The two tabs must meet by chance, so any wait for the frozen one is kept short.
+    await tab.evaluate(
+      "{ const { timeout } = AbortSignal; AbortSignal.timeout = (ms) => timeout.call(AbortSignal, ms / 4); } 0",
+    );
   }
-  await page.evaluate(`new Promise((hasTurn) =>
-    navigator.locks.request("lantern notifications", () => new Promise((end) => hasTurn(self.endTurn = end))))`);
+  await freezeInTurn();
   await tabs[0].evaluate(`import("./notices.js").then(async (it) => {
     for (;;) await (it.withdrawQuestion(), it.raise([]));
   }); 0`);
   const isStranded = await tabs[1].evaluate(`import("./notices.js").then(async (it) => {
     const registration = await navigator.serviceWorker.ready;
-    for (let nth = 0; nth < 1000; nth++) {
+    for (let nth = 0; nth < 200; nth++) {
       await it.raise([{ is: "unreachable", organizer: "Frost " + nth }]);
       const [listed] = await registration.getNotifications({ tag: "organizer Frost " + nth });
       if (!listed) return true;
@@ -118,7 +122,7 @@ step("open bug: frozen-tab-strands-notification", async () => {
   })`);
   for (const tab of tabs) await tab.close();
   await page.evaluate("endTurn()");
-  assert.ok(isStranded, "frozen-tab-strands-notification no longer shows");
+  assert.ok(!isStranded, "a notification that is not listed can never be taken back");
 });
 
 step("a disk that hangs on an alert starts no new reader, and is not taken for calm", async () => {
@@ -173,4 +177,18 @@ step("opened on a full disk, it shows alerts and stores them later", async () =>
   await phone.route("**/v1/**", (it) => it.abort());
   await reopen();
   await card(page, "On a full disk").waitFor();
+});
+
+step("an open app has the browser check its worker twice a day, so that no notification does", async () => {
+  const tab = await (await newPhone(browser)).newPage();
+  await tab.clock.install();
+  await tab.addInitScript(
+    "self.checks = 0; ServiceWorkerRegistration.prototype.update = async () => checks++",
+  );
+  await tab.goto(app);
+  await until("the first check", () => tab.evaluate("checks === 1"));
+  await tab.clock.fastForward("11:00:00");
+  assert.equal(await tab.evaluate("checks"), 1);
+  await tab.clock.fastForward("01:00:00");
+  await until("the second", () => tab.clock.fastForward("00:20").then(() => tab.evaluate("checks === 2")));
 });

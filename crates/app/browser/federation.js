@@ -87,3 +87,10 @@ export async function startFederation(variables = {}) {
     stop: () => demo.kill("SIGINT") && once(demo, "exit"),
   };
 }
+
+/** @param {number} ms @param {() => Promise<unknown>} look */
+export async function within(ms, look) {
+  for (const deadline = Date.now() + ms; Date.now() < deadline; await sleep(100))
+    if (await look()) return Date.now() < deadline;
+  return false;
+}

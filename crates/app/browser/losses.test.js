@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { startFederation, until } from "./federation.js";
+import { startFederation, until, within } from "./federation.js";
 import { card, enrol, newPhone, notified, see, startBrowser, workerOf } from "./member.js";
-import { openBug, within } from "./open-bug.js";
 
 const PATIENCE_MS = 10_000;
 
@@ -50,7 +49,7 @@ function fillDisk() {
   };
 }
 
-openBug("clients-app-full-disk-stops", "alerts are shown from memory", async () => {
+test("on a disk that is really full, alerts are shown from memory", async () => {
   // A service worker would answer in the route's place.
   const phone = await newPhone(browser, { serviceWorkers: "block" });
   const page = await phone.newPage();
@@ -67,5 +66,5 @@ openBug("clients-app-full-disk-stops", "alerts are shown from memory", async () 
   await phone.unrouteAll({ behavior: "wait" });
   await page.reload();
   await card(page, "The second").waitFor();
-  return isShown;
+  assert.ok(isShown);
 });

@@ -34,7 +34,14 @@ async function consider(text) {
 
 /** @param {string} text @param {number} [sameAs] an enrolment's number, or 0 for someone else */
 async function join(text, sameAs) {
-  await ask({ do: "join", text, sameAs, choice: invitation?.choice, byHand: invitation?.byHand });
+  try {
+    await ask({ do: "join", text, sameAs, choice: invitation?.choice, byHand: invitation?.byHand });
+  } catch (problem) {
+    // Someone has joined in another tab since the offer was made.
+    if (!invitation || /** @type {Error} */ (problem).message !== "whoIsIt") throw problem;
+    invitation.offer = /** @type {Offer} */ (await ask({ do: "consider", text }));
+    return showOffer();
+  }
   end();
   askToPersist();
   $("h2", $("section", "replies").hidden ? "inbox-title" : "replies-title").focus();

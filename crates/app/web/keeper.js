@@ -11,6 +11,7 @@ const BEAT_MS = 1000;
 /** Alerts expire without news. */
 const INBOX_REVIEW_MS = 5000;
 const LOOKUP_SILENCE_MS = 5000;
+const LEAVE_PATIENCE_MS = 10_000;
 const MAX_DIRECTORY_BYTES = 16 << 20;
 
 const tabs = new BroadcastChannel(NAME);
@@ -18,6 +19,7 @@ const tabs = new BroadcastChannel(NAME);
 const tell = (message) => tabs.postMessage({ ...message, from: WORKER });
 /** @param {ToOwnTab} message */
 const tellOwn = (message) => postMessage(message);
+const pause = () => new Promise((wake) => setTimeout(wake, BEAT_MS / 10));
 
 /** The tab starts another worker, which reads the storage afresh. @param {unknown} [error] */
 function end(error) {
@@ -176,7 +178,7 @@ class Run {
       const { status, body } = await download(address).catch(() => ({ status: 0, body: new Uint8Array() }));
       joining.answer(status, body);
     }
-    while (this.keeper.awaitsOrganizer(joining)) await new Promise((wake) => setTimeout(wake, BEAT_MS / 10));
+    while (this.keeper.awaitsOrganizer(joining)) await pause();
     const offer = {
       ...JSON.parse(joining.offer()),
       byHand: this.keeper.isByHand,
@@ -191,6 +193,7 @@ class Run {
   /** @param {Command} command */
   async obey(command) {
     if (command.do === "changeNetwork") return this.tellReader(command);
+    if (command.do === "erase" && !command.anyway) await this.postLeaves();
     if (command.do === "erase") return this.inTurn(() => this.erase());
     if (command.do !== "show" && this.unusable) throw new Error(this.unusable);
     if (command.do === "consider") return (await this.consider(command.text)).offer;
@@ -205,6 +208,17 @@ class Run {
     if (this.cannotStore && command.do !== "show") throw new Error("notStored");
   }
 
+  /** Erasing takes a leave code too, and its organizer would go on sending to nobody. */
+  async postLeaves() {
+    for (const endMs = performance.now() + LEAVE_PATIENCE_MS; performance.now() < endMs; await pause()) {
+      /** @type {Phone | null} */
+      const phone = JSON.parse(this.keeper.phone() ?? "null");
+      const left = phone?.status.organizers.flatMap((it) => it.left.map(({ code }) => code));
+      if (!phone?.postings.some((it) => it.state !== "posted" && left?.includes(it.code))) return;
+    }
+    throw new Error("leaveUnsent");
+  }
+
   async erase() {
     await this.storage.erase();
     tell({ is: "erased" });
@@ -214,7 +228,7 @@ class Run {
 
 /** @param {WebAssembly.Module} module */
 async function begin(module) {
-  const run = new Run(await Storage.open(NAME, () => end()), module);
+  const run = new Run(new Storage(NAME, () => end()), module);
   await run.load();
   return run;
 }

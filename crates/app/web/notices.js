@@ -11,6 +11,9 @@ const [CUT_OFF, TOO_OLD, STOPPED, QUESTION] = ["cut off", "too old", "stopped", 
 const TURN_MS = 2000;
 /** How often the browser is asked whether it still has the worker, and how often a missing one is fetched. */
 const [LOOK_MS, REGISTER_MS] = [2000, 60_000];
+/** A browser that has not checked the worker for a day does so when she touches a notification, which
+ * would show the network that she had one. So a timer checks it first. */
+const UPDATE_MS = 12 * 3_600_000;
 
 const permission = () => ("Notification" in window ? Notification.permission : "denied");
 /** @param {Alert} alert */
@@ -30,9 +33,37 @@ export function keepWorker(register) {
   const look = async () => {
     hasWorker = Boolean((await navigator.serviceWorker.getRegistration())?.active);
   };
-  register().catch(reportError);
+  let updatedMs = 0;
+  const update = async () => {
+    if (Math.abs(Date.now() - updatedMs) < UPDATE_MS) return;
+    await (await navigator.serviceWorker.getRegistration())?.update();
+    updatedMs = Date.now();
+  };
+  register().then(() => update().catch(() => {}), reportError);
   setInterval(() => look().catch(() => {}), LOOK_MS);
-  setInterval(() => hasWorker || register().catch(reportError), REGISTER_MS);
+  setInterval(() => (hasWorker ? update().catch(() => {}) : register().catch(reportError)), REGISTER_MS);
+}
+
+/** @param {string} lock */
+const holder = async (lock) => (await navigator.locks.query()).held?.find((it) => it.name === lock)?.clientId;
+
+/** Takes the lock from a tab that was frozen with it. Two tabs must not both do that, so it needs a
+ * second lock, which is taken in the same way.
+ * @param {string} lock @param {() => unknown} work @returns {Promise<void>} */
+async function holding(lock, work) {
+  let hasBegun = false;
+  const begin = async () => {
+    hasBegun = true;
+    await Promise.resolve().then(work).catch(reportError);
+  };
+  /** It is refused at the signal, or robbed later. @param {LockOptions} options */
+  const request = (options) => navigator.locks.request(lock, options, begin).catch(() => {});
+  while (!hasBegun) {
+    const ahead = await holder(lock);
+    await request({ signal: AbortSignal.timeout(TURN_MS) });
+    if (!hasBegun)
+      await holding(`${lock}+`, async () => (await holder(lock)) === ahead && request({ steal: true }));
+  }
 }
 
 /** Tabs take turns too. If one lists notifications while another raises one, Chrome shows it but forgets
@@ -40,13 +71,7 @@ export function keepWorker(register) {
 async function alone(work) {
   const first = await navigator.serviceWorker.ready;
   const registration = (await navigator.serviceWorker.getRegistration()) ?? first;
-  const signal = AbortSignal.timeout(TURN_MS);
-  try {
-    await navigator.locks.request("lantern notifications", { signal }, () => work(registration));
-  } catch (error) {
-    if (error !== signal.reason) throw error;
-    await work(registration);
-  }
+  await holding("lantern notifications", () => work(registration));
 }
 
 /** @param {(registration: ServiceWorkerRegistration) => unknown} work */

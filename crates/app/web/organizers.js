@@ -106,9 +106,11 @@ function card(organizer, postings) {
     standing === "blocked" && make("p", {}, words.blocked),
     ...[...warnings(organizer), ...computer(organizer)].map((it) => make("p", {}, it)),
     ...enrolments.map(person),
-    ...left.flatMap(({ person, code }) => [
+    ...left.flatMap(({ person, code }, nth) => [
       make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
-      ...wayBack(code, name, [words.giveLeave, words.leavePosted], postings),
+      ...(code === left[nth + 1]?.code
+        ? []
+        : wayBack(code, name, [words.giveLeave, words.leavePosted], postings)),
     ]),
     standing !== "left" &&
       make(

@@ -48,5 +48,10 @@ act($("button", "quiet-off"), () => {
   return save();
 });
 act($("button", "erase"), async () => {
-  if (await confirmed(words.eraseTitle, words.eraseText, words.erase)) await ask({ do: "erase" });
+  if (!(await confirmed(words.eraseTitle, words.eraseText, words.erase))) return;
+  await ask({ do: "erase" }).catch(async (error) => {
+    if (error.message !== "leaveUnsent") throw error;
+    if (await confirmed(words.leaveUnsent, words.leaveUnsentText, words.erase))
+      await ask({ do: "erase", anyway: true });
+  });
 });

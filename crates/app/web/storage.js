@@ -19,20 +19,15 @@ class NotOwner extends Error {
 export class Storage {
   /** @type {string | undefined} */
   #stamp;
+  /** @type {IDBDatabase | undefined} */
   #database;
-
-  /** @param {IDBDatabase} database */
-  constructor(database) {
-    this.#database = database;
-  }
+  #name;
+  #onLost;
 
   /** @param {string} name @param {() => void} onLost */
-  static async open(name, onLost) {
-    const request = indexedDB.open(name, 1);
-    request.onupgradeneeded = () => {
-      for (const table of ["rows", "head"]) request.result.createObjectStore(table);
-    };
-    return new Storage(Object.assign(await answer(request), { onclose: onLost, onversionchange: onLost }));
+  constructor(name, onLost) {
+    this.#name = name;
+    this.#onLost = onLost;
   }
 
   /** Becomes the owner, and returns what is stored. */
@@ -55,7 +50,7 @@ export class Storage {
     const stamp = crypto.randomUUID();
     try {
       await this.#transact("readwrite", async (rows, head) => {
-        if ((await answer(head.get(0)))?.stamp !== this.#stamp) throw new NotOwner();
+        if (!(await this.#isOwner(head))) throw new NotOwner();
         head.put({ ...fields, stamp }, 0);
         change(rows);
       });
@@ -71,17 +66,41 @@ export class Storage {
     return this.#transact("readwrite", (rows, head) => Promise.all([rows.clear(), head.clear()].map(answer)));
   }
 
+  async #open() {
+    const request = indexedDB.open(this.#name, 1);
+    request.onupgradeneeded = () => {
+      for (const table of ["rows", "head"]) request.result.createObjectStore(table);
+    };
+    const onclose = () => this.#onClosed();
+    return Object.assign(await answer(request), { onclose, onversionchange: this.#onLost });
+  }
+
+  /** A browser closes the database when it erases it, but also when the disk is full. */
+  async #onClosed() {
+    this.#database = undefined;
+    const isLost = this.#transact("readonly", async (_, head) => !(await this.#isOwner(head)));
+    if (await isLost.catch(() => false)) this.#onLost();
+  }
+
+  /** @param {IDBObjectStore} head */
+  async #isOwner(head) {
+    return (await answer(head.get(0)))?.stamp === this.#stamp;
+  }
+
   /** @template T @param {IDBTransactionMode} mode
    * @param {(rows: IDBObjectStore, head: IDBObjectStore) => Promise<T>} work */
   async #transact(mode, work) {
+    this.#database ??= await this.#open();
     const transaction = this.#database.transaction(["rows", "head"], mode, { durability: "strict" });
     const committed = new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error);
     });
     const worked = work(transaction.objectStore("rows"), transaction.objectStore("head")).catch((error) => {
-      // Else half of the work would be committed.
-      queueMicrotask(() => transaction.error || transaction.abort());
+      // Else half of the work would be committed. It fails if the browser has already ended it.
+      Promise.resolve()
+        .then(() => transaction.abort())
+        .catch(() => {});
       throw error;
     });
     return (await Promise.all([worked, committed]))[0];

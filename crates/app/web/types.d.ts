@@ -133,7 +133,7 @@ type News =
 
 type Command =
   | { do: "show" }
-  | { do: "erase" }
+  | { do: "erase"; anyway?: boolean }
   | { do: "changeNetwork" }
   | { do: "consider"; text: string }
   | { do: "join"; text: string; sameAs?: number; choice?: Choice; byHand?: boolean }

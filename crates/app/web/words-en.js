@@ -224,6 +224,9 @@ export const en = {
   evictable:
     "The browser may erase your keys and alerts if it runs short of room, or if you stay away. Installing Lantern from its menu makes that less likely.",
   erase: "Erase everything",
+  leaveUnsent: "An organizer has not been told that you left",
+  leaveUnsentText:
+    "Erasing takes the code that tells her. Wait until it has been sent, or copy it and give it to her.",
   eraseTitle: "Erase your keys and alerts?",
   eraseText:
     "No more alerts will come here, and your organizers will not know. Leave each first to tell her.",

@@ -191,6 +191,9 @@ export const es = {
   evictable:
     "El navegador puede borrar sus claves y alertas si le falta espacio o si usted no vuelve en un tiempo. Instalar Lantern desde su menú lo hace menos probable.",
   erase: "Borrar todo",
+  leaveUnsent: "Una organización aún no sabe de su baja",
+  leaveUnsentText:
+    "Al borrar se pierde el código que la avisa. Espere a que se envíe, o cópielo y entrégueselo.",
   eraseTitle: "¿Borrar sus claves y alertas?",
   eraseText:
     "Aquí no llegarán más alertas y sus organizaciones no lo sabrán. Para avisarles, dese de baja primero.",

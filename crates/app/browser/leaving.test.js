@@ -1,0 +1,52 @@
+// Joining and leaving while something else is under way.
+
+import { after } from "node:test";
+import { startFederation, until } from "./federation.js";
+import { confirm, enrol, newPhone, press, see, startBrowser, step } from "./member.js";
+
+const browser = await startBrowser();
+const federation = await startFederation();
+after(() => Promise.all([browser.close(), federation.stop()]));
+const { org } = federation;
+
+/** @param {import("playwright-core").Page} page */
+async function leaveAndErase(page) {
+  await page.locator("#by-hand").uncheck();
+  await page.locator("#leave-0-all").click();
+  await confirm(page, "Leave");
+  await press(page, "Erase everything");
+  await confirm(page, "Erase everything");
+}
+
+step("a leave reaches the organizer although she erases everything at once", async () => {
+  const page = await (await newPhone(browser)).newPage();
+  await enrol(page, await org("invite", "quick"), org);
+  await leaveAndErase(page);
+  await see(page, "This browser gets no alerts");
+  await until("her leave", async () => /"left"/.test(await org("replies", "--json")));
+});
+
+step("she is asked again if it cannot be sent", async () => {
+  const phone = await newPhone(browser);
+  const page = await phone.newPage();
+  await enrol(page, await org("invite", "unheard"), org);
+  await phone.route("**/v1/drop", (it) => it.abort());
+  await leaveAndErase(page);
+  await see(page, "An organizer has not been told that you left");
+  await confirm(page, "Erase everything");
+  await see(page, "This browser gets no alerts");
+});
+
+step("an offer that another tab's join has outdated asks whom it is for", async () => {
+  const phone = await newPhone(browser);
+  const [first, second] = [await phone.newPage(), await phone.newPage()];
+  await second.goto(await org("invite", "second"));
+  await second.getByRole("button", { name: "Join", exact: true }).waitFor();
+  await enrol(first, await org("invite", "first"), org);
+  await press(second, "Join");
+  await second
+    .locator("#offer")
+    .getByRole("button", { name: /someone else/i })
+    .click();
+  await second.locator("#offer").waitFor({ state: "hidden" });
+});
