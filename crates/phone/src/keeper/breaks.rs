@@ -85,8 +85,9 @@ impl Breaks {
         [dated_ms, page_ms]: [u64; 2],
         [gain_ms, loss_ms]: [u64; 2],
     ) -> u64 {
-        let room_ms = self.after(page).map(Break::jump_ms).sum::<u64>() + loss_ms;
-        let behind_ms = (stepped_back_ms(self.up_to(page)) + gain_ms).min(room_ms);
+        let jumped_ms: u64 = self.after(page).map(Break::jump_ms).sum();
+        let room_ms = jumped_ms + loss_ms;
+        let behind_ms = (stepped_back_ms(self.up_to(page)) + gain_ms.min(jumped_ms)).min(room_ms);
         let by_later_pages = (self.0.range(page.next()..)).map(|(later, it)| {
             (it.dated_ms + room_ms).saturating_sub((later.0 - page.0).saturating_mul(page_ms))
         });
