@@ -21,6 +21,8 @@ pub(crate) const OPEN_US: u64 = 40;
 const LEAST_PAGE_US: u64 = 20;
 /// How far from a partner's next page a following may start.
 pub(crate) const FOLLOW_WITHIN: u64 = 16;
+/// A front asks its partners to sign their time no more often.
+pub(crate) const STAMP_EVERY_MS: u64 = 50;
 pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
 
 /// Around a change of layout, each phone has sharings for both. Only one layout has new pages, and so

@@ -11,7 +11,8 @@ const PURPOSE: &str = "no newer page";
 /// For the way from a replica through a relay's queue to a phone.
 const TRAVEL_MS: u64 = 1500;
 
-/// At `clock_ms`, by its own clock, `replica` was in touch with its shard and had no page from `next` on.
+/// At `clock_ms`, by its own clock, `replica` had no page from `next` on. At the whole pace it was
+/// in touch with its shard too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Word {
     pub replica: RelayId,

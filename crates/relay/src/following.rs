@@ -144,9 +144,7 @@ impl Inputs {
         let (mut changed, mut reviewed_ms) = (BTreeSet::new(), 0);
         loop {
             let wake_ms = follower.handle_time(|it| Some(next_held(it)?.0), now_ms());
-            let next_current =
-                |it| next_held(it).and_then(|(next, is_current)| is_current.then_some(next));
-            let word_ms = follower.vouch(&handles.identity, next_current, now_ms());
+            let word_ms = follower.vouch(&handles.identity, &next_held, now_ms());
             let wake_ms = wake_ms.min(word_ms.unwrap_or(wake_ms));
             while let Some(output) = follower.poll() {
                 if let Output::Send(_, shard, Message::Word(_)) = output {

@@ -8,6 +8,7 @@
 mod admission;
 mod browser;
 mod cache;
+mod caller;
 mod directory;
 mod fanout;
 mod listen;

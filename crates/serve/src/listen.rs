@@ -20,16 +20,16 @@ use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
 use rustix::net::sockopt;
 use rustls::ServerConfig;
-use tokio::io::{AsyncWriteExt, Interest};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{coop::unconstrained, yield_now};
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::admission::{Admission, Place};
 use crate::browser::Extras;
+use crate::caller::{Caller, Hello, has_greeted_as_phone};
 use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::lobby::Lobby;
 use crate::response::{NO_STORE, Response, binary, date, refusing};
@@ -44,8 +44,6 @@ const TURN_LIMIT: Duration = Duration::from_secs(60);
 const ACCEPTS_AT_ONCE: usize = 4096;
 /// Connections past the limit whose first message is awaited, since it may be a partner's.
 const UNHEARD: usize = 256;
-/// A socket with unread bytes is always ready, so a hang-up behind them has to be looked for.
-const HANG_UP_CHECK: Duration = Duration::from_millis(500);
 /// The kernel ends a connection that accepts no bytes for this long.
 const STALL_LIMIT_MS: u32 = 30_000;
 /// Bounds the kernel's memory for a slow phone, and still carries over 1 MB/s at 80 ms.
@@ -62,8 +60,6 @@ const JOIN_PAGES: u64 = 32;
 const TURNED_AWAY: Network = Network(u32::MAX);
 
 type Stream = TlsStream<TcpStream>;
-/// A connection whose first message has been read.
-type Hello = StartHandshake<TcpStream>;
 
 pub(crate) struct Listener {
     pub tls: Arc<ServerConfig>,
@@ -100,6 +96,11 @@ impl Listener {
                 }
             };
             let place = self.admission.admit(address.ip());
+            if has_greeted_as_phone(&socket) {
+                self.clone()
+                    .receive_phone(Caller::Unread(socket), place, &turning_away);
+                continue;
+            }
             let has_place = place.is_some();
             let greeting = tokio::spawn(self.clone().greet(socket, place, turning_away.clone()));
             if !has_place {
@@ -116,20 +117,36 @@ impl Listener {
         turning_away: Arc<Semaphore>,
     ) -> io::Result<()> {
         let limit = place.as_ref().map_or(TURN_AWAY_LIMIT, |_| HANDSHAKE_LIMIT);
-        let hello = timeout(limit, LazyConfigAcceptor::new(Default::default(), socket)).await??;
+        let hello = timeout(limit, Caller::Unread(socket).hello()).await??;
         let as_partner = (hello.client_hello().server_name())
             .and_then(|name| self.routes.subscriptions.answer_knock(name));
-        if let Some(permit) = as_partner {
-            tokio::spawn(timeout(HANDSHAKE_LIMIT, link(hello, self, permit)));
-        } else if let Some(place) = place {
-            tokio::spawn(serve(Box::new(hello), self, place));
+        if let Some(doorstep) = as_partner {
+            tokio::spawn(async {
+                tokio::select! {
+                    _ = timeout(HANDSHAKE_LIMIT, link(hello, self)) => {}
+                    _ = doorstep => {}
+                }
+            });
         } else {
-            self.routes.shared.count_shed();
-            if let Ok(permit) = turning_away.try_acquire_owned() {
-                tokio::spawn(timeout(TURN_AWAY_LIMIT, turn_away(hello, self, permit)));
-            }
+            self.receive_phone(Caller::Read(Box::new(hello)), place, &turning_away);
         }
         Ok(())
+    }
+
+    fn receive_phone(
+        self: Arc<Self>,
+        phone: Caller,
+        place: Option<Place>,
+        turning_away: &Arc<Semaphore>,
+    ) {
+        if let Some(place) = place {
+            tokio::spawn(queue(phone, self, place));
+        } else {
+            self.routes.shared.count_shed();
+            if let Ok(permit) = turning_away.clone().try_acquire_owned() {
+                tokio::spawn(timeout(TURN_AWAY_LIMIT, turn_away(phone, self, permit)));
+            }
+        }
     }
 }
 
@@ -143,11 +160,7 @@ fn http() -> http1::Builder {
 }
 
 /// A knock can be copied, so it gets nothing but the chance to ask for a link.
-async fn link(
-    hello: Hello,
-    listener: Arc<Listener>,
-    _dial: OwnedSemaphorePermit,
-) -> io::Result<()> {
+async fn link(hello: Hello, listener: Arc<Listener>) -> io::Result<()> {
     let subscriptions = &listener.routes.subscriptions;
     let mut stream = hello.into_stream(listener.tls.clone()).await?;
     let answer = |request: Request<Incoming>| {
@@ -172,13 +185,13 @@ fn closing(refusal: &Refusal) -> Response {
 }
 
 async fn turn_away(
-    hello: Hello,
+    phone: Caller,
     listener: Arc<Listener>,
     _: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     // All who are turned away share one network's part of the link.
     listener.routes.shared.uplink.handshake(TURNED_AWAY).await;
-    let stream = TokioIo::new(hello.into_stream(listener.tls.clone()).await?);
+    let stream = TokioIo::new(phone.shake_hands(&listener.tls).await?);
     let service = service_fn(|request: Request<Incoming>| async move {
         let mut response = refusing(&Refusal::Overloaded, true);
         Extras::for_request(request.headers()).add_to(response.headers_mut());
@@ -188,10 +201,22 @@ async fn turn_away(
     connection.await.map_err(io::Error::other)
 }
 
-async fn serve(hello: Box<Hello>, listener: Arc<Listener>, place: Place) -> io::Result<()> {
-    let (shared, accepted) = (&listener.routes.shared, Instant::now());
-    timeout(TURN_LIMIT, await_turn(&hello.io, shared, place.network())).await??;
-    let mut stream = timeout(HANDSHAKE_LIMIT, hello.into_stream(listener.tls.clone())).await??;
+/// A phone that has found another relay meanwhile costs no handshake.
+async fn queue(phone: Caller, listener: Arc<Listener>, place: Place) -> io::Result<()> {
+    let accepted = Instant::now();
+    let turn = listener.routes.shared.uplink.handshake(place.network());
+    timeout(TURN_LIMIT, phone.stays_until(turn)).await??;
+    Box::pin(serve(phone, listener, place, accepted)).await
+}
+
+async fn serve(
+    phone: Caller,
+    listener: Arc<Listener>,
+    place: Place,
+    accepted: Instant,
+) -> io::Result<()> {
+    let shared = &listener.routes.shared;
+    let mut stream = timeout(HANDSHAKE_LIMIT, phone.shake_hands(&listener.tls)).await??;
     // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));
@@ -245,21 +270,6 @@ async fn serve(hello: Box<Hello>, listener: Arc<Listener>, place: Place) -> io::
     let socket = socket.into_std()?;
     (listener.fanout).join(bucket, subscription, Subscriber { socket, tls, place });
     Ok(())
-}
-
-/// A phone that has found another relay meanwhile costs no handshake.
-async fn await_turn(socket: &TcpStream, shared: &Shared, network: Network) -> io::Result<()> {
-    let hung_up = async {
-        while !socket.ready(Interest::READABLE).await?.is_read_closed() {
-            tokio::time::sleep(HANG_UP_CHECK).await;
-        }
-        Err(io::ErrorKind::ConnectionAborted.into())
-    };
-    tokio::select! {
-        biased;
-        ended = hung_up => ended,
-        () = shared.uplink.handshake(network) => Ok(()),
-    }
 }
 
 fn stream_head(extras: Extras) -> String {

@@ -9,6 +9,7 @@ use lantern_protocol::{
     BodyHash, Bucket, Hash, Header, LayoutId, PageNumber, RelayId, Round, Signature, Word,
 };
 
+use crate::time::{Nonce, Stamp};
 use crate::wire::{self, Field, Frame, Malformed};
 use crate::{Sealed, SignedKey, Terms};
 
@@ -73,6 +74,8 @@ pub enum Request {
     },
     /// Gets no reply. Unfinished fetches get theirs, with nothing answered.
     End { sharing: SharingNumber },
+    /// Gets [`Reply::Time`]. It takes the place of an earlier one that the front has not passed on.
+    Time { nonce: Nonce },
 }
 
 /// From the front. Nothing in it is verified.
@@ -101,7 +104,7 @@ pub enum Reply {
         sharing: SharingNumber,
         answered: Range<u64>,
     },
-    /// The front is in touch with the shard, and page `next` is still to come. There are words only
+    /// Page `next` is still to come, as the shard or a majority's words have told the front. There are words only
     /// if that page is overdue. A follower then gets a tick in every round.
     Tick {
         next: u64,
@@ -115,6 +118,11 @@ pub enum Reply {
         /// The start of that fetch. `None` if it is the following, or the whole sharing.
         fetch: Option<u64>,
         trouble: Trouble,
+    },
+    /// The stamps of the bucket's replicas that answered in time, and the path from her nonce to what they signed.
+    Time {
+        path: Vec<Hash>,
+        stamps: Vec<Stamp>,
     },
 }
 
@@ -208,6 +216,7 @@ impl Frame for Request {
             Self::Pause { sharing } => wire::put!(out, 5, sharing),
             Self::Fetch { sharing, pages } => wire::put!(out, 6, sharing, pages),
             Self::End { sharing } => wire::put!(out, 7, sharing),
+            Self::Time { nonce } => wire::put!(out, 8, nonce),
         }
     }
 
@@ -243,6 +252,7 @@ impl Frame for Request {
             5 => wire::take!(body, Self::Pause { sharing }),
             6 => wire::take!(body, Self::Fetch { sharing, pages }),
             7 => wire::take!(body, Self::End { sharing }),
+            8 => wire::take!(body, Self::Time { nonce }),
             _ => return Err(Malformed),
         })
     }
@@ -267,6 +277,7 @@ impl Frame for Reply {
                 fetch,
                 trouble,
             } => wire::put!(out, 7, sharing, relay, fetch, trouble),
+            Self::Time { path, stamps } => wire::put!(out, 8, path, stamps),
         }
     }
 
@@ -294,6 +305,7 @@ impl Frame for Reply {
                     trouble
                 }
             ),
+            8 => wire::take!(body, Self::Time { path, stamps }),
             _ => return Err(Malformed),
         })
     }
@@ -337,6 +349,11 @@ wire::fields!(Word {
     next,
     clock_ms,
     replica,
+    signature
+});
+wire::fields!(Stamp {
+    relay,
+    clock_ms,
     signature
 });
 wire::fields!(Answer {

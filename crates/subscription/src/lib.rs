@@ -6,6 +6,7 @@
 
 mod field;
 pub mod frames;
+mod kem;
 pub mod partner_frames;
 mod reading_terms;
 mod sealing;
@@ -13,6 +14,7 @@ mod share;
 mod sharing;
 mod sums;
 mod table;
+pub mod time;
 mod wipe;
 pub mod wire;
 

@@ -5,9 +5,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lantern_protocol::{BodyHash, Bucket, Header, RelayId, Shard};
+use lantern_protocol::{BodyHash, Bucket, Hash, Header, RelayId, Shard};
 
 use crate::frames::Trouble;
+use crate::time::Stamp;
 use crate::wire::{self, Field, Frame, Malformed};
 use crate::{Sealed, SignedKey, Terms};
 
@@ -67,6 +68,10 @@ pub enum ToPartner {
         page: u64,
         bytes: Option<Bytes>,
     },
+    /// Gets [`ToFront::Stamped`], unless the front asks too often.
+    Stamp {
+        root: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -99,6 +104,10 @@ pub enum ToFront {
         bucket: Bucket,
         page: u64,
         bytes: Option<Bytes>,
+    },
+    Stamped {
+        root: Hash,
+        stamp: Stamp,
     },
 }
 
@@ -145,6 +154,7 @@ impl Frame for ToPartner {
                 page,
                 bytes,
             } => wire::put!(out, 8, lender, bucket, page, bytes),
+            Self::Stamp { root } => wire::put!(out, 9, root),
         }
     }
 
@@ -180,6 +190,7 @@ impl Frame for ToPartner {
                     bytes
                 }
             ),
+            9 => wire::take!(body, Self::Stamp { root }),
             _ => return Err(Malformed),
         })
     }
@@ -202,6 +213,7 @@ impl Frame for ToFront {
                 page,
                 bytes,
             } => wire::put!(out, 6, bucket, page, bytes),
+            Self::Stamped { root, stamp } => wire::put!(out, 7, root, stamp),
         }
     }
 
@@ -227,6 +239,7 @@ impl Frame for ToFront {
                     bytes
                 }
             ),
+            7 => wire::take!(body, Self::Stamped { root, stamp }),
             _ => return Err(Malformed),
         })
     }

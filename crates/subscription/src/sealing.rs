@@ -10,6 +10,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::kem::{Opening, Pair};
 use crate::share::{Share, vector_bytes};
 use crate::wipe::wiping_stack;
 
@@ -32,7 +33,7 @@ pub struct Terms {
 
 /// A replica's secret. It is wiped on drop, and cannot be printed or stored.
 pub struct SealingKey {
-    secret: Box<<X25519 as Kem>::PrivateKey>,
+    secret: Box<Pair>,
     signed: SignedKey,
 }
 
@@ -74,7 +75,7 @@ impl SealingKey {
         rng: &mut impl CryptoRng,
     ) -> Self {
         let (secret, public) = wiping_stack(|| {
-            let (secret, public) = X25519::gen_keypair_with_rng(rng);
+            let (secret, public) = Opening::gen_keypair_with_rng(rng);
             (Box::new(secret), public)
         });
         let mut signed = SignedKey {
@@ -97,7 +98,7 @@ impl SealingKey {
     }
 
     fn unseal(&self, directory: &Directory, terms: &Terms, sealed: &Sealed) -> Option<Share> {
-        let plain = hpke::single_shot_open::<Aead, Kdf, X25519>(
+        let plain = hpke::single_shot_open::<Aead, Kdf, Opening>(
             &OpModeR::Base,
             &self.secret,
             &Deserializable::from_bytes(&sealed.encapsulated).ok()?,

@@ -195,17 +195,19 @@ impl Follower {
         wake_ms
     }
 
-    /// Gives this relay's word for its quiet shards. `next_current` is where its replica ends, if that
+    /// Gives this relay's word for its quiet shards. `next_held` is where its replica ends, and whether that
     /// is in touch with the shard. Call it with [`Self::handle_time`]. Returns when to call again.
     pub fn vouch(
         &mut self,
         identity: &Identity,
-        next_current: impl Fn(Shard) -> Option<u64>,
+        next_held: impl Fn(Shard) -> Option<(u64, bool)>,
         now_ms: u64,
     ) -> Option<u64> {
         let directory = self.directories.at_time(now_ms);
         for shard in directory.shards_held_by(self.me) {
-            if let Some(next) = next_current(shard)
+            // A subscriber who asked it herself would go by its newest page alone.
+            if let Some((next, is_current)) = next_held(shard)
+                && (is_current || !is_followed(directory))
                 && self
                     .words
                     .is_due((shard, next), &directory.settings, now_ms)

@@ -9,6 +9,7 @@ mod overload;
 mod partners;
 mod readings;
 mod requests;
+mod stamping;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -24,6 +25,7 @@ use crate::limits::{self, FULL, Fill};
 use crate::replica::{Layouts, Replica};
 use adding::Adding;
 use backlog::Backlog;
+use stamping::Stamping;
 
 /// Scans of the disk that one front has under way, whatever number of phones share each.
 const SCANS: usize = 8;
@@ -81,6 +83,7 @@ pub struct Front {
     /// Phones that asked for keys while the front was overloaded, each with the time.
     queue: BTreeMap<PhoneId, u64>,
     is_overloaded: bool,
+    stamping: Stamping,
     recent: Backlog,
     scans: Backlog,
     /// The replicas that hold up a scan past its lease. They are asked for no more scans meanwhile, or all
@@ -177,7 +180,8 @@ struct Link {
     /// Those in which it was not behind this relay, when it last said. In the others it is offered only if
     /// the rest are too few.
     level_shards: Vec<Shard>,
-    lends: bool,
+    /// It knows no frames for loans or stamps.
+    is_outdated: bool,
     heard_at_ms: u64,
     answered_at_ms: u64,
 }
@@ -234,6 +238,7 @@ impl Front {
             awaiting_keys: BTreeMap::new(),
             queue: BTreeMap::new(),
             is_overloaded: false,
+            stamping: Stamping::default(),
             recent: Backlog::new(usize::MAX),
             scans: Backlog::new(SCANS),
             overloaded: BTreeSet::new(),

@@ -21,7 +21,7 @@ impl Front {
         let link = Link {
             key: None,
             level_shards: Vec::new(),
-            lends: true,
+            is_outdated: false,
             heard_at_ms: replica.now().ms,
             answered_at_ms: 0,
         };
@@ -36,9 +36,11 @@ impl Front {
         }
     }
 
-    /// The partner that has just linked would take a request for a page as malformed.
+    /// The partner that has just linked would take a request for a page or a stamp as malformed.
     pub fn handle_no_lending(&mut self, partner: RelayId) {
-        self.links.entry(partner).and_modify(|it| it.lends = false);
+        self.links
+            .entry(partner)
+            .and_modify(|it| it.is_outdated = true);
     }
 
     /// Its phones are told at the next [`Self::handle_time`].
@@ -98,7 +100,7 @@ impl Front {
                 page,
             } => {
                 self.outputs.push(match self.links.get(&lender) {
-                    Some(link) if link.lends && self.hears(lender, replica.now().ms) => {
+                    Some(link) if !link.is_outdated && self.hears(lender, replica.now().ms) => {
                         Output::Partner(lender, ToPartner::Lend { bucket, page })
                     }
                     _ => self.loan(lender, (bucket, page), None),
@@ -109,6 +111,8 @@ impl Front {
                 page,
                 bytes,
             } => self.outputs.push(self.loan(partner, (bucket, page), bytes)),
+            ToFront::Stamped { stamp, .. } if stamp.relay != partner => {}
+            ToFront::Stamped { root, stamp } => self.take_stamp(root, stamp, replica),
             ToFront::Stopped { ticket, trouble } => {
                 self.stop_at((partner, ticket), trouble, replica)
             }

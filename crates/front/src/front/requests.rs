@@ -103,6 +103,7 @@ impl Front {
             Request::Keys => {
                 return self.ask_for_keys(phone, replica);
             }
+            Request::Time { nonce } => return self.ask_the_time(phone, nonce, replica),
             Request::Fetch { sharing, pages } => {
                 self.fetch((phone, sharing), pages, replica);
                 return self.begin_fetches(replica);

@@ -51,6 +51,7 @@ impl Front {
             self.offer_keys(phone, until_ms, replica);
         }
         self.let_phones_in(replica);
+        self.pass_on_stamps(replica);
         if now.ms < self.watched_at_ms + WATCH_EVERY_MS {
             return;
         }
@@ -111,12 +112,10 @@ impl Front {
         }
     }
 
-    /// `None` if the relay is not in touch with the shard.
+    /// `None` if the relay is not in touch with the shard, unless a majority says that it misses no page.
     pub(super) fn tick(&self, bucket: Bucket, replica: &impl Replica) -> Option<Reply> {
-        let next = replica
-            .is_current(bucket)
-            .then(|| replica.pages(bucket))??
-            .end;
+        let is_current = replica.is_current(bucket);
+        let next = replica.pages(bucket)?.end;
         let mut words = Vec::new();
         if self.is_overdue(bucket, replica.now().ms) {
             words = replica.words(bucket);
@@ -124,7 +123,8 @@ impl Front {
             words.sort_by_key(|word| Reverse(word.clock_ms));
             words.truncate(limits::most_shares(replica));
         }
-        Some(Reply::Tick { next, words })
+        (is_current || words.len() >= limits::most_shares(replica))
+            .then_some(Reply::Tick { next, words })
     }
 
     /// Tells the phone of the replicas that are silent, and gives up if the reading has waited too long.

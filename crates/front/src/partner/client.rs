@@ -28,6 +28,8 @@ pub(super) struct Client {
     pub loans: VecDeque<(Bucket, u64)>,
     /// Those that are still to come, each with the time at which it is refused.
     pub early_loans: Vec<((Bucket, u64), u64)>,
+    /// When an honest front could have asked for all the stamps that it has had.
+    pub stamped_ms: u64,
     /// Of each lane.
     pub used: [u64; Lane::ALL.len()],
 }
@@ -71,6 +73,7 @@ impl Client {
             borrowing: Borrowing::default(),
             loans: VecDeque::new(),
             early_loans: Vec::new(),
+            stamped_ms: 0,
             used: Default::default(),
         }
     }

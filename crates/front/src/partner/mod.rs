@@ -14,13 +14,14 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use lantern_protocol::{Bucket, Identity, RelayId};
+use lantern_protocol::{Bucket, Hash, Identity, RelayId};
 use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Trouble};
 use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, ToFront, ToPartner};
+use lantern_subscription::time::Stamp;
 use lantern_subscription::{Sealed, Terms};
 use rand::CryptoRng;
 
-use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES};
+use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES, STAMP_EVERY_MS};
 use crate::replica::{Layouts, Replica, holds};
 use borrowing::Borrowed;
 use client::{Client, Held, Reading};
@@ -146,6 +147,7 @@ impl Partner {
                 replica.now().ms + lending::LOAN_WAIT_MS,
                 replica,
             ),
+            ToPartner::Stamp { root } => self.stamp(link, root, replica),
             ToPartner::Close { share } => self.client(link).close(share),
             ToPartner::Cancel { ticket } => self.client(link).cancel(ticket),
             ToPartner::Open {
@@ -384,6 +386,16 @@ impl Partner {
             .and_modify(|it| it.tickets.push(ticket));
         self.place(reader, replica);
         Ok(())
+    }
+
+    fn stamp(&mut self, link: LinkId, root: Hash, replica: &impl Replica) {
+        let (client, now) = (self.client(link), replica.now());
+        if client.stamped_ms <= now.ms + AT_ONCE_US / 1000 {
+            client.stamped_ms = client.stamped_ms.max(now.ms) + STAMP_EVERY_MS;
+            let front = client.front;
+            let stamp = Stamp::sign((self.me, &self.identity), &root, now.unix_ms);
+            self.outputs.push((front, ToFront::Stamped { root, stamp }));
+        }
     }
 
     fn charge(&mut self, front: RelayId, time_us: u64, now_ms: u64) -> Result<(), Trouble> {

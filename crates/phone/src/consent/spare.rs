@@ -32,6 +32,13 @@ impl Spent {
             bytes: self.on(now_ms).saturating_add(bytes),
         }
     }
+
+    pub fn less(self, bytes: u64) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(bytes),
+            ..self
+        }
+    }
 }
 
 impl Consent {

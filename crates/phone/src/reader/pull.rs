@@ -56,6 +56,7 @@ pub(super) struct Pull {
     page_ms: u64,
     timeouts: u32,
     dead_dials: u32,
+    is_within_page: bool,
     /// How many pages the last answer had, if that was fewer than were asked for, and else twice as many.
     run_pages: Option<u64>,
 }
@@ -116,6 +117,11 @@ impl Pull {
         self.edge == Some(self.awaited)
     }
 
+    /// Whether a part of that page has come.
+    pub fn is_within_page(&self) -> bool {
+        self.is_within_page
+    }
+
     pub fn hang_up(&mut self) {
         self.open = None;
     }
@@ -142,6 +148,7 @@ impl Pull {
             },
             _ => self.take(&mut open, reading, backlog).await,
         };
+        self.is_within_page = open.connection.is_within_item;
         if let (Err(Trouble::Status(410)), Asked::Pages { is_edge, .. }) = (&outcome, &open.asked) {
             if *is_edge {
                 reading.edge.widen();

@@ -238,6 +238,7 @@ impl Connection for Wire {
                     .is_some();
             }
             if self.is_upgraded {
+                wires.fronts.ahead_ms = wires.link.relays_ahead_ms.clone();
                 (wires.fronts).upgrade(&mut wires.replicas, (self.dial, self.relay), wires.now_ms);
             }
             let is_heard = !matches!(self.answer[0].1, Part::Silence | Part::Fails(_));

@@ -13,10 +13,10 @@ use lantern_subscription::wire::Frame;
 use parking_lot::{Condvar, Mutex};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
-use tokio::sync::Semaphore;
 
 use super::SubscriptionCounts;
 use super::gate::Gates;
+use super::knock::Doorsteps;
 use super::outbox::Outbox;
 use super::pacer::{Pacer, Rank};
 use crate::shared::Shared;
@@ -29,8 +29,7 @@ pub(super) struct Desk {
     pub gates: Gates,
     /// When each partner last linked.
     pub linked_at_ms: Mutex<HashMap<RelayId, u64>>,
-    /// Each partner's places for dials that have knocked, and are no link yet.
-    pub dials: Mutex<HashMap<RelayId, Arc<Semaphore>>>,
+    pub doorsteps: Mutex<Doorsteps>,
     front: Mutex<Side<Front>>,
     partner: Mutex<Side<Partner>>,
     has_work: [Condvar; Lane::ALL.len()],
@@ -58,7 +57,7 @@ impl Desk {
             pacer: Pacer::default(),
             gates: Gates::default(),
             linked_at_ms: Mutex::default(),
-            dials: Mutex::default(),
+            doorsteps: Mutex::default(),
             front: Side::new(Front::new(me, limit)).into(),
             partner: Side::new(Partner::new(me, identity.clone(), limit)).into(),
             has_work: Default::default(),
@@ -96,7 +95,7 @@ impl Desk {
                     (Rank::Backlog, side.phones.get(&phone)?, encode(&replies))
                 }
                 Output::Phone(phone, replies) => {
-                    let may_pass = matches!(replies[..], [Reply::Keys { .. }]);
+                    let may_pass = matches!(replies[..], [Reply::Keys { .. } | Reply::Time { .. }]);
                     (
                         if may_pass { Rank::Small } else { Rank::New },
                         side.phones.get(&phone)?,
@@ -169,9 +168,10 @@ impl Desk {
         let result = input(&mut side, &self.moment());
         let outputs = side.poll().into_iter().filter_map(|(front, frame)| {
             let rank = match frame {
-                ToFront::Here { .. } | ToFront::Dropped { .. } | ToFront::Borrow { .. } => {
-                    Rank::Small
-                }
+                ToFront::Here { .. }
+                | ToFront::Dropped { .. }
+                | ToFront::Borrow { .. }
+                | ToFront::Stamped { .. } => Rank::Small,
                 // The end of a reading must not pass its answers.
                 ToFront::Batch(_) | ToFront::Stopped { .. } | ToFront::Lent { .. } => rank,
             };

@@ -26,11 +26,11 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::desk::Desk;
-use super::knock::{IN_REQUEST, KNOCK};
+use super::knock::{self, IN_REQUEST};
 use super::outbox::{Outbox, Peer, read_frame, switch};
 
 const PARTNER_HEADER: &str = "lantern-partner";
-/// A partner without it knows no frames for loans, as in the middle of an upgrade.
+/// A partner without it knows no frames for loans or stamps, as in the middle of an upgrade.
 const LENDS_HEADER: &str = "lantern-lends";
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 /// A new link has the front ask again for all that the partner owes.
@@ -56,7 +56,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
         desk.clone(),
         Fellow {
             partner: desk.me,
-            lends: false,
+            lends: true,
         },
         one,
     ));
@@ -90,7 +90,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
 /// The fellow replica that made this request.
 pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<Fellow, Refusal> {
     let now = desk.moment();
-    let prove = || IN_REQUEST.check(desk, headers.get(PARTNER_HEADER)?.to_str().ok()?);
+    let prove = || IN_REQUEST.check(desk, headers.get(PARTNER_HEADER)?.to_str().ok()?, &[]);
     let partner = prove().ok_or(Refusal::NotFound(
         "only a replica of one of this relay's shards is its partner",
     ))?;
@@ -144,14 +144,14 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
     // The knock travels as the server's name.
     Arc::make_mut(&mut config).enable_sni = true;
     let connector = TlsConnector::from(config);
-    let knock = ServerName::try_from(KNOCK.make(desk, front)).map_err(io::Error::other)?;
+    let knock = ServerName::try_from(knock::make(desk, front)).map_err(io::Error::other)?;
     let stream = TokioIo::new(connector.connect(knock, socket).await?);
     let request = Request::get("/v1/partner")
         .header(HOST, "lantern")
         .header(CONNECTION, "upgrade")
         .header(UPGRADE, lantern_subscription::frames::UPGRADE)
         .header(LENDS_HEADER, "1")
-        .header(PARTNER_HEADER, IN_REQUEST.make(desk, front));
+        .header(PARTNER_HEADER, IN_REQUEST.make(desk, front, &[]));
     let request = request.body(String::new()).map_err(io::Error::other)?;
     let upgrade = async {
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;

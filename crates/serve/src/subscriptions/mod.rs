@@ -24,17 +24,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::Place;
 use crate::browser::WebSocket;
 use crate::shared::Shared;
 use desk::Desk;
+pub(crate) use knock::{Doorstep, KNOCK_SUFFIX};
 
 const TIME_EVERY: Duration = Duration::from_millis(100);
-/// A partner dials once at a time, but the front may not have noticed that earlier dials died.
-const DIALS_OF_A_PARTNER: usize = 4;
 const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
 
 /// None depends on what is real, or on what a share selects. All but the first five are since the start.
@@ -115,13 +114,8 @@ impl Subscriptions {
     }
 
     /// A place outside the phones' limit, if the server name is a partner's knock.
-    pub fn answer_knock(&self, server_name: &str) -> Option<OwnedSemaphorePermit> {
-        let desk = self.desk().ok()?;
-        let partner = knock::KNOCK.check(&desk, server_name)?;
-        let mut dials = desk.dials.lock();
-        let places =
-            (dials.entry(partner)).or_insert_with(|| Semaphore::new(DIALS_OF_A_PARTNER).into());
-        places.clone().try_acquire_owned().ok()
+    pub fn answer_knock(&self, server_name: &str) -> Option<Doorstep> {
+        knock::answer(&*self.desk().ok()?, server_name)
     }
 
     pub fn admit_partner(&self, headers: &HeaderMap) -> Result<Caller, Refusal> {

@@ -106,13 +106,7 @@ impl<'a> Relay<'a> {
                 &self.serving.memory,
                 &world.local.relays[usize::from(self.me.0)],
             );
-            let next = |it| {
-                memory
-                    .archived
-                    .get(&it)
-                    .copied()
-                    .filter(|_| memory.current.contains(&it))
-            };
+            let next = |it| Some((*memory.archived.get(&it)?, memory.current.contains(&it)));
             self.follower.vouch(identity, next, BEGINS_MS + now_ms);
         }
         while let Some(output) = self.follower.poll() {

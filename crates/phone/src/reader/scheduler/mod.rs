@@ -210,9 +210,7 @@ impl Scheduler {
             ..
         } = self;
         loop {
-            mixed
-                .time
-                .go_on(reading, mixed.subscriber.is_queued(reading));
+            mixed.time.go_on(reading, &mut mixed.subscriber);
             mixed.listen(reading, progress).await;
             let version = mixed.paces.of_newest(reading);
             if reading.way(version) == Some(Way::Whole) || reading.heed_repair().is_err() {

@@ -18,7 +18,7 @@ use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::batch::Batch;
-use crate::reader::connections::timed_out;
+use crate::reader::connections::{says_full, timed_out};
 use crate::reader::reading::Reading;
 use crate::transport::{self, Source};
 
@@ -95,6 +95,9 @@ pub(super) struct Lines {
     pub pipe: Pipe,
     /// The replicas whose last line ended before it brought any keys.
     unreached: BTreeSet<RelayId>,
+    /// Those of them that were out of room.
+    full: BTreeSet<RelayId>,
+    dialled_ms: u64,
     /// Something in this pass waits for keys. Otherwise the phone gives up its places in queues.
     pub is_seeking: bool,
 }
@@ -222,6 +225,8 @@ impl Lines {
             redials: REDIALS,
             pipe: Pipe::default(),
             unreached: BTreeSet::new(),
+            full: BTreeSet::new(),
+            dialled_ms: 0,
             is_seeking: false,
         }
     }
@@ -242,8 +247,12 @@ impl Lines {
 
     /// How many replicas make the phone wait.
     pub fn queues(&self) -> usize {
+        self.queued().len()
+    }
+
+    fn queued(&self) -> BTreeSet<RelayId> {
         let queued = self.open.iter().filter(|(_, line)| line.is_queued());
-        BTreeSet::from_iter(queued.map(|(id, _)| id.0)).len()
+        queued.map(|(id, _)| id.0).collect()
     }
 
     /// Whether no replica has answered yet, and one is about to.
@@ -252,9 +261,13 @@ impl Lines {
             && (self.open.values()).any(|it| it.is_queued() || !it.is_slow(reading))
     }
 
-    /// Not while more make it wait than can be faulty, since another would be no quicker.
+    /// Not while more make it wait than can be faulty, since another would be no quicker. If it takes
+    /// full ones to make up that number, a phone that has a place dials only as often as she would trade one.
     fn may_dial(&self, reading: &Reading, relay: RelayId) -> bool {
-        self.queues() <= MAY_BE_FAULTY
+        let queued = self.queued();
+        let is_crowded = !queued.is_empty() && queued.union(&self.full).count() > MAY_BE_FAULTY;
+        queued.len() <= MAY_BE_FAULTY
+            && (!is_crowded || reading.clock.has_come(self.dialled_ms + UNREACHED_MS))
             && (!self.unreached.contains(&relay) || reading.clock.has_come(self.redials.at_ms))
     }
 
@@ -272,10 +285,11 @@ impl Lines {
     }
 
     /// If the replicas' own answers show that no `shares` of them can serve the newest page, those
-    /// that have answered, each with its next page. A replica that is only slow counts as able.
+    /// that have answered, each with its next page. A replica that is slow counts as able while any of them hears it.
     /// A majority must have answered, unless the shard goes on without one that is not among the `former`.
     pub fn lone_holders(
         &self,
+        reading: &Reading,
         [replicas, former]: [&[RelayId]; 2],
         shares: usize,
     ) -> Vec<(RelayId, u64)> {
@@ -283,15 +297,17 @@ impl Lines {
             (self.open.iter()).filter(|(id, it)| it.answered.is_some() && replicas.contains(&id.0));
         let lines = BTreeMap::from_iter(lines.map(|(id, line)| (id.0, line)));
         let end = lines.values().map(|it| it.next).max();
+        let is_heard = |relay| lines.values().any(|it| it.key_of(relay).is_some());
         let is_able = |relay: &&RelayId| match lines.get(relay) {
             Some(line) => line.is_current || Some(line.next) == end,
-            None => !self.unreached.contains(relay),
+            None if self.unreached.contains(relay) => false,
+            None => is_heard(**relay) || !self.is_slow(reading, **relay),
         };
         let is_late = |it| self.unreached.contains(it) && !former.contains(it);
         let goes_on = replicas.iter().any(is_late) && lines.values().any(|it| it.is_current);
-        let is_stranded = replicas.iter().filter(is_able).count() < shares
+        let is_stranded = (lines.len() >= shares || goes_on)
             && lines.values().all(|it| it.keys.len() < shares)
-            && (lines.len() >= shares || goes_on);
+            && replicas.iter().filter(is_able).count() < shares;
         let holders = lines.iter().filter(|_| is_stranded);
         holders.map(|(relay, line)| (*relay, line.next)).collect()
     }
@@ -345,6 +361,12 @@ impl Lines {
             .is_some_and(|(_, line)| line.is_return)
     }
 
+    /// Of those that have answered, the one that hears the most replicas.
+    pub fn best_linked(&mut self) -> Option<(LineId, &mut Line)> {
+        let answered = self.open.iter_mut().filter(|it| it.1.answered.is_some());
+        (answered.map(|(id, line)| (*id, line))).max_by_key(|it| it.1.keys.len())
+    }
+
     pub fn are_keys_awaited(&self) -> bool {
         self.open.values().any(|it| it.asked_ms.is_some())
     }
@@ -373,7 +395,7 @@ impl Lines {
         if self.unreached.contains(&relay) {
             self.redials.note_try(reading);
         }
-        self.dials += 1;
+        (self.dials, self.dialled_ms) = (self.dials + 1, reading.now_ms());
         let (id, request) = (
             LineId(relay, self.dials),
             transport::Request::Subscription(reading.setup.bucket),
@@ -413,6 +435,7 @@ impl Lines {
             (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
             (line.is_outdated, line.used_ms) = (false, now_ms);
             reading.connections.note_dial(&line.connection);
+            self.full.remove(&id.0);
             line.is_return = self.unreached.remove(&id.0);
             if line.is_return {
                 let lacking = (self.open.values_mut())
@@ -429,12 +452,17 @@ impl Lines {
 
     pub fn saw_timely_page(&mut self) {
         self.redials.reset();
+        self.full.clear();
     }
 
     /// Hangs up, and rests the replica.
     pub fn fail(&mut self, reading: &mut Reading, id: LineId, trouble: Trouble) {
         if let Some(line) = self.open.remove(&id) {
             self.unreached.extend(line.keys.is_empty().then_some(id.0));
+            match line.answered.is_none() && says_full(&line.connection, &trouble) {
+                true => self.full.insert(id.0),
+                false => self.full.remove(&id.0),
+            };
             reading.connections.note_end(id.source(), &line.connection);
             reading.blame(id.source(), trouble);
         }

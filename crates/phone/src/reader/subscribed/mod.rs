@@ -9,6 +9,7 @@
 //! | [`asking`] | What each of them is sent. Nothing else knows a slot's channel |
 //! | [`attempt`], [`deadline`] | Whether a sharing still serves |
 //! | [`line`], [`leg`], [`pipe`] | What goes on a connection |
+//! | [`stamps`] | What the replicas' clocks show |
 //! | [`sums`], [`parts`] | When a page is complete |
 //!
 //! Every decision follows from public data, the clock, the phone's coins and the verdict of the check,
@@ -23,6 +24,7 @@ mod line;
 mod parts;
 mod pipe;
 mod relays;
+mod stamps;
 mod subscriber;
 mod subscription;
 mod sums;

@@ -10,8 +10,10 @@ use rand::RngExt;
 use super::line::{Line, LineId};
 use super::parts::Parts;
 use super::relays::{Claim, Claimant, Relays};
+use super::stamps::Stamps;
 use super::subscription::Subscription;
 use super::versions::Versions;
+use crate::buffered::Lead;
 use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
@@ -35,7 +37,7 @@ pub(in crate::reader) struct Subscriber {
     subscriptions: Vec<Subscription>,
     parts: Parts,
     pub(super) versions: Versions,
-
+    stamps: Stamps,
     pub(super) vouched: Vouched,
     /// The version that new pages are taken to name, and the latest known then.
     followed: Option<(u32, u32)>,
@@ -50,7 +52,7 @@ impl Subscriber {
             subscriptions: Vec::new(),
             parts: Parts::default(),
             versions: Versions::default(),
-
+            stamps: Stamps::default(),
             vouched: Vouched::default(),
             followed: None,
             holding_ms: None,
@@ -194,11 +196,16 @@ impl Subscriber {
         let earlier = reading.directories.iter().take(in_force.version as usize);
         let former = (earlier.map(|it| it.replicas(shard))).rfind(|it| *it != replicas);
         let shares = self.relays.shares(reading).unwrap_or(0);
-        (self.relays.lines).lone_holders([replicas, former.unwrap_or(replicas)], shares)
+        (self.relays.lines).lone_holders(reading, [replicas, former.unwrap_or(replicas)], shares)
     }
 
     pub fn is_queued(&self, reading: &Reading) -> bool {
         self.relays.lines.await_first_keys(reading)
+    }
+
+    /// Asks a front for the replicas' times, until it returns the phone's lead over each that came.
+    pub fn poll_clocks(&mut self, reading: &mut Reading) -> Poll<Vec<Lead>> {
+        self.stamps.poll(reading, &mut self.relays.lines)
     }
 
     pub fn queues(&self) -> usize {
@@ -291,6 +298,7 @@ impl Subscriber {
                     line.note_next(next, reading.now_ms());
                     words.into_iter().for_each(|word| self.vouched.add(word));
                 }
+                Reply::Time { path, stamps } => self.stamps.hear(reading, id, &path, &stamps),
                 Reply::Following { sharing, .. }
                 | Reply::Run(frames::Run { sharing, .. })
                 | Reply::Next { sharing, .. }

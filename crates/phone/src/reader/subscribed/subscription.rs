@@ -211,9 +211,11 @@ impl Subscription {
         }
         let mut trying = Vec::from_iter(hopes().map(|it| it.plan.clone()));
         relays.lines.is_seeking |= trying.is_empty();
-        let is_stranded = self.has_stranded_front(reading, relays);
-        let tries_all = is_stranded
-            && hopes().any(|it| reading.clock.has_come(it.asking.began_ms + HEAD_START_MS));
+        let stranded = self.stranded_fronts(reading, relays);
+        let is_stranded = stranded > 0;
+        let tries_all = stranded > 1
+            || is_stranded
+                && hopes().any(|it| reading.clock.has_come(it.asking.began_ms + HEAD_START_MS));
         let is_touring = trying.is_empty()
             && !self.attempts.is_empty()
             && !is_stranded
@@ -307,10 +309,10 @@ impl Subscription {
         !wants.fetches.is_empty() || relays.lines.open.values().any(|it| it.next > wants.next)
     }
 
-    fn has_stranded_front(&self, reading: &Reading, relays: &Relays) -> bool {
+    fn stranded_fronts(&self, reading: &Reading, relays: &Relays) -> usize {
         let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        relays
-            .shares(reading)
-            .is_some_and(|shares| relays.doubts.stranded(&replicas, shares, reading.now_ms()) > 0)
+        relays.shares(reading).map_or(0, |shares| {
+            relays.doubts.stranded(&replicas, shares, reading.now_ms())
+        })
     }
 }

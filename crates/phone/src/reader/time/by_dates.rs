@@ -1,18 +1,18 @@
 //! What time it is, by the replicas' clocks.
 //!
-//! A subscription needs the time before it has any page, to tell which keys are good. So the phone
-//! takes it from the dates of small answers, once more replicas agree than may be faulty. The keeper
+//! Without it, a front that lags could pass for current. So more replicas must agree than may be faulty.
+//! Her front passes on their signed times, and only if that fails does she ask each for a dated answer. The keeper
 //! is told at once if the clock is fast, and otherwise when a verified page has come on time by that reckoning.
 
 use std::cmp::Reverse;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use lantern_protocol::Header;
 
 use crate::buffered::{BufferedConnection, Lead};
 use crate::reader::backoff::Backoff;
 use crate::reader::reading::Reading;
-use crate::reader::subscribed::{MAY_BE_FAULTY, QUEUED_MS};
+use crate::reader::subscribed::{MAY_BE_FAULTY, QUEUED_MS, Subscriber};
 use crate::report::Report;
 use crate::transport::{Head, Source};
 
@@ -35,6 +35,7 @@ pub(in crate::reader) struct ByDates {
 }
 
 struct Question {
+    has_asked_front: bool,
     asked: Vec<(Source, BufferedConnection)>,
     /// The next is last.
     unasked: Vec<Source>,
@@ -70,8 +71,7 @@ impl ByDates {
         }
     }
 
-    /// Nobody is asked while the phone `is_queued` for its first line, which alerts need more.
-    pub fn go_on(&mut self, reading: &mut Reading, is_queued: bool) {
+    pub fn go_on(&mut self, reading: &mut Reading, subscriber: &mut Subscriber) {
         if !self.is_known && self.question.is_none() && reading.clock.has_come(self.retries.at_ms) {
             self.question = Some(Question::new(reading));
             // This pass may yet dial that line.
@@ -79,8 +79,7 @@ impl ByDates {
         } else if let Some(Poll::Ready(error_ms)) = self
             .question
             .as_mut()
-            .filter(|it| !is_queued || !it.asked.is_empty())
-            .map(|it| it.listen(reading))
+            .map(|it| it.go_on(reading, subscriber))
         {
             self.question = None;
             self.retries.note_try(reading);
@@ -121,6 +120,7 @@ impl Question {
     fn new(reading: &Reading) -> Self {
         let replicas = reading.replicas();
         Self {
+            has_asked_front: false,
             asked: Vec::new(),
             errors_ms: Vec::new(),
             needed: usize::from(reading.settings().replicas).div_ceil(2),
@@ -129,7 +129,26 @@ impl Question {
     }
 
     /// The clock's error, or `None` if too few replicas agree on it.
-    fn listen(&mut self, reading: &mut Reading) -> Poll<Option<i64>> {
+    fn go_on(&mut self, reading: &mut Reading, subscriber: &mut Subscriber) -> Poll<Option<i64>> {
+        if !self.has_asked_front {
+            let leads = ready!(subscriber.poll_clocks(reading));
+            let mut errors_ms = Vec::from_iter(leads.into_iter().map(error_ms));
+            errors_ms.sort_unstable();
+            let agreed = agreed(&errors_ms);
+            // A front could leave out all clocks but its own.
+            if agreed.len() >= self.needed.max(2) {
+                return Poll::Ready(Some(middle(agreed)));
+            }
+            self.has_asked_front = true;
+        }
+        // Alerts need the first line more.
+        if subscriber.is_queued(reading) && self.asked.is_empty() {
+            return Poll::Pending;
+        }
+        self.ask_each(reading)
+    }
+
+    fn ask_each(&mut self, reading: &mut Reading) -> Poll<Option<i64>> {
         for (source, mut connection) in std::mem::take(&mut self.asked) {
             let answer = connection.body(Head::MAX_BYTES, reading.now_ms());
             let limit_ms = if connection.heard_ms > 0 {
@@ -148,14 +167,7 @@ impl Question {
             }
             reading.connections.note_end(source, &connection);
         }
-        let near = |first: usize| {
-            let later = &self.errors_ms[first..];
-            &later[..later.partition_point(|it| *it <= later[0] + AGREE_WITHIN_MS)]
-        };
-        let agreed = (0..self.errors_ms.len())
-            .map(near)
-            .max_by_key(|it| (it.len(), Reverse(it[0].abs())))
-            .unwrap_or_default();
+        let agreed = agreed(&self.errors_ms);
         let is_hope =
             |it: &&(_, BufferedConnection)| !reading.clock.has_come(it.1.asked_ms + ANSWER_MS);
         let hopes = self.asked.iter().filter(is_hope).count();
@@ -164,7 +176,7 @@ impl Question {
             && hopes + self.unasked.len() > 0;
         let needed = self.needed.max(1 + usize::from(is_alone));
         if agreed.len() >= needed {
-            return Poll::Ready(Some(agreed[(agreed.len() - 1) / 2]));
+            return Poll::Ready(Some(middle(agreed)));
         }
         let queued = self.asked.iter().filter(|it| it.1.heard_ms > 0).count();
         for _ in (agreed.len() + hopes..needed).filter(|_| queued <= MAY_BE_FAULTY) {
@@ -176,6 +188,22 @@ impl Question {
             false => Poll::Pending,
         }
     }
+}
+
+/// The most of these rising errors that are near each other.
+fn agreed(errors_ms: &[i64]) -> &[i64] {
+    let near = |first: usize| {
+        let later = &errors_ms[first..];
+        &later[..later.partition_point(|it| *it <= later[0] + AGREE_WITHIN_MS)]
+    };
+    (0..errors_ms.len())
+        .map(near)
+        .max_by_key(|it| (it.len(), Reverse(it[0].abs())))
+        .unwrap_or_default()
+}
+
+fn middle(agreed: &[i64]) -> i64 {
+    agreed[(agreed.len() - 1) / 2]
 }
 
 /// A clock is right unless the date shows that it is not.

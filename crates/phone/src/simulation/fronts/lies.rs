@@ -6,6 +6,7 @@ use lantern_front::Replica;
 use lantern_protocol::{CertifiedPage, RelayId};
 use lantern_subscription::frames::{Answer, Reply, Request, Run, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ToFront, ToPartner};
+use lantern_subscription::time::{Stamp, root_of};
 use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, SealingKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -88,6 +89,13 @@ impl Liar {
                 Reply::Keys { held, .. } | Reply::Following { held, .. },
                 Some(Fault::ClaimsMorePages),
             ) => held.pages.end = u64::MAX,
+            // True stamps, from before it fell behind.
+            (Reply::Time { stamps, .. }, Some(Fault::Late { ms })) => {
+                let root = root_of(&[0; 16], &[]);
+                for it in stamps {
+                    *it = Stamp::sign((it.relay, view.identity(it.relay)), &root, it.clock_ms - ms);
+                }
+            }
             (Reply::Tick { next, .. }, Some(Fault::ClaimsMorePages)) => *next = u64::MAX,
             _ => {}
         }
@@ -155,6 +163,14 @@ pub(super) fn refusal(view: &View, frame: &ToPartner) -> Option<ToFront> {
         }
         _ => None,
     }
+}
+
+pub(super) fn by_clock(view: &View, mut frame: ToFront, ahead_ms: Option<&i64>) -> ToFront {
+    if let (ToFront::Stamped { root, stamp }, Some(ahead_ms)) = (&mut frame, ahead_ms) {
+        let clock_ms = stamp.clock_ms.saturating_add_signed(*ahead_ms);
+        *stamp = Stamp::sign((view.relay, view.identity(view.relay)), root, clock_ms);
+    }
+    frame
 }
 
 /// What a partner sends in place of this.

@@ -35,6 +35,8 @@ const HEAD_START_MS: u64 = 8000;
 pub struct Fronts {
     /// At each, if it is not the relay's default.
     pub most_subscriptions: Option<usize>,
+    /// Of the times that they sign.
+    pub ahead_ms: HashMap<RelayId, i64>,
     /// How far they have got. `None` until a phone comes.
     at_ms: Option<u64>,
     known: Known,
@@ -237,6 +239,7 @@ impl Fronts {
         let (id, process) = (view.relay, self.running.get_mut(&view.relay).unwrap());
         for (front, frame) in process.partner.poll() {
             if let Some(link) = self.links.get_mut(&(front, id)) {
+                let frame = lies::by_clock(view, frame, self.ahead_ms.get(&id));
                 link.to_front.extend(lies::as_partner(view, frame));
             }
         }

@@ -83,10 +83,10 @@ impl Replica for View<'_> {
     }
 
     fn words(&self, _: Bucket) -> Vec<Word> {
-        use Fault::{CatchesUp, Dead, Frozen, OutOfTouch, Paused};
+        use Fault::{CatchesUp, Dead, Frozen, Paused};
         let (replicas, now_ms) = (self.replicas, self.replicas.at_ms);
         let speaks = |it: &&RelayId| match replicas.fault(**it, now_ms) {
-            Some(Dead | Paused | Frozen | OutOfTouch | CatchesUp) => false,
+            Some(Dead | Paused | Frozen | CatchesUp) => false,
             fault => **it == self.relay || !(is_cut(fault, self.relay) || is_cut(self.fault, **it)),
         };
         let word = |it: &RelayId| {

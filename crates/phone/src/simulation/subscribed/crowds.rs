@@ -95,13 +95,9 @@ fn so_is_a_crowd_that_starts_together_and_must_ask_the_time() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: restart-storm")]
 fn relays_that_fall_behind_together_are_not_dialled_past_their_room() {
     let [_, dials] = play_crowd(Trial::with_trusted_clock, 6, Fault::OutOfTouch);
-    assert!(
-        PHONES + dials <= 6 * CONNECTIONS,
-        "open bug: restart-storm, {dials} dials"
-    );
+    assert!(PHONES + dials <= 6 * CONNECTIONS, "{dials} dials");
 }
 
 #[test]
@@ -126,5 +122,45 @@ fn two_replicas_that_say_they_are_full_cannot_make_a_phone_wait() {
     for seed in 0..20 {
         let wait_ms = with_full_replicas(&world, seed, 2).longest_wait_ms(&world, 0..u64::MAX);
         assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
+    }
+}
+
+#[test]
+fn a_phone_that_all_replicas_turned_away_is_in_time_once_they_have_room() {
+    let world = with_pages(1, 60);
+    for seed in 0..20 {
+        let trial = with_full_replicas(&world, seed, 6);
+        for (page, read_ms) in world.pages.iter().zip(trial.read_ms.values()) {
+            assert!(
+                *read_ms <= page.saved_ms.max(FULL_MS.end) + PROMISED_MS,
+                "{seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_phone_that_has_a_place_in_a_queue_seldom_dials_the_replicas_that_are_full() {
+    let world = with_pages(1, 10);
+    for seed in 0..8 {
+        let (mut trial, (front, _)) = (
+            Trial::with_trusted_clock(&world, seed),
+            first_team(&world, seed),
+        );
+        for relay in (0..6).map(RelayId) {
+            let fault = if relay == front {
+                Fault::Frozen
+            } else {
+                Fault::Full
+            };
+            trial.suffer(relay, fault, BEGINS_MS..u64::MAX);
+        }
+        trial.run(&world, BEGINS_MS..BEGINS_MS + 25_000, 0);
+        let later = trial
+            .link
+            .dials
+            .iter()
+            .filter(|it| it.0 >= BEGINS_MS + 5000);
+        assert!(later.count() <= 4, "{:?}", trial.link.dials);
     }
 }

@@ -7,14 +7,16 @@ use crate::simulation::pieces::run_stored;
 use crate::simulation::storage::stored_phone;
 use crate::store::Store;
 
-/// For the last to come of so many pages, whichever replica has the fault.
-fn longest_backlog_wait_ms(fault: Fault, pages: usize) -> u64 {
+/// For the last to come of so many pages, whichever replica has the fault, beside those that `also` have it.
+fn longest_backlog_wait_ms(fault: Fault, also: &[RelayId], pages: usize) -> u64 {
     let mut world = with_pages(1, pages);
     let back_ms = world.now_ms();
     world.publish(10);
     let waits = (0..6).map(RelayId).map(|liar| {
         let mut trial = Trial::new(&world, 0);
-        trial.suffer(liar, fault, BEGINS_MS..u64::MAX);
+        for relay in also.iter().chain([&liar]) {
+            trial.suffer(*relay, fault, BEGINS_MS..u64::MAX);
+        }
         trial.run(&world, back_ms..world.now_ms() + PROMISED_MS, 0);
         trial.assert_has_all_once(&world);
         trial
@@ -30,15 +32,26 @@ fn longest_backlog_wait_ms(fault: Fault, pages: usize) -> u64 {
 #[test]
 fn a_front_that_withholds_old_pages_does_not_make_them_late() {
     for pages in [20, 200] {
-        let wait_ms = longest_backlog_wait_ms(Fault::WithholdsOldBacklog, pages);
+        let wait_ms = longest_backlog_wait_ms(Fault::WithholdsOldBacklog, &[], pages);
         assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
     }
 }
 
 #[test]
 fn nor_does_one_that_answers_just_in_time() {
-    let wait_ms = longest_backlog_wait_ms(Fault::DelaysOldBacklog, 2000);
+    let wait_ms = longest_backlog_wait_ms(Fault::DelaysOldBacklog, &[], 2000);
     assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "open bug: two-dawdlers")]
+fn nor_do_two_in_turn() {
+    let (front, _) = first_team(&with_pages(1, 10), 0);
+    let wait_ms = longest_backlog_wait_ms(Fault::WithholdsOldBacklog, &[front], 200);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: two-dawdlers, {wait_ms} ms"
+    );
 }
 
 #[test]
@@ -165,13 +178,9 @@ fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: stopgap-waits-for-silent")]
 fn so_it_is_if_the_other_two_are_silent_and_refuse_no_dial() {
     let faults = NO_TEAM.map(|it| if it == Fault::Dead { Fault::Frozen } else { it });
-    assert!(
-        catches_up_in_time(6, &faults),
-        "open bug: stopgap-waits-for-silent"
-    );
+    assert!(catches_up_in_time(6, &faults));
 }
 
 /// Two runs with no team, of a phone whose spare data for the day is down to so many whole pages.
@@ -202,6 +211,25 @@ fn whole_pages_stop_at_the_data_that_she_agreed_to_however_many_runs_there_are()
         counts.map(|it| it.1.parse::<u64>().unwrap()).sum::<u64>(),
         5
     );
+}
+
+#[test]
+fn pages_that_a_source_leaves_out_of_its_answer_take_none_of_that() {
+    let world = with_pages(1, 60);
+    for seed in seeds(4) {
+        let (mut trial, back_ms) = (Trial::new(&world, seed), world.now_ms());
+        for (id, fault) in (0..).zip(NO_TEAM) {
+            trial.suffer(RelayId(id), fault, BEGINS_MS..u64::MAX);
+        }
+        let in_force = world.directories.latest();
+        let before = trial.state.consent.spare_bytes(in_force, back_ms);
+        trial.run(&world, back_ms..back_ms + PROMISED_MS, 0);
+        trial.assert_has_all_once(&world);
+        let spent = before - trial.state.consent.spare_bytes(in_force, back_ms);
+        let settings = &in_force.settings;
+        let each = lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace);
+        assert_eq!(spent as usize, world.pages.len() * each, "{seed}");
+    }
 }
 
 #[test]

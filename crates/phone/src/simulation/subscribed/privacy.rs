@@ -177,14 +177,42 @@ fn replicas_that_return_from_an_outage_are_not_asked_directly() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: light-reader-shows-address")]
 fn only_her_front_sees_her_address_in_a_first_run() {
     let world = with_pages(1, 10);
     let mut trial = Trial::new(&world, 0);
     trial.run_to_the_last_page(&world);
     trial.assert_has_all_once(&world);
     let dialled = BTreeSet::from_iter(trial.link.dials.iter().map(|it| it.1));
-    assert_eq!(dialled.len(), 1, "open bug: light-reader-shows-address");
+    assert_eq!(dialled.len(), 1);
+}
+
+#[test]
+fn nor_do_others_if_her_clock_is_wrong_and_so_are_two_of_theirs() {
+    let world = with_pages(1, 10);
+    for (seed, ahead_ms) in seeds(6).flat_map(|it| [(it, -3_600_000), (it, 3_600_000)]) {
+        let mut trial = Trial::new(&world, seed);
+        trial.phone_ahead_ms = ahead_ms;
+        trial.link.relays_ahead_ms = [0, 1].map(|id| (RelayId(id), ahead_ms)).into();
+        trial.run_to_the_last_page(&world);
+        let dialled = BTreeSet::from_iter(trial.link.dials.iter().map(|it| it.1));
+        assert_eq!(dialled.len(), 1, "{seed} {ahead_ms}");
+        let now = crate::simulation::skewed(world.now_ms(), ahead_ms);
+        let found_ms = trial.state.clock_ahead_ms(now).unwrap();
+        assert!(found_ms.abs_diff(ahead_ms) < 2000, "{seed} {found_ms}");
+    }
+}
+
+#[test]
+fn a_front_that_lags_cannot_pass_for_current_by_giving_old_stamps() {
+    let world = with_pages(1, 40);
+    for seed in seeds(6) {
+        let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 100_000);
+        let (front, _) = first_team(&world, seed);
+        trial.suffer(front, Fault::Late { ms: 60_000 }, BEGINS_MS..u64::MAX);
+        trial.run(&world, from_ms..world.now_ms() + PROMISED_MS, 0);
+        assert_eq!(trial.sharings()[0].to, front);
+        assert!(trial.longest_wait_ms(&world, from_ms..u64::MAX) <= PROMISED_MS);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{CertifiedPage, Header, RelayId};
 
 use crate::chain::VerifiedPage;
+use crate::consent::Spent;
 use crate::error::Trouble;
 use crate::reader::batch::{BATCH_PAGES, Batch};
 use crate::reader::progress::Progress;
@@ -18,17 +19,22 @@ use crate::transport::Source;
 
 /// Replicas that have just started link to each other within this time.
 const GRACE_MS: u64 = 1500;
-/// Each request is paid for before it is sent, since a source may break off a page that has nearly come.
+/// Each request is paid for before it is sent, since the phone may be killed before it could count the answer.
 const RUN_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Stopgap {
     pull: Pull,
     since_ms: Option<u64>,
+    /// What has been paid for, and has not come.
+    owed_bytes: u64,
 }
 
 /// Takes whole pages of any version that she has agreed to read.
-struct Agreed<'a>(&'a mut Progress);
+struct Agreed<'a> {
+    progress: &'a mut Progress,
+    owed_bytes: &'a mut u64,
+}
 
 impl Stopgap {
     pub fn is_idle(&self) -> bool {
@@ -36,7 +42,28 @@ impl Stopgap {
     }
 
     pub async fn listen(&mut self, reading: &mut Reading, progress: &mut Progress) {
-        if let Err((source, trouble)) = self.pull.read(reading, &mut Agreed(progress)).await {
+        let owed_bytes = &mut self.owed_bytes;
+        let sink = &mut Agreed {
+            progress,
+            owed_bytes,
+        };
+        let outcome = self.pull.read(reading, sink).await;
+        let unsent_bytes = match outcome {
+            Ok(()) if !self.is_idle() => return,
+            Ok(()) | Err((_, Trouble::Unreachable(_) | Trouble::Busy(_) | Trouble::Status(_))) => {
+                let begun_bytes = u64::from(self.pull.is_within_page()) * widest_bytes(reading);
+                self.owed_bytes.saturating_sub(begun_bytes)
+            }
+            // The rest may have come behind a bad page.
+            Err(_) => 0,
+        };
+        if unsent_bytes > 0 {
+            record(
+                reading,
+                reading.setup.choices.consent.spent.less(unsent_bytes),
+            );
+        }
+        if let Err((source, trouble)) = outcome {
             reading.blame(source, trouble);
         }
     }
@@ -61,6 +88,7 @@ impl Stopgap {
             && let Some(&(relay, end)) = holders.iter().filter(is_rested).max_by_key(|it| it.1)
             && let Some(pages) = newest_gap(progress, end).and_then(|it| pay_for(reading, it))
         {
+            self.owed_bytes = (pages.end - pages.start) * widest_bytes(reading);
             self.pull.ask_of(reading, Source::Relay(relay), pages);
         }
     }
@@ -75,31 +103,34 @@ fn newest_gap(progress: &Progress, end: u64) -> Option<Range<u64>> {
 /// As many of the last of these pages as one request takes, and the day's data allows.
 fn pay_for(reading: &mut Reading, gap: Range<u64>) -> Option<Range<u64>> {
     let (now_ms, in_force) = (reading.federation_ms(), reading.in_force());
-    let widest = reading.directories.most_channels();
-    let page_bytes = CertifiedPage::wire_bytes(&in_force.settings, widest) as u64;
+    let page_bytes = widest_bytes(reading);
     let spare_bytes = reading.setup.choices.consent.spare_bytes(in_force, now_ms);
     let most = (RUN_BYTES / page_bytes).clamp(SPAN_PAGES, BATCH_PAGES);
     let count = (gap.end - gap.start)
         .min(most)
         .min(spare_bytes / page_bytes);
     (count > 0).then(|| {
-        let spent = reading
-            .setup
-            .choices
-            .consent
-            .spent
-            .and(count * page_bytes, now_ms);
-        reading.setup.choices.consent.spent = spent;
-        reading.report(Report::Spent(spent));
+        let spent = reading.setup.choices.consent.spent;
+        record(reading, spent.and(count * page_bytes, now_ms));
         gap.end - count..gap.end
     })
+}
+
+fn widest_bytes(reading: &Reading) -> u64 {
+    let widest = reading.directories.most_channels();
+    CertifiedPage::wire_bytes(&reading.in_force().settings, widest) as u64
+}
+
+fn record(reading: &mut Reading, spent: Spent) {
+    reading.setup.choices.consent.spent = spent;
+    reading.report(Report::Spent(spent));
 }
 
 impl Sink for Agreed<'_> {
     const TAKES_ANY_PACE: bool = true;
 
     fn batch(&mut self) -> &mut Batch {
-        self.0.batch()
+        self.progress.batch()
     }
 
     /// Pages at the edge have not been paid for.
@@ -121,6 +152,9 @@ impl Sink for Agreed<'_> {
         reading
             .way(version)
             .ok_or(Trouble::NeedsDirectory(version))?;
-        self.0.add(reading, source, page)
+        let settings = &page.directory().settings;
+        let bytes = CertifiedPage::wire_bytes(settings, settings.pace) as u64;
+        *self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
+        self.progress.add(reading, source, page)
     }
 }

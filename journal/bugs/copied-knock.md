@@ -1,0 +1,13 @@
+# A recorded handshake held a replica's reserved places
+
+**Found by** a model testing the fixes at the light pace.
+
+**How it showed.** Idle connections repeated the first TLS message that one replica had sent to a full relay. That replica could then not link again after a restart.
+
+**Cause.** Its knock was the same in every dial, and the first four callers to show it kept its four places.
+
+**Fix.** A knock carries a signed date. Each partner has one place, and a later knock takes it from an earlier one. A free place goes to any date, so a clock that is set back shuts nobody out.
+
+**What is left.** A knock that was recorded while the partner's clock was ahead outranks its true ones until that time. The partner then waits with the phones.
+
+**Test.** `a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it`.
