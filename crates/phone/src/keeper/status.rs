@@ -153,7 +153,7 @@ impl State {
         if self.is_too_old() || self.has_declined() || self.record.is_disputed {
             return 0;
         }
-        let gap_ms = self.version_of_page_at(reached_ms).settings.page_gap_ms();
+        let (_, gap_ms) = self.gap_after_ms(reached_ms);
         let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
         let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
         let promised_ms = self.promised_for_ms(reached_ms, now).unwrap_or(u64::MAX);
@@ -169,6 +169,23 @@ impl State {
         page.map_or(self.directories.at_time(page_ms), |it| it.directory())
     }
 
+    /// The least and the most time from the page of `page_ms` to the next, for which a slower pace may have begun.
+    /// Under a budget it may come in any round, or only after the floor's gap.
+    fn gap_after_ms(&self, page_ms: u64) -> (u64, u64) {
+        let settings = &self.version_of_page_at(page_ms).settings;
+        let (round, round_ms) = (settings.round_at(page_ms), u64::from(settings.round_ms));
+        let (soonest_ms, latest_ms) = (round_ms * settings.page_rounds(), settings.page_gap_ms());
+        let next = self.directories.at_time(page_ms.saturating_add(latest_ms));
+        if next.activation <= round {
+            return (soonest_ms, latest_ms);
+        }
+        let shard = shard_of(&self.member, &self.directories);
+        let due = next.page_due(shard, round).0 + next.settings.page_rounds();
+        let soonest_ms = soonest_ms.max((due - round.0) * round_ms);
+        let floor_ms = (next.settings.budget).map_or(soonest_ms, |_| next.settings.page_gap_ms());
+        (soonest_ms, latest_ms.max(floor_ms))
+    }
+
     /// Until the page after the one of `page_ms` may be late. That leaves no room for a clock that is
     /// a little fast, so it takes a time that pages have borne out, and a phone that reads without long pauses.
     fn promised_for_ms(&self, page_ms: u64, now: Moment) -> Option<u64> {
@@ -179,10 +196,8 @@ impl State {
             settings.shard_of(self.bucket())?,
             settings.round_at(page_ms),
         );
-        // Under a budget the next page may come in any round, or only after the floor's gap.
-        let soonest_ms = u64::from(settings.round_ms) * settings.page_rounds();
-        let late_ms = offer_ms
-            + (soonest_ms + PROMISED_MS).max(settings.page_gap_ms() + PAGE_COMES_WITHIN_MS);
+        let (soonest_ms, latest_ms) = self.gap_after_ms(page_ms);
+        let late_ms = offer_ms + (soonest_ms + PROMISED_MS).max(latest_ms + PAGE_COMES_WITHIN_MS);
         (self.record.pause_ms <= SHORT_PAUSE_MS).then(|| late_ms.saturating_sub(now_ms))
     }
 

@@ -301,3 +301,25 @@ fn far_more_frequent_pages_wait_for_her_word_though_the_layout_stays() {
         trial.assert_has_all_once(&world);
     }
 }
+
+#[test]
+fn a_phone_is_not_cut_off_by_the_first_long_gap_of_a_slower_pace() {
+    let mut world = with_pages(1, 10);
+    world.amend(|it| it.settings.page_rounds = Some(20));
+    let slower = world.directories.latest();
+    let last = Round(world.round.0 - 2);
+    let due = Round(slower.page_due(crate::simulation::world::SHARD, last).0 + 20);
+    assert!(due.0 - last.0 > 10, "{last:?}");
+    world.round = due;
+    publish(&mut world, 10);
+    for seed in seeds(4) {
+        let mut trial = agreeing(&world, seed);
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        assert!(
+            matches!(trial.verdicts[..], [(_, Event::Current)]),
+            "{:?}",
+            trial.verdicts
+        );
+    }
+}
