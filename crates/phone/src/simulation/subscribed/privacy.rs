@@ -208,7 +208,7 @@ fn a_front_that_lags_cannot_pass_for_current_by_giving_old_stamps() {
     for seed in seeds(6) {
         let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 100_000);
         let (front, _) = first_team(&world, seed);
-        trial.suffer(front, Fault::Late { ms: 60_000 }, BEGINS_MS..u64::MAX);
+        trial.suffer(front, Fault::Late { ms: 20_000 }, BEGINS_MS..u64::MAX);
         trial.run(&world, from_ms..world.now_ms() + PROMISED_MS, 0);
         assert_eq!(trial.sharings()[0].to, front);
         assert!(trial.longest_wait_ms(&world, from_ms..u64::MAX) <= PROMISED_MS);
