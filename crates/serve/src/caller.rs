@@ -40,10 +40,14 @@ pub(crate) fn has_greeted_as_phone(socket: &TcpStream) -> bool {
 }
 
 impl Caller {
+    /// The runtime that reads it watches the socket from then on.
     pub async fn hello(self) -> io::Result<Hello> {
         match self {
             Self::Read(hello) => Ok(*hello),
-            Self::Unread(socket) => LazyConfigAcceptor::new(Default::default(), socket).await,
+            Self::Unread(socket) => {
+                let socket = TcpStream::from_std(socket.into_std()?)?;
+                LazyConfigAcceptor::new(Default::default(), socket).await
+            }
         }
     }
 
@@ -52,7 +56,7 @@ impl Caller {
     }
 
     /// Fails if it hangs up first.
-    pub async fn stays_until(&self, turn: impl Future<Output = ()>) -> io::Result<()> {
+    pub async fn stays_until<T>(&self, turn: impl Future<Output = T>) -> io::Result<T> {
         let socket = match self {
             Self::Unread(socket) => socket,
             Self::Read(hello) => &hello.io,
@@ -61,7 +65,7 @@ impl Caller {
             biased;
             // Unread bytes keep it readable. This is ready only once it is closed.
             _ = socket.ready(Interest::PRIORITY) => Err(io::ErrorKind::ConnectionAborted.into()),
-            () = turn => Ok(()),
+            turn = turn => Ok(turn),
         }
     }
 }

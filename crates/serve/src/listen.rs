@@ -22,9 +22,9 @@ use rustix::net::sockopt;
 use rustls::ServerConfig;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::{coop::unconstrained, yield_now};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::{Admission, Place};
@@ -39,9 +39,6 @@ use crate::shared::{IDLE_LIMIT, Shared};
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A phone that lost its turn would dial again, and wait behind all who came since.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
-/// The kernel holds only so many, and then drops dials without a word, partners' too. So all that it has
-/// are taken before any more handshakes are made.
-const ACCEPTS_AT_ONCE: usize = 4096;
 /// Connections past the limit whose first message is awaited, since it may be a partner's.
 const UNHEARD: usize = 256;
 /// The kernel ends a connection that accepts no bytes for this long.
@@ -66,6 +63,8 @@ pub(crate) struct Listener {
     pub admission: Arc<Admission>,
     pub routes: Routes,
     pub fanout: Fanout,
+    /// Phones move there for their handshakes, so that no partner waits behind those.
+    pub serving: Handle,
 }
 
 pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener> {
@@ -83,11 +82,8 @@ impl Listener {
     pub async fn accept(self: Arc<Self>, socket: TcpListener) {
         let turning_away = Arc::new(Semaphore::new(TURNING_AWAY));
         let mut unheard = Lobby::new(UNHEARD);
-        for count in (0..ACCEPTS_AT_ONCE).cycle() {
-            if count == 0 {
-                yield_now().await;
-            }
-            let (socket, address) = match unconstrained(socket.accept()).await {
+        loop {
+            let (socket, address) = match socket.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a phone");
@@ -117,7 +113,13 @@ impl Listener {
         turning_away: Arc<Semaphore>,
     ) -> io::Result<()> {
         let limit = place.as_ref().map_or(TURN_AWAY_LIMIT, |_| HANDSHAKE_LIMIT);
-        let hello = timeout(limit, Caller::Unread(socket).hello()).await??;
+        let until = tokio::time::Instant::now() + limit;
+        timeout_at(until, socket.readable()).await??;
+        if has_greeted_as_phone(&socket) {
+            self.receive_phone(Caller::Unread(socket), place, &turning_away);
+            return Ok(());
+        }
+        let hello = timeout_at(until, Box::pin(Caller::Unread(socket).hello())).await??;
         let as_partner = (hello.client_hello().server_name())
             .and_then(|name| self.routes.subscriptions.answer_knock(name));
         if let Some(doorstep) = as_partner {
@@ -144,7 +146,9 @@ impl Listener {
         } else {
             self.routes.shared.count_shed();
             if let Ok(permit) = turning_away.clone().try_acquire_owned() {
-                tokio::spawn(timeout(TURN_AWAY_LIMIT, turn_away(phone, self, permit)));
+                self.serving
+                    .clone()
+                    .spawn(timeout(TURN_AWAY_LIMIT, turn_away(phone, self, permit)));
             }
         }
     }
@@ -205,8 +209,13 @@ async fn turn_away(
 async fn queue(phone: Caller, listener: Arc<Listener>, place: Place) -> io::Result<()> {
     let accepted = Instant::now();
     let turn = listener.routes.shared.uplink.handshake(place.network());
-    timeout(TURN_LIMIT, phone.stays_until(turn)).await??;
-    Box::pin(serve(phone, listener, place, accepted)).await
+    let turn = timeout(TURN_LIMIT, phone.stays_until(turn)).await??;
+    listener.serving.clone().spawn(async move {
+        listener.routes.subscriptions.make_way().await;
+        drop(turn);
+        serve(phone, listener, place, accepted).await
+    });
+    Ok(())
 }
 
 async fn serve(

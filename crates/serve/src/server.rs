@@ -51,7 +51,7 @@ pub struct Stats {
 pub struct Server {
     listener: Arc<Listener>,
     _fanout_thread: FanoutThread,
-    runtime: Option<Runtime>,
+    runtimes: Vec<Runtime>,
 }
 
 impl Default for Limits {
@@ -83,6 +83,7 @@ impl Server {
             .on_thread_start(|| lower_priority(5))
             .enable_all()
             .build()?;
+        let door = one_thread("door")?;
         let shared = Arc::new(Shared::new(
             source,
             limits.uplink_bits_per_s.map(|it| it / 1000),
@@ -91,24 +92,25 @@ impl Server {
         let admission = Arc::new(Admission::new(limits.connections));
         let (fanout, _fanout_thread) = Fanout::start(shared.clone())?;
         let socket = {
-            let _inside = runtime.enter();
+            let _inside = door.enter();
             listen::prepare(socket)?
         };
         let identity = credentials.identity().clone();
-        let subscriptions = Subscriptions::new(shared.clone(), identity, limits.subscriptions);
+        let subscriptions = Subscriptions::new(shared.clone(), identity, limits.subscriptions)?;
         let listener = Arc::new(Listener {
             tls: credentials.public_server(),
             admission,
             routes: Routes::new(shared, subscriptions),
             fanout,
+            serving: runtime.handle().clone(),
         });
-        runtime.spawn(listener.clone().accept(socket));
+        door.spawn(listener.clone().accept(socket));
         let starting = listener.clone();
         runtime.spawn(async move { starting.routes.subscriptions.start_when_needed().await });
         Ok(Self {
             listener,
             _fanout_thread,
-            runtime: Some(runtime),
+            runtimes: vec![door, runtime],
         })
     }
 
@@ -173,8 +175,18 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.listener.routes.subscriptions.stop();
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
+        self.runtimes
+            .drain(..)
+            .for_each(Runtime::shutdown_background);
     }
+}
+
+/// It has the priority of the thread that calls this.
+pub(crate) fn one_thread(name: &str) -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
+        .worker_threads(1)
+        .thread_name(name)
+        .enable_all()
+        .build()
 }

@@ -33,7 +33,7 @@ pub(crate) struct Driver {
 pub(crate) struct Waiting(oneshot::Sender<Turn>, Option<Arc<Driver>>);
 
 /// A handshake's is dropped once its task runs, or has ended without.
-struct Turn(Option<Arc<Driver>>);
+pub(crate) struct Turn(Option<Arc<Driver>>);
 
 impl Drop for Turn {
     fn drop(&mut self) {
@@ -103,11 +103,11 @@ impl Uplink {
         self.ahead_bytes.swap(0, Relaxed)
     }
 
-    pub async fn handshake(&self, network: Network) {
+    pub async fn handshake(&self, network: Network) -> Option<Turn> {
         let enqueue = |dispatcher: &mut Dispatcher<_>, waiting, now_us| {
             dispatcher.handle_handshake(network, waiting, now_us)
         };
-        self.wait(Some(self.driver.clone()), enqueue).await;
+        self.wait(Some(self.driver.clone()), enqueue).await
     }
 
     /// Waits until an answer of this many bytes may be sent.
@@ -122,7 +122,7 @@ impl Uplink {
         &self,
         driver: Option<Arc<Driver>>,
         enqueue: impl FnOnce(&mut Dispatcher<Waiting>, Waiting, u64) -> Option<Waiting>,
-    ) {
+    ) -> Option<Turn> {
         let (waiting, granted) = oneshot::channel();
         let (was_idle, may_go) = {
             let mut dispatcher = self.dispatcher();
@@ -138,6 +138,6 @@ impl Uplink {
             None => {}
         }
         // It fails only once the server is stopping.
-        _ = granted.await;
+        granted.await.ok()
     }
 }

@@ -15,6 +15,7 @@ mod work;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use hyper::HeaderMap;
@@ -29,6 +30,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::admission::Place;
 use crate::browser::WebSocket;
+use crate::server::one_thread;
 use crate::shared::Shared;
 use desk::Desk;
 pub(crate) use knock::{Doorstep, KNOCK_SUFFIX};
@@ -67,9 +69,15 @@ pub(crate) struct Subscriptions {
 }
 
 enum State {
-    Idle,
+    Idle(Starter),
     Running(Running),
     Stopped,
+}
+
+/// A thread that starts the others. They inherit its priority, and could not raise a serving thread's.
+struct Starter {
+    desks: Sender<Desk>,
+    started: Receiver<io::Result<Running>>,
 }
 
 struct Running {
@@ -91,13 +99,13 @@ pub(crate) enum Caller {
 }
 
 impl Subscriptions {
-    pub fn new(shared: Arc<Shared>, identity: Identity, limit: usize) -> Self {
-        Self {
+    pub fn new(shared: Arc<Shared>, identity: Identity, limit: usize) -> io::Result<Self> {
+        Ok(Self {
             shared,
             identity,
             limit,
-            state: Mutex::new(State::Idle),
-        }
+            state: Mutex::new(State::Idle(Starter::new()?)),
+        })
     }
 
     /// Partners must be linked before the first phone comes.
@@ -174,6 +182,16 @@ impl Subscriptions {
         }
     }
 
+    /// Waits behind what the front has yet to do for the phones that it has. If their pages were late
+    /// for a newcomer's sake, each of them would dial three more replicas.
+    pub async fn make_way(&self) {
+        let last_in_line = match &*self.state.lock() {
+            State::Running(running) => running.phones.spawn(async {}),
+            _ => return,
+        };
+        _ = last_in_line.await;
+    }
+
     pub fn counts(&self) -> SubscriptionCounts {
         self.desk().map(|desk| desk.counts()).unwrap_or_default()
     }
@@ -188,7 +206,7 @@ impl Subscriptions {
 
     fn desk(&self) -> Result<Arc<Desk>, Refusal> {
         let mut state = self.state.lock();
-        if let State::Idle = *state {
+        if let State::Idle(starter) = &*state {
             let (directories, key) = (
                 self.shared.cache.source.directories(),
                 self.identity.public_key(),
@@ -203,7 +221,7 @@ impl Subscriptions {
                 (me.ok_or(NOT_LIGHT)?.id, &self.identity),
                 self.limit,
             );
-            let running = Running::start(Arc::new(desk));
+            let running = starter.start(desk);
             let running =
                 running.inspect_err(|error| tracing::warn!(%error, "cannot serve subscriptions"));
             *state = State::Running(running.or(Err(Refusal::Overloaded))?);
@@ -215,22 +233,28 @@ impl Subscriptions {
     }
 }
 
+impl Starter {
+    fn new() -> io::Result<Self> {
+        let ((desks, given), (done, started)) = (channel(), channel());
+        let start = move |desk| _ = done.send(Running::start(Arc::new(desk)));
+        std::thread::Builder::new().spawn(move || given.iter().for_each(start))?;
+        Ok(Self { desks, started })
+    }
+
+    fn start(&self, desk: Desk) -> io::Result<Running> {
+        _ = self.desks.send(desk);
+        self.started.recv().map_err(io::Error::other)?
+    }
+}
+
 impl Running {
     fn start(desk: Arc<Desk>) -> io::Result<Self> {
-        let runtime = |name| {
-            let mut builder = tokio::runtime::Builder::new_multi_thread();
-            builder
-                .worker_threads(1)
-                .thread_name(name)
-                .enable_all()
-                .build()
-        };
         let (news, heard) = mpsc::unbounded_channel();
         let running = Self {
             desk: desk.clone(),
             news,
-            phones: runtime("front")?,
-            links: runtime("partners")?,
+            phones: one_thread("front")?,
+            links: one_thread("partners")?,
         };
         if let Err(error) = work::start(&desk) {
             running.stop();

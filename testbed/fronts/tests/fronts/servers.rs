@@ -305,3 +305,35 @@ fn partners_reach_a_front_whose_connections_are_all_taken() {
         assert_eq!(member.pages(&servers.archive, &[], 1).await, [0]);
     });
 }
+
+#[test]
+fn the_threads_that_serve_subscribers_go_before_those_that_shake_hands() {
+    let niceness = |stat: &str| {
+        stat.rsplit(") ")
+            .next()?
+            .split(' ')
+            .nth(16)?
+            .parse::<i32>()
+            .ok()
+    };
+    let own = niceness(&std::fs::read_to_string("/proc/thread-self/stat").unwrap());
+    run(Limits::default(), async |servers| {
+        let mut member = servers.follower().await;
+        servers.publish();
+        member.pages(&servers.archive, &[], 1).await;
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let stats =
+            Vec::from_iter(threads.flat_map(|it| std::fs::read_to_string(it.path().join("stat"))));
+        for name in [
+            "(front)",
+            "(partners)",
+            "(sums)",
+            "(unseal)",
+            "(pacer)",
+            "(door)",
+        ] {
+            let stat = stats.iter().find(|it| it.contains(name)).unwrap();
+            assert_eq!(niceness(stat).unwrap(), own.unwrap(), "{name}");
+        }
+    });
+}

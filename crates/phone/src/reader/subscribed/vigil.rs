@@ -20,7 +20,8 @@ const LOOKS: Backoff = Backoff::new(0, 8000, 120_000);
 const IDLE_LOOKS: Backoff = Backoff::new(0, 8000, 600_000);
 
 pub(in crate::reader) struct Vigil {
-    had_line: bool,
+    /// Since when it has had a line.
+    line_ms: Option<u64>,
     /// No page counts as late before this.
     grace_ms: u64,
     /// A phone that had no line asks no other replica before this.
@@ -34,7 +35,7 @@ pub(in crate::reader) struct Vigil {
 impl Vigil {
     pub fn new(reading: &Reading) -> Self {
         Self {
-            had_line: false,
+            line_ms: None,
             grace_ms: reading.now_ms() + WAKING_MS,
             watch_ms: 0,
             woke_with: reading.newest(),
@@ -51,7 +52,9 @@ impl Vigil {
     ) {
         let top = (reading.newest()).map_or(progress.top(), |it| it.number.next().0);
         let has_line = subscriber.has_line();
-        if !std::mem::replace(&mut self.had_line, has_line) && has_line {
+        self.line_ms.take_if(|_| !has_line);
+        if has_line && self.line_ms.is_none() {
+            self.line_ms = Some(reading.now_ms());
             self.watch_ms = reading.now_ms() + WAKING_MS + subscriber.path_ms();
             if self.looks.at_ms > 0 {
                 subscriber.versions.end_look();
@@ -80,7 +83,10 @@ impl Vigil {
                 || reading
                     .clock
                     .has_come((late_ms + wait_ms).max(self.watch_ms.min(late_ms + QUEUED_MS)));
-            if !is_long {
+            // So has one that has just answered, and its first page is about to come.
+            let is_served =
+                (self.line_ms).is_some_and(|ms| !reading.clock.has_come(ms + WAKING_MS));
+            if !is_long || is_served && !is_deserted {
                 return;
             }
             subscriber.versions.ask_any(reading);
