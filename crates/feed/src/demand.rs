@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use crate::credit::{Credit, Debts, SLEEP_S};
+use crate::credit::{Credit, Debts, Income, SLEEP_S};
 use crate::load::Load;
 use crate::queue::Network;
 use crate::steady::SteadyBacklog;
@@ -13,6 +13,13 @@ use crate::uplink::Uplink;
 /// take more while there is room. Either way, it takes six networks to fill the spare sixth of a link.
 const NETWORK_AT_MOST: f64 = 1.0 / 32.0;
 const OTHERS: usize = 5;
+/// The spare sixth of a link absorbs less crowding than this, and no pace makes up for more than that.
+const LEAST_CROWDING: f64 = 1.15;
+const MOST_CROWDING: f64 = 2.0;
+/// Phones that have lost their relay hold more than one feed for a while.
+const SEEKING_TIMES: f64 = 1.25;
+/// Their relay is known to be down only this much later, so a network that they may explain is not yet greedy.
+const SPARED_S: f64 = 8.0;
 /// While all that is asked takes no more of the link than this, every feed of a network waits as a phone.
 const ROOMY: f64 = 0.9;
 /// A greedy network asks for over this many times what it counts for. Large ones differ a little by chance.
@@ -28,6 +35,8 @@ const BACKLOG_PART: f64 = 1.0 / 32.0;
 /// more than this part of the room that the counted networks leave.
 const STEADY_TIMES: f64 = 3.0;
 const STEADY_OF_SPARE: f64 = 0.9;
+/// A carrier's dozing phones may take this much of what its others do.
+const DOZING_PART: f64 = 0.4;
 /// Whole backlogs are due while those of so many measurements, which outlast the 10 s, take at most this long
 /// of the link, and new pages wait less than this. A crowd's would make everyone late.
 const BACKLOG_WINDOW: usize = 12;
@@ -40,6 +49,12 @@ pub(crate) struct Demand {
     mesh: Rate,
     /// What one network counted for at most, when last measured.
     most_bytes_per_s: u64,
+    /// From [`crate::Outlook`].
+    pub crowding: f64,
+    /// What the link leaves beyond all that is counted, when last measured.
+    spare_bytes_per_s: f64,
+    /// For how long more has lately been asked than the link carries.
+    overfull_s: f64,
     steady: SteadyBacklog,
     steady_bytes_per_s: u64,
     /// Of lead-ins, since the last measurement.
@@ -51,7 +66,14 @@ pub(crate) struct Demand {
     /// Whether all that is asked leaves the link some room.
     pub is_roomy: bool,
     /// Of backlogs that have credit, by measurement. The first are those since the last.
-    credited_bytes: VecDeque<u64>,
+    credited: VecDeque<Credited>,
+}
+
+#[derive(Default)]
+struct Credited {
+    bytes: u64,
+    /// The part of those that is for phones which say that they doze.
+    dozing_bytes: u64,
 }
 
 #[derive(Default)]
@@ -66,11 +88,25 @@ struct Asked {
     /// The first pages of feeds for which it had no credit.
     redials: Rate,
     bytes_per_s: u64,
+    /// As much of that as the link has room for.
+    carried_bytes_per_s: f64,
     /// Of anything in the newest class, since the last measurement.
     waits: Waits,
 }
 
 impl Asked {
+    /// `most` is what one network counts for.
+    fn income(&self, most: f64) -> Income {
+        Income {
+            starts: most,
+            backlogs: most.max(DOZING_PART * self.carried_bytes_per_s),
+        }
+    }
+
+    fn borrow(&mut self, bytes: (u64, u64), feeds: (u32, f64), most: f64) -> Credit {
+        self.debts.borrow(bytes, feeds, self.income(most))
+    }
+
     /// A carrier's phones redial too, but for far less than their new pages take.
     fn with_redials(&self) -> u64 {
         self.bytes_per_s.max(self.redials.bytes_per_s as u64)
@@ -143,18 +179,18 @@ impl Demand {
     /// For a new feed, with the wire bytes of its first pages and lead-in, and of all its backlog.
     pub fn add_feed(
         &mut self,
-        network: Network,
+        (network, dozes): (Network, bool),
         bytes @ (start_bytes, backlog_bytes): (u64, u64),
         uplink: &Uplink,
         stream_bytes_per_s: f64,
     ) -> Credit {
         let most = self.most(uplink);
         let asked = self.networks.entry(network).or_default();
-        let credit = (asked.debts).borrow(bytes, (asked.streams, stream_bytes_per_s), most);
+        let credit = asked.borrow(bytes, (asked.streams, stream_bytes_per_s), most);
         match credit {
             Credit::None => asked.redials.new_bytes += start_bytes as usize,
             Credit::LeadIn => {}
-            Credit::All => self.add_credited(backlog_bytes),
+            Credit::All => self.add_credited(backlog_bytes, dozes),
         }
         // Room that is kept for backlog which is hurried anyway would go to others, on top of it.
         if credit < Credit::All {
@@ -171,13 +207,16 @@ impl Demand {
         uplink: &Uplink,
         stream_bytes_per_s: f64,
     ) -> bool {
-        let (most, has_room) = (self.most(uplink), self.has_room_for_backlog(uplink));
-        let debts = &mut self.networks.entry(network).or_default().debts;
+        let (most, has_room) = (
+            self.most(uplink),
+            self.has_room_for_backlog((network, false), uplink),
+        );
+        let asked = self.networks.entry(network).or_default();
         let bytes = (0, wire_bytes as u64);
         let is_hurried =
-            has_room && debts.borrow(bytes, (0, stream_bytes_per_s), most) == Credit::All;
+            has_room && asked.borrow(bytes, (0, stream_bytes_per_s), most) == Credit::All;
         if is_hurried {
-            self.add_credited(bytes.1);
+            self.add_credited(bytes.1, false);
             self.add_lead_in(wire_bytes);
         }
         is_hurried
@@ -199,24 +238,29 @@ impl Demand {
         let most = self.most(uplink);
         let asked = self.networks.entry(network).or_default();
         let feeds = (asked.streams, stream_bytes_per_s);
-        let is_hurried = asked.debts.borrow((wire_bytes as u64, 0), feeds, most) > Credit::None;
+        let is_hurried = asked.borrow((wire_bytes as u64, 0), feeds, most) > Credit::None;
         if is_hurried {
             self.add_lead_in(wire_bytes);
         }
         is_hurried
     }
 
-    fn add_credited(&mut self, wire_bytes: u64) {
-        match self.credited_bytes.front_mut() {
-            Some(bytes) => *bytes += wire_bytes,
-            None => self.credited_bytes.push_front(wire_bytes),
+    fn add_credited(&mut self, wire_bytes: u64, dozes: bool) {
+        if self.credited.is_empty() {
+            self.credited.push_front(Credited::default());
         }
+        self.credited[0].bytes += wire_bytes;
+        self.credited[0].dozing_bytes += u64::from(dozes) * wire_bytes;
     }
 
-    /// Whether the link can carry all backlog that has credit within the 10 s.
-    pub fn has_room_for_backlog(&self, uplink: &Uplink) -> bool {
-        let bytes = self.credited_bytes.iter().sum::<u64>() as f64;
+    /// Whether the link can carry a phone's backlog within the 10 s, with all others like it that have
+    /// credit. A crowd does not count against dozing phones, which take no more than if they streamed.
+    pub fn has_room_for_backlog(&self, (network, dozes): (Network, bool), uplink: &Uplink) -> bool {
+        let alike = |it: &Credited| if dozes { it.dozing_bytes } else { it.bytes };
+        let bytes = self.credited.iter().map(alike).sum::<u64>() as f64;
+        let is_crowd = (self.networks.get(&network)).is_some_and(|it| it.debts.is_crowd());
         self.whole_lag_ms < MOST_LAG_MS
+            && (dozes || !is_crowd)
             && (uplink.bytes_per_s()).is_some_and(|link| bytes <= MOST_BACKLOG_S * link)
     }
 
@@ -244,40 +288,53 @@ impl Demand {
     /// `stream_bytes_per_s` is what one stream takes at the full pace.
     pub fn measure(&mut self, uplink: &Uplink, stream_bytes_per_s: f64, elapsed_s: f64) -> Load {
         let most = (uplink.bytes_per_s()).map_or(f64::MAX, |link| link * NETWORK_AT_MOST);
-        let earned = self.most(uplink) * elapsed_s;
-        self.credited_bytes.truncate(BACKLOG_WINDOW);
-        self.credited_bytes.push_front(0);
+        let earned = self.most(uplink);
+        self.credited.truncate(BACKLOG_WINDOW);
+        self.credited.push_front(Credited::default());
         let mut asked = Vec::with_capacity(self.networks.len());
         self.networks.retain(|_, network| {
             let streams = f64::from(network.streams) * stream_bytes_per_s;
             let bytes_per_s = (streams + network.pulls.update(elapsed_s)) as u64;
             network.bytes_per_s = bytes_per_s;
+            network.carried_bytes_per_s = (bytes_per_s as f64).min(earned + self.spare_bytes_per_s);
             network.lead_ins.update(elapsed_s);
             let wait_us = std::mem::take(&mut network.waits).of_a_phone_us(network.streams);
             asked.push((Reverse(bytes_per_s), wait_us));
             let others = network.backlog.update(elapsed_s) + network.redials.update(elapsed_s);
-            network.debts.repay(earned) || others >= 1.0 || bytes_per_s > 0
+            network.debts.repay(network.income(earned), elapsed_s)
+                || others >= 1.0
+                || bytes_per_s > 0
         });
-        let shared = (asked.len() > OTHERS).then(|| asked.select_nth_unstable(OTHERS).1.0.0);
+        let all_bytes_per_s: u64 = asked.iter().map(|(Reverse(it), _)| it).sum();
+        let in_full = Load {
+            uplink_kbit: uplink.kbit.map(|link| link.try_into().unwrap_or(u32::MAX)),
+            mesh_kbit: kbit(self.mesh.update(elapsed_s) as u64),
+            phones_kbit: kbit(all_bytes_per_s),
+            ..Load::default()
+        };
+        let others = OTHERS * usize::from(!self.is_explained(in_full));
+        let shared = (asked.len() > others).then(|| asked.select_nth_unstable(others).1.0.0);
         let most = (most as u64).max(shared.unwrap_or(0));
         self.most_bytes_per_s = most;
         let asked = (asked.into_iter()).map(|(Reverse(bytes_per_s), wait)| (bytes_per_s, wait));
         let bytes_per_s = asked.clone().map(|(asked, _)| asked.min(most)).sum();
-        // One that asks for more than it counts for may be waiting only behind itself.
-        let waits = (asked.filter(|(asked, _)| *asked <= most))
-            .filter_map(|(asked, wait)| Some((wait?, asked + 1)))
+        // On a full link, one that asks for more than it counts for may be waiting only behind itself.
+        let waits = (asked.filter(|(asked, _)| *asked <= most || in_full.fill() <= ROOMY))
+            .filter_map(|(asked, wait)| Some((wait?, asked.min(most) + 1)))
             .collect();
         let one_phone_bytes = (SLEEP_S * stream_bytes_per_s) as u64;
         self.steady_bytes_per_s = self.steady.measure((most, one_phone_bytes), elapsed_s);
         let mut load = Load {
-            uplink_kbit: uplink.kbit.map(|link| link.try_into().unwrap_or(u32::MAX)),
-            mesh_kbit: kbit(self.mesh.update(elapsed_s) as u64),
             phones_kbit: kbit(bytes_per_s),
             lag_ms: (crate::load::quantile(waits, 0.5).unwrap_or(0) / 1000) as u32,
-            owed_ms: 0,
+            uncounted_kbit: kbit(all_bytes_per_s - bytes_per_s),
+            ..in_full
         };
+        self.spare_bytes_per_s = (1.0 - load.fill()).max(0.0) * uplink.bytes_per_s().unwrap_or(0.0);
+        let per_s = if in_full.fill() > 1.0 { 1.0 } else { -0.25 };
+        self.overfull_s = (self.overfull_s + per_s * elapsed_s).clamp(0.0, SPARED_S);
         self.whole_lag_ms = load.lag_ms;
-        let credited: u64 = self.credited_bytes.iter().sum();
+        let credited: u64 = self.credited.iter().map(|it| it.bytes).sum();
         let steady = Load {
             phones_kbit: kbit(self.steady_bytes_per_s + credited / BACKLOG_WINDOW as u64),
             ..load
@@ -328,9 +385,23 @@ impl Demand {
         let is_overfull_with_redials = self.fill(load, Asked::with_redials) > 1.0;
         let greedy = self.networks.iter().filter(|(_, it)| {
             let redials = it.with_redials() > it.bytes_per_s;
-            it.with_redials() > most && (is_overfull || redials && is_overfull_with_redials)
+            let is_spared = self.overfull_s < SPARED_S
+                && (it.bytes_per_s as f64) < MOST_CROWDING * it.carried_bytes_per_s;
+            it.with_redials() > most
+                && (is_overfull && !is_spared || redials && is_overfull_with_redials)
         });
         greedy.map(|(network, _)| *network).collect()
+    }
+
+    /// Whether it asks for more than it counts for.
+    pub fn is_large(&self, network: Network) -> bool {
+        (self.networks.get(&network)).is_some_and(|it| it.bytes_per_s > self.most_bytes_per_s)
+    }
+
+    /// Whether the loss of other relays accounts for all that is asked. Every network then counts in full.
+    fn is_explained(&self, in_full: Load) -> bool {
+        self.crowding > LEAST_CROWDING
+            && in_full.fill() <= SEEKING_TIMES * self.crowding.min(MOST_CROWDING)
     }
 
     /// If every network counted in full.

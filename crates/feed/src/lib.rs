@@ -14,6 +14,7 @@ mod demand;
 mod dispatcher;
 pub mod follower;
 pub mod load;
+mod outlook;
 mod queue;
 mod recent;
 mod refusal;
@@ -27,6 +28,7 @@ pub use dispatcher::{
 };
 pub use follower::Follower;
 pub use load::Load;
+pub use outlook::Outlook;
 pub use queue::{Class, Network};
 pub use recent::Recent;
 pub use refusal::{Refusal, Unavailable, within};

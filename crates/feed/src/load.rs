@@ -1,7 +1,7 @@
 //! What follows from the loads that relays report to each other: the pace, and who has too many phones.
 //!
-//! Relays are weighed by the directory and not by what they claim, and every figure is a quantile, so
-//! no one relay moves it. Backlog never lowers the pace.
+//! Relays are weighed by the directory and not by what they claim, and every figure is a quantile or
+//! has a small cap, so no one relay moves it far. Backlog never lowers the pace.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,10 @@ const FULLER_WITH_BACKLOG: f64 = 1.005;
 /// later, but no less than this part of their fill.
 const LEAST_BACKLOG_S: f64 = 10.0;
 const EMPTIEST: f64 = 0.85;
+/// While most relays owe this long of their links, they pass phones on to those that owe nothing. It
+/// takes several moves to find one, so they aim at no more than this much less fill.
+const WORTH_MOVING_S: f64 = 2.0;
+const MOST_IDLE: f64 = 0.025;
 /// Below this fill a backlog is soon sent, or a few large networks hide the true fill, which no move would then lower.
 const BUSY: f64 = 0.5;
 /// The part of its phones that a lagging relay counts as too many.
@@ -45,6 +49,9 @@ pub struct Load {
     /// The link's time that the backlog which it owes would take. Relays before 0.5.0 do not say.
     #[serde(default, deserialize_with = "or_zero")]
     pub owed_ms: u32,
+    /// What large networks ask beyond what they count for. Relays before 0.7.0 do not say.
+    #[serde(default, deserialize_with = "or_zero")]
+    pub uncounted_kbit: u32,
 }
 
 /// Postcard has no absent fields, only an early end.
@@ -62,6 +69,15 @@ impl Load {
     /// The part of that which the newest pages take at the full pace.
     pub fn fill(&self) -> f64 {
         f64::from(self.phones_kbit) / self.room_kbit()
+    }
+
+    /// If every network counted for all that it asks.
+    pub fn in_full(self) -> Self {
+        Self {
+            phones_kbit: self.phones_kbit.saturating_add(self.uncounted_kbit),
+            uncounted_kbit: 0,
+            ..self
+        }
     }
 
     pub fn is_lagging(&self) -> bool {
@@ -84,7 +100,7 @@ impl Load {
 
 /// The percentage of rounds to publish: under 100 once over a third of the live relays by weight,
 /// and at least two, cannot carry the newest pages.
-pub fn carried_percent(live: &[(Load, u64)]) -> u8 {
+pub(crate) fn carried_percent(live: &[(Load, u64)]) -> u8 {
     let carried = |(load, weight): &(Load, u64)| (load.carried_percent(), *weight);
     let mut carried: Vec<_> = live.iter().map(carried).collect();
     carried.sort_unstable();
@@ -96,7 +112,7 @@ pub fn carried_percent(live: &[(Load, u64)]) -> u8 {
 }
 
 /// The part of its phones that a relay should ask to move. None if the others are as full.
-pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
+pub(crate) fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
     let median = |of: fn(&Load) -> u64| {
         let weighed = live.iter().map(|(load, weight)| (of(load), *weight));
         quantile(weighed.collect(), 0.5).unwrap_or(0)
@@ -105,7 +121,8 @@ pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
     let [owed_s, usual_owed_s] =
         [own.owed_ms.into(), median(|load| load.owed_ms.into())].map(|ms| ms as f64 / 1e3);
     let per_s = ((1.0 - usual) / usual_owed_s.max(f64::EPSILON)).clamp(0.0, 1.0 / LEAST_BACKLOG_S);
-    let to_finish = FULLER_WITH_BACKLOG * usual - (owed_s - usual_owed_s) * per_s;
+    let idle = f64::from(usual_owed_s > WORTH_MOVING_S) * idle_part(live).min(MOST_IDLE);
+    let to_finish = FULLER_WITH_BACKLOG * usual - idle - (owed_s - usual_owed_s) * per_s;
     let most = FULL.max(FULLER * usual);
     let most = match owed_s > BACKLOG_S {
         true if usual < BUSY => FULLER_WITH_BACKLOG * usual,
@@ -115,6 +132,16 @@ pub fn surplus(own: Load, live: &[(Load, u64)]) -> f64 {
     let too_full = 1.0 - most / own.fill();
     let lags_alone = own.is_lagging() && median(|load| load.is_lagging().into()) == 0;
     too_full.max(if lags_alone { LAGGING_SURPLUS } else { 0.0 })
+}
+
+/// The part of all links that relays without a backlog could still fill with others' phones.
+fn idle_part(live: &[(Load, u64)]) -> f64 {
+    let idle = live
+        .iter()
+        .filter(|(load, _)| f64::from(load.owed_ms) < 1e3 * BACKLOG_S);
+    let room = idle.map(|(load, weight)| (FULL / FULLER - load.fill()).max(0.0) * *weight as f64);
+    let all: u64 = live.iter().map(|(_, weight)| weight).sum();
+    room.sum::<f64>() / all.max(1) as f64
 }
 
 /// How many of the live relays, largest first, could be lost before the rest cannot carry all phones.
@@ -152,7 +179,7 @@ mod tests {
             mesh_kbit: 25_000,
             phones_kbit: (819_000.0 * crowd) as u32,
             lag_ms: 40,
-            owed_ms: 0,
+            ..Load::default()
         };
         (load, 1)
     }

@@ -76,6 +76,7 @@ impl Ask {
                     from: from()?,
                     newest: parameter(query, "newest")?.unwrap_or(1),
                     back: number(start)?..number(end)?,
+                    dozes: parameter(query, "dozes")? == Some(1),
                 })
             }
             ["stream"] => Self::Stream {

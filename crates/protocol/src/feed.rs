@@ -38,6 +38,8 @@ pub struct Request {
     pub newest: u64,
     /// Earlier pages that it lacks too.
     pub back: Range<u64>,
+    /// The phone hangs up once it is level, and sleeps.
+    pub dozes: bool,
 }
 
 /// A frame of a feed that is not a page.
@@ -66,6 +68,9 @@ impl fmt::Display for Request {
         }
         if !self.back.is_empty() {
             write!(f, "&back={}-{}", self.back.start, self.back.end)?;
+        }
+        if self.dozes {
+            write!(f, "&dozes=1")?;
         }
         Ok(())
     }

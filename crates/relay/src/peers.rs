@@ -56,23 +56,9 @@ impl Peers {
         listed.map(|(_, peer)| peer.clock_offset_ms).collect()
     }
 
-    /// The load of each working relay that is linked, and this one's, with their weights.
-    pub fn loads(&self, directory: &Directory, own: (RelayId, Load)) -> Vec<(Load, u64)> {
-        let linked = self
-            .linked
-            .lock()
-            .iter()
-            .map(|(id, peer)| (*id, peer.load))
-            .collect::<Vec<_>>();
-        let weighed = |(id, load)| {
-            let relay = directory.relay(id).filter(|relay| !relay.joining)?;
-            Some((load, directory.weight(relay)))
-        };
-        linked
-            .into_iter()
-            .chain([own])
-            .filter_map(weighed)
-            .collect()
+    /// Of each relay that is linked.
+    pub fn loads(&self) -> Vec<(RelayId, Load)> {
+        Vec::from_iter(self.linked.lock().iter().map(|(id, peer)| (*id, peer.load)))
     }
 
     pub fn insert(&self, relay: RelayId, peer: Peer) {

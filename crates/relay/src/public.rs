@@ -89,8 +89,9 @@ impl Source for Public {
         in_force.uplink_kbit(in_force.relay(self.me)?)
     }
 
-    fn loads(&self, own: Load) -> Vec<(Load, u64)> {
-        (self.monitor.peers).loads(self.versions.get().at_time(now_ms()), (self.me, own))
+    fn outlook(&self, own: Load) -> lantern_feed::Outlook {
+        let peers = self.monitor.peers.loads();
+        lantern_feed::Outlook::of(self.versions.get().at_time(now_ms()), (self.me, own), peers)
     }
 
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable> {

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_feed::{Conditions, Load, Refusal, load};
+use lantern_feed::{Conditions, Load, Outlook, Refusal};
+use lantern_protocol::CertifiedPage;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{CertifiedPage, PaceFor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -48,7 +48,7 @@ impl Shared {
         let conditions = Conditions {
             settings: &directories.at_time(now_ms()).settings,
             uplink_kbit: own_uplink_kbit.or(source.uplink_kbit()),
-            surplus: 0.0,
+            outlook: Outlook::default(),
         };
         Self {
             uplink: Uplink::new(&conditions),
@@ -65,18 +65,13 @@ impl Shared {
     /// Tells the dispatcher the time, and what it needs of the directory and the other relays.
     pub fn review(&self) {
         let (source, own) = (&self.cache.source, *self.load.lock());
-        let (directories, live) = (source.directories(), source.loads(own));
+        let (directories, outlook) = (source.directories(), source.outlook(own));
         let settings = &directories.at_time(now_ms()).settings;
-        let carried_percent = match settings.pace_for {
-            PaceFor::Whole => load::carried_percent(&live),
-            // Whole readers get what is spare, and a relay refuses the subscriptions that it cannot carry.
-            PaceFor::Light => 100,
-        };
-        self.carried_percent.store(carried_percent, Relaxed);
+        self.carried_percent.store(outlook.carried_percent, Relaxed);
         let conditions = Conditions {
             settings,
             uplink_kbit: self.uplink_kbit(),
-            surplus: load::surplus(own, &live),
+            outlook,
         };
         let mut dispatcher = self.uplink.dispatcher();
         dispatcher.handle_time(&conditions, &*self.cache, self.uplink.now_us());

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lantern_feed::{Load, Unavailable};
+use lantern_feed::{Load, Outlook, Unavailable};
 use lantern_protocol::{Bucket, Directories, PageNumber};
 
 /// What the relay gives the server to serve.
@@ -26,9 +26,9 @@ pub trait Source: Send + Sync + 'static {
     fn uplink_kbit(&self) -> Option<u64> {
         None
     }
-    /// The live relays' loads, with this one's as given, each with its weight. Must not block.
-    fn loads(&self, _own: Load) -> Vec<(Load, u64)> {
-        Vec::new()
+    /// What follows from the live relays' loads, with this one's as given. Must not block.
+    fn outlook(&self, _own: Load) -> Outlook {
+        Outlook::default()
     }
     /// The numbers of the certified pages in the relay's replica of the bucket. Must not block.
     fn pages(&self, bucket: Bucket) -> Result<Range<u64>, Unavailable>;

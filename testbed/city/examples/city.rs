@@ -26,6 +26,12 @@ struct Options {
     /// The phones share so many source networks.
     #[arg(long)]
     networks: Option<u32>,
+    /// Only so many phones in ten do.
+    #[arg(long, default_value_t = 10)]
+    sharing: u32,
+    /// Half of the phones poll.
+    #[arg(long)]
+    half_poll: bool,
     /// Ends the run after so many seconds.
     #[arg(long)]
     seconds: Option<u64>,
@@ -63,6 +69,8 @@ fn main() {
     scenario.away_sixths = options.away_sixths;
     scenario.dials_within_ms = options.dials_within_ms;
     scenario.networks = options.networks;
+    scenario.sharing_tenths = options.sharing;
+    scenario.is_half_polling = options.half_poll;
     scenario.duration_ms = options.seconds.map_or(scenario.duration_ms, |it| 1000 * it);
     scenario.is_mixed |= options.mixed;
     scenario.history_pages = options.history.unwrap_or(scenario.history_pages);

@@ -39,6 +39,8 @@ struct Handset {
     shard: Shard,
     group: Group,
     away: Range<u64>,
+    /// When it last went online.
+    started_ms: u64,
     /// The first page that it has not read.
     next: u64,
     /// Later ones that it has.
@@ -120,6 +122,7 @@ impl<'a> Crowd<'a> {
             shard,
             group,
             away,
+            started_ms: 0,
             next,
             ahead: Vec::new(),
             span_pages: scenario.span_pages,
@@ -189,6 +192,7 @@ impl<'a> Crowd<'a> {
 
     fn start(&mut self, index: usize, now_ms: u64) {
         let handset = &mut self.phones[index];
+        handset.started_ms = now_ms;
         let access = Access {
             wires: self.wires.clone(),
             client: index,
@@ -273,6 +277,10 @@ impl Handset {
             if is_read || is_late {
                 tally.online.add(now_ms - saved.saved_ms, 1);
             }
+        } else {
+            tally
+                .starting
+                .add(now_ms - saved.saved_ms.max(self.started_ms), 1);
         }
     }
 }

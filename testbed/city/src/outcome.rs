@@ -32,6 +32,8 @@ pub struct Waits(BTreeMap<u64, u64>);
 pub struct Tally {
     /// From the save of each page, if the phone was online then.
     pub online: Waits,
+    /// The same for pages of the time in which phones start, from a phone's start if that is later.
+    pub starting: Waits,
     /// Those that broke promise 1. A dozing phone gets its sleep too.
     pub late: u64,
     /// For each of the surge's columns, from the send or from the phone's return if that is later.
@@ -112,6 +114,7 @@ impl Waits {
 impl Tally {
     fn merge(&mut self, other: &Self) {
         self.online.merge(&other.online);
+        self.starting.merge(&other.starting);
         self.surge.merge(&other.surge);
         self.late += other.late;
         self.backlog_pages += other.backlog_pages;
@@ -246,8 +249,9 @@ impl fmt::Display for Outcome {
         let connections = self.seconds.iter().flatten().map(|it| it.connections).max();
         write!(
             f,
-            "All: the surge's p99 {} s; of {rounds} rounds {skipped} skipped and {lost} lost; \
+            "All: at most {} s while starting; the surge's p99 {} s; of {rounds} rounds {skipped} skipped and {lost} lost; \
              {} handshakes; at most {} connections to a relay",
+            s(all.starting.longest_ms()),
             s(all.surge.percentile_ms(99)),
             self.handshakes(),
             connections.unwrap_or(0),

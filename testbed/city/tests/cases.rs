@@ -130,7 +130,6 @@ fn phones_that_return_are_never_late_behind_shared_addresses_or_in_a_slow_crowd(
 }
 
 #[test]
-#[should_panic(expected = "open bug: slow-backlog")]
 fn a_backlog_takes_at_most_a_quarter_more_than_its_bytes_need_on_other_seeds() {
     for seed in 2..=12 {
         let outcome = run(Scenario {
@@ -139,8 +138,21 @@ fn a_backlog_takes_at_most_a_quarter_more_than_its_bytes_need_on_other_seeds() {
         });
         let limit_ms = outcome.backlog_floor_ms.unwrap() * 5 / 4;
         let is_in_time = outcome.backlog_ms.is_some_and(|it| it <= limit_ms);
-        assert!(is_in_time, "open bug: slow-backlog");
+        assert!(is_in_time, "seed {seed}");
     }
+}
+
+/// No order of sending can do this. journal/bugs/slow-backlog.md counts the bytes.
+#[test]
+#[should_panic(expected = "open bug: slow-backlog")]
+fn a_third_that_missed_a_minute_have_it_within_10_s() {
+    let outcome = play(Case::ThirdReturns, &[], FAULTS_MS / 1000 + 11);
+    assert!(outcome.all().backlog_pages > 20_000);
+    assert_eq!(
+        outcome.all().unread_backlog_pages,
+        0,
+        "open bug: slow-backlog"
+    );
 }
 
 #[test]
@@ -278,13 +290,8 @@ fn a_client_that_pulls_beside_dozing_phones_lowers_no_pace() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: few-addresses")]
 fn phones_that_return_are_never_late_behind_four_addresses() {
-    assert_eq!(
-        late_when_a_third_returns(1, Some(4), None),
-        0,
-        "open bug: few-addresses"
-    );
+    assert_eq!(late_when_a_third_returns(1, Some(4), None), 0);
 }
 
 #[test]

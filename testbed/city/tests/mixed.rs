@@ -71,11 +71,10 @@ fn phones_that_poll_are_never_late_when_all_relays_restart() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: dozing-in-a-crowd")]
 fn dozing_phones_are_never_late_in_a_crowd() {
     let cases = [third_returns(1), mixed(Case::AllRestart, 1)];
     let late = cases.map(|it| late(&play(it), Group::Dozing));
-    assert_eq!(late, [0, 0], "open bug: dozing-in-a-crowd");
+    assert_eq!(late, [0, 0]);
 }
 
 /// No order of sending can do this. journal/bugs/scattered-alerts.md counts the bytes.
@@ -115,12 +114,11 @@ fn many_pollers_behind_four_addresses_are_never_late_when_a_third_return() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: streams-beside-pollers")]
 fn nobody_is_late_when_half_the_phones_share_two_addresses_and_a_third_return() {
     let outcomes = [1, 2, 3].map(|seed| play(half_poll(2, 5, seed)));
     for outcome in &outcomes {
         assert_eq!(late(outcome, Group::Polling), 0);
     }
     let late: u64 = outcomes.iter().map(|it| it.all().late).sum();
-    assert_eq!(late, 0, "open bug: streams-beside-pollers");
+    assert_eq!(late, 0);
 }

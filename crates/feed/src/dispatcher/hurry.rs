@@ -16,7 +16,6 @@ const LOOK_US: u64 = 100_000;
 impl<W: Waiter> Dispatcher<W> {
     /// Lays what is due end to end, each as late as it can be, and hurries whatever must begin now.
     pub(super) fn hurry(&mut self, pages: &impl Pages, now_us: u64) {
-        let has_room = self.demand.has_room_for_backlog(&self.uplink);
         let mut plan = Vec::with_capacity(self.owed.len());
         self.owed.retain(|id| {
             let Some(stream) = self.streams.get(id) else {
@@ -24,6 +23,9 @@ impl<W: Waiter> Dispatcher<W> {
             };
             let held = pages.held(stream.bucket);
             let page_bytes = egress::with_packets(Self::page_bytes(stream.bucket, &held, pages));
+            let has_room = self
+                .demand
+                .has_room_for_backlog((stream.network, stream.dozes), &self.uplink);
             let due = stream.due(has_room, now_us);
             let bytes = due.map_or(0, |it| stream.pages_from(it.oldest)) * page_bytes as u64;
             plan.extend(due.filter(|_| bytes > 0).map(|due| (due, bytes, *id)));

@@ -5,6 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use lantern_protocol::{Bucket, Settings, Word};
 
+use crate::Outlook;
+
 /// The pages in the relay's memory.
 pub trait Pages {
     fn held(&self, bucket: Bucket) -> Range<u64>;
@@ -39,8 +41,7 @@ pub struct Conditions<'a> {
     pub settings: &'a Settings,
     /// `None` has no limit.
     pub uplink_kbit: Option<u64>,
-    /// From [`crate::load::surplus`].
-    pub surplus: f64,
+    pub outlook: Outlook,
 }
 
 /// None depends on what is real. All but the last are since the start.

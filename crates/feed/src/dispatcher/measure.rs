@@ -5,6 +5,7 @@ use lantern_protocol::PaceFor;
 use super::answer::Haste;
 use super::stream::{Part, Stream};
 use super::{Dispatcher, Item, Pages, StreamId, Waiter, What};
+use crate::Outlook;
 use crate::queue::{Class, Network};
 
 /// The part of its surplus that a relay asks to move in each second. They take about 3 s to go.
@@ -101,7 +102,10 @@ impl<W: Waiter> Dispatcher<W> {
         };
         self.queue
             .put_off_handshakes(|item| item.queued_at_us + longest_us <= now_us);
-        self.queue.is_starting = self.is_starting(now_us);
+        let cut_off = self.streams.values().filter(|it| it.was_cut_off);
+        // Phones that have only just started have not waited, and most of their dials ask the time.
+        self.queue.is_starting =
+            self.is_starting(now_us) && 2 * cut_off.count() >= self.streams.len();
         let owed = self.audiences.iter().map(|(bucket, audience)| {
             let held = pages.held(*bucket);
             let owed = (audience.streams.iter()).map(|id| self.streams[id].backlog_pages(&held));
@@ -115,13 +119,18 @@ impl<W: Waiter> Dispatcher<W> {
 
     /// The latest feeds that lack their lead-in go first, since they take the most that is due with them,
     /// and then the oldest. A phone is asked once, so one that stays is not asked in another's place.
-    pub(super) fn ask_to_move(&mut self, surplus: f64, elapsed_s: f64, now_us: u64) {
+    pub(super) fn ask_to_move(&mut self, outlook: Outlook, elapsed_s: f64, now_us: u64) {
         // They would take handshakes from phones that have no feed.
         if self.queue.is_starting && self.queue.bytes(Class::Handshake) > 0 {
             return;
         }
-        let has_room = self.demand.has_room_for_backlog(&self.uplink);
-        let may_move = |stream: &Stream| stream.may_move(has_room, now_us);
+        let may_move = |stream: &Stream| {
+            stream.may_move(
+                self.demand
+                    .has_room_for_backlog((stream.network, stream.dozes), &self.uplink),
+                now_us,
+            )
+        };
         let is_staying = |id: &&StreamId| self.streams.get(id).is_some_and(may_move);
         let lacks_lead_in = |id: &&StreamId| self.streams[id].lacks_lead_in();
         let mut owed = (self
@@ -132,10 +141,18 @@ impl<W: Waiter> Dispatcher<W> {
             .filter(lacks_lead_in))
         .peekable();
         let per_s = owed.peek().map_or(MOVE_PER_S, |_| URGENT_MOVE_PER_S);
-        let too_many = surplus * self.streams.len() as f64;
-        self.moves_due = self.moves_due.fract() + too_many * (per_s * elapsed_s).min(1.0);
+        let of_large = (outlook.surplus_in_full - outlook.surplus).max(0.0);
+        for (due, surplus) in self.moves_due.iter_mut().zip([outlook.surplus, of_large]) {
+            let too_many = surplus * self.streams.len() as f64;
+            *due = due.fract() + too_many * (per_s * elapsed_s).min(1.0);
+        }
         let others = (self.streams.keys().filter(is_staying)).filter(|id| !lacks_lead_in(id));
-        for id in Vec::from_iter(owed.chain(others).take(self.moves_due as usize).copied()) {
+        let [of_any, of_large] = self.moves_due.map(|due| due as usize);
+        let mut staying = owed.chain(others).copied();
+        let mut asked = Vec::from_iter(staying.by_ref().take(of_any));
+        let large = staying.filter(|id| self.demand.is_large(self.streams[id].network));
+        asked.extend(large.take(of_large));
+        for id in asked {
             self.streams.entry(id).and_modify(Stream::ask_to_move);
             self.counts.asked_to_move += 1;
             self.enqueue(id, Part::Live, 0, now_us);

@@ -58,8 +58,8 @@ pub struct Dispatcher<W> {
     measured_at_us: u64,
     measured_bytes: u64,
     forgiven_at_us: u64,
-    /// The fraction of a phone that is due to be asked to move.
-    moves_due: f64,
+    /// The fraction of a phone that is due to be asked to move: of any network, and of a large one.
+    moves_due: [f64; 2],
     load: Load,
     counts: Counts,
 }
@@ -112,7 +112,7 @@ impl<W: Waiter> Dispatcher<W> {
             measured_at_us: now_us,
             measured_bytes: 0,
             forgiven_at_us: now_us,
-            moves_due: 0.0,
+            moves_due: [0.0; 2],
             load: Load::default(),
             counts: Counts::default(),
         };
@@ -170,9 +170,13 @@ impl<W: Waiter> Dispatcher<W> {
         let first_end = self.audiences[&place.0].first_end.unwrap_or(held.end);
         stream.was_cut_off = self.is_starting(now_us)
             && request.newest >= feed::MAX_NEWEST
-            && request.from.is_some_and(|it| it <= first_end);
-        stream.credit =
-            (self.demand).add_feed(place.1, bytes.into(), &self.uplink, self.stream_bytes_per_s);
+            && request.from.is_some_and(|it| (1..=first_end).contains(&it));
+        stream.credit = (self.demand).add_feed(
+            (place.1, stream.dozes),
+            bytes.into(),
+            &self.uplink,
+            self.stream_bytes_per_s,
+        );
         let id = self.begin(stream, pages, now_us);
         self.owed.insert(id);
         id
@@ -288,7 +292,7 @@ impl<W: Waiter> Dispatcher<W> {
             let elapsed_s =
                 (now_us - std::mem::replace(&mut self.measured_at_us, now_us)) as f64 / 1e6;
             self.measure(pages, elapsed_s, now_us);
-            self.ask_to_move(conditions.surplus, elapsed_s, now_us);
+            self.ask_to_move(conditions.outlook, elapsed_s, now_us);
         }
     }
 
@@ -324,6 +328,7 @@ impl<W: Waiter> Dispatcher<W> {
 
     fn follow(&mut self, conditions: &Conditions) {
         self.uplink.kbit = conditions.uplink_kbit;
+        self.demand.crowding = conditions.outlook.crowding;
         self.pace_for = conditions.settings.pace_for;
         self.majority = conditions.settings.majority();
         self.stream_bytes_per_s = egress::stream_bytes_per_s(conditions.settings);

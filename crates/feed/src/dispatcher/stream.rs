@@ -42,6 +42,8 @@ pub(super) struct Stream {
     pub ready_us: u64,
     /// The relay has just started, and the phone has been trying for a page since before that.
     pub was_cut_off: bool,
+    /// The phone says that it does.
+    pub dozes: bool,
     /// The page to send next in order.
     pub next: u64,
     /// Pages from this one on go without their context.
@@ -90,6 +92,7 @@ impl Stream {
             network,
             ready_us: 0,
             was_cut_off: false,
+            dozes: false,
             next,
             chained_from,
             feed: None,
@@ -122,6 +125,7 @@ impl Stream {
         };
         Self {
             feed: Some(feed),
+            dozes: request.dozes,
             ..Self::plain(bucket, network, next, next.saturating_add(1))
         }
     }

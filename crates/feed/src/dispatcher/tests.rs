@@ -6,7 +6,7 @@ use lantern_protocol::feed::Signal;
 use lantern_protocol::page::CONTEXT_BYTES;
 
 use super::*;
-use crate::{Allowance, Recent};
+use crate::{Allowance, Outlook, Recent};
 
 const BUCKET: Bucket = Bucket(0);
 const SECOND: u64 = 1_000_000;
@@ -62,7 +62,7 @@ impl Relay {
         let conditions = Conditions {
             settings: &settings,
             uplink_kbit: Some(uplink_kbit),
-            surplus: 0.0,
+            outlook: Outlook::default(),
         };
         let mut relay = Self {
             dispatcher: Dispatcher::new(&conditions, 0),
@@ -97,7 +97,15 @@ impl Relay {
 
     fn feed(&mut self, network: u32, from: u64, newest: u64, back: Range<u64>) -> StreamId {
         let from = Some(from);
-        let (place, request) = ((BUCKET, Network(network)), Request { from, newest, back });
+        let (place, request) = (
+            (BUCKET, Network(network)),
+            Request {
+                from,
+                newest,
+                back,
+                dozes: false,
+            },
+        );
         (self.dispatcher).handle_feed(place, (&request, 0), &self.memory, self.now_us)
     }
 
@@ -110,7 +118,10 @@ impl Relay {
             let conditions = Conditions {
                 settings: &self.settings,
                 uplink_kbit: Some(self.uplink_kbit),
-                surplus: self.surplus,
+                outlook: Outlook {
+                    surplus: self.surplus,
+                    ..Outlook::default()
+                },
             };
             if self.now_us.is_multiple_of(100_000) {
                 (self.dispatcher).handle_time(&conditions, &self.memory, self.now_us);

@@ -92,11 +92,10 @@ fn so_they_do_while_two_are_frozen() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: dead-replicas")]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_they_do_while_two_are_dead() {
     let late = [(1, 1), (0, 2)].map(late_with_only_replicas);
-    assert_eq!(late, [0, 0], "open bug: dead-replicas");
+    assert_eq!(late, [0, 0]);
 }
 
 #[test]

@@ -322,6 +322,7 @@ impl Replicas {
                     from: value("from").map(number),
                     newest: number(newest),
                     back: back.map_or(0..0, |(from, to)| number(from)..number(to)),
+                    dozes: value("dozes").is_some(),
                 };
                 self.feed(relay, &asked);
             }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lantern_feed::follower::{Message, Output};
-use lantern_feed::{Conditions, Follower, Load, Pages, load};
+use lantern_feed::{Conditions, Follower, Load, Outlook, Pages};
 use lantern_protocol::feed::RECENT_PAGES;
 use lantern_protocol::{RelayId, Shard, Word, egress};
 
@@ -155,9 +155,11 @@ impl<'a> Relay<'a> {
             .retain(|_, (_, at_ms)| now_ms < *at_ms + SILENCE_MS);
         let loads = self.peers.iter().map(|(id, (load, _))| (*id, *load));
         let directory = world.directory();
-        let weighed = |(id, load)| Some((load, directory.weight(directory.relay(id)?)));
-        let live = Vec::from_iter(loads.chain([(self.me, own)]).filter_map(weighed));
-        self.carried_percent = load::carried_percent(&live);
+        let mut outlook = Outlook::of(directory, (self.me, own), loads);
+        if world.scenario.lacks(Part::Moves) {
+            (outlook.surplus, outlook.surplus_in_full) = (0.0, 0.0);
+        }
+        self.carried_percent = outlook.carried_percent;
         let lies = self.lies(now_ms);
         let memory = &mut self.serving.memory;
         let is_current = |shard: &Shard| {
@@ -191,10 +193,7 @@ impl<'a> Relay<'a> {
         let conditions = Conditions {
             settings: world.settings(),
             uplink_kbit: Some(world.uplink_kbit(self.me)),
-            surplus: match world.scenario.lacks(Part::Moves) {
-                true => 0.0,
-                false => load::surplus(own, &live),
-            },
+            outlook,
         };
         (self.serving.dispatcher).handle_time(&conditions, &*memory, 1000 * now_ms);
     }

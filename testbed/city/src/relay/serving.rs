@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lantern_fake_network::Flights;
 use lantern_feed::route::{self, AWAITED_GAPS, Ask, Plan, RESPONSE_HEAD_BYTES, RUN_BYTES};
 use lantern_feed::{
-    Allowance, Class, Conditions, Dispatcher, HANDSHAKE_BYTES, Network, Output, Pages, Refusal,
-    StreamId, Waiter,
+    Allowance, Class, Conditions, Dispatcher, HANDSHAKE_BYTES, Network, Outlook, Output, Pages,
+    Refusal, StreamId, Waiter,
 };
 use lantern_protocol::feed::{self, MAX_NEWEST, Signal};
 use lantern_protocol::{Bucket, RelayId, egress};
@@ -69,7 +69,7 @@ impl<'a> Serving<'a> {
         let conditions = Conditions {
             settings: world.settings(),
             uplink_kbit: Some(world.uplink_kbit(me)),
-            surplus: 0.0,
+            outlook: Outlook::default(),
         };
         Self {
             world,

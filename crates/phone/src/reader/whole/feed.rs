@@ -1,6 +1,7 @@
 //! One source of new pages: a relay's feed, or requests for one page after another that act as one.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::task::{Poll, ready};
 
 use lantern_protocol::feed::{self, Signal};
@@ -38,6 +39,8 @@ pub(super) struct Feed {
     pub signal_ms: u64,
     /// No earlier page will come.
     first: u64,
+    /// How many pages as large as its newest a relay keeps in memory.
+    in_memory: u64,
     /// After the highest page that it sent, with that page's width.
     highest: Option<(Cursor, u16)>,
     highest_ms: u64,
@@ -79,6 +82,7 @@ impl Feed {
             was_last_a_page: false,
             signal_ms: 0,
             first: u64::MAX,
+            in_memory: feed::RECENT_PAGES,
             highest: None,
             highest_ms: 0,
             lowest: u64::MAX,
@@ -134,6 +138,13 @@ impl Feed {
     /// Whether the relay would send this page of the backlog to a feed that asked for it.
     pub fn could_send(&self, page: u64, top: u64) -> bool {
         self.holds(page, top) && !self.was_asked_for(page)
+    }
+
+    /// How many of these pages the relay lacks, although they are recent enough to be in memory.
+    pub fn lacks_recent(&self, pages: &Range<u64>, top: u64) -> u64 {
+        let oldest = pages.start.max(top.saturating_sub(self.in_memory));
+        u64::from(matches!(self.way, Way::Pushed))
+            * pages.end.min(self.first).saturating_sub(oldest)
     }
 
     fn holds(&self, page: u64, top: u64) -> bool {
@@ -192,8 +203,10 @@ impl Feed {
             self.highest = Some((Cursor::after(page.link()), column_bytes));
             self.highest_ms = now_ms;
             // It may have pushed one that was announced out of the relay's memory.
-            let in_memory = feed::pages_in_memory(page.bytes());
-            self.first = self.first.max(number.next().0.saturating_sub(in_memory));
+            self.in_memory = feed::pages_in_memory(page.bytes());
+            self.first = self
+                .first
+                .max(number.next().0.saturating_sub(self.in_memory));
         } else if number.0 >= self.lowest {
             return Err(Trouble::WrongPage);
         }

@@ -9,6 +9,7 @@ use lantern_protocol::feed::{self, MAX_NEWEST};
 use rand::RngExt;
 
 use super::feed::Feed;
+use super::rush::Rush;
 use super::timeouts::Timeouts;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
@@ -34,9 +35,6 @@ const MAX_DIALS: usize = 4;
 const FAILURES: Backoff = Backoff::new(2, 300, 3000);
 /// For relays that answer and have nothing new. The shard is stalled, so the phone tours slowly.
 const TOUR: Backoff = Backoff::new(1, 10_000, 80_000);
-/// Two replicas may be frozen. The third is then dialled 7 s after a page was due.
-const RUSHED_DIALS: u32 = 3;
-const RUSH_EVERY_MS: u64 = 1500;
 /// Between tries of a relay that is earlier in the order. Nine in ten come within a minute.
 const DRIFT_MS: Range<u64> = 20_000..80_000;
 /// A relay that fails this soon after it answered is not drifted back to for a while.
@@ -63,8 +61,8 @@ pub(super) struct Feeds {
     tour: Backoff,
     /// Being asked again on a connection that was kept. That costs little, so it holds up no dial.
     retried: Vec<Source>,
-    /// Replicas that were dialled out of turn since the last new page, and when the next may be.
-    rushed: (u32, u64),
+    /// Since the last new page.
+    rush: Rush,
     woke_ms: u64,
     drift_ms: u64,
     /// The feed is to be replaced, though it works.
@@ -83,7 +81,7 @@ impl Feeds {
             failures: FAILURES,
             tour: TOUR,
             retried: Vec::new(),
-            rushed: (0, 0),
+            rush: Rush::default(),
             woke_ms: reading.now_ms(),
             drift_ms: reading.now_ms() + reading.rng.random_range(DRIFT_MS),
             must_move: false,
@@ -114,6 +112,12 @@ impl Feeds {
         !self.has_had_answer && self.open.iter().any(is_alive)
     }
 
+    /// Whether a feed that is to take over may still answer soon.
+    pub fn await_successor(&self, reading: &Reading) -> bool {
+        (self.open.iter())
+            .any(|it| it.is_successor && !reading.clock.has_come(self.silent_ms(it, reading)))
+    }
+
     /// Whether a feed is busy with pages, however late they are.
     pub fn are_sending_pages(&self, reading: &Reading) -> bool {
         let is_silent = |feed| reading.clock.has_come(self.silent_ms(feed, reading));
@@ -139,6 +143,7 @@ impl Feeds {
         if !self.is_retry(&feed) && !is_refused_again {
             self.failures.note_try(reading);
         }
+        self.rush.note_failure(reading, feed.source);
         leave(reading, feed, trouble);
     }
 
@@ -204,7 +209,7 @@ impl Feeds {
         reading.order.forgive(reading.now_ms());
         self.failures.reset();
         self.tour.reset();
-        (self.has_read, self.rushed) = (true, (0, 0));
+        (self.has_read, self.rush) = (true, Rush::default());
     }
 
     fn leave_others(&mut self, reading: &mut Reading, is_left: impl Fn(&Feed) -> bool) {
@@ -245,7 +250,10 @@ impl Feeds {
             self.fail(reading, feed, timed_out());
         }
         self.retry_if_due(reading, progress, aim);
-        self.rush_if_due(reading, progress, aim);
+        let is_refused = aim.seeks_replica && self.has_read && self.failures.at_ms > 0;
+        if is_refused && let Some(source) = self.rush.next(reading, &self.open) {
+            self.dial(reading, progress, aim, (source, None));
+        }
         let is_hope = |feed: &&Feed| !must_tour || feed.next.is_none() || feed.is_new(reading);
         let hopes = (self.open.iter().filter(is_hope)).filter(|feed| !self.is_retry(feed));
         let silent_ms = hopes
@@ -276,33 +284,6 @@ impl Feeds {
             && reading.clock.has_come(at_ms)
         {
             self.retried.push(source);
-            self.dial(reading, progress, aim, (source, None));
-        }
-    }
-
-    /// While other relays refuse, their waits would keep the phone from the replicas for too long. If a
-    /// replica has failed too, all relays may be restarting, and every handshake that the phone spares then counts.
-    fn rush_if_due(&mut self, reading: &mut Reading, progress: &Progress, aim: Aim) {
-        let ((count, at_ms), now_ms) = (self.rushed, reading.now_ms());
-        let is_refused = aim.seeks_replica && self.has_read && self.failures.at_ms > 0;
-        if !is_refused || count >= RUSHED_DIALS || !reading.clock.has_come(at_ms) {
-            return;
-        }
-        if reading
-            .replicas()
-            .iter()
-            .any(|it| reading.order.record(*it).0)
-        {
-            return;
-        }
-        self.rushed = (count + 1, now_ms + RUSH_EVERY_MS);
-        let is_free =
-            |it: Listed| it.is_replica && self.open.iter().all(|feed| feed.source != it.source);
-        if let Some((source, _)) = reading
-            .order
-            .best(now_ms, is_free)
-            .filter(|it| it.1 <= now_ms)
-        {
             self.dial(reading, progress, aim, (source, None));
         }
     }
@@ -393,11 +374,13 @@ impl Feeds {
     }
 
     fn request(&self, reading: &Reading, progress: &Progress, aim: Aim) -> feed::Request {
+        let dozes = reading.setup.reads.dozes_for().is_some();
         if let Some(newest) = aim.only_newest {
             return feed::Request {
                 from: None,
                 newest,
                 back: 0..0,
+                dozes,
             };
         }
         let (settings, top) = (reading.settings(), progress.top());
@@ -419,6 +402,7 @@ impl Feeds {
                 false => MAX_NEWEST.min(1 + awake_ms.div_ceil(settings.page_gap_ms())),
             },
             back: progress.gaps().pop().unwrap_or_default(),
+            dozes,
         }
     }
 

@@ -9,6 +9,7 @@
 mod feed;
 mod feeds;
 mod lookout;
+mod rush;
 mod source;
 mod timeouts;
 

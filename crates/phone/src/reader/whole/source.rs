@@ -43,6 +43,7 @@ pub(in crate::reader) struct Whole {
     /// A source whose answers suggest that the shard was repaired or has moved.
     suggests_directory: Option<Source>,
     looks: Backoff,
+    has_renewed: bool,
 }
 
 /// What a feed has done, beside bringing new pages.
@@ -82,6 +83,7 @@ impl Whole {
             grace_ms: reading.now_ms() + WAKING_MS,
             suggests_directory: None,
             looks: LOOKS,
+            has_renewed: false,
         }
     }
 
@@ -100,15 +102,38 @@ impl Whole {
             _ if reading.is_overdue() && feeds.are_sending_pages(reading) => Prospect::NoRoom {
                 is_thin: feeds.timeouts.is_link_thin(),
             },
+            [feed] if let Some(replica) = self.fuller_source(reading, feed, pages, top) => {
+                Prospect::FromNewFeed(replica)
+            }
             _ if self.owes(pages.end - 1, top) => Prospect::Owed,
             [feed] if pages.end - pages.start > 2 && feed.could_send(pages.end - 1, top) => {
                 Prospect::FromNewFeed(feed.source)
             }
-            open if open.iter().any(|it| it.is_successor) || feeds.answered().next().is_none() => {
+            _ if feeds.await_successor(reading) || feeds.answered().next().is_none() => {
                 Prospect::Unsettled
             }
             _ => Prospect::None,
         }
+    }
+
+    /// A follower that has just started lacks what a dozing phone slept through. Pulls would wait
+    /// for their turn one after another, where a replica's feed has one deadline for all of it.
+    fn fuller_source(
+        &self,
+        reading: &Reading,
+        feed: &Feed,
+        pages: &Range<u64>,
+        top: u64,
+    ) -> Option<Source> {
+        let is_wanted = reading.setup.reads.dozes_for().is_some()
+            && !self.has_renewed
+            && feed.lacks_recent(pages, top) > 2
+            && !reading.replicas().contains(&feed.source);
+        let now_ms = reading.now_ms();
+        let (replica, at_ms) = reading
+            .order
+            .best(now_ms, |it| is_wanted && it.is_replica)?;
+        (at_ms <= now_ms).then_some(replica)
     }
 
     /// For a feed that withholds the backlog.
@@ -119,6 +144,7 @@ impl Whole {
 
     /// A feed takes only one run of missing pages, so the next needs a new feed.
     pub fn renew(&mut self, reading: &mut Reading, progress: &Progress, source: Source) {
+        self.has_renewed = true;
         self.feeds
             .dial(reading, progress, self.aim, (source, None))
             .is_successor = true;

@@ -1,0 +1,45 @@
+//! Faults while all phones share a few addresses, as behind carriers or a proxy.
+
+use lantern_city::{Case, Outcome, Scenario, Size, run};
+
+const SMALL: Size = Size {
+    relays: 12,
+    buckets: 4,
+    phones: 2400,
+    threads: 1,
+    seed: 1,
+};
+
+fn play_in_time(case: Case, size: Size, seconds: u64) -> [Outcome; 2] {
+    [1, 4].map(|networks| {
+        let outcome = run(Scenario {
+            networks: Some(networks),
+            duration_ms: 1000 * seconds,
+            ..case.scenario(size)
+        });
+        assert!(outcome.all().online.count() > 50_000);
+        assert_eq!(outcome.all().late, 0, "behind {networks}:\n{outcome}");
+        outcome
+    })
+}
+
+#[test]
+fn a_dark_site_lowers_the_pace() {
+    let outcomes = play_in_time(Case::DarkSite, SMALL, 120);
+    assert!(outcomes.iter().all(|it| it.rounds.skipped > 0));
+}
+
+#[test]
+fn so_does_a_lack_of_processor_time() {
+    let outcomes = play_in_time(Case::Starved, SMALL, 130);
+    assert!(outcomes.iter().all(|it| it.rounds.skipped > 0));
+}
+
+#[test]
+fn dozing_phones_are_in_time_beside_a_silent_relay() {
+    let size = Size {
+        buckets: 24,
+        ..SMALL
+    };
+    play_in_time(Case::Mixed, size, 150);
+}
