@@ -10,7 +10,7 @@ use crate::stream::shape::{MAX_COLUMNS, Shape};
 /// A quarter of the look-back is left for lost turns, and for alerts that cut in.
 const RUN_PAGES: u64 = LOOKBACK_PAGES * 3 / 4;
 /// A list is cut to stay within [`SPAN_PAGES`] if its text and proof take one part in so many of each run, or less.
-const REPEAT_DIVISOR: usize = 20;
+const REPEAT_DIVISOR: usize = 4;
 
 /// It decides where lists and texts are cut, and never what counts as saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +36,14 @@ impl Spacing {
         Self {
             reach: within(RUN_PAGES),
             near: within(SPAN_PAGES),
+        }
+    }
+
+    /// For subscribers, whose whole backlog comes as fast as its newest pages.
+    pub fn without_lead_ins(self) -> Self {
+        Self {
+            near: self.reach,
+            ..self
         }
     }
 

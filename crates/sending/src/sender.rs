@@ -380,6 +380,9 @@ impl Sender {
     fn follow_pace(&mut self) {
         self.terms.pace = self.present_pace();
         self.spacing = Spacing::of(self.terms.pace.share);
+        if self.terms.pace.arrangement != Arrangement::Whole {
+            self.spacing = self.spacing.without_lead_ins();
+        }
         let queues = self.shards.iter_mut().flat_map(|it| &mut it.queues);
         queues.for_each(|it| it.1.writer.set_spacing(self.spacing));
     }

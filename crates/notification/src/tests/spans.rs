@@ -57,7 +57,18 @@ fn a_long_list_repeats_its_text_for_a_twentieth_more_columns() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: scattered-alerts")]
 fn nobody_needs_an_earlier_page_for_a_list_that_goes_through_one_lane() {
-    assert_eq!(play(700, 90, 1).far, 0, "open bug: scattered-alerts");
+    assert_eq!(play(700, 90, 1).far, 0);
+}
+
+#[test]
+fn lists_stay_within_a_lead_in_for_at_most_a_third_more_columns() {
+    for (bytes, lanes) in [(10, 1), (90, 1), (250, 2), (400, 3), (700, 6)] {
+        let played = play(700, bytes, lanes);
+        assert_eq!(played.far, 0, "{bytes} bytes");
+        assert!(
+            3 * played.columns <= 4 * played.least_columns,
+            "{bytes} bytes"
+        );
+    }
 }
