@@ -143,7 +143,7 @@ impl Shelf {
             && certified.verify(&setup.directories, setup.shard).is_some()
         {
             self.backfill.note_received(from, number);
-            if let Some(kbit_per_s) = speed(group) {
+            if let Some(kbit_per_s) = speed(group, from) {
                 (self.backfill).rest_after(certified.bytes(), kbit_per_s, group.now.steady_ms);
             }
             self.fetched.push(certified);
@@ -254,14 +254,34 @@ fn sources(group: &Group) -> usize {
     (group.in_force().layout.as_ref()).map_or(1, |_| followers.max(1))
 }
 
-/// The kbit/s at which this shard's old pages may come, if the directory says what links carry.
-fn speed(group: &Group) -> Option<u64> {
+/// The kbit/s at which this shard's old pages may come from `peer`, if the directory says what links carry.
+fn speed(group: &Group, peer: RelayId) -> Option<u64> {
     let directory = group.in_force();
     let shards = directory.shards.iter();
     let held = shards.filter(|it| it.contains(&group.setup.me)).count();
-    let percent = u64::from(directory.settings.uplink_mbit?) * 10;
-    let own = percent * OWN_PERCENT / held.max(1) as u64;
-    Some(own.min(percent * PEER_PERCENT * sources(group) as u64))
+    // A relay that has been replaced is in an earlier version.
+    let kbit = |id| {
+        let mut versions = (1..=directory.version)
+            .rev()
+            .filter_map(|it| group.setup.directories.version(it));
+        let usual = directory
+            .settings
+            .uplink_mbit
+            .map(|it| 1000 * u64::from(it));
+        versions
+            .find_map(|it| it.relay(id))
+            .map_or(usual, |it| directory.uplink_kbit(it))
+    };
+    let own = kbit(group.setup.me).map(|it| it * OWN_PERCENT / 100 / held.max(1) as u64);
+    // Peers that send at once send about as much each, so the slowest sets the speed.
+    let beside = group
+        .gate
+        .reports()
+        .map(|it| it.0)
+        .filter(|_| sources(group) > 1);
+    let slowest = beside.chain([peer]).filter_map(kbit).min();
+    let peers = slowest.map(|it| it * PEER_PERCENT * sources(group) as u64 / 100);
+    own.into_iter().chain(peers).min()
 }
 
 /// A log that a repair began has no turn, but the pages before it show theirs.

@@ -22,7 +22,6 @@ fn a_restarted_replica_is_current_only_with_every_page_from_before_its_start() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: core-catch-up-fills-slow-uplink")]
 fn a_copy_takes_a_small_part_of_an_uplink_that_is_slower_than_the_usual() {
     const SLOW_KBIT: u32 = 1_000;
     let mut world = running_among(2, 1);
@@ -39,8 +38,5 @@ fn a_copy_takes_a_small_part_of_an_uplink_that_is_slower_than_the_usual() {
     let is_whole = |it: &World| it.hole(1, MISSED).is_none();
     let took_ms = world.run_until(300_000, "its pages", is_whole).unwrap();
     let percent = 100 * bits / took_ms / u64::from(SLOW_KBIT);
-    assert!(
-        percent <= 4,
-        "open bug: core-catch-up-fills-slow-uplink: {percent}%"
-    );
+    assert!(percent <= 4, "{percent}%");
 }
