@@ -111,6 +111,10 @@ impl ReplicaReport {
         self.current || self.copying
     }
 
+    pub fn holds_every_page(&self) -> bool {
+        self.current && self.missing_pages.unwrap_or(0) == 0
+    }
+
     /// Whether it has shown that it holds all that it may have acknowledged.
     pub fn is_sound(&self) -> bool {
         self.role != "recovering"

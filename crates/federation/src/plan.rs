@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lantern_protocol::founding::placement::wanted_replicas;
 use lantern_protocol::{
     Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings, sizing,
 };
@@ -111,6 +112,14 @@ fn carry_over<'a>(
                 .into_iter()
                 .for_each(committee::leave);
         }
+        // Shards that were to shrink for lack of relays need not, once others have come.
+        let shrunk = after.settings.replicas;
+        if shrunk < before.settings.replicas
+            && (wanted_replicas(&before)..wanted_replicas(&now)).contains(&shrunk)
+        {
+            (after.shards, after.relays) = (before.shards.clone(), before.relays.clone());
+            after.settings.replicas = before.settings.replicas;
+        }
         next.redo(&before, &after);
         versions.extend((next != now).then_some(next));
     }
@@ -134,6 +143,8 @@ macro_rules! redo {
 
 impl Redo for Directory {
     fn redo(&mut self, before: &Self, after: &Self) {
+        let rosters = |it: &Self| Vec::from_iter(it.organizers.iter().map(|it| (it.id, it.roster)));
+        let counted = (self.settings.members, rosters(self));
         redo!(self, before, after: name, app_address);
         self.oldest_named = self.oldest_named.max(after.oldest_named);
         self.settings.redo(&before.settings, &after.settings);
@@ -145,6 +156,14 @@ impl Redo for Directory {
             (self.shards.iter_mut()).zip(before.shards.iter().zip(&after.shards))
         {
             now.redo(before, after);
+        }
+        // New members add to those that have been counted in meanwhile.
+        if rosters(before) != rosters(after)
+            && let (Some(now), Some(was), Some(is)) =
+                (counted.0, before.settings.members, after.settings.members)
+        {
+            let more = is.saturating_sub(was) * u64::from(rosters(self) != counted.1);
+            self.settings.members = Some(now.saturating_add(more));
         }
         redo_pace(self, before, after);
         if self.layout.is_none() {
@@ -374,6 +393,19 @@ mod tests {
             admin.sign(withdraw(&admin.directories, Round(1), Round(5), version).unwrap());
         }
         assert_eq!(admin.at(1000).settings.pace, admin.at(0).settings.pace + 1);
+    }
+
+    #[test]
+    fn members_that_a_plan_brings_add_to_those_that_came_meanwhile() {
+        let mut admin = Administrator::new();
+        admin.change(5, |next| next.settings.members = Some(100));
+        for (round, id, more) in [(1000, 0, 800), (10, 1, 80)] {
+            admin.change(round, |next| {
+                next.organizers[id].roster = Some(more);
+                next.settings.members = Some(100 + u64::from(more));
+            });
+        }
+        assert_eq!(admin.at(1000).settings.members, Some(980));
     }
 
     #[test]

@@ -36,7 +36,14 @@ pub fn next(survey: &Survey, delay_s: u32) -> Next {
     let from = survey.round_in(delay_s);
     let current = &survey.directories.at(from).taking_effect(from);
     match std::iter::successors(placement::step(current), placement::step).count() {
-        0 if survey.closable(current).is_none() => Next::Done,
+        0 if survey.closable(current).is_none() => {
+            let version = survey.in_force().version;
+            let is_behind = survey.reached().is_none_or(|it| it.version < version);
+            match survey.is_online() && is_behind && survey.leaves_open(current, version) {
+                true => Next::Wait(format!("pages have yet to name version {version}")),
+                false => Next::Done,
+            }
+        }
         steps => Next::Step(steps.max(1)),
     }
 }
@@ -116,4 +123,36 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
                 (relay, None) => Some(format!("relay {} is joining shard {}", relay?, shard.shard)),
             }
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_protocol::{Directories, Identity, Round};
+
+    use super::*;
+
+    #[test]
+    fn a_rebalance_is_not_done_before_pages_let_it_close_a_replaced_relays_version() {
+        let (mut survey, key) = (
+            crate::health::tests::sound_with(4, 3),
+            Identity::from_seed(&[9; 32]),
+        );
+        let mut first = Directory::clone(survey.in_force());
+        (first.federation, first.shards[0][2]) = (key.public_key(), RelayId(3));
+        let first = first.sign(&key).unwrap();
+        let mut second = first.successor(Round(1));
+        second.shards[0][2] = RelayId(2);
+        second.relays.pop();
+        let second = second.sign(&key).unwrap();
+        survey.directories = Directories::from_versions([first, second.clone()].map(Ok)).unwrap();
+        survey.answers.remove(&RelayId(3));
+        let wait = Next::Wait("pages have yet to name version 2".into());
+        for (named, expected) in [(1, wait), (2, Next::Step(1))] {
+            for answer in survey.answers.values_mut().flatten() {
+                answer.newest = (2, second.id());
+                answer.report.shards[0].page_directory = Some(named);
+            }
+            assert_eq!(next(&survey, 10), expected);
+        }
+    }
 }

@@ -29,7 +29,7 @@ pub struct Answer {
 /// A version that every shard's pages have reached. That stays true, so it can be carried to a key that is offline.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Reached {
-    version: u32,
+    pub version: u32,
     pub id: Hash,
     /// No page that names an older version is from a later round.
     by: Option<Round>,
@@ -157,9 +157,7 @@ impl Survey {
             return 0;
         };
         let settings = &self.directories.latest().settings;
-        let newest_ms = self
-            .newest_round(|it| it.last_round)
-            .map(|it| settings.round_start_ms(it));
+        let newest_ms = self.newest_round().map(|it| settings.round_start_ms(it));
         let distance = |offset: &i64| {
             let theirs_ms = self.ended_ms.saturating_add_signed(*offset);
             theirs_ms.abs_diff(newest_ms.unwrap_or(self.ended_ms))
@@ -168,16 +166,26 @@ impl Survey {
     }
 
     /// The newest round that any shard has committed, on the word of two replicas if it has two.
-    fn newest_round(&self, of: fn(&ReplicaReport) -> Option<Round>) -> Option<Round> {
+    fn newest_round(&self) -> Option<Round> {
         let mut rounds: BTreeMap<Shard, Vec<Round>> = BTreeMap::new();
         for replica in self.answered().flat_map(|it| &it.report.shards) {
-            (rounds.entry(replica.shard).or_default()).extend(of(replica));
+            (rounds.entry(replica.shard).or_default()).extend(replica.last_round);
         }
         let vouched = |mut rounds: Vec<Round>| {
             rounds.sort_unstable();
             rounds.get(rounds.len().saturating_sub(2)).copied()
         };
         rounds.into_values().filter_map(vouched).max()
+    }
+
+    /// The round after the last from which a shard went back. One replica's word is enough: a lie only puts
+    /// off the closing of a version, and to close it too soon would cut phones off for good.
+    fn round_after_future_pages(&self) -> Option<Round> {
+        let replicas = self.answered().flat_map(|it| &it.report.shards);
+        let ahead = replicas.filter(|it| it.latest_round > it.last_round);
+        ahead
+            .filter_map(|it| Some(Round(it.latest_round?.0.saturating_add(1))))
+            .max()
     }
 
     pub fn has_relays_time(&self) -> bool {
@@ -219,7 +227,10 @@ impl Survey {
         let directory: &Directory = self.in_force();
         let reached = |shard| {
             let replicas = directory.replicas(shard).iter();
-            let named = replicas.filter_map(|relay| self.replica(*relay, shard)?.page_directory);
+            let reports = replicas.filter_map(|relay| self.replica(*relay, shard));
+            // Only one that holds every page knows of any from the future.
+            reports.clone().find(|it| it.holds_every_page())?;
+            let named = reports.filter_map(|it| it.page_directory);
             let mut named = Vec::from_iter(named);
             named.sort_unstable();
             named
@@ -238,7 +249,7 @@ impl Survey {
         Some(Reached {
             version,
             id: id_of(version)?,
-            by: self.newest_round(|it| it.latest_round.max(it.last_round)),
+            by: self.newest_round().max(self.round_after_future_pages()),
         })
     }
 
@@ -253,13 +264,22 @@ impl Survey {
     pub fn leaves_open(&self, next: &Directory, reached: u32) -> bool {
         let open = next.oldest_named.unwrap_or(1)..reached;
         let is_outgrown = |it: &SignedDirectory| {
-            let mut replicas = it.shards.iter().flatten();
-            it.settings.replicas
-                < next
-                    .settings
-                    .replicas
-                    .min(self.in_force().settings.replicas)
-                || replicas.any(|relay| next.relay(*relay).is_none())
+            // A void plan can be named only from its own time, when the plan that took its place is in force.
+            let (then, replicas): (&Directory, _) = match self.directories.at(it.activation) {
+                plan if plan.activation > next.activation => (plan, plan.settings.replicas),
+                _ => (
+                    next,
+                    next.settings
+                        .replicas
+                        .min(self.in_force().settings.replicas),
+                ),
+            };
+            it.settings.replicas < replicas
+                || it
+                    .shards
+                    .iter()
+                    .flatten()
+                    .any(|relay| then.relay(*relay).is_none())
         };
         let mut open = open.filter_map(|version| self.directories.version(version));
         open.any(is_outgrown)

@@ -128,10 +128,13 @@ impl Cursor {
         {
             return Err(Trouble::Forked);
         }
-        let mut repairs = directories.repairs(shard_of(directories, &link.header)?);
+        let shard = shard_of(directories, &link.header)?;
+        let mut repairs = directories.repairs(shard);
         let last = Round(self.round.0.saturating_sub(1));
         let goes_back = (directories.latest().settings).may_go_back(last, link.header.round)
-            && directories.named(link.header.directory, self.round).is_ok();
+            && directories
+                .named_in(shard, link.header.directory, self.round)
+                .is_ok();
         if link.header.round < self.round
             && !goes_back
             && !repairs.any(|(_, it)| it.page == self.next)

@@ -160,6 +160,7 @@ impl Replica {
         {
             node.inherit_time(wall_ms);
         }
+        let repaired_by = crate::last_repair(&directories, shard);
         let shared = Arc::new(Mutex::new(Shared {
             status: node.status(),
             refreshed: started,
@@ -176,6 +177,7 @@ impl Replica {
             started,
             note,
             latest_round: LatestRound::in_folder(&dir),
+            repaired_by,
         };
         let outlet = Outlet {
             shared: shared.clone(),
@@ -329,6 +331,7 @@ struct Worker {
     started: Instant,
     note: Option<ClockNote>,
     latest_round: LatestRound,
+    repaired_by: u32,
 }
 
 impl Worker {
@@ -384,7 +387,9 @@ impl Worker {
             (self.node).flush(now(self.started), &mut |event| outlet.emit(event))?;
             let flushed = Instant::now();
             let mut status = self.node.status_at(now(self.started));
-            status.latest_round = self.latest_round.with(status.last_round);
+            // Pages from before a repair are judged by what was closed at the repair.
+            let archived = self.archive.latest_round(self.repaired_by);
+            status.latest_round = self.latest_round.with(status.last_round, archived);
             outlet.update_status(|shared| {
                 shared.refreshed = Instant::now();
                 shared.current_at = status.keeps_up().then_some(flushed).or(shared.current_at);

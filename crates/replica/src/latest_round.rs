@@ -24,9 +24,9 @@ impl LatestRound {
         }
     }
 
-    /// A write that fails is tried again at the next call.
-    pub fn with(&mut self, last: Option<Round>) -> Option<Round> {
-        self.latest = self.latest.max(last);
+    /// Only the `archived` pages tell a replica that was away, or is new. A write that fails is tried again at the next call.
+    pub fn with(&mut self, last: Option<Round>, archived: Option<Round>) -> Option<Round> {
+        self.latest = self.latest.max(last).max(archived);
         if self.latest > last.max(self.saved)
             && files::replace(&self.file, &crate::encoding::encode(&self.latest)).is_ok()
         {

@@ -45,7 +45,12 @@ pub fn run(folder: &Folder, offline: bool, how: &How) -> Result<()> {
             Next::Done => {
                 let result = survey.directories.at(survey.round_in(delay_s));
                 print_result(result);
-                if offline && survey.leaves_open(result, result.version) {
+                let is_open = survey.leaves_open(result, result.version);
+                if is_open && !offline {
+                    println!(
+                        "Former relays can still certify pages, until all shards are past theirs. Run this again later."
+                    );
+                } else if is_open {
                     println!(
                         "Careful: former relays can still certify pages. Run `lantern fed status` with the network, \
                          bring its folder's reached.json to this one, and run this again."

@@ -5,7 +5,7 @@
 //! [records](record) appended in any order. A record is never changed; a damaged one is appended again
 //! and its pointer repointed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use lantern_protocol::{Bucket, PageNumber};
+use lantern_protocol::{Bucket, PageNumber, Round};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
@@ -54,6 +54,8 @@ struct Shared {
     pages: Mutex<Range<u64>>,
     /// Pages that readers failed to get.
     damaged: Mutex<BTreeSet<u64>>,
+    /// For each version, the latest round of the pages that name it and have been written or checked.
+    latest: Mutex<BTreeMap<u32, Round>>,
 }
 
 /// Where a record is.
@@ -120,6 +122,19 @@ impl Archive {
         std::mem::take(&mut self.0.damaged.lock())
     }
 
+    /// The latest round of the pages that name this version or a later one, as far as this process has met them.
+    pub(crate) fn latest_round(&self, version: u32) -> Option<Round> {
+        self.0.latest.lock().range(version..).map(|it| *it.1).max()
+    }
+
+    fn note_round(&self, certified: &Certified) {
+        let mut latest = self.0.latest.lock();
+        let round = latest
+            .entry(certified.directory().unwrap_or(0))
+            .or_default();
+        *round = certified.round.max(*round);
+    }
+
     /// `forget` drops the record from the kernel's cache afterwards, so that the next check reads
     /// the disk, and checking crowds out nothing.
     fn read_record(&self, number: u64, forget: bool) -> Option<Certified> {
@@ -172,7 +187,9 @@ impl Pages for Archive {
     }
 
     fn check(&self, number: u64) -> Option<usize> {
-        Some(self.read_record(number, true)?.bytes())
+        let certified = self.read_record(number, true)?;
+        self.note_round(&certified);
+        Some(certified.bytes())
     }
 
     fn absent(&self, numbers: Range<u64>) -> Vec<u64> {
@@ -219,6 +236,7 @@ impl ArchiveWriter {
             dir: dir.to_owned(),
             pages: Mutex::new(first..first),
             damaged: Mutex::default(),
+            latest: Mutex::default(),
         }));
         let segments = list_segments(dir).map_err(Error::disk(dir))?;
         if let Some(&newest) = segments.last() {
@@ -285,6 +303,7 @@ impl ArchiveWriter {
             return Err(error.into());
         }
         self.written.insert(number);
+        self.archive.note_round(certified);
         Ok(())
     }
 

@@ -53,7 +53,8 @@ fn put_ahead(world: &mut World, ahead_s: i64) -> impl Fn() + use<> {
     world.deliver("ana", "before");
     let shim = |n: u8| Shim::new(&world.path(&format!("shim{n}")), n, 0).unwrap();
     let shims = Vec::from_iter((0..4).map(shim));
-    for (name, shim) in ["r0", "r1", "r2", "ana"].into_iter().zip(&shims) {
+    let relays = &["r0", "r1", "r2"][..world.newest().relays.len()];
+    for (&name, shim) in relays.iter().chain(&["ana"]).zip(&shims) {
         let line = match name {
             "ana" => "org --dir ana run --listen 127.0.0.1:0".into(),
             _ => format!("relay --dir {name} run"),
@@ -142,6 +143,32 @@ fn a_phone_reads_across(ahead_s: i64, bring_back: impl Fn(&World)) {
 #[test]
 fn a_phone_that_was_away_reads_the_pages_of_clocks_that_were_ahead() {
     a_phone_reads_across(seconds_ahead_within_the_day(), |_| {});
+}
+
+#[test]
+fn it_does_although_only_a_replica_that_copied_them_is_left() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let mend = put_ahead(&mut world, seconds_ahead_within_the_day());
+    world.kill("phone");
+    world.ok("org --dir ana send --wait --to m1 away");
+    mend();
+    world.ok("org --dir ana send --wait --to m1 back");
+    for old in 0..2 {
+        let new = old + 2;
+        world.init_relay_of(new, &format!("c{old}"));
+        world.ok(&format!(
+            "fed replace-relay {old} r{new}/request.json --in 2"
+        ));
+        world.publish("");
+        world.hand_directories_to(new);
+        world.start_relay(new);
+        world.rebalance();
+        world.kill(&format!("r{old}"));
+    }
+    world.rebalance();
+    world.ok("member --dir phone update federation/directories");
+    world.start("phone", "member --dir phone run");
+    world.wait_for("the alerts", || world.inbox().len() == 4);
 }
 
 #[test]

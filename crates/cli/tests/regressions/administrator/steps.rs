@@ -270,3 +270,30 @@ fn a_change_that_cuts_off_the_app_asks_first_and_fails_the_status() {
         said(&world.run("fed status")).contains("Careful: the app stays cut off")
     });
 }
+
+#[test]
+fn a_planned_shrink_is_dropped_once_another_relay_has_come() {
+    let mut world = World::founded_with(4, "--buckets 1");
+    world.change("retire-relay 3 --yes");
+    world.ok("fed --offline rebalance --in 604800 --yes");
+    assert_eq!(world.newest().settings.replicas, 3);
+    world.init_relay(4);
+    world.change("add-relay r4/request.json");
+    assert_eq!(world.newest().settings.replicas, 4);
+}
+
+#[test]
+fn a_rebalance_closes_old_versions_and_ends_although_a_replacement_is_planned() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    for (old, new, delay_s) in [(1, 4, 604_800), (0, 3, 2)] {
+        world.init_relay_of(new, &format!("c{old}"));
+        world.ok(&format!(
+            "fed replace-relay {old} r{new}/request.json --in {delay_s}"
+        ));
+        world.publish("");
+    }
+    world.hand_directories_to(3);
+    world.start_relay(3);
+    world.rebalance();
+    assert!(world.newest().oldest_named >= Some(3));
+}
