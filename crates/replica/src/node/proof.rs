@@ -53,6 +53,10 @@ impl Proof {
         self.found.as_ref()?.last_round
     }
 
+    pub fn number(&self) -> Option<u64> {
+        self.found.as_ref()?.next_page.checked_sub(1)
+    }
+
     pub fn want(&mut self, number: u64, from: RelayId) {
         self.lacking = Some((number, from));
     }

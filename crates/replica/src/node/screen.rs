@@ -81,7 +81,14 @@ impl Screen {
         let mut held: u64 = group.log().proposals_after(0).map(weight).sum();
         let held_until = group.log().last().index;
         let now_ms = own_time_ms(group);
+        let mut page = group.pages_logged();
         let acceptable = |&(entry, index): &(&Entry, u64)| {
+            let is_past = entry.proposal().is_none_or(|it| {
+                has_come(group, it.round)
+                    || index <= commit
+                        && going_back::has_come_back_after(group, &mut self.proof, from, page)
+            });
+            page += u64::from(index > held_until && entry.proposal().is_some());
             let timely = entry.proposal().is_none_or(|proposal| {
                 held += u64::from(index > held_until) * weight(proposal);
                 let releases = index <= held_until + 1 && would_release(group, signing, proposal);
@@ -94,7 +101,7 @@ impl Screen {
             });
             let is_unwarranted = matches!(entry.command, Command::GoBack(_))
                 && !going_back::is_warranted(group, from, (entry, index));
-            timely && !is_unwarranted && is_plausible(group, &entry.command)
+            is_past && timely && !is_unwarranted && is_plausible(group, &entry.command)
         };
         let indexed = entries.iter().zip(previous.index + 1..);
         indexed.take_while(acceptable).count()
@@ -175,13 +182,12 @@ fn is_plausible(group: &Group, command: &Command) -> bool {
     match command {
         Command::Publish(proposal) | Command::GoBack(proposal) => {
             let named = directories.named(proposal.directory, proposal.round);
-            has_come(group, proposal.round)
-                && named.is_ok_and(|it| {
-                    it.activation <= proposal.round
-                        && proposal.fits(it, shard)
-                        && (proposal.is_attested(it, shard)
-                            || may_predate_committees(group, proposal, it))
-                })
+            named.is_ok_and(|it| {
+                it.activation <= proposal.round
+                    && proposal.fits(it, shard)
+                    && (proposal.is_attested(it, shard)
+                        || may_predate_committees(group, proposal, it))
+            })
         }
         Command::Membership(Change::AddLearner(relay)) => group.setup.was_ever_listed(*relay),
         Command::Membership(Change::BeginSwap { version, voters }) => {

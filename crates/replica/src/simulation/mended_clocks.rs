@@ -1,6 +1,6 @@
 //! Clocks that were ahead together.
 
-use super::scenarios::running;
+use super::scenarios::{running, running_among};
 use super::world::{DAY_MS, World};
 
 fn with_mended_clocks(were_ahead_ms: i64) -> World {
@@ -38,6 +38,23 @@ fn a_shard_goes_back_although_a_minority_is_still_ahead_and_all_have_rebooted() 
     (0..5).for_each(|it| world.cut_power(it));
     (0..5).for_each(|it| world.start(it));
     world.publish(4, 30_000).unwrap();
+}
+
+#[test]
+fn a_replica_that_missed_the_false_time_catches_up_when_the_shard_needs_it() {
+    for count in 3..=6 {
+        let mut world = running_among(count as u8, 1);
+        world.settled_error_ms = 3_600_000;
+        world.kill(count - 1);
+        for error_ms in [3_600_000, 0] {
+            (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = error_ms);
+            world.checker.may_go_back = true;
+            world.publish(4, 15_000).unwrap();
+        }
+        (1..count.div_ceil(2)).for_each(|it| world.kill(it));
+        world.start(count - 1);
+        world.publish(8, 20_000).unwrap();
+    }
 }
 
 #[test]

@@ -292,8 +292,10 @@ fn a_rebalance_closes_old_versions_and_ends_although_a_replacement_is_planned() 
         ));
         world.publish("");
     }
-    world.hand_directories_to(3);
-    world.start_relay(3);
+    for relay in [3, 4] {
+        world.hand_directories_to(relay);
+        world.start_relay(relay);
+    }
     world.rebalance();
     assert!(world.newest().oldest_named >= Some(3));
 }
