@@ -58,9 +58,7 @@ struct Insiders {
 }
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
-    // At the whole pace each takes about as long as four usual ones.
-    let length = if options.subscribes() { 1 } else { 4 };
-    let trials = options.trials(length).max(FEWEST_TRIALS);
+    let trials = options.trials(1).max(FEWEST_TRIALS);
     compare(&options.plain(), folder, trials, false)
 }
 
