@@ -1,11 +1,15 @@
-# A newcomer who is added alone gets the next ballot's code
+# A newcomer who was added alone got the next ballot's code
 
-**Found by** a model testing kept values. **Open**, as `newcomer-alone-gets-next-value`.
+**Found by** a model testing kept values.
 
 **How it showed.** A ballot was scheduled. The next ballot's codes came in two steps, both with `--keep-values`: first a newcomer, and then the whole list. He got the first ballot with the second's code.
 
-**Cause.** Keeping all fields closes an edition only of those that change for someone. A change that has only newcomers closes none, so his code counts as the first ballot's.
+**Cause.** Keeping all fields closes an edition only of those that change for someone. A change that has only newcomers closes none, so his code counted as the first ballot's.
+
+**Fix.** A series notes who came with a list whose values were kept from it. An edition that is closed later leaves them out, so his text is held until she gives him a code for it.
 
 **What failed.** Closing every field of the newcomer's also froze fields that had not changed.
 
-**Test.** `a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes`, an expected failure.
+**Limit.** Until a field changes for someone else, nothing tells his code from his flat's number, and he gets both. `--keep-field` names the field at once.
+
+**Test.** `a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes`.

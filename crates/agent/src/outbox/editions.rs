@@ -35,7 +35,11 @@ pub struct Edition {
 
 /// A series' editions, under the number of its first alert. Its other fields are as on the roster.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Editions(pub Vec<Edition>);
+pub struct Editions {
+    pub closed: Vec<Edition>,
+    /// Those who came with a list whose values were kept from the series. No later edition has them.
+    pub newcomers: RoaringBitmap,
+}
 
 impl Row for Editions {
     const TABLE: Table = Table::Editions;
@@ -81,7 +85,16 @@ impl Editions {
         (self.of(&group_key(field))).is_some_and(|it| !it.has(person) || it.blanks.contains(person))
     }
 
+    /// The people of an edition that is closed when the roster ends at `end`.
+    pub fn people_before(&self, end: u32) -> Vec<Range<u32>> {
+        let mut start = 0;
+        (self.newcomers.range(..end).chain([end]))
+            .map(|gap| std::mem::replace(&mut start, gap + 1)..gap)
+            .filter(|it| !it.is_empty())
+            .collect()
+    }
+
     pub fn of(&self, key: &str) -> Option<&Edition> {
-        self.0.iter().find(|it| it.key == key)
+        self.closed.iter().find(|it| it.key == key)
     }
 }

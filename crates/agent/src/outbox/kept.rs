@@ -144,7 +144,7 @@ impl View {
         person: Person,
     ) -> Option<Person> {
         let mut person = roles.expand(person);
-        for edition in &self.editions.0 {
+        for edition in &self.editions.closed {
             if let Some(values) = kept.other(edition, number, &Values::of(&person, &edition.key)) {
                 values.put(&mut person, &edition.key);
             }
@@ -169,7 +169,7 @@ impl View {
 
 /// Erases the copies for these alerts' texts, and those for editions that no series has.
 pub(super) fn erase(store: &Store, alerts: &RoaringBitmap) -> Result<(), Error> {
-    let editions = Editions::all(store)?.into_values().flat_map(|it| it.0);
+    let editions = Editions::all(store)?.into_values().flat_map(|it| it.closed);
     let editions = BTreeSet::from_iter(editions.map(|it| it.id));
     let mut end = u32::MAX;
     while let Some(person) = store.number_before::<Kept>(end)? {

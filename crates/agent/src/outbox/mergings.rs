@@ -41,7 +41,7 @@ pub struct Mergings {
 
 impl Mergings {
     pub(super) fn new(series: BTreeMap<u32, Editions>, erasures: u64) -> Self {
-        let all = series.values().flat_map(|it| &it.0);
+        let all = series.values().flat_map(|it| &it.closed);
         let editions = BTreeMap::from_iter(all.map(|it| (it.id, it.clone())));
         Self {
             alerts: BTreeMap::new(),

@@ -303,20 +303,22 @@ impl Rewording {
                 if let Some(&id) = self.closed.get(&key)
                     && editions.of(&key).is_none()
                 {
-                    let end = match roles.says_who_she_is(field) {
-                        true => u32::MAX,
-                        false => first_new,
+                    let people = match roles.says_who_she_is(field) {
+                        true => std::iter::once(0..u32::MAX).collect(),
+                        false => editions.people_before(first_new),
                     };
-                    editions.0.push(Edition {
+                    editions.closed.push(Edition {
                         id,
                         key,
-                        people: std::iter::once(0..end).collect(),
+                        people,
                         blanks: RoaringBitmap::new(),
                     });
+                } else if self.takes_new(field) == Some(false) && !roles.says_who_she_is(field) {
+                    (editions.newcomers).insert_range(first_new..first_new + self.newcomers);
                 }
             }
         }
-        for edition in all.values_mut().flat_map(|it| &mut it.0) {
+        for edition in all.values_mut().flat_map(|it| &mut it.closed) {
             let is_mended = self.takes_new(&edition.key) == Some(true) && alerts.is_latest(edition);
             if is_mended && self.newcomers > 0 {
                 edition.people.push(first_new..first_new + self.newcomers);
@@ -328,7 +330,9 @@ impl Rewording {
                 edition.key = group_key(name);
             }
         }
-        all.retain(|series, it| !it.0.is_empty() && alerts.series.get(series) != Some(it));
+        all.retain(|series, it| {
+            *it != Editions::default() && alerts.series.get(series) != Some(it)
+        });
         all
     }
 

@@ -210,7 +210,6 @@ fn the_correction_of_a_ballot_that_was_cancelled_part_way_has_its_codes() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: newcomer-alone-gets-next-value")]
 fn a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes() {
     let mut bench = with_codes();
     let alert = bench.sent(later(ballot(), SOON_MS));
@@ -221,8 +220,8 @@ fn a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes() {
     bench.enrol("7", "new");
     start(&mut bench, alert);
     assert_eq!(bench.texts("0"), ["use rent0"]);
-    assert!(
-        bench.texts("new").is_empty(),
-        "open bug: newcomer-alone-gets-next-value"
-    );
+    assert!(bench.texts("new").is_empty());
+    answer(&mut bench, one(7, "rent7"), "take_new");
+    bench.drain();
+    assert_eq!(bench.texts("new"), ["use rent7"]);
 }
