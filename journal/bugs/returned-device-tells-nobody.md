@@ -10,6 +10,6 @@
 
 **Cost.** One notice to every member, as after a restore. That is paid even if the other device's listing never took effect.
 
-**Not changed.** The returned device asks for no review, and does not know whom the other cut off or removed. That is [still open](returned-device-forgets-cut-offs.md).
+**Since then** a return [asks for a review](returned-device-forgets-cut-offs.md), which does the same.
 
 **Test.** `a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore`.

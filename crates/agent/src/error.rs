@@ -127,7 +127,7 @@ pub enum Refusal {
     #[error("this machine's disk is full; free some space")]
     DiskFull,
     #[error(
-        "this agent cannot be sure that it has your latest changes (it was restored from a backup, copied, or upgraded from before 0.5.0, or its disk lost a write), so it sends nothing until you have reviewed it; use the console or `lantern org review`"
+        "this agent cannot be sure that it has your latest changes (it was restored from a backup, copied, or upgraded from before 0.5.0, its disk lost a write, or another device had its place), so it sends nothing until you have reviewed it; use the console or `lantern org review`"
     )]
     NeedsReview,
     #[error(

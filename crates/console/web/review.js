@@ -104,7 +104,7 @@ export const showReview = coalesced(form, async () => {
   const answers = [...new FormData(form)];
   $("p", "review-date").textContent = review.backup_ms
     ? `This backup or copy was made on ${time(review.backup_ms)}. Whatever you did after that is undone.`
-    : "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.";
+    : "Recent changes may be undone: the disk lost a write, another device had this one's place, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.";
   $("ul", "review-redo").replaceChildren(...items(review.redo));
   fill("alerts", await Promise.all(review.alerts.map(alertChoice)), review.alerts_total, ALERT_CHOICES);
   fill("invitations", review.invitations.map(invitationChoice), review.invitations_total, INVITATION_CHOICES);

@@ -37,33 +37,31 @@ impl Worker {
         Err(Error::Conflict(reason.into()))
     }
 
-    /// What is overdue at a review, she decides there.
-    pub(super) fn inherited_after_review(&self) -> Inherited {
+    /// What is overdue at a review, she decides there. What she cancels, the other device may still have sent.
+    pub(super) fn inherited_after_review(&self, cancelled: &RoaringBitmap) -> Inherited {
         let overdue = self.outbox.starts.range(..=(self.clock.now_ms(), u32::MAX));
         let mut inherited = self.inherited.clone();
-        inherited.numbers -= RoaringBitmap::from_iter(overdue.map(|it| it.1));
+        inherited.numbers -= RoaringBitmap::from_iter(overdue.map(|it| it.1)) - cancelled;
         inherited
     }
 
     /// A recovery of the federation's key can give a device its place back. It takes over like a new one,
-    /// and tells phones as after a restore, since it cannot know what the other told them.
-    pub(super) fn note_return(&mut self) {
+    /// after a review, since its roster is as stale as a backup's.
+    pub(super) fn note_return(&mut self) -> Result<(), Error> {
         let rival = self
             .listing
             .last_rival(self.inherited.takeover_ms.is_some());
         if let Some(rival) = rival.filter(|it| *it > self.inherited.rival) {
+            // This comes first, so that a crash in between finds the return again.
+            self.ask_for_review(None)?;
             // The other device still has those that were cancelled here.
             let shared = &self.inherited.numbers | &self.outbox.open.numbers;
             self.inherited.share(&shared);
             self.inherited.rival = rival;
-            self.roster.advance_serials(None, true);
-            self.marks.handle_reset();
             // The next start would find the same.
-            let _unwritten = self.store.transaction(|| {
-                self.store.put(0, &self.roster.summary)?;
-                self.store.put(0, &self.inherited)
-            });
+            let _unwritten = self.store.put(0, &self.inherited);
         }
+        Ok(())
     }
 
     /// The time, once a receipt has shown the takeover that alerts are waiting for.

@@ -172,8 +172,7 @@ impl Worker {
         if self.outbox.counts.queued > 0 {
             self.upkeep.compaction.postpone(&self.clock);
         }
-        self.note_return();
-        Ok(())
+        self.note_return()
     }
 
     /// Most notices are about cover, and end here without a change of thread.
@@ -347,8 +346,8 @@ impl Worker {
             return Ok(());
         }
         let has_new_directory = self.listing.take_news(&self.store);
-        if has_new_directory {
-            self.note_return();
+        if has_new_directory || self.health.troubled {
+            self.note_return()?;
         }
         self.health.write_outages(&self.store);
         self.attempt(Self::settle);

@@ -104,7 +104,7 @@ impl Worker {
     }
 
     /// Does to a folder that was copied back what a restore does to a backup.
-    fn ask_for_review(&mut self, backup_ms: Option<u64>) -> Result<(), Error> {
+    pub(super) fn ask_for_review(&mut self, backup_ms: Option<u64>) -> Result<(), Error> {
         self.keys.cohorts.retire_if(|_| true);
         self.keys.note_change(self.clock.instant());
         self.keys.flush(&self.store)?;
@@ -188,7 +188,10 @@ impl Worker {
         self.requeue()?;
         self.outbox.flush(&self.store)?;
         self.store.write_off_losses()?;
-        let (inherited, mut profile) = (self.inherited_after_review(), self.profile.clone());
+        let (inherited, mut profile) = (
+            self.inherited_after_review(&cancelled),
+            self.profile.clone(),
+        );
         profile.unreviewed = None;
         let mut ended = Vec::new();
         for number in &cancelled {

@@ -157,7 +157,7 @@ fn describe_review(review: &Option<Review>) -> String {
     };
     let mut lines = vec![match review.backup_ms {
         Some(_) => backup_date(review.backup_ms) + " It knows of nothing later.",
-        None => "Recent changes may be undone: the disk lost a write, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.".into(),
+        None => "Recent changes may be undone: the disk lost a write, another device had this one's place, or nothing tells this store from an old copy, as after an upgrade from before 0.5.0.".into(),
     }];
     let before = "Before you confirm, or alerts may reach the wrong phones:";
     for (when, steps) in [(before, &review.redo), ("Afterwards:", &review.afterwards)] {

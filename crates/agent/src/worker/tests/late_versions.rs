@@ -5,8 +5,8 @@
 use super::restore::{restore, successor};
 use super::steps::*;
 use super::*;
-use crate::AlertId;
 use crate::worker::clock::SKIPPED_MS;
+use crate::{AlertDecision, AlertId, Decisions};
 use Device::{New, Old};
 
 const MINUTE_MS: u64 = 60_000;
@@ -130,6 +130,32 @@ impl Story {
         assert!(self.bench.texts("0").is_empty(), "it went unasked");
         assert!(self.bench.alert(self.alert).slowed);
         assert_eq!(self.bench.worker().cancel(self.alert).unwrap().may_have, 2);
+        self.can_be_corrected_at(minute);
+    }
+
+    /// The same for a device that has its place back, which asks her at its review.
+    #[track_caller]
+    fn is_reviewed_and_can_be_corrected_at(&mut self, minute: u64) {
+        self.bench.put("1", "", &["North"]);
+        self.run_at(minute);
+        assert!(self.bench.texts("0").is_empty(), "it went unasked");
+        self.review(AlertDecision::Cancel).run_at(minute + 1);
+        assert_eq!(self.bench.alert(self.alert).may_have, 2);
+        self.can_be_corrected_at(minute);
+    }
+
+    #[track_caller]
+    fn review(&mut self, decision: AlertDecision) -> &mut Self {
+        let decisions = Decisions {
+            other_alerts: Some(decision),
+            ..Decisions::default()
+        };
+        self.bench.worker().confirm(decisions).unwrap();
+        self
+    }
+
+    #[track_caller]
+    fn can_be_corrected_at(&mut self, minute: u64) {
         self.bench.sent(correction(self.alert, "Tuesday"));
         self.run_at(minute + 10).bench.drain();
         assert_eq!(self.bench.phones_with("Tuesday"), 2);
@@ -169,7 +195,7 @@ fn an_old_device_that_gets_its_place_back_may_send_what_she_kept() {
             }
             it.sign(&[Old], back).publish().run_at(45);
             it.sign(&[New], again).run_at(70);
-            it.publish().waits_and_can_be_corrected_at(90);
+            it.publish().is_reviewed_and_can_be_corrected_at(90);
         }
     }
 }
@@ -181,7 +207,8 @@ fn a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore() {
     it.bench.enrol("ana", "ana");
     it.bench.drain();
     it.sign(&[New], 10).publish().run_at(20);
-    it.sign(&[Old], 30).publish().run_at(40).bench.drain();
+    it.sign(&[Old], 30).publish().run_at(40);
+    it.review(AlertDecision::Send).run_at(41).bench.drain();
     it.run_at(50).bench.drain();
     let device = it.bench.worker().listing.device.verifying_key();
     let phone = &it.bench.phones["ana"];
@@ -201,7 +228,7 @@ fn so_may_one_whose_return_is_withdrawn_late() {
     it.sign(&[New], 10).publish().run_at(20);
     it.sign(&[Old], 50).publish().run_at(30);
     it.sign(&[New], 40).run_at(70);
-    it.publish().waits_and_can_be_corrected_at(90);
+    it.publish().is_reviewed_and_can_be_corrected_at(90);
 }
 
 #[test]
@@ -213,7 +240,6 @@ fn so_may_one_beside_which_she_was_listed_by_mistake() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: returned-device-forgets-cut-offs")]
 fn a_device_that_has_its_place_back_sends_nothing_to_a_phone_that_its_successor_cut_off() {
     let mut it = Story::on_old_device();
     it.bench.worker().cancel(it.alert).unwrap();
@@ -241,10 +267,16 @@ fn a_device_that_has_its_place_back_sends_nothing_to_a_phone_that_its_successor_
     // It may refuse until she has reviewed the roster.
     _ = it.bench.send(to_all("Secret"));
     it.run_at(45);
-    assert!(
-        !it.bench.texts("lost").contains(&"Secret"),
-        "open bug: returned-device-forgets-cut-offs"
-    );
+    assert!(!it.bench.texts("lost").contains(&"Secret"));
+
+    let new = it.bench.pair("ana".into());
+    it.bench.worker().cut_off(vec!["ana".into()], None).unwrap();
+    it.review(AlertDecision::Send);
+    it.bench.worker().enrol(vec![new]).unwrap();
+    it.bench.sent(to_all("Secret"));
+    it.run_at(50).bench.drain();
+    assert_eq!(it.bench.texts("ana"), ["Secret"]);
+    assert_eq!(it.bench.texts("lost"), ["Before"]);
 }
 
 #[test]
@@ -277,7 +309,8 @@ fn the_old_device_holds_what_fell_due_before_a_late_withdrawal() {
     let mut it = Story::on_old_device();
     it.sign(&[New], 20).publish().run_at(10).run_at(30);
     it.sign(&[Old], 15).publish().run_at(90);
-    assert!(it.bench.texts("0").is_empty() && it.bench.alert(it.alert).slowed);
+    assert!(it.bench.texts("0").is_empty());
+    assert_eq!(it.bench.worker().review().unwrap().unwrap().alerts_total, 1);
 }
 
 #[test]
@@ -287,16 +320,20 @@ fn what_she_cancelled_before_the_old_device_came_back_can_be_corrected() {
     assert_eq!(it.bench.worker().cancel(it.alert).unwrap().may_have, 0);
     it.sign(&[Old], 15).publish().run_at(40);
     it.sign(&[New], 80).publish().run_at(90);
+    it.review(AlertDecision::Send).run_at(91);
     assert_eq!(it.bench.alert(it.alert).may_have, 1);
 }
 
 #[test]
-fn what_is_due_after_her_return_goes_unasked() {
+fn what_is_due_after_her_return_and_review_goes_unasked() {
     for (from, until) in [(30, 35), (100, 120)] {
         let mut it = Story::new();
         it.sign(&[New], 10).publish().run_at(20);
         it.sign(&[Old], from).sign(&[New], until).publish();
-        it.run_at(40).run_at(90);
+        it.run_at(40)
+            .review(AlertDecision::Send)
+            .run_at(41)
+            .run_at(90);
         assert_eq!(it.bench.texts("0"), ["Monday"], "{from} to {until}");
     }
 }
@@ -311,6 +348,9 @@ fn a_correction_marks_the_text_that_the_old_device_sent_after_she_had_replaced_i
             it.bench.sent(correction(it.alert, "Tuesday"));
             it.sign(between, 40).sign(&[New], until).publish();
             it.run_at(45);
+            if !between.is_empty() {
+                it.review(AlertDecision::Send);
+            }
             if runs_when_due {
                 it.run_at(70).bench.worker().flush();
             }
@@ -339,7 +379,7 @@ fn a_correction_marks_the_text_that_the_old_device_sent_after_she_had_edited_it(
         .unwrap()
         .alert;
     it.sign(&[Old], 40).sign(&[New], 80).publish().run_at(90);
-    it.bench.worker().cancel(edited).unwrap();
+    it.review(AlertDecision::Cancel).run_at(91);
     it.bench.sent(correction(edited, "Tuesday"));
     it.run_at(100).bench.drain();
     assert_eq!(it.bench.texts("0"), ["Tuesday"]);
