@@ -15,6 +15,8 @@ use crate::{Error, State};
 #[derive(Default)]
 pub struct ShardTimes {
     last_ms: BTreeMap<Shard, u64>,
+    /// The latest time that a receipt and this machine's clock have both reached.
+    agreed_ms: Option<u64>,
     /// The time to which one has gone back, until that has been dealt with.
     pub back_to_ms: Option<u64>,
 }
@@ -23,8 +25,10 @@ impl Worker {
     pub(super) fn note_shard_time(&mut self, shard: Shard, ms: u64) {
         // A shard that has stopped gives an old receipt first, so this machine's clock must agree.
         let now_ms = ms.max(self.clock.wall_ms());
-        let was_ahead = self.shard_times.last_ms.is_empty()
-            && self.latest_stored_ms() > Some(now_ms + CLOCK_TOLERANCE_MS);
+        let agreed_ms = (self.shard_times.agreed_ms).or_else(|| self.latest_stored_ms());
+        let was_ahead = agreed_ms > Some(now_ms + CLOCK_TOLERANCE_MS);
+        self.shard_times.agreed_ms =
+            (agreed_ms.filter(|_| !was_ahead)).max(Some(ms.min(self.clock.wall_ms())));
         let has_gone_back = self.shard_times.last_ms.insert(shard, ms) > Some(ms);
         if was_ahead || has_gone_back {
             self.shard_times.back_to_ms = Some(now_ms);

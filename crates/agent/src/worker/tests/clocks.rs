@@ -1,5 +1,7 @@
 //! Nothing that cannot be undone rests on this machine's clock.
 
+use lantern_protocol::Shard;
+
 use super::steps::*;
 use super::*;
 use crate::{AlertId, Preferences, State};
@@ -290,4 +292,26 @@ fn a_wait_is_as_long_after_a_shard_has_gone_back_while_the_agent_was_off() {
     bench.stop_and_start();
     bench.round(|_| true);
     assert!(bench.alert(vote).send_ms.abs_diff(now_ms() + HOUR_MS) < SOON_MS);
+}
+
+#[test]
+fn a_false_expiry_is_undone_although_this_clock_is_mended_after_the_relays() {
+    for restarts in [false, true] {
+        let mut bench = Bench::new(1);
+        bench.round(|_| true);
+        let id = bench.sent(later(expiring("Gas", HOUR_MS), HOUR_MS / 2));
+        let worker = work_by(&mut bench, 2 * HOUR);
+        worker.note_shard_time(Shard(0), now_ms() + 2 * HOUR_MS);
+        worker.clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+        work_by(&mut bench, 2 * HOUR).flush();
+        assert_eq!(bench.alert(id).state, State::Expired);
+        if restarts {
+            bench.stop_and_start();
+        }
+        work_by(&mut bench, 2 * HOUR).note_shard_time(Shard(0), now_ms() - SOON_MS);
+        work_by(&mut bench, 2 * HOUR);
+        bench.round(|_| true);
+        bench.work();
+        assert_eq!(bench.alert(id).state, State::Scheduled);
+    }
 }
