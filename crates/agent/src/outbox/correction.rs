@@ -101,7 +101,12 @@ impl Checker<'_> {
             true => self.audience_now(version)?,
             false => version.reached(),
         };
-        Ok((theirs & self.roster.enrolled()).is_subset(audience))
+        // Someone who has no phone may have one by the time that it starts.
+        let reachable = match version.state() {
+            State::Scheduled => self.roster.willing(),
+            _ => self.roster.enrolled().clone(),
+        };
+        Ok((theirs & reachable).is_subset(audience))
     }
 
     /// The versions that a correction stops or is now the correction of, with their numbers.

@@ -194,7 +194,9 @@ impl Series {
     /// The corrections that a restored store could send as newer. Each is named only to those whom it was
     /// for, since others must not learn of it.
     fn outranked_by(&self, alert: &Stored) -> Threads<Vec<u16>> {
-        let earlier = self.versions.iter().rev().filter_map(|it| {
+        let before =
+            Vec::from_iter((self.versions.iter()).take_while(|it| it.trace.id != alert.id));
+        let earlier = before.into_iter().rev().filter_map(|it| {
             let erased = (it.number != self.number).then_some(it.trace.id);
             Some((
                 it.row.as_ref().map_or(erased, Stored::repeatable_id)?,

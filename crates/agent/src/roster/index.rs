@@ -142,11 +142,13 @@ impl Roster {
         self.opt_outs.present.intersection_len(among)
     }
 
-    /// The id of everyone who has not opted out.
+    /// Everyone who has not opted out.
+    pub fn willing(&self) -> RoaringBitmap {
+        &self.present - &self.opt_outs.present
+    }
+
     pub(super) fn willing_ids(&self) -> impl Iterator<Item = &str> {
-        (&self.present - &self.opt_outs.present)
-            .into_iter()
-            .filter_map(|it| self.id(it))
+        self.willing().into_iter().filter_map(|it| self.id(it))
     }
 
     /// As [`number`](Self::number), for someone who must have a phone.

@@ -407,3 +407,35 @@ fn only_keyed_versions_soon_after_an_upgrade_are_untagged() {
         [0, 7, 7]
     );
 }
+
+#[test]
+fn a_scheduled_correction_does_not_outrank_one_that_was_written_after_it() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(to_all("Monday"));
+    bench.drain();
+    let second = bench.sent(later(correction(first, "Tuesday"), HOUR_MS));
+    let third = bench.sent(Draft {
+        corrects: Some(first),
+        ..keyed("key", later(to("0", "Wednesday"), 2 * HOUR_MS))
+    });
+    bench.skip_to(second);
+    (0..10).for_each(|_| bench.round(|_| true));
+    bench.drain_after(third);
+    assert_eq!(bench.unmarked("0"), ["Wednesday"]);
+    assert_eq!(bench.unmarked("1"), ["Tuesday"]);
+}
+
+#[test]
+fn a_correction_for_others_takes_no_scheduled_alert_from_someone_between_phones() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(later(to_all("Monday"), HOUR_MS));
+    bench.worker().cut_off(vec!["1".into()], None).unwrap();
+    let refusal = bench.send(Draft {
+        corrects: Some(first),
+        ..to("0", "Tuesday")
+    });
+    assert!(matches!(refusal, Err(Error::Conflict(_))));
+    bench.enrol("1", "new");
+    bench.drain_after(first);
+    assert_eq!(bench.texts("new"), ["Monday"]);
+}
