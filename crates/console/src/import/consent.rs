@@ -3,13 +3,14 @@
 
 use lantern_agent::headings::{is_among, simplify};
 
-use super::cell::whole_number;
+use super::cell::{value, whole_number};
 use super::dates::{self, Date};
 use super::headings::{Consent, speaks_of_leaving};
 
 // These are as `simplify` leaves a value.
 const YES: &str = "yes y true t 1 x on checked ticked si sí sim oui ja vrai wahr verdadero";
 const NO: &str = "no n false f 0 off unchecked unticked non não nein nee faux falsch falso never";
+const TICKS: &str = "checked ticked";
 const NOTHING: &str = "none na nil null";
 const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
 const BEFORE_DATES: &str = "asked confirmed checked since";
@@ -41,8 +42,17 @@ pub fn has_opted_out(value: &str, consent: Consent) -> Option<bool> {
         Consent::Status => (!speaks_of_leaving(value)).then_some(false),
         _ => dates::read(value).map(|it| it == Date::Real && consent == Consent::OptOut),
     };
-    let blank = value.is_empty().then_some(false);
+    let blank = value.is_empty().then_some(consent == Consent::Ticks);
     blank.or_else(|| word(value)).or_else(dated).or_else(other)
+}
+
+/// Some programs write nothing at all for a box that is not ticked.
+pub fn of_column<'a>(cells: impl Iterator<Item = &'a str>, sense: Consent) -> Consent {
+    let mut filled = cells.map(value).filter(|it| !it.is_empty()).peekable();
+    let has_boxes = sense == Consent::OptIn
+        && filled.peek().is_some()
+        && filled.all(|it| is_among(&simplify(it), TICKS));
+    if has_boxes { Consent::Ticks } else { sense }
 }
 
 pub fn is_yes_or_no(value: &str) -> bool {

@@ -43,6 +43,8 @@ pub enum Consent {
     OptOut,
     /// By a no.
     OptIn,
+    /// By a blank, among boxes that are ticked.
+    Ticks,
     /// By a word such as "unsubscribed", among any others.
     Status,
 }

@@ -6,7 +6,7 @@ use lantern_agent::{Choice, EXPORT_HEADINGS, Meaning, Roles, group_key, is_withi
 
 use super::assigned::{self, Assigned, Source};
 use super::cell::{self, FAULT_MARK};
-use super::consent::has_opted_out;
+use super::consent::{self, has_opted_out};
 use super::headings::{self, Consent, id_rank};
 use super::options::Choices;
 use super::table::{Row, STATUS_HEADING, Table};
@@ -126,6 +126,13 @@ impl Layout {
                     && opts_out_of_something(cells.clone(), given(index)) =>
                 {
                     "may say who has opted out"
+                }
+                Some(sense)
+                    if column.role == Role::OptOut
+                        && consent::of_column(cells.clone(), sense) == Consent::Ticks
+                        && opts_out_by_sense(cells.clone(), sense, given(index)) =>
+                {
+                    "may opt out everyone whose box is not ticked"
                 }
                 Some(sense)
                     if column.role == Role::Field
@@ -254,7 +261,10 @@ fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
 /// How a column of opt-outs says so. Where a status has words such as "unsubscribed", its other
 /// words are no refusal.
 fn chosen_consent<'a>(mut cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> Consent {
-    let usual = headings::sense(heading).unwrap_or(Consent::OptOut);
+    let usual = consent::of_column(
+        cells.clone(),
+        headings::sense(heading).unwrap_or(Consent::OptOut),
+    );
     let is_out = |it, consent| has_opted_out(cell::value(it), consent) == Some(true);
     let has_words = headings::is_status(heading)
         && cells.clone().any(|it| is_out(it, Consent::Status))
@@ -275,6 +285,7 @@ fn opts_out_by_sense<'a>(
     sense: Consent,
     heading: &str,
 ) -> bool {
+    let sense = consent::of_column(cells.clone(), sense);
     let is_number = |it: &str| it.contains(char::is_numeric) && !it.contains(char::is_alphabetic);
     let is_amount = |it: &str| is_number(it) && has_opted_out(it, sense).is_none();
     // Under "Subscription", a 0 among such numbers is no refusal.

@@ -312,3 +312,12 @@ fn a_total_in_capitals_below_a_gap_is_a_question() {
     let list = "ID,Name,Flat,Rent\n1,Ana Ruiz,3B,500\n2,Bo Li,1A,600\n\n12,Paid Up,,\n";
     assert_stops(list, "", "may be a note");
 }
+
+#[test]
+fn a_box_that_is_not_ticked_under_subscribed_is_a_question() {
+    let list = "id,Name,Subscribed\n1,Ana,checked\n2,Bo Li,\n";
+    assert_stops(list, "", "whose box is not ticked");
+    let chosen = people(list, "opt_out=Subscribed");
+    assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
+    assert_eq!(people("id,Name,Subscribed\n1,Ana,checked\n", ""), ["1/Ana"]);
+}

@@ -1,0 +1,11 @@
+# People whose box under Subscribed was not ticked went on getting alerts
+
+**Found by** a model testing imports. It came with the fix that made "checked" a yes.
+
+**How it showed.** Airtable writes "checked" or nothing. The import asked nothing, and took every blank for consent.
+
+**Cause.** Each cell was read alone, and a blank says nothing.
+
+**Fix.** In a column of opt-ins that has only ticks and blanks, a blank is a no. Someone may only never have been asked, so the import stops until the organizer chooses that column.
+
+**Test.** `a_box_that_is_not_ticked_under_subscribed_is_a_question`.
