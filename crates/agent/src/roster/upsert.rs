@@ -109,9 +109,11 @@ impl Roster {
     ) -> Result<Vec<Change>, Error> {
         let (upserts, mut changes) = (Vec::from_iter(upserts), Vec::new());
         let typed = upserts.iter().filter(|it| {
-            it.version.as_deref() == Some(NO_VERSION) && it.renamed != Some(Renamed::New)
+            let is_typed = it.uid.is_some() || it.version.as_deref() == Some(NO_VERSION);
+            is_typed && it.renamed != Some(Renamed::New)
         });
-        twins::check(self, typed.map(|it| it.person.id.as_str()))?;
+        let own = |it: &Upsert| self.id(self.number(it.uid.as_ref()?).ok()?);
+        twins::check(self, typed.map(|it| (it.person.id.as_str(), own(it))))?;
         for upsert in upserts {
             let (number, known) = self.holder(store, &upsert)?;
             let is_named_exactly = upsert.uid.is_some() && upsert.version.is_some();

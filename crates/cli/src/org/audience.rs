@@ -25,7 +25,7 @@ pub struct Whom {
     #[arg(long, value_name = "GROUP")]
     except_group: Vec<String>,
     /// Another text for those with this value, such as Language=Spanish. Everyone else gets the main text.
-    #[arg(long, num_args = 2, value_names = ["FIELD=VALUE", "TEXT"])]
+    #[arg(long, num_args = 2, allow_hyphen_values = true, value_names = ["FIELD=VALUE", "TEXT"])]
     text_for: Vec<String>,
 }
 
@@ -82,7 +82,7 @@ impl Whom {
         let (mut all, mut given) = (earlier, Vec::new());
         for [whom, text] in self.text_for.as_chunks().0 {
             let (field, value) = field_value(whom)?;
-            let (key, text) = (value_key(&value), &super::text::read(text)?);
+            let (key, text) = (value_key(&value), &super::text::read_positional(text)?);
             ensure!(!given.contains(&key), "{value:?} has two texts");
             let texts = all.get_or_insert_with(|| Texts {
                 field: field.clone(),

@@ -254,8 +254,8 @@ fn cut_off(client: &Client, wanted: CutOffs, json: bool) -> Result<()> {
 }
 
 fn add(client: &Client, args: Add, json: bool) -> Result<()> {
-    if args.new_id.is_some() {
-        // A slip in the old id must not add someone under the new one.
+    if args.new_id.is_some() || !args.leave.is_empty() {
+        // A slip in the id must not add someone.
         person(client, &args.id)?;
     }
     if !args.leave.is_empty() {

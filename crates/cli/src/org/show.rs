@@ -44,6 +44,10 @@ pub fn preview(preview: &Preview) -> String {
             count(preview.delayed)
         ),
     };
+    let opted_out = match preview.opted_out {
+        0 => String::new(),
+        people => format!(", and {people} opted out"),
+    };
     let in_place = match preview.in_place {
         0 => String::new(),
         due => format!(
@@ -52,9 +56,9 @@ pub fn preview(preview: &Preview) -> String {
         ),
     };
     format!(
-        "For {} ({} left out, not enrolled). {} bytes. {pace}, with {} notifications already queued.{}{in_place}{}",
+        "For {} ({} left out, not enrolled{opted_out}). {} bytes. {pace}, with {} notifications already queued.{}{in_place}{}",
         count(preview.recipients),
-        preview.not_enrolled,
+        preview.not_enrolled - preview.opted_out,
         preview.text_bytes,
         preview.queued,
         times(

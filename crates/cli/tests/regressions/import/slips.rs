@@ -12,6 +12,7 @@ fn leaving_a_group_that_does_not_exist_is_refused() {
     her.run("add 1 --group North");
     her.run("add 2 --group South");
     assert!(!succeeds(&her, "add 1 --leave Nrth --group East"));
+    assert!(!succeeds(&her, "add l --leave North"));
     her.run("add 1 --leave south");
     assert_eq!(her.person("1").person.groups, ["North".into()].into());
 }
@@ -25,6 +26,10 @@ fn an_id_that_is_typed_in_another_case_adds_nobody_unasked() {
     assert_eq!(her.count(), 1);
     her.run("add m-102 --name Bo --renamed new");
     assert_eq!(her.count(), 2);
+    her.run("add M-103");
+    her.run("add M-104");
+    assert!(!succeeds(&her, "add M-103 --new-id m-104"));
+    her.run("add M-103 --new-id m-103");
 }
 
 #[test]
