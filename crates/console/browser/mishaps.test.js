@@ -49,6 +49,51 @@ scene("a lost answer says that the alert may have gone", async () => {
   assert.equal(copies("The lift is out."), 1);
 });
 
+/** Holds the agent's answers back while she does something. @param {() => Promise<unknown>} meanwhile */
+async function whileSlow(meanwhile) {
+  let release = () => {};
+  const released = new Promise((resolve) => (release = () => resolve(null)));
+  await page.route(/\/console\/(alerts|people)/, (route) => released.then(() => route.continue()));
+  await meanwhile();
+  release();
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+scene("what comes into the form after the press is not sent", async () => {
+  send("--to", "ada", "--wait", "We meet on Friday.");
+  await write("Everyone", "You owe 900.");
+  await press("We meet on Friday.", "Correct");
+  await message().fill("We meet on Saturday.");
+  await lastPreview();
+  await whileSlow(async () => {
+    await button("Send").click();
+    await message().fill("We meet on Sun");
+    await page.getByRole("button", { name: /^Open: .*You owe 900/ }).click();
+  });
+  await card("We meet on Saturday.").waitFor();
+  assert.deepEqual(["We meet on Sun", "You owe 900."].map(copies), [0, 0]);
+});
+
+scene("an answer about one person is not applied to another whose form she opened meanwhile", async () => {
+  org("add", "t1", "--name", "Ana");
+  org("add", "t2", "--name", "Ben");
+  await go("People");
+  await page.getByRole("button", { name: /^Edit: .?Ana/ }).click();
+  await page.locator("#person-name").fill("Noah");
+  await page.locator("#person-id").fill("t3");
+  await whileSlow(async () => {
+    await button("Save").click();
+    await page.evaluate("document.getElementById('person').close()");
+    await page.getByRole("button", { name: /^Edit: .?Ben/ }).click();
+  });
+  await answer("Someone new");
+  await see(/Saved .?Noah/);
+  const ids = ["t1", "t2", "t3"].filter((id) => org("people", "--json").includes(`"${id}"`));
+  assert.deepEqual(ids, ["t2", "t3"]);
+  await page.locator("#person").waitFor();
+  await page.keyboard.press("Escape");
+});
+
 scene("typing in the menu of groups selects one", async () => {
   org("add", "ada", "--group", "north");
   await go("Sent");

@@ -195,6 +195,9 @@ export function whole(written) {
 
 export const unsent = () => Object.values(state.all).filter(isWritten);
 
+/** False once it has been discarded. @param {Written} written */
+export const has = (written) => Object.values(state.all).includes(written);
+
 export const canBeKept = () => key !== undefined;
 
 /** Discards the drafts about alerts that have been erased, by anyone, since they hold those texts.

@@ -25,6 +25,8 @@ let isNewcomer = false;
 /** The details that her changes were made to: as shown, but for any that she and a colleague both changed
  * and that she has yet to choose between. */
 let base = detailsOf(undefined);
+/** The presses that have not been dealt with. Until then the form is no other person's. @type {Promise<unknown>} */
+let pressed = Promise.resolve();
 const [news, notice] = [$("div", "person-news"), $("p", "person-notice")];
 
 /** @param {string} field @param {string} value */
@@ -33,6 +35,8 @@ const fieldBox = (field, value) =>
 
 /** @param {Listed} [listed] nobody, to add one */
 export async function edit(listed) {
+  await pressed;
+  if (editor.open) return;
   // The list may have been on the screen for hours.
   const now = listed && (await findPerson(listed.uid));
   if (now === null) throw gone(listed);
@@ -210,10 +214,22 @@ async function doneBesides(what) {
   notice.textContent = `${what} What you have typed is not saved yet.`;
 }
 
+/** If she has closed the form by the time that the work fails, it opens again to say so.
+ * @template {HTMLElement} T @param {T} element @param {() => Promise<unknown>} work */
+const actInForm = (element, work) =>
+  act(element, () => {
+    const outcome = work().catch((problem) => {
+      if (!editor.open) editor.showModal();
+      throw problem;
+    });
+    pressed = Promise.allSettled([pressed, outcome]);
+    return outcome;
+  });
+
 /** A button that acts on the person only while she is as the form shows her.
  * @param {HTMLButtonElement} button @param {(listed: Listed, called: string) => Promise<unknown>} work */
 const actOnPerson = (button, work) =>
-  act(button, () =>
+  actInForm(button, () =>
     (shown ? work(shown, names([shown.person])) : Promise.resolve()).catch(async (problem) => {
       const isStale = problem instanceof Problem && problem.status === 409;
       throw isStale ? await catchUp(problem, "Not done", "Press it again if it is still right.") : problem;
@@ -231,7 +247,7 @@ async function meansStrayParts(person) {
   return strays.length === 0 || confirmed("Save them though they disagree?", body, "Save both");
 }
 
-act($("form", "person-form"), async () => {
+actInForm($("form", "person-form"), async () => {
   notice.replaceChildren();
   const undecided = news.querySelector("tr:has(input):not(:has(:checked))");
   undecided?.querySelector("input")?.focus();

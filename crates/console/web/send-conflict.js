@@ -104,11 +104,11 @@ export function inBrief({ unseen: [first], note, isBarred }) {
 
 /** Shows both versions, and has her draft follow her answer. Returns the preview that she has agreed to,
  * or else whether the draft has changed. @param {Written} written @param {Standing} standing
- * @returns {Promise<Foreseen | boolean>} */
-export async function settle(written, { current, unseen, note, isBarred }) {
+ * @param {import("./send-form.js").Typed} typed @returns {Promise<Foreseen | boolean>} */
+export async function settle(written, { current, unseen, note, isBarred }, typed) {
   const { purpose, original, seen: last } = current;
   if (purpose === "new" || !original || !last || !written.original) return false;
-  const words = message(current);
+  const words = message(current, typed);
   let foreseen;
   let obstacle = "";
   try {

@@ -45,41 +45,62 @@ export function audience(written) {
   return values.to === "person" ? { people: mix.people } : { mix };
 }
 
+/** @param {HTMLInputElement} box */
+const timeIn = (box) => ({
+  value: box.value,
+  isHalf: box.validity.badInput,
+  which: $("select", `${box.id}-which`).value,
+});
+
+/** What is in the form now. By the time that the agent answers, she may have put another draft there. */
+export const readForm = () => ({
+  text: text.value,
+  texts: texts(),
+  kind: radios("kind").value,
+  urgent: urgent.checked,
+  isLater: radios("when").value === "later",
+  sendAt: timeIn(sendAt),
+  expiresAt: timeIn(expiresAt),
+});
+
+/** @typedef {ReturnType<typeof readForm>} Typed */
+
 /** The moment in a box, or null if it is empty.
- * @param {HTMLInputElement} box @param {string} label @param {number | null | undefined} before */
-function moment(box, label, before) {
-  if (box.validity.badInput) throw new Unfinished(`“${label}” is half filled in. Finish it, or clear it.`);
-  if (!box.value) return null;
-  const [all, which] = [moments(box.value), $("select", `${box.id}-which`)];
+ * @param {ReturnType<typeof timeIn>} box @param {string} label @param {number | null | undefined} before */
+function moment({ value, isHalf, which }, label, before) {
+  if (isHalf) throw new Unfinished(`“${label}” is half filled in. Finish it, or clear it.`);
+  if (!value) return null;
+  const all = moments(value);
   if (all.length === 0) throw new Unfinished(`“${label}” is a time that the clocks skip in ${zone()}.`);
-  if (all.length > 1 && !which.value)
+  if (all.length > 1 && !which)
     throw new Unfinished(`“${label}” comes twice that night in ${zone()}. Choose which.`);
-  const ms = all.length > 1 ? Number(which.value) : all[0];
+  const ms = all.length > 1 ? Number(which) : all[0];
   // The box has no seconds, and an alert's time may have.
   return before && before >= ms && before < ms + 60_000 ? before : ms;
 }
 
-/** All but its audience. @param {Written} written @returns {Draft} */
-export function message({ purpose, original, seen = original }) {
-  if (!text.value.trim()) throw new Unfinished("Write your message.");
-  const all = labelled({ text: text.value, texts: texts() });
+/** All but its audience. @param {Written} written @param {Typed} typed @returns {Draft} */
+export function message({ purpose, original, seen = original }, typed) {
+  const { text, texts, kind, urgent, isLater, sendAt, expiresAt } = typed;
+  if (!text.trim()) throw new Unfinished("Write your message.");
+  const all = labelled({ text, texts });
   const unwritten = all.find((it) => !it.text.trim());
   if (unwritten) throw new Unfinished(`Write the text for ${unwritten.whom}, or remove it.`);
-  const later = purpose !== "correct" && radios("when").value === "later";
+  const later = purpose !== "correct" && isLater;
   const send_ms = later ? moment(sendAt, "Send at", original?.send_ms) : null;
   if (later && !(Number(send_ms) > Date.now())) throw new Unfinished("Choose a time that is still to come.");
-  if (expiresAt.validity.badInput || expiresAt.value) $("details", "send-more").open = true;
+  if (expiresAt.isHalf || expiresAt.value) $("details", "send-more").open = true;
   const expires_ms = moment(expiresAt, "Stops mattering at", seen?.expires_ms);
   // Braces that the version she began from had as plain text stay so.
   const hasBraces = (/** @type {{text: string}} */ it) => it.text.includes("{{");
   const isPlain = [original, seen].some((it) => it && labelled(it).some(hasBraces) && !it.merge);
   const corrects = purpose === "correct" ? original?.alert : null;
   return {
-    kind: radios("kind").value,
-    text: text.value,
-    texts: texts(),
+    kind,
+    text,
+    texts,
     merge: all.some(hasBraces) && !isPlain,
-    urgent: urgent.checked,
+    urgent,
     send_ms,
     expires_ms,
     corrects: corrects ?? null,
@@ -90,8 +111,8 @@ export function message({ purpose, original, seen = original }) {
   };
 }
 
-/** @param {Written} written @returns {Draft} */
-export const draft = (written) => ({ to: audience(written), ...message(written) });
+/** @param {Written} written @param {Typed} typed @returns {Draft} */
+export const draft = (written, typed) => ({ to: audience(written), ...message(written, typed) });
 
 /** @param {Written} written */
 function aboutOriginal({ purpose, original, seen }) {

@@ -10,7 +10,7 @@ import { confirmed, guardUnload, wholeList } from "./decide.js";
 import { $, act, coalesced, make, nameAndId, people, smallButton } from "./dom.js";
 import * as drafts from "./drafts.js";
 import { begin, begunBefore, catchUp, inBrief, missedItsTime, settle } from "./send-conflict.js";
-import { draft, fill, form, keep, offerChoices, text, Unfinished } from "./send-form.js";
+import { draft, fill, form, keep, offerChoices, readForm, text, Unfinished } from "./send-form.js";
 import * as previews from "./send-preview.js";
 import { chosen } from "./send-values.js";
 
@@ -26,7 +26,7 @@ const showPreview = coalesced(form, async () => {
   if (!written.tried && !form.ariaBusy && (await hasMissedItsTime(written, standing))) return;
   try {
     if (standing.isBarred) throw new Unfinished();
-    const wanted = draft(standing.current);
+    const wanted = draft(standing.current, readForm());
     const it = await previews.preview(standing.current, wanted);
     if (written !== drafts.active()) return;
     const foreseen = { written: standing.current, wanted, it };
@@ -205,24 +205,26 @@ async function agrees(foreseen, warnings) {
   return confirmed(`Send to ${people(it.recipients)}?`, body, "Yes, send");
 }
 
+/** What goes is what she saw, whatever she does while the agent is slow. */
+const atPress = () => ({ typed: readForm(), read: shown, values: { ...drafts.active().values } });
+
 /** The preview that she has agreed to, if she has. @param {Written} written
- * @returns {Promise<Foreseen | undefined>} */
-async function agreed(written) {
-  const read = shown;
-  const standing = await catchUp(written);
+ * @param {ReturnType<typeof atPress>} pressed @returns {Promise<Foreseen | undefined>} */
+async function agreed(written, { typed, read, values }) {
+  const standing = await catchUp({ ...written, values });
   if (await hasMissedItsTime(written, standing)) {
     keep();
-    return agreed(written);
+    return written === drafts.active() ? agreed(written, atPress()) : undefined;
   }
   if (standing.unseen.length > 0) {
-    const outcome = await settle(written, standing);
+    const outcome = await settle(written, standing, typed);
     if (outcome) {
       restore();
       showSend();
     }
     return typeof outcome === "object" && (await agrees(outcome, [])) ? outcome : undefined;
   }
-  const wanted = draft(standing.current);
+  const wanted = draft(standing.current, typed);
   const foreseen = {
     written: standing.current,
     wanted,
@@ -239,9 +241,10 @@ async function agreed(written) {
 
 /** @param {Written} written */
 async function send(written) {
+  const pressed = atPress();
   if (await isTaken(written)) return;
-  const foreseen = await agreed(written);
-  if (!foreseen) return;
+  const foreseen = await agreed(written, pressed);
+  if (!foreseen || !drafts.has(written)) return;
   written.tried = { ...foreseen.wanted, confirm: foreseen.it.plan, key: drafts.keyOf(written) };
   written.triedValues = JSON.stringify(written.values);
   await drafts.save();
