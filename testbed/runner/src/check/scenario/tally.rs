@@ -26,8 +26,6 @@ pub struct Sent {
 
 /// What must be saved of an alert, beside a column in one of its trial's rounds.
 pub enum Due {
-    /// At the light pace its runs can outlast the trial, and save nobody until they end.
-    NothingMore,
     Member,
     /// A cohort's record, after the so many that she had saved before. Members' own come later.
     Cohort(u64),
@@ -59,7 +57,6 @@ pub fn tally(
                 continue;
             };
             let has_its_due = match alert.due {
-                Due::NothingMore => true,
                 Due::Member => agent.saved(&alert.id)? > 0,
                 Due::Cohort(before) => before < std::mem::replace(&mut records_after, before),
             };

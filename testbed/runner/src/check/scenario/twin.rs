@@ -29,6 +29,8 @@ const LONGEST_LIST: u64 = 512;
 /// So many recipients fit in a column, and so many with their names, with room to spare.
 const RECORDS_PER_COLUMN: u64 = 11;
 const NAMES_PER_COLUMN: u64 = 3;
+/// For a trial's text and its proof.
+const TEXT_COLUMNS: u64 = 2;
 
 /// What sets one pair of twins apart from the usual.
 #[derive(Clone, Copy, PartialEq)]
@@ -138,16 +140,30 @@ impl Twin {
     pub fn trial_ms(&self, workload: Workload) -> u64 {
         let (options, directory) = (&self.testbed.options, self.testbed.directory());
         // A run saves nobody until it ends, so the trial goes on until one has.
-        let in_bucket = (MEMBERS as u64).div_ceil(directory.settings.buckets.into());
-        let run_columns = match (self.setting, workload) {
-            // A share of the rota says nothing of how fast a channel is.
-            _ if options.subscribes() => 0,
-            (Setting::Roster(_), Workload::Huge) => LONGEST_LIST.div_ceil(RECORDS_PER_COLUMN),
-            (Setting::Hindered, Workload::Surge) => in_bucket.div_ceil(RECORDS_PER_COLUMN),
-            (_, Workload::Merged) => in_bucket.div_ceil(NAMES_PER_COLUMN),
-            _ => 0,
+        let (organizer, members, per_column) = match (self.setting, workload) {
+            (Setting::Roster(more), Workload::Huge) => (2, MEMBERS + more, RECORDS_PER_COLUMN),
+            (Setting::Hindered, Workload::Surge) => (0, MEMBERS, RECORDS_PER_COLUMN),
+            (_, Workload::Merged) => (0, MEMBERS, NAMES_PER_COLUMN),
+            _ => (0, 0, 1),
         };
-        let run_rounds = directory.shares()[0].rounds(run_columns);
+        let in_bucket = (members as u64).div_ceil(directory.settings.buckets.into());
+        let run_rounds = match directory
+            .layout
+            .iter()
+            .flat_map(|it| it.counts())
+            .nth(organizer)
+        {
+            // Each channel gets one column of every page.
+            Some((_, channels)) => {
+                let in_run = in_bucket.div_ceil(channels.into()).min(LONGEST_LIST);
+                let columns = in_run.div_ceil(per_column) + TEXT_COLUMNS * in_run.min(1);
+                columns * directory.settings.page_rounds()
+            }
+            None if workload == Workload::Huge && members > 0 => {
+                directory.shares()[0].rounds(LONGEST_LIST.div_ceil(per_column))
+            }
+            None => directory.shares()[0].rounds(in_bucket.div_ceil(per_column)),
+        };
         // A slow disk takes half a trial to accept an alert, and a budget's floor often has no page in the other
         // half. Such trials go on until it is sure to have one.
         let budget = (directory.settings.budget).filter(|_| self.setting == Setting::Hindered);
@@ -181,7 +197,6 @@ impl Twin {
         };
         let text = format!("{greeting}{}", MARKER.repeat(8));
         let round_ms = self.testbed.options.trial_round_ms;
-        let is_light = self.testbed.options.subscribes();
         let organize = || {
             sleep_until_ms(start_ms + rounds * round_ms);
             let new_keys = (workload == Workload::NewKeys).then_some(1);
@@ -195,12 +210,6 @@ impl Twin {
                 let agent = &self.agents[organizer];
                 let due = match (self.setting, workload) {
                     (Setting::KeyedRoster(_), _) => Due::Cohort(agent.progress()?.cohort_records),
-                    (_, Workload::Merged | Workload::Huge)
-                    | (Setting::Hindered, Workload::Surge)
-                        if is_light =>
-                    {
-                        Due::NothingMore
-                    }
                     _ => Due::Member,
                 };
                 let id = agent.send(&start_ms.to_string(), members, &text)?;
