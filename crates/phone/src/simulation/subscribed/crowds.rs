@@ -31,13 +31,22 @@ fn with_full_replicas(world: &World, seed: u64, count: usize) -> Trial {
     trial
 }
 
-/// All phones start together, and the first `down` relays have the fault. From [`CURRENT_MS`] after that
-/// has ended, every phone must have every page in time. Returns the handshakes and dials since it began.
 fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> [usize; 2] {
+    play_crowd_at(HANDSHAKE_MS, CURRENT_MS, new, (down, fault)).unwrap()
+}
+
+/// All phones start together, and the first `down` relays have the fault. From `current_ms` after that
+/// has ended, every phone must have every page in time. Returns the handshakes and dials since it began.
+fn play_crowd_at(
+    handshake_ms: u64,
+    current_ms: u64,
+    new: fn(&World, u64) -> Trial,
+    (down, fault): (u16, Fault),
+) -> Result<[usize; 2], String> {
     let world = with_pages(1, 20);
     let mut trial = new(&world, 0);
     (0..down).for_each(|id| trial.suffer(RelayId(id), fault, DOWN_MS));
-    trial.link.doors = Some(Doors::new(CONNECTIONS, HANDSHAKE_MS));
+    trial.link.doors = Some(Doors::new(CONNECTIONS, handshake_ms));
     let wires = Rc::new(RefCell::new(trial.wires(&world, world.now_ms())));
     wires.borrow_mut().fronts.most_subscriptions = Some(SUBSCRIPTIONS);
     let mut phones = Vec::from_iter((0..PHONES as u64).map(|seed| {
@@ -62,15 +71,16 @@ fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> [usize;
             .pages
             .partition_point(|it| it.saved_ms + 1000 <= now_ms);
         let behind = phones.iter().filter(|it| it.1 < due).count();
-        assert!(
-            behind == 0 || now_ms < back_ms + CURRENT_MS,
-            "{behind} phones are behind after {} ms",
-            now_ms - back_ms
-        );
+        if behind > 0 && now_ms >= back_ms + current_ms {
+            return Err(format!(
+                "{behind} phones are behind after {} ms",
+                now_ms - back_ms
+            ));
+        }
     }
     let link = &wires.borrow().link;
     let dials = link.dials.iter().filter(|it| it.0 >= DOWN_MS.start);
-    [link.doors.as_ref().unwrap().handshakes, dials.count()]
+    Ok([link.doors.as_ref().unwrap().handshakes, dials.count()])
 }
 
 #[test]
@@ -92,6 +102,28 @@ fn so_it_is_after_all_relays_were_paused() {
 #[test]
 fn so_is_a_crowd_that_starts_together_and_must_ask_the_time() {
     play_crowd(Trial::new, 0, Fault::Dead);
+}
+
+/// Each relay needs 24 s to take its phones back, as six do that share a core with 18,000.
+fn restart_starved_relays(current_ms: u64) -> Result<[usize; 2], String> {
+    play_crowd_at(
+        6 * HANDSHAKE_MS,
+        current_ms,
+        Trial::with_trusted_clock,
+        (6, Fault::Dead),
+    )
+}
+
+#[test]
+fn a_crowd_adds_little_to_the_work_of_relays_that_are_short_of_processor_time() {
+    let [handshakes, _] = restart_starved_relays(30_000).unwrap();
+    assert!(handshakes <= PHONES * 5 / 4, "{handshakes}");
+}
+
+#[test]
+#[should_panic(expected = "open bug: restart-storm")]
+fn it_is_current_within_15_s_of_their_restart_too() {
+    restart_starved_relays(CURRENT_MS).expect("open bug: restart-storm");
 }
 
 #[test]

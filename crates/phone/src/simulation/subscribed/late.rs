@@ -240,3 +240,26 @@ fn a_phone_whose_spare_data_is_used_is_in_time_with_no_team() {
     assert_eq!(plenty, world.sent.len());
     assert_eq!(none, plenty, "open bug: light-spare-data-runs-out");
 }
+
+#[test]
+#[should_panic(expected = "open bug: slow-shard-says-cut-off")]
+fn a_phone_that_has_every_page_of_a_slow_shard_in_time_is_not_cut_off() {
+    let mut world = with_pages(1, 10);
+    // Each page waits for three syncs of 3 s.
+    for _ in 0..5 {
+        world.publish(1);
+        world.pages.last_mut().unwrap().saved_ms += 9000;
+        world.round.0 += 3;
+    }
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    trial.run(
+        &world,
+        BEGINS_MS..world.pages.last().unwrap().saved_ms + 1000,
+        0,
+    );
+    assert!(trial.longest_wait_ms(&world, 0..u64::MAX) < 1000);
+    assert!(
+        matches!(trial.verdicts[..], [(_, Event::Current)]),
+        "open bug: slow-shard-says-cut-off"
+    );
+}
