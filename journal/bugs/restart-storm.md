@@ -1,6 +1,6 @@
 # After all relays restart, phones' tries can keep them overloaded
 
-Open, as `restart-storm`. It takes a larger crowd than it did, and ends sooner.
+Open, as `restart-storm`. The storm now ends by itself, but a crowd that needs over 15 s of its relays' processors is still late.
 
 **Found by** the row `machines-restart` on [separate machines](../separate-machines.md). All relays are down for 10 s in a surge, with 6,250 subscribers each.
 The target is that phones are current 15 s after a majority is. With 500 phones to a relay it had been met.
@@ -41,12 +41,48 @@ Six relays shared one core of a busy machine, and were down for 10 s. Runs of th
 
 These runs came before the fix of [dead-queues-block-dials](dead-queues-block-dials.md).
 
-**Why it stays open.**
+**What was left.**
 
 - That core took about 7 s to bring back 6,000 phones. Unless handshakes and unsealing get cheaper, 18,000 need about 20 s in any order. Unsealing is a quarter of the work, in a slower X25519 than the handshake's.
 - The rest is still self-inflicted. When starved relays fall behind together, no front has a majority's words, so every phone that is already served dials three more replicas. Fronts could pass on the signed word of replicas that are out of touch too.
 
 **Wrong guesses.** Partners' links stayed down in three runs, and we blamed the machine's ports. The name by which a partner passes the queue was never sent. Simulated phones were also slow, since they ranked every team in sets at every step. We did not measure the faster accepting alone.
 
-**Tests.** 240 phones against relays that can fill up are all current within 15 s of a restart, a majority's return, a pause or a common start. Those relays are short of handshakes and room, and not of processor time.
-`relays_that_fall_behind_together_are_not_dialled_past_their_room` is the expected failure.
+## The third attempt
+
+We profiled each thread of six relays that share one core, with 18,000 phones.
+
+| Cause | Fix |
+| --- | --- |
+| The threads for subscriptions were started from a serving thread, and inherited its low priority. So handshakes made pages late for phones already served, and each of those dialled three more replicas | They start from a thread of normal priority, and a handshake waits behind the front's work |
+| Partners' dials waited behind phones' handshakes, or were dropped by a full kernel. Some links stayed down for over two minutes | Callers are received on a thread that makes no phone's handshake |
+| Every caller's first message was parsed and kept, though most callers never get a handshake | It stays in the kernel until her turn |
+| A phone with a place in one queue dialled full replicas every second or two | Those count among the three that make her wait, and she dials every 5.5 s |
+| When all replicas lagged, none gave its word, so every phone asked them herself | At the light pace a replica gives its word even when it is out of touch |
+| A phone whose keys came after a long wait at once dialled another relay for the directory | She first gives that front 4.5 s |
+| The key agreement for one share took 50 µs | It takes 25, with the public key kept and vector instructions |
+
+| Machine | Code | Late, of about 24,400 | Worst | Not shown when the run ended |
+| --- | --- | --- | --- | --- |
+| Idle | Before, three runs | 8,069, 7,587, 9,705 | 34, 34, 51 s | None |
+| Idle | After, three runs | 1,063, 1,596, 3,132 | 22, 26, 24 s | None |
+| Busy | Before | 20,855 | Not calm after 147 s | 15,199 |
+| Busy | With the third, fourth, fifth and last fix | 14,485 | Not calm after 88 s | 1,216 |
+| Busy | With the first two as well | 11,176 | 68 s | None |
+| Busy | With all, two runs | 10,556, 5,112 | 52, 37 s | None |
+| Busy | With all, and only the phones return together | 1,613 of 18,629 | 21 s | None |
+| Busy | With all, and 6,000 phones | None of 7,719 | 4.8 s | None |
+
+Nothing was shown twice or wrongly in any run. The busy machine's load varied, so its rows show only whether the storm ends. We measured no fix alone but the last.
+
+**The floor.** On the idle machine, the mesh and 18,000 subscriptions take about 0.42 of the core with no fault. The last phone is back after about 28 s, of which we reckon 9 for that steady work. So a return takes about 1 ms: a handshake, four shares and the pages that she missed.
+The first alerts are saved about 5 s after the restart, so all must be back within 15 s. That allows under 0.6 ms each, or about 10,000 phones to a core.
+
+To check, we let each phone wait in only one queue (experiments/crowded-relays/one-queue.patch). Nobody was turned away, and a phone took 1.04 handshakes, against 1.2 without. The worst wait on the busy machine was still 25 s.
+So no order of admission meets the limit, and a return must get cheaper. The patch is not used, since one hung replica would then hold a phone for 30 s.
+
+**Wrong guess.** We expected the cheaper callers and shares to end the storm. They only moved it later, to when most phones were served and all of those were late.
+
+**Tests.** 240 phones against relays that can fill up are all current within 15 s of a restart, a majority's return, a pause or a common start.
+See also `relays_that_fall_behind_together_are_not_dialled_past_their_room`, `a_phone_that_has_a_place_in_a_queue_seldom_dials_the_replicas_that_are_full`, `a_crowd_adds_little_to_the_work_of_relays_that_are_short_of_processor_time` and `the_threads_that_serve_subscribers_go_before_those_that_shake_hands`.
+`it_is_current_within_15_s_of_their_restart_too` is the expected failure.

@@ -1,6 +1,6 @@
 # A change to slower pages made phones say CUT OFF
 
-**Found by** a model testing the light pace, as a lead.
+**Found by** a model, as a lead. We then showed it in the phone's simulation.
 
 **How it showed.** When pages went from every 4 s to every 40 s, a phone that lacked nothing said `CUT OFF` until the first slow page came.
 

@@ -1,6 +1,6 @@
 # The fallback on whole pages counted data that never came
 
-**Found by** a model testing the fixes at the light pace.
+**Found by** a model, as a lead. We then showed it in the phone's simulation.
 
 **How it showed.** A light reader with no team used up her spare data on fewer pages than it covers.
 

@@ -1,6 +1,6 @@
 # Two fronts that dawdle in turn make an old backlog late (open)
 
-**Found by** a model testing the fix of `dawdling-front`.
+**Found by** a model, as a lead. We then showed it in the phone's simulation.
 
 **How it shows.** Two replicas pass on new and recent pages, and hold back those over 32 pages old. A phone that picks both in turn has its old alerts after 17 s. Nothing is lost.
 
