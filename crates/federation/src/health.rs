@@ -178,10 +178,11 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
         }),
         fill: report.and_then(|it| {
             let subscribed = it.subscriptions.percent_full as f64 / 100.0;
-            Some(it.load?.fill().max(subscribed))
+            Some(it.load?.in_full().fill().max(subscribed))
         }),
         detours: report.map_or(0, |it| it.detours),
-        turns_phones_away: report.is_some_and(|it| it.subscriptions.is_full),
+        turns_phones_away: report
+            .is_some_and(|it| it.subscriptions.is_full || it.lacks_connections),
         missing_pages,
         warnings: Vec::from_iter(warnings.cloned()),
     }

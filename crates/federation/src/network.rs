@@ -47,6 +47,8 @@ pub struct Report {
     /// The relays that it reaches only through another.
     #[serde(default)]
     pub detours: usize,
+    #[serde(default)]
+    pub lacks_connections: bool,
     pub shards: Vec<ReplicaReport>,
     /// The shards that it only follows, and of which it has seen two certified histories.
     #[serde(default)]

@@ -146,7 +146,10 @@ fn idle_part(live: &[(Load, u64)]) -> f64 {
 
 /// How many of the live relays, largest first, could be lost before the rest cannot carry all phones.
 pub fn spare_relays(live: &[Load]) -> usize {
-    let phones_kbit: f64 = live.iter().map(|load| f64::from(load.phones_kbit)).sum();
+    let phones_kbit: f64 = live
+        .iter()
+        .map(|load| f64::from(load.in_full().phones_kbit))
+        .sum();
     let mut rooms: Vec<f64> = live.iter().map(Load::room_kbit).collect();
     rooms.sort_by(f64::total_cmp);
     let totals = rooms.iter().scan(0.0, |total, room| {

@@ -7,18 +7,23 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use lantern_feed::Network;
+use parking_lot::Mutex;
 
 /// Enough that a full relay has under two connections in each.
 const COUNTS: usize = 1 << 16;
 const FEW_CONNECTIONS: u32 = 64;
+/// Phones that are turned away try again well within this.
+const LATELY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Admission {
     limit: usize,
     open: AtomicUsize,
     key: RandomState,
     by_network: Vec<AtomicU32>,
+    last_refusal: Mutex<Option<Instant>>,
 }
 
 /// Held for as long as the connection is open.
@@ -34,6 +39,7 @@ impl Admission {
             open: AtomicUsize::new(0),
             key: RandomState::new(),
             by_network: (0..COUNTS).map(|_| AtomicU32::new(0)).collect(),
+            last_refusal: Mutex::default(),
         }
     }
 
@@ -45,6 +51,10 @@ impl Admission {
         self.open() >= self.limit - self.limit / 8
     }
 
+    pub fn has_lately_refused(&self) -> bool {
+        (self.last_refusal.lock()).is_some_and(|at| at.elapsed() < LATELY)
+    }
+
     /// Only one task may call this.
     pub fn admit(self: &Arc<Self>, address: IpAddr) -> Option<Place> {
         let network = self.key.hash_one(prefix_of(address)) as usize % COUNTS;
@@ -52,7 +62,11 @@ impl Admission {
             true => 0,
             false => self.limit / 4,
         };
-        (self.open() < self.limit - kept).then(|| {
+        let has_room = self.open() < self.limit - kept;
+        if !has_room {
+            *self.last_refusal.lock() = Some(Instant::now());
+        }
+        has_room.then(|| {
             self.open.fetch_add(1, Relaxed);
             self.by_network[network].fetch_add(1, Relaxed);
             let admission = self.clone();

@@ -153,6 +153,11 @@ impl Server {
         self.listener.routes.shared.carried_percent.load(Relaxed)
     }
 
+    /// Whether it has lately had no connection left for a phone.
+    pub fn lacks_connections(&self) -> bool {
+        self.listener.admission.has_lately_refused()
+    }
+
     pub fn subscriptions(&self) -> SubscriptionCounts {
         self.listener.routes.subscriptions.counts()
     }

@@ -21,7 +21,7 @@ pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
     let others = directory.relays.iter().filter(|relay| relay.id != me.id);
     let answers = Runtime::new()?.block_on(join_all(others.map(clock_offset_ms)));
     let offsets_ms = answers.into_iter().flatten().collect();
-    let findings = Vitals::measure(home, directory, me.id, offsets_ms, &Default::default())
+    let findings = Vitals::measure(home, &directories, me.id, offsets_ms, &Default::default())
         .findings(directory);
     if json {
         println!("{}", serde_json::to_string_pretty(&findings)?);
@@ -57,14 +57,23 @@ pub fn begun_shards(home: &Home) -> anyhow::Result<Vec<Shard>> {
 
 pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Result<ExitCode> {
     let (directories, mut me) = home.listing()?;
+    let web_address = me.web_address.clone().filter(|_| address.is_none());
     me.public_address = address.unwrap_or_else(|| me.public_address.clone());
     let answer = Runtime::new()?.block_on(probe::status(&me));
-    let (status, _) = answer.with_context(|| {
+    let (mut status, _) = answer.with_context(|| {
         format!(
             "no answer at {:?}; is the relay running?",
             me.public_address
         )
     })?;
+    if let Some(url) = web_address
+        && let Err(error) = Runtime::new()?.block_on(probe::as_a_browser(&url))
+    {
+        status.problems.push(format!(
+            "browsers are turned away at {url:?} ({error:#}); if nginx serves it, see that it runs, \
+             that its certificate is valid, and that its limits are raised as relay.conf says"
+        ));
+    }
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
         return Ok(exit_code(status.problems.is_empty()));

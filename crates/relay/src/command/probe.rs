@@ -1,18 +1,21 @@
 //! Asking a running relay for its status, without the phone library.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
-use hyper::Request;
+use hyper::{Request, Uri};
 use hyper_util::rt::TokioIo;
 use lantern_link::tls;
 use lantern_protocol::{Bucket, RelayEntry};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{self, CertificateError, ClientConfig, RootCertStore};
 
 use crate::operate::Status;
 
@@ -35,16 +38,76 @@ pub async fn has_pages(relay: &RelayEntry, bucket: Bucket) -> bool {
     matches!(answer, Ok(Ok((Head { next: 1.. }, _))))
 }
 
+/// Asks as a browser would, through whatever web server stands in front of the relay.
+pub async fn as_a_browser(web_address: &str) -> Result<()> {
+    let url = format!("{web_address}/v1/status").parse()?;
+    tokio::time::timeout(TIMEOUT, browse(url)).await?
+}
+
+async fn browse(url: Uri) -> Result<()> {
+    let authority = url.authority().context("it has no host")?;
+    let (host, is_plain) = (
+        authority.host().trim_matches(['[', ']']),
+        url.scheme_str() == Some("http"),
+    );
+    let port = authority
+        .port_u16()
+        .unwrap_or(if is_plain { 80 } else { 443 });
+    let socket = TcpStream::connect((host, port)).await?;
+    let answer = match is_plain {
+        true => get::<Status>(socket, authority.as_str(), url.path()).await,
+        false => match web_connector()
+            .connect(host.to_owned().try_into()?, socket)
+            .await
+        {
+            Err(error) if is_only_untrusted(&error) => return Ok(()),
+            stream => get(stream?, authority.as_str(), url.path()).await,
+        },
+    };
+    answer.map(drop)
+}
+
+fn web_connector() -> TlsConnector {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let mut config =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has them")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    Arc::new(config).into()
+}
+
+/// Browsers may trust an authority that this machine does not.
+fn is_only_untrusted(error: &std::io::Error) -> bool {
+    use CertificateError::{Other, UnknownIssuer};
+    let error = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(
+        error,
+        Some(rustls::Error::InvalidCertificate(UnknownIssuer | Other(_)))
+    )
+}
+
 async fn ask<T: DeserializeOwned>(relay: &RelayEntry, path: &str) -> Result<(T, Duration)> {
     let socket = TcpStream::connect(&relay.public_address).await?;
     socket.set_nodelay(true)?;
     let connector = TlsConnector::from(tls::anonymous_client(relay.card.signing));
     let stream = connector.connect(tls::server_name(), socket).await?;
+    get(stream, &relay.public_address, path).await
+}
+
+async fn get<T: DeserializeOwned>(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    host: &str,
+    path: &str,
+) -> Result<(T, Duration)> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
     let began = Instant::now();
-    let request = Request::get(path).header("host", &relay.public_address);
+    let request = Request::get(path).header("host", host);
     let answer = (sender.send_request(request.body(Empty::<Bytes>::new())?)).await?;
     ensure!(answer.status().is_success(), "{}", answer.status());
     let body = Limited::new(answer.into_body(), MAX_STATUS_BYTES).collect();

@@ -25,6 +25,8 @@ use crate::versions::Versions;
 const FULL: &str = "it turns phones away, having no room for their subscriptions; raise \
     `--max-subscriptions`, `--max-share-mib` or `--uplink-mbit` as far as this machine allows, or else \
     tell the administrator";
+const NO_CONNECTIONS: &str = "it turns phones away, having no connections left for them; raise \
+    `--max-phones` or the limit on open files, or else tell the administrator";
 
 /// A shard has stopped once it has missed so many pages, over longer than two changes of leader take.
 const STOPPED_PAGES: u64 = 10;
@@ -90,6 +92,8 @@ pub struct Status {
     /// Its certificate for browsers has expired, or cannot be read.
     #[serde(default)]
     pub has_bad_certificate: bool,
+    #[serde(default)]
+    pub lacks_connections: bool,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
     pub problems: Vec<String>,
 }
@@ -108,7 +112,7 @@ impl Status {
         let held = monitor.shards.all();
         let vitals = Vitals::measure(
             &monitor.home,
-            in_force,
+            &directories,
             monitor.me,
             monitor.peers.clock_offsets_ms(in_force),
             &monitor.log_sizes,
@@ -141,6 +145,8 @@ impl Status {
         }));
 
         let server = monitor.server.get().and_then(Weak::upgrade);
+        let lacks_connections = server.as_ref().is_some_and(|it| it.lacks_connections());
+        problems.extend(lacks_connections.then(|| NO_CONNECTIONS.into()));
         let (load, subscriptions) = server
             .map(|it| (it.load(), it.subscriptions()))
             .unwrap_or_default();
@@ -170,6 +176,7 @@ impl Status {
             forked: monitor.following.forked(),
             load,
             subscriptions,
+            lacks_connections,
             has_bad_certificate: !web.is_empty(),
             problems,
         }

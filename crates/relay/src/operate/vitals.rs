@@ -5,7 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use lantern_protocol::{Certificate, CertifiedPage, Directory, RelayId};
+use lantern_protocol::clock::now_ms;
+use lantern_protocol::{Certificate, CertifiedPage, Directories, Directory, RelayId};
 use lantern_round::Schedule;
 use parking_lot::Mutex;
 use rustix::fs::statvfs;
@@ -29,7 +30,8 @@ pub struct Vitals {
     pub open_file_limit: u64,
     /// Of the disk that the logs will fill first. `None` if it cannot be asked.
     pub disk_free_bytes: Option<u64>,
-    /// At the full pace. `None` if retention stops the logs from growing first.
+    /// At the full pace, under the version in force or any that is planned.
+    /// `None` if retention stops the logs from growing first.
     pub disk_days: Option<u64>,
     pub relays_reached: usize,
     pub other_relays: usize,
@@ -47,21 +49,28 @@ impl Vitals {
     /// `offsets_ms` has, for each relay reached, how far its clock is ahead of this one.
     pub fn measure(
         home: &Home,
-        directory: &Directory,
+        directories: &Directories,
         me: RelayId,
         mut offsets_ms: Vec<i64>,
         log_sizes: &LogSizes,
     ) -> Self {
         offsets_ms.sort_unstable();
         let median_ms = offsets_ms.get(offsets_ms.len() / 2);
-        let days = |disk: &Disk| disk_days(directory, disk);
-        let disks = disks(home, directory, me, log_sizes).into_values();
-        let fullest = disks.min_by_key(|it| (days(it).unwrap_or(u64::MAX), it.free_bytes));
+        let directory = directories.at_time(now_ms());
+        let rooms = directories
+            .current_and_coming(now_ms())
+            .flat_map(|version| {
+                let disks = disks(home, version, me, log_sizes).into_values();
+                disks.map(|it| (disk_days(version, &it), it.free_bytes))
+            });
+        let fullest =
+            rooms.min_by_key(|(days, free_bytes)| (days.unwrap_or(u64::MAX), *free_bytes));
+        let (disk_days, disk_free_bytes) = fullest.unwrap_or_default();
         Self {
             clock_ahead_ms: median_ms.map(|offset_ms| offset_ms.saturating_neg()),
             open_file_limit: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
-            disk_free_bytes: fullest.as_ref().and_then(|it| it.free_bytes),
-            disk_days: fullest.as_ref().and_then(days),
+            disk_free_bytes,
+            disk_days,
             relays_reached: offsets_ms.len(),
             other_relays: directory.relays.iter().filter(|r| r.id != me).count(),
         }

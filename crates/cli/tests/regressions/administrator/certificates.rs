@@ -1,7 +1,7 @@
 //! The certificate that a relay shows to browsers.
 
 use std::fs;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use lantern_protocol::clock::now_ms;
@@ -72,4 +72,33 @@ fn a_relay_runs_without_its_web_certificate_says_so_and_takes_it_up_when_it_come
     fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
     world.wait_for("its end", || !status().contains("certificate"));
     world.wait_until_clean();
+}
+
+#[test]
+fn a_status_says_that_a_full_web_server_turns_browsers_away() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let front = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}", front.local_addr().unwrap());
+    // As nginx does once its connections are taken.
+    std::thread::spawn(move || front.incoming().for_each(drop));
+    let direct = format!("https://{}", world.newest().relays[1].public_address);
+    let made = rcgen::generate_simple_self_signed([direct[8..].split(':').next().unwrap().into()])
+        .unwrap();
+    fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    world.kill("r1");
+    world.start(
+        "r1",
+        "relay --dir r1 run --web-certificate chain.pem --web-key key.pem",
+    );
+    world.wait_until_clean();
+    world.ok(&format!(
+        "fed set --web-address 0={url} --web-address 1={direct} --in 3"
+    ));
+    world.ok("fed publish");
+    let status = |id: u16| said(&world.run(&format!("relay --dir r{id} status")));
+    world.wait_for("the problem", || {
+        status(0).contains("PROBLEM: browsers are turned away")
+    });
+    assert!(!status(1).contains("browsers"), "{}", status(1));
 }

@@ -5,6 +5,7 @@ mod clocks;
 mod dead_successors;
 mod light_reads;
 mod repairs;
+mod room;
 mod steps;
 
 use std::process::Output;
