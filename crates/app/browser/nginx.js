@@ -48,6 +48,7 @@ async function tryNginx(relays, { events = "", site = "" }) {
   const ports = servers.map((it) => /** @type {import("node:net").AddressInfo} */ (it.address()).port);
   const [app, relay] = ["app", "relay"].map((name, index) =>
     readFileSync(join(REPOSITORY, `packaging/nginx/${name}.conf`), "utf8")
+      .replace("listen [::]:443 ssl;", "")
       .replace("listen 443", `listen 127.0.0.1:${ports[index]}`)
       .replaceAll(/\/etc\/letsencrypt\/live\/[^/]+/g, folder),
   );
