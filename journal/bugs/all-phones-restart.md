@@ -16,6 +16,11 @@ The test wants every page in 2 s from the 20th second on, so it can hold only if
 The last passes, but every first run after a reboot would then wait up to a minute to say that it is current, or else say so unchecked, which is K12. None was kept.
 Signed words on the feed do not help: a relay that lags can pass on old ones.
 
+**One part was not bytes, and is fixed.** The city counted no page from its first 20 s. Counted from each phone's start, the slowest of those took 30, 31 and 28 s on three seeds. A relay that had just started gave handshakes half of its link, whoever dialled, so pages lagged and phones dialled again.
+It now does that only while most of its feeds are of phones that its stop cut off. That is the table's second row, which had been judged by the wrong measure. The slowest then take 10.0, 12.2 and 10.0 s, against 9.4 to 10.9 s when nobody asks the time. `phones_that_all_start_together_do_not_set_off_a_wave_of_dials` checks it.
+
+**The rest.** The relays do about 420 handshakes a second, so the feeds take 5.7 s and the questions 19 s more. Replicas' signed times over a phone's nonce, through her one relay, would spare those. That needs a new exchange among relays, with nonces in batches, and was not tried.
+
 The city's other cases still begin with phones that have run since their reboot. Twelve of them were run without that: none had a late page from the 20th second on, but most skipped 4 to 11 rounds at the start, which their limits forbid.
 
 **Test:** `all_phones_can_start_together_after_a_restart`, an expected failure.

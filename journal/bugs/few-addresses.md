@@ -1,29 +1,36 @@
-# K24, what is left: nearly all phones behind five addresses or fewer
+# Phones were late if nearly all shared five addresses or fewer
 
-**Found** by a model that tried its own fix for shared addresses on other crowds. **Open**, and as bad in 0.4.0.
+**Found by** a model that tried its own fix for shared addresses on other crowds.
 
-One network counts for a thirty-second of the link unless five others ask as much. So with fewer, a relay sees a fill of a few percent, moves nobody and never lowers the pace.
-Once more is asked than the link carries, we infer, all of them count as greedy, the link idles for a third of the time, and phones that dial again keep it so.
+**How it showed.** Behind four addresses, with one relay of 12 silent, a third's return made 4,658 pages late in 26 s, and the links stayed a third idle. Dozing phones were late beside a silent relay.
 
-| Late pages with 1; 2; 4 addresses, of 2,400 phones | Before the new lead-ins | Now |
+**Causes.** There were five, and all came from taking an address for one client.
+
+1. A relay hurries whole backlogs only while few phones return, and it counted only those that had credit. A large network's credit ends at a thirty-second of the link, so its crowd looked like a few phones. Their backlogs took 0.3 s of the link for each network, which the lead-ins needed. Feeds fell silent for 3 s, phones dialled second relays, and the networks then counted as greedy.
+2. That credit was too small for a carrier's dozing phones.
+3. A relay's fill left large networks out, so nobody was asked to move.
+4. For the same reason the pace never fell when relays were lost.
+5. Their waits were left out too, so it never fell for a lack of processor time.
+
+**Fix,** in the same order.
+
+1. A network that asks for twice its credit is a crowd, and gets only its lead-ins.
+2. Credit grows with what the link carries for the network. Tried alone, this had made the first cause worse.
+3. A load says how much is left out. What is over the other relays' on that count moves only large networks' phones, so no client can drive others off a relay.
+4. While over 13% of the uplinks are down, networks count in full, unless they ask for a quarter more than all the uplinks could carry. A network is not greedy in the 8 s that it takes to learn of the loss, if half of what it asks would fit.
+5. Their waits count while the link has room.
+
+| Late pages, of 2,400 phones behind 1; 4 addresses | Without | With |
 | --- | --- | --- |
-| A third return, and one relay of 12 is silent | About 26,000 each | About 26,000 to 28,000 |
-| A third return from a night away | 0; 15; 0 | 0; 13; 0 |
-| Dozing phones, with no fault | 9; 25; 25 | 0; 0; 38 |
-| Dozing phones, with one relay silent | 37; 208; 133 | 140; 283; 62 |
+| A third return beside a silent relay, with moves: rules 1 and 2 | 0; 4,018 | 0; 0 |
+| A third of the relays are dark: rule 4 | 73,729; 73,644 | 0; 0 |
+| The same: its 8 s | 125; 194 | 0; 0 |
+| Three quarters of the processor time: rule 5 | Not run; 56,292 | 0; 0 |
 
-**Tried:** credit in proportion to a network's feeds, at a quarter of their rate. The last row became 0; 0; 45, but a night's return behind one address collapsed, with 21,000 late. It was undone.
+**Wrong guesses.** The greedy class looked like the cause, and was the consequence. Sparing networks within their fair share left 440 late, and queueing each as all its phones 537. Without the quarter's margin in rule 4, phones that held two feeds ended the rule when it was needed, and 39,579 were late.
 
-Then, for the first row until 26 s after the return:
+**Cost.** A relay cannot tell a carrier from one client. So during such an outage, a client that stays within that margin can lower the pace, as a carrier must. Pages that are saved stay in time. A pong has one more field at its end, which older relays ignore.
 
-| Rules | Late pages with 1; 2; 4; 5 addresses |
-| --- | --- |
-| As now | Not run; not run; 4,658; not run |
-| Large networks' phones are asked to move from an overfull relay | 1,503; not run; 4,528; not run |
-| Nobody is greedy while small networks take under a tenth of the link | 0; 0; 97; 436 |
-| Both | 0; 0; 79; 414 |
+**Not mended.** If carriers alone overfill the links with every relay up, the pace does not fall. That federation needs a lower pace or more uplink.
 
-That confirms the inference, and was undone too. It is no cure, and on any quiet relay one client could then keep the link full, which [cost committees half of their rounds](../returning-phones.md#a-greedy-client-stopped-the-rounds).
-The rest needs the pace to fall for four addresses, and a relay cannot tell those from one client that has four.
-
-**Test:** `phones_that_return_are_never_late_behind_four_addresses`, an expected failure.
+**Tests.** `phones_that_return_are_never_late_behind_four_addresses`, and `testbed/city/tests/addresses.rs`. All figures are from that simulation.

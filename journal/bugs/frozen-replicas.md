@@ -28,6 +28,6 @@ None reaches zero, and with the last a phone that reaches nobody dials too often
 
 The restart has so little room that the last two rows may differ only by chance there.
 
-**Still open** (`dead-replicas`). A replica that refuses looks like the start of a restart, so with dead replicas some phones are still late.
+That left phones late beside [dead replicas](dead-replicas.md), which was mended later.
 
-**Tests.** `so_they_do_while_two_are_frozen` in the phone's `simulation/late.rs`. `so_they_do_while_two_are_dead` is expected to fail.
+**Tests.** `so_they_do_while_two_are_frozen` in the phone's `simulation/late.rs`.

@@ -22,9 +22,12 @@ The cure is the sender's: a rota would have to give a small organizer her column
 
 ## Streams
 
-The packer kept a list within four pages where that was cheap, and the rule went with it. It is back: a list is cut into runs of four pages if its text and proof take a twentieth of such a run, or less.
-That is 90 random bytes through six lanes. It costs up to a twentieth more columns, and does nothing for a small organizer. `a_long_list_repeats_its_text_for_a_twentieth_more_columns` is restored, with its figures.
+The packer kept a list within four pages, and the rule went with it. It came back at first only where it cost a twentieth, which is 90 random bytes through six lanes.
 
-Three more tests are expected to fail. `nobody_needs_an_earlier_page_for_a_list_that_goes_through_one_lane` would cost about a quarter more columns, and no cut helps once her turns are four pages apart.
-`a_long_list_starts_to_arrive_within_two_columns` would cost another text and proof in every channel of every list, and bring all but its first few recipients their alert later.
-`an_alert_to_which_keys_give_way_reaches_some_phones_in_one_round` asks the same of the agent, as its test of audience keys once did.
+Now, at the whole pace, a list is cut into runs of four pages if its text and proof take a quarter of such a run, or less. That is 90 random bytes through one lane, or 700 through six. **It costs such lists up to a third more columns.** The light pace has no lead-ins, and does not pay.
+`nobody_needs_an_earlier_page_for_a_list_that_goes_through_one_lane` and `lists_stay_within_a_lead_in_*` check it.
+
+No cut helps a text that itself takes over four pages of its organizer's turns. With 21 columns a page among 300 organizers, the mean one has a turn in every fourteenth page, so any alert of two columns is such a text. Lost rounds, and alerts that cut in, also stretch a run.
+
+Two more tests are expected to fail. `a_long_list_starts_to_arrive_within_two_columns` would cost another text and proof in every channel of every list, and bring all but its first few recipients their alert later.
+`an_alert_to_which_keys_give_way_reaches_some_phones_in_one_round` asks the same of the agent, as its test of audience keys once did. The 10 s do not need either, since they count from the end of her run. That short first run was not built.

@@ -18,11 +18,27 @@ That adds a field to the end of a pong and to `load` in a relay's status. 0.4.0 
 | At 1.5%, and twice the correction | 1.16, 1.20, 1.26, 1.28, 1.23 |
 | **At 0.5%, over at least 10 s** | 1.19, 1.15, 1.23, 1.23, 1.28 |
 
-Seeds 7 to 12 gave 1.27, 1.14, 1.25, 1.26, 1.26 and 1.26, and ten times the phones 1.22. The last four rows differ by no more than seeds do. Seed 1 is now held to 1.25, where it had 1.5. Other seeds are the expected failure `slow-backlog`.
+Seeds 7 to 12 gave 1.27, 1.14, 1.25, 1.26, 1.26 and 1.26, and ten times the phones 1.22. The last four rows differ by no more than seeds do. Seed 1 is now held to 1.25, where it had 1.5.
 
 Behind a few large networks a relay's fill does not fall when phones leave, so at first it shed them without end. The correction now needs a median fill of a half.
 
-**What is left.** The 1.5% of the link that a relay leaves unused is 9% of the spare room, and handshakes take about 4%. The relay that was silent stands partly idle for half a minute after it is back, which is about 10%:
-a phone that is asked to move picks its next relay at random. Having a phone with a backlog go back to its first choice four times as soon, or ten, gained 1 to 3 s of 135 and was undone: seeds 8 and 10 stayed at 1.30 and 1.27. A `Move` that names an idle relay was not tried.
+Having a phone with a backlog go back to its first choice four times as soon, or ten, gained 1 to 3 s of 135 and was undone.
+
+**A second cause.** Relays compared themselves with the median, which one idle relay does not move. So one that was back, or had finished, stood partly idle for up to a minute. **Fix:** while most relays owe 2 s of their links, they aim lower by the room of those that owe nothing, up to 2.5%.
+
+| Time over the floor, on seeds 8; 10; 11 | |
+| --- | --- |
+| Before | 1.31; 1.28; 1.26 |
+| Phones with the most backlog move while any relay is idle. It skipped rounds | 1.21; 1.28; 1.20 |
+| Aiming up to 1% lower | 1.19; 1.23; 1.22 |
+| **Up to 2.5%** | 1.19; 1.20; 1.17 |
+| Up to 6% | 1.19; 1.19; 1.17 |
+
+It costs 100 to 600 more handshakes among 2,400 phones. Seeds 1 to 12 now all keep 1.25, in `a_backlog_takes_at_most_a_quarter_more_*` and the test before it. A `Move` that names an idle relay was not built: a relay that claimed to be empty would be shown more phones.
+
+**What is left is mostly bytes.** New pages take 1.66 s of every 2 s of the links. One page for a third of the phones takes 0.55 s, so their 30 take 16.5 s even if no new page were sent, and 97 s of the 17% that is spare. No order makes that 10 s.
+The pace would have to fall until new pages take a third of the links, which makes every surge 2.5 times as long. Of the fifth on top, 9 points are the 1.5% of a link that a relay leaves for packets sent again, and about 4 are handshakes.
+
+`a_third_that_missed_a_minute_have_it_within_10_s` is expected to fail.
 
 An alert that [began over three pages before](scattered-alerts.md) a crowd's return waits for the backlog too.

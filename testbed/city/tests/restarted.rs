@@ -26,6 +26,14 @@ fn a_tenth_of_the_phones_can_start_together_after_a_restart() {
     assert!(outcome.handshakes() < 240);
 }
 
+/// The relays start with them, and would give half of their links to questions about the time.
+#[test]
+fn phones_that_all_start_together_do_not_set_off_a_wave_of_dials() {
+    let outcome = play(Case::LostRounds, 10, 40);
+    assert!(outcome.all().starting.count() > 15_000);
+    assert!(outcome.all().starting.longest_ms() < 15_000 && outcome.handshakes() < 480);
+}
+
 #[test]
 #[should_panic(expected = "open bug: all-phones-restart")]
 fn all_phones_can_start_together_after_a_restart() {
