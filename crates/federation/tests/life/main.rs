@@ -70,3 +70,10 @@ fn shards_shrink_to_the_living_and_keep_lanes_within_a_page() {
         assert_eq!(live(seed, false).map_err(|it| it.0), Ok(()));
     }
 }
+
+#[test]
+fn a_shard_on_two_relays_of_one_cooperative_can_grow() {
+    for has_paces in [false, true] {
+        assert_eq!(live(295, has_paces).map_err(|it| it.0), Ok(()));
+    }
+}

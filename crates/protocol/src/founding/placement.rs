@@ -36,8 +36,12 @@ pub(super) fn first(settings: &Settings, relays: &[RelayEntry]) -> Vec<Vec<Relay
 pub fn step(directory: &Directory) -> Option<Directory> {
     let (replicas, wanted) = (directory.settings.replicas, wanted_replicas(directory));
     let is_retiring = |id: &RelayId| directory.relay(*id).is_none_or(|it| it.retiring);
+    // Only a shard of two may have two relays of one cooperative.
+    let is_shared = |it: &Vec<RelayId>| matches!(it[..], [one, other] if !directory.are_independent(one, other));
     let moves_first = usize::from(replicas) <= staying_cooperatives(directory)
-        && (replicas > wanted || directory.shards.iter().flatten().any(is_retiring));
+        && (replicas > wanted
+            || directory.shards.iter().flatten().any(is_retiring)
+            || directory.shards.iter().any(is_shared));
     let moved = moves_first.then(|| step_towards(directory, replicas));
     moved.flatten().or_else(|| step_towards(directory, wanted))
 }
