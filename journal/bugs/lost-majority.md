@@ -37,6 +37,6 @@ The receipt is certified, so a stolen laptop cannot stop a shard with it. `fed r
 
 **Cost.** Two lost disks of three now need a repair if the third's process was restarted too, even if nothing was lost. Each stop costs an agent one receipt for each replica.
 
-**Wrong first versions.** A field in the report would have kept 0.6.0's replicas from hearing upgraded ones, so it is a message that they drop. The survivor's time was first that of its archive, which can trail its log.
+**Wrong first versions.** A field in the report would have kept 0.6.0's replicas from hearing upgraded ones, so it is a message that they drop. The survivor's time was first that of its archive, which can trail its log. An agent first waited for a page to be missed, and a tester's quick restore beat it.
 
 **Still open** with no such agent: a survivor that was only cut off, and copies of all disks from one moment. Each has a twin that lacks nothing and must go on, with the same disks and messages. An agent keeps the receipt only in memory, and followers and phones show none.

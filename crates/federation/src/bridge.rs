@@ -19,6 +19,11 @@ pub fn is_bridge(directories: &Directories, version: u32) -> bool {
     })
 }
 
+/// Whether a shard that is waiting for a newcomer loses its old relay's help under `next`, unless that has a bridge.
+pub fn is_needed(next: &Directory, survey: &Survey) -> bool {
+    !next.differs_only_in_relays(survey.in_force()) && before(next, survey).is_some()
+}
+
 /// The bridge to sign before `next`, if any shard needs one.
 pub(crate) fn before(next: &Directory, survey: &Survey) -> Option<Directory> {
     let mut bridge = None;
@@ -39,7 +44,7 @@ pub(crate) fn before(next: &Directory, survey: &Survey) -> Option<Directory> {
     bridge.map(|it| it.taking_effect(next.activation))
 }
 
-/// The version that the shard's pages have gone on naming, for lack of a newcomer that is still silent.
+/// The version that the shard's pages have gone on naming, for lack of a newcomer that is still down or cut off.
 fn stayed_on(survey: &Survey, shard: Shard) -> Option<&Directory> {
     let listed = survey.in_force().replicas(shard);
     let reports = listed.iter().filter_map(|it| survey.replica(*it, shard));
@@ -50,5 +55,6 @@ fn stayed_on(survey: &Survey, shard: Shard) -> Option<&Directory> {
         .iter()
         .filter(|it| !named.replicas(shard).contains(it));
     let has_stayed = survey.directories.at(round).replicas(shard) != named.replicas(shard);
-    (has_stayed && newcomers.any(|it| survey.is_silent(*it))).then_some(named)
+    (has_stayed && newcomers.any(|it| survey.replica(*it, shard).is_none_or(|it| !it.keeps_up())))
+        .then_some(named)
 }

@@ -19,6 +19,8 @@ struct Newest {
     heard_ms: u64,
     /// A replica has since said that it is catching up.
     is_wanted: bool,
+    /// The relays whose links have ended since. They may be back before a page is missed.
+    lost: BTreeSet<RelayId>,
     /// On their present links.
     shown_to: BTreeSet<RelayId>,
 }
@@ -29,6 +31,7 @@ impl Testimony {
             receipt,
             heard_ms: now_ms,
             is_wanted: false,
+            lost: BTreeSet::new(),
             shown_to: BTreeSet::new(),
         };
         self.0.insert(newest.receipt.receipt.shard, newest);
@@ -39,10 +42,13 @@ impl Testimony {
     }
 
     pub fn handle_loss(&mut self, relay: RelayId) {
-        (self.0.values_mut()).for_each(|it| _ = it.shown_to.remove(&relay));
+        for newest in self.0.values_mut() {
+            newest.shown_to.remove(&relay);
+            newest.lost.insert(relay);
+        }
     }
 
-    /// The frames to send now. There are none for a shard whose pages keep coming.
+    /// The frames to send now.
     pub fn poll(
         &mut self,
         directory: &Directory,
@@ -50,14 +56,61 @@ impl Testimony {
         now_ms: u64,
     ) -> Vec<(RelayId, ToRelay)> {
         let (silence_ms, mut frames) = (silence_ms(&directory.settings), Vec::new());
-        let is_due = |it: &Newest| it.is_wanted && now_ms > it.heard_ms + silence_ms;
-        for (shard, newest) in self.0.iter_mut().filter(|it| is_due(it.1)) {
+        for (shard, newest) in self.0.iter_mut().filter(|it| it.1.is_wanted) {
             for &relay in directory.replicas(*shard) {
-                if is_linked(relay) && newest.shown_to.insert(relay) {
+                let is_due = now_ms > newest.heard_ms + silence_ms || newest.lost.contains(&relay);
+                if is_due && is_linked(relay) && newest.shown_to.insert(relay) {
                     frames.push((relay, ToRelay::Show(newest.receipt.clone().into())));
                 }
             }
         }
         frames
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lantern_local_federation::founding;
+    use lantern_protocol::{Certificate, PageNumber, Receipt, Round, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_replica_that_has_restarted_is_shown_at_once_and_the_rest_when_pages_stop() {
+        let addresses = [0, 1].map(|n| (format!("r{n}:1"), format!("r{n}:2")));
+        let local = founding::local(
+            Settings::sized_for(2, 1000),
+            &addresses,
+            &[2],
+            &mut rand::rng(),
+        )
+        .unwrap();
+        let receipt = Receipt {
+            shard: Shard(0),
+            number: PageNumber(9),
+            round: Round(9),
+            previous_round: Round(8),
+            directory: 1,
+            buckets: Vec::new(),
+            key: None,
+            seats: None,
+            absent: None,
+        };
+        let mut testimony = Testimony::default();
+        testimony.handle_receipt(
+            CertifiedReceipt {
+                receipt,
+                certificate: Certificate(Vec::new()),
+                offers: None,
+            },
+            0,
+        );
+        testimony.handle_loss(RelayId(1));
+        testimony.handle_catching_up(Shard(0));
+        let shown = [1, 2, 60_000].map(|now_ms| {
+            let frames = testimony.poll(&local.directory, |_| true, now_ms);
+            Vec::from_iter(frames.iter().map(|it| it.0.0))
+        });
+        assert_eq!(shown, [vec![1], vec![], vec![0]]);
     }
 }

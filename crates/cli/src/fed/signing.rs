@@ -1,7 +1,7 @@
 //! The way of every change at the terminal: ask about its doubts, sign it, and say what it does.
 
 use anyhow::Result;
-use lantern_federation::bridge::is_bridge;
+use lantern_federation::bridge::{is_bridge, is_needed};
 use lantern_federation::{Change, Folder, Remark, Session, Survey, ids};
 use lantern_protocol::{Directories, sizing};
 
@@ -79,6 +79,11 @@ fn print_signed(folder: &Folder, survey: &Survey, directories: &Directories, her
         if was != is {
             cost::print_fit(signed);
         }
+    }
+    if bridges.is_empty() && is_needed(changes[0], survey) {
+        println!(
+            "Careful: shards that wait for a new relay lose their old one's help with this, and may stop until it runs."
+        );
     }
     describe::print_clock(survey);
 }

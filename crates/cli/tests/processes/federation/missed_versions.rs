@@ -49,7 +49,9 @@ fn a_relay_that_was_down_when_it_was_replaced_is_told_by_those_that_it_dials() {
     world.change("set --retention-days 30 --yes");
     // Where nobody can call on it.
     world.start("r0", "relay --dir r0 run --mesh-listen 127.0.0.1:0");
-    world.wait_for("the news", || version_of(&world, 0) == 3);
+    world.wait_for("the news", || {
+        version_of(&world, 0) == world.newest().version
+    });
 }
 
 #[test]
