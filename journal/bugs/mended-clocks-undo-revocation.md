@@ -16,4 +16,6 @@ Now no clock dates it. If the relays are over 5 s ahead of her, it takes effect 
 
 **Open.** If her clock is as far ahead as theirs, and all are mended before a page names the revocation, it still waits. Backdating every revocation would cure that. We did not, since none could then be withdrawn in its ten seconds, and phones go by the activation when they piece together a revoked organizer's earlier alerts.
 
+Its tester found a second case. If the false time has passed a plan and no page names the revocation, it waits for that plan's time. Dating it before the plan was not tried: with a slow clock, that could close a version for pages that name it.
+
 **Tests.** `a_revocation_stands_when_clocks_that_were_ahead_are_mended`, `it_stands_without_a_repair_too`, and `and_if_her_clock_was_as_far_ahead_as_theirs`, which is expected to fail.
