@@ -102,27 +102,19 @@ step("beside a frozen tab, two others still take turns", async () => {
   const tabs = [await phone.newPage(), await phone.newPage()];
   for (const tab of tabs) {
     await tab.goto(app);
-    // The two tabs must meet by chance, so any wait for the frozen one is kept short.
-    await tab.evaluate(
-      "{ const { timeout } = AbortSignal; AbortSignal.timeout = (ms) => timeout.call(AbortSignal, ms / 4); } 0",
-    );
+    await status(tab, "Up to date");
+    await tab.evaluate(`ServiceWorkerRegistration.prototype.showNotification = () =>
+      navigator.locks.request("raising", { ifAvailable: true }, (lock) => {
+        self.wasAlone = Boolean(lock);
+        return new Promise((end) => setTimeout(end, 500));
+      }); import("./notices.js").then((it) => it.raise([]))`);
   }
   await freezeInTurn();
-  await tabs[0].evaluate(`import("./notices.js").then(async (it) => {
-    for (;;) await (it.withdrawQuestion(), it.raise([]));
-  }); 0`);
-  const isStranded = await tabs[1].evaluate(`import("./notices.js").then(async (it) => {
-    const registration = await navigator.serviceWorker.ready;
-    for (let nth = 0; nth < 200; nth++) {
-      await it.raise([{ is: "unreachable", organizer: "Frost " + nth }]);
-      const [listed] = await registration.getNotifications({ tag: "organizer Frost " + nth });
-      if (!listed) return true;
-      listed.close();
-    }
-  })`);
+  const raise = `import("./notices.js").then((it) => it.raise([{ is: "cutOff" }])).then(() => wasAlone)`;
+  const alone = await Promise.all(tabs.map((it) => it.evaluate(raise)));
   for (const tab of tabs) await tab.close();
   await page.evaluate("endTurn()");
-  assert.ok(!isStranded, "a notification that is not listed can never be taken back");
+  assert.deepEqual(alone, [true, true]);
 });
 
 step("a disk that hangs on an alert starts no new reader, and is not taken for calm", async () => {
