@@ -12,4 +12,5 @@ A name matches another enrolment of the same phone at most once in 1.5 million l
 | The old code, with unsigned names in its spare bytes | An agent of 0.6.0 would read the first. But such a thief could add a housemate |
 | "End all that this phone has" | It would end an enrolment that she made afterwards, if it came late |
 
-An agent of 0.6.0 ignores a joint code, so agents upgrade before phones. One that is late gets it with the phone's next repeat, or by hand. A leave of one enrolment is as before.
+An agent of 0.6.0 ignores a joint code. The first design relied on agents being upgraded before phones, and a model testing it lost a leave: the federation upgrades the app for everyone at once.
+So a phone makes one only after a notice has shown that the agent reads it. A notice's kind meant nothing, and is now "safety" in place of "vote". Until then each enrolment has its own code, as before.

@@ -13,6 +13,6 @@
 
 **Fix.** Enrolments that end together have [one code](../joint-leave.md), which fits one post.
 
-**What is left.** A leave of over 11 enrolments takes a second code.
+**What is left.** A leave of over 11 enrolments takes a second code. A phone that has had no notice since its agent was upgraded from 0.6.0 makes one for each.
 
 **Test.** `a_leave_posts_as_a_join_does`.

@@ -8,6 +8,6 @@
 
 **Fix.** Enrolments that end together have [one code](../joint-leave.md). The agent keeps it for replies that come later.
 
-**What is left.** A phone of 0.6.0 still makes two codes.
+**What is left.** A phone of 0.6.0 still makes two codes. So does one that has had no notice since its agent was upgraded.
 
 **Test.** `a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys`. It replaces the expected failure, which made the two codes itself.

@@ -1,12 +1,16 @@
-# Three silent relays stopped all enrolment from the drop
+# Three silent relays stop all enrolment from the drop (open)
 
 **Found by** a model reviewing [the fix for answers behind dead relays](answer-behind-dead-relays.md), whose cost it was. A city is meant to work with five relays silent.
 
-**Cause.** A reply had three copies, so three unread drops could hide the owner's answer to a slip.
+**Cause.** A reply has three copies, so three unread drops could hide the owner's answer to a slip.
 
-**Fix.** In a federation of eight relays or more, a code has six copies, and the agent does without five drops. A time limit on the wait would have brought the earlier bug back.
+**A fix was undone.** With eight relays or more a code had six copies, and the agent did without five drops. [The patch](../../experiments/six-copies/six-copies.patch) is kept. A model testing it had a second phone take her slip unasked, in two ways:
 
-**Cost.** Twice the posts, and twice the replies for each agent to fetch and try. The drops of 48 relays hold 400,000 codes, and not 800,000.
-A phone of 0.6.0 posts three copies. If those three relays fall silent before the agent has read them, another phone's answer to her slip is enrolled, and the organizer is asked once one returns. Five given relays of 48 have all three once in 1,730 times.
+- She joined while five relays of eight were down, so only three had her reply. Those three then went down. Starting at eleven relays would cure this.
+- Her phone was of 0.6.0, which posts three copies. No agent can know that of a reply that it has not seen.
 
-**Tests.** `five_dead_relays_of_eight_or_more_hold_no_reply_up_and_six_do` and `among_many_relays_no_five_have_all_copies_even_if_five_others_are_silent`.
+A stranger who gets her alerts is worse than a wait, during which codes can be entered by hand. A time limit on the wait has the same fault.
+
+**Left to try.** Six copies once a change of format has shut out phones of 0.6.0. Or show the organizer the answers that wait, so that she can accept them.
+
+**Test.** `five_dead_relays_of_a_city_hold_no_reply_up`, expected to fail.

@@ -196,6 +196,8 @@ impl fmt::Debug for Alert {
 impl Content {
     /// A revision that ends in this byte may have had another, so it tells no two versions apart.
     pub const UNTAGGED: u8 = 0;
+    /// The kind of a notice whose agent reads joint [leave codes](crate::Leave).
+    pub const READS_JOINT_LEAVES: Kind = Kind::Safety;
 
     /// An alert that is not urgent, never expires and corrects nothing.
     pub fn new(id: AlertId, kind: Kind, sent_ms: u64, text: impl Into<String>) -> Self {

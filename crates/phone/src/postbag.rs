@@ -5,14 +5,14 @@
 //! For the same reason every code is repeated alike, whether it joins or leaves.
 
 use lantern_notification::{Code, MemberCode};
-use lantern_protocol::reply_drop::{Sealed, copies};
+use lantern_protocol::reply_drop::{COPIES, Sealed};
 use lantern_protocol::{Directories, Identity, OrganizerId, PublicKey, RelayEntry, RelayId};
 use rand::seq::SliceRandom;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
-/// One attempt asks up to so many more relays than are to hold the code.
-const SPARE_RELAYS: usize = 5;
+/// The most relays that one attempt asks.
+const ASKED: usize = 8;
 /// After an attempt that no relay answered, while none has the code. Such attempts never run out.
 const OFFLINE_GAP_MS: u64 = 30_000;
 /// After each other attempt that left copies to place.
@@ -160,7 +160,6 @@ impl Postbag {
         let begin = |letter: &mut Letter| {
             letter.next = Some((now_ms, OFFLINE_GAP_MS));
             let mut relays = Vec::from_iter(directories.at_time(now_ms).working_relays());
-            let copies = copies(relays.len());
             let is_repeat = letter.attempts >= FIRST_REPEAT;
             let holders = if is_repeat { &[][..] } else { &letter.holders };
             relays.retain(|it| is_reachable(it) && !holders.contains(&it.id));
@@ -176,15 +175,10 @@ impl Postbag {
                     keys.find_map(|it| letter.code.seal(&it, rng).ok())?,
                 ))
             };
-            let unasked = Vec::from_iter(
-                relays
-                    .into_iter()
-                    .take(copies + SPARE_RELAYS)
-                    .filter_map(seal),
-            );
+            let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
             Attempt {
                 code: letter.code.clone(),
-                wanted: copies.saturating_sub(holders.len()).min(unasked.len()),
+                wanted: COPIES.saturating_sub(holders.len()).min(unasked.len()),
                 takers: Vec::new(),
                 is_answered: unasked.is_empty(),
                 day_ms: rng.random_range(DAY_MS..2 * DAY_MS),

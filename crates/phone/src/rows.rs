@@ -44,6 +44,7 @@ const ABSENCES: Key = (12, 2);
 const BREAKS: Key = (24, 0);
 const POSTBAG: Key = (13, 0);
 const SPARES: Key = (13, 1);
+const JOINT_READERS: Key = (13, 2);
 
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rows(pub BTreeMap<Key, Value>);
@@ -85,6 +86,7 @@ impl Rows {
             (ABSENCES, encode(&state.absences)),
             (POSTBAG, encode(&state.postbag)),
         ]);
+        rows.put(JOINT_READERS, &state.member.joint_readers);
         rows.put(BREAKS, &state.breaks);
         rows.put(UNDATED, &state.inbox.undated);
         rows.put_all(COPY, &state.inbox.copies);
@@ -149,6 +151,7 @@ impl Rows {
         state.absences = self.get(ABSENCES).unwrap_or_default();
         state.forks = self.all(FORK).collect();
         state.unjudged = self.all(UNJUDGED).collect();
+        state.member.joint_readers = self.get(JOINT_READERS).unwrap_or_default();
         state.breaks = self.get(BREAKS).unwrap_or_default();
         state.inbox.undated = self.get(UNDATED).unwrap_or_default();
         state.inbox.copies = self.all(COPY).collect();

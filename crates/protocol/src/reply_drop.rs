@@ -2,6 +2,8 @@
 
 pub const PATH: &str = "/v1/drop";
 pub const SEALED_BYTES: usize = 160;
+/// The relays that are to hold each code. Fewer cannot hide one.
+pub const COPIES: usize = 3;
 /// The most replies that one relay holds: 8 MB.
 pub const CAPACITY: usize = 50_000;
 /// A reply is kept for at least this many days after the one on which it came.
@@ -10,12 +12,6 @@ pub const KEPT_DAYS: u64 = 7;
 pub const BATCH_REPLIES: usize = 1024;
 /// A relay gives at least this many in one answer, if it has them. So few fit in one packet.
 pub const FEW_REPLIES: usize = 6;
-
-/// How many of so many relays are to hold each code. Fewer cannot hide one, so an agent does without
-/// them: up to five, where that leaves it three drops to read.
-pub const fn copies(relays: usize) -> usize {
-    if relays < 8 { 3 } else { 6 }
-}
 
 /// A reply code or leave code that only one organizer can open, and that does not show which.
 pub type Sealed = [u8; SEALED_BYTES];

@@ -72,6 +72,14 @@ impl CodeLog {
         self.lines.iter_mut().find(|it| it.code == code)
     }
 
+    /// Those on whom the code has had an effect, if it is now entered by hand for the first time.
+    pub fn enter(&mut self, code: [u8; 8]) -> Vec<u32> {
+        let lines = self.lines.iter_mut().rev().filter(|it| it.code == code);
+        let enter =
+            |it: &mut Line| (!std::mem::replace(&mut it.is_entered, true)).then_some(it.number);
+        lines.filter_map(enter).collect()
+    }
+
     pub fn keep_early(&mut self, leave: &Leave) {
         if !self.early_leaves.contains(leave) {
             self.early_leaves.push_front(leave.clone());

@@ -28,6 +28,7 @@ impl Owed {
     pub fn content(&self, id: AlertId, sent_ms: u64) -> Content {
         Content {
             standing: self.standing,
+            kind: Content::READS_JOINT_LEAVES,
             ..Content::notice(id, self.notice, sent_ms, self.name.clone())
         }
     }

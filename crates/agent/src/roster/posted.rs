@@ -57,7 +57,7 @@ impl Edit<'_> {
             Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
             Code::Reply(reply) => {
                 let mut taken = self.join(reply, desk)?;
-                let first = self.enter(MemberCode::Reply(reply.clone()))?;
+                let first = self.enter(MemberCode::Reply(reply.clone()))?.pop();
                 if let Some(number) = first
                     && self.has_left(number, reply.member())?
                     && self.record(number)?.opted_out
@@ -72,11 +72,11 @@ impl Edit<'_> {
             }
             Code::Leave(leave) => {
                 let mut people = self.leave_or_keep(leave, desk)?;
-                if let Some(number) = self.enter(MemberCode::Leave(leave.clone()))?
-                    && people.is_empty()
-                    && self.roster.opt_outs.present.contains(number)
-                {
-                    people.push(self.record(number)?.person.named());
+                let is_repeat = people.is_empty();
+                for number in self.enter(MemberCode::Leave(leave.clone()))? {
+                    if is_repeat && self.roster.opt_outs.present.contains(number) {
+                        people.push(self.record(number)?.person.named());
+                    }
                 }
                 Ok(match people.is_empty() {
                     true => rejected(
@@ -229,11 +229,9 @@ impl Edit<'_> {
         })
     }
 
-    /// Whose code it is, if it has had an effect and is now entered by hand for the first time.
-    fn enter(&mut self, code: MemberCode) -> Result<Option<u32>, Error> {
+    fn enter(&mut self, code: MemberCode) -> Result<Vec<u32>, Error> {
         let tag = tag(self.store, &code);
-        let line = self.code_log()?.line_of(tag);
-        Ok(line.and_then(|it| (!std::mem::replace(&mut it.is_entered, true)).then_some(it.number)))
+        Ok(self.code_log()?.enter(tag))
     }
 
     fn slip_owner(&self, reply: &Reply) -> Option<u32> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lantern_notification::{MemberCode, Reply, ReplyKey};
 use lantern_protocol::RelayId;
-use lantern_protocol::reply_drop::copies;
+use lantern_protocol::reply_drop::COPIES;
 
 use super::Worker;
 use crate::links::drops::Marks;
@@ -93,7 +93,7 @@ impl Worker {
             unread.len() + read.len(),
             unread.first()?.public_address,
         );
-        (unread.len() >= copies(unread.len() + read.len()) || read.is_empty())
+        (unread.len() >= COPIES || read.is_empty())
             .then(|| Finding::new(Concern::UnreadDrops, text))
     }
 

@@ -1,10 +1,11 @@
 //! A member's key and enrolments, and the search of verified pages for her alerts.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    Columns, Contact, Era, Invitation, Leave, MemberKey, Notice, Pair, Reply, Verified,
+    Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair, Reply, Verified,
 };
 use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
 use rand::CryptoRng;
@@ -30,6 +31,9 @@ pub struct Member {
     /// Rebuilt from the inbox.
     #[serde(skip)]
     pub(crate) shown: Shown,
+    /// The organizers whose agents have said that they read joint leave codes. It has a row of its own.
+    #[serde(skip)]
+    pub(crate) joint_readers: BTreeSet<OrganizerId>,
 }
 
 /// What came of taking an invitation.
@@ -91,6 +95,7 @@ impl Member {
             left: Vec::new(),
             people: People::default(),
             shown: Shown::new(),
+            joint_readers: BTreeSet::new(),
         }
     }
 
@@ -230,7 +235,11 @@ impl Member {
         let chosen = |it: &mut Enrolment| numbers.contains(&it.number);
         let ended = Vec::from_iter(self.enrolments.extract_if(.., chosen));
         let before = self.left.len();
-        for ended in ended.chunks(Leave::MOST_ENROLMENTS) {
+        let most = match self.joint_readers.contains(&id) {
+            true => Leave::MOST_ENROLMENTS,
+            false => 1,
+        };
+        for ended in ended.chunks(most) {
             let pairs = Vec::from_iter(ended.iter().map(|it| it.contact.pair()));
             let code = Leave::of_all(&self.key, &pairs).to_string();
             self.left.extend(ended.iter().map(|it| Left {
@@ -453,6 +462,9 @@ impl Member {
                 .note_alert(number, sent_ms)
                 .then(|| changed(None));
         };
+        if content.kind == Content::READS_JOINT_LEAVES {
+            self.joint_readers.insert(organizer);
+        }
         let mut before = self.shown_standings(organizer);
         // An alert may have come first, and the member still waits to hear that she is enrolled.
         if notice == Notice::Enrolled && !self.people.is_welcomed(number) {

@@ -125,6 +125,7 @@ impl State {
             }
         }
         self.note_handed(&mine.directories);
+        self.member.joint_readers.extend(mine.member.joint_readers);
         self.member.people.adopt(mine.member.people);
         self.name_alerts();
     }

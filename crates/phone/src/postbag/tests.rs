@@ -10,14 +10,10 @@ use rand::rngs::StdRng;
 use super::*;
 
 fn federation() -> (Local, Directories) {
-    federation_of(6)
-}
-
-fn federation_of(relays: u16) -> (Local, Directories) {
     let addresses =
-        Vec::from_iter((1..=relays).map(|it| (format!("mesh:{it}"), format!("public:{it}"))));
+        Vec::from_iter((1..=6).map(|it| (format!("mesh:{it}"), format!("public:{it}"))));
     let local = local(
-        Settings::sized_for(relays, 2000),
+        Settings::sized_for(6, 2000),
         &addresses,
         &[1],
         &mut StdRng::seed_from_u64(1),
@@ -199,7 +195,7 @@ fn a_clock_that_jumps_ahead_and_back_uses_up_no_repeat() {
     let jumps = (0..9).map(|it| it + it % 2 * 365 * 86_400);
     posts_at(jumps, (&mut bag, true), &directories, |_| 200);
     let later = posts_at(hourly(1..400), (&mut bag, true), &directories, |_| 200);
-    assert_eq!(later.len(), 3 * copies(6));
+    assert_eq!(later.len(), 3 * COPIES);
 }
 
 #[test]
@@ -207,16 +203,5 @@ fn repeats_go_even_if_the_organizers_key_takes_no_seal() {
     let mut bag = bag(None);
     bag.letters[0].device = Some([0; 32]);
     let posts = posts_at(hourly(0..400), (&mut bag, true), &federation().1, |_| 200);
-    assert_eq!(posts.len(), 3 * copies(6));
-}
-
-#[test]
-fn among_many_relays_no_five_have_all_copies_even_if_five_others_are_silent() {
-    let (directories, rng) = (federation_of(12).1, &mut StdRng::seed_from_u64(3));
-    let mut attempts = bag(None).begin(&directories, |_| true, |_| true, 0, rng);
-    (0..5).for_each(|_| attempts[0].answer(0));
-    while attempts[0].request().is_some() {
-        attempts[0].answer(200);
-    }
-    assert_eq!(BTreeSet::from_iter(&attempts[0].takers).len(), 6);
+    assert_eq!(posts.len(), 3 * COPIES);
 }

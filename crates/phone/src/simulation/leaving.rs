@@ -1,6 +1,7 @@
 //! What a leave ends, and what relays see of it.
 
 use lantern_notification::Notice::{Enrolled, Removed};
+use lantern_notification::{Content, Kind, Leave};
 use lantern_protocol::RelayId;
 
 use super::at;
@@ -10,11 +11,16 @@ use crate::PostingState;
 
 /// Enrols the entries with these ids in turn, with nothing left to post.
 fn enrolled(ids: &[u8]) -> Household {
+    enrolled_by_notices_of(Content::READS_JOINT_LEAVES, ids)
+}
+
+fn enrolled_by_notices_of(kind: Kind, ids: &[u8]) -> Household {
     let mut phone = Household::new();
     phone.state.postbag.set_by_hand(true);
     for id in ids {
         let number = phone.join(Some(*id), SOMEONE_ELSE).unwrap();
-        phone.read(number, said(*id, Enrolled, number.into(), "Name"));
+        let notice = said(*id, Enrolled, number.into(), "Name");
+        phone.read(number, Content { kind, ..notice });
     }
     phone.state.postbag.set_by_hand(false);
     phone
@@ -92,4 +98,16 @@ fn a_leave_that_she_was_to_carry_is_posted_once_she_no_longer_will() {
     phone.state.post_carried_codes();
     assert_eq!(posts(&mut phone, 1).len(), 3);
     assert_eq!(phone.state.postings()[0].code, left[0].code);
+}
+
+#[test]
+fn an_agent_of_release_0_6_0_gets_a_code_for_each_enrolment() {
+    let mut phone = enrolled_by_notices_of(Kind::Vote, &[7, 8]);
+    phone.state.leave(ORGANIZER, None).unwrap();
+    let codes = phone.state.postings().into_iter().map(|it| it.code);
+    assert!(
+        codes
+            .map(|it| it.parse::<Leave>().unwrap().is_joint())
+            .eq([false; 2])
+    );
 }

@@ -327,7 +327,10 @@ fn one_code_opts_out_all_whom_it_names_and_no_housemate() {
         bench.post(&[reply]);
         pair
     });
-    bench.post(&[leave_of(1, &[&ana, &bo])]);
+    let leave = leave_of(1, &[&ana, &bo]);
+    bench.post(std::slice::from_ref(&leave));
+    let outcome = bench.accept(&Code::from(leave).to_string());
+    assert!(matches!(outcome, ReplyOutcome::OptedOut { people } if people.len() == 2));
     let out = ["ana", "bo", "cy"].map(|id| bench.worker().person(id).unwrap().opted_out);
     assert_eq!(out, [true, true, false]);
 }
