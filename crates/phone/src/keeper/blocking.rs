@@ -118,6 +118,11 @@ impl State {
             return Ruling::Show;
         }
         let (present, is_up_to_date) = (self.present(now), self.is_up_to_date(now));
+        let mut blocks = blocks.clone();
+        // The time may never be known. These dates are not kept, so they can only let an alert through.
+        if let Some(rough) = self.present_by_pages(now).filter(|_| present.is_none()) {
+            blocks.date(|noted| self.bounds_ms(rough, noted));
+        }
         let dated_ms = self.member.taken_ms(alert, self.directories.latest());
         let now_ms = present.map_or(self.corrected_clock_ms(now), |it| it.latest_ms);
         let future_ms = Some(dated_ms.saturating_sub(now_ms.max(now.wall_ms)))
@@ -201,15 +206,16 @@ impl State {
         };
         for index in 0..self.member.enrolments.len() {
             let mut blocks = std::mem::take(&mut self.member.enrolments[index].blocks);
-            self.unsaved |= blocks.date(|noted| {
-                let [earliest_ms, latest_ms] = present.bounds_ms(noted);
-                [earliest_ms.saturating_sub(LATE_OFFER_MS), latest_ms].map(|ms| {
-                    ms.saturating_sub(self.offer_phase_ms())
-                        .max(noted.unread_ms)
-                })
-            });
+            self.unsaved |= blocks.date(|noted| self.bounds_ms(present, noted));
             self.member.enrolments[index].blocks = blocks;
         }
+    }
+
+    /// The earliest and the latest time of the first page on which that word bears.
+    fn bounds_ms(&self, present: Present, noted: Noted) -> [u64; 2] {
+        let [earliest_ms, latest_ms] = present.bounds_ms(noted);
+        [earliest_ms.saturating_sub(LATE_OFFER_MS), latest_ms]
+            .map(|ms| (ms.saturating_sub(self.offer_phase_ms())).max(noted.unread_ms))
     }
 
     fn offer_phase_ms(&self) -> u64 {
@@ -218,20 +224,23 @@ impl State {
 
     /// Behind a cache the phone may never be told the time. No alert may wait once it is up to date.
     fn present(&self, now: Moment) -> Option<Present> {
-        let (earliest_ms, latest_ms) = match self.earliest_time_ms(now) {
-            Some(ms) => (ms, self.latest_time_ms(now)),
-            None => {
-                let is_current = self.has_caught_up() && self.current_for_ms(now) > 0;
-                let page_ms = self.as_of_ms().filter(|_| is_current)?;
-                let gap_ms = self.directories.at_time(page_ms).settings.page_gap_ms();
-                let next_ms = page_ms + gap_ms + self.offer_phase_ms();
-                (page_ms, now.wall_ms.max(next_ms))
-            }
-        };
+        match self.earliest_time_ms(now) {
+            Some(earliest_ms) => Some(Present {
+                now,
+                earliest_ms,
+                latest_ms: self.latest_time_ms(now),
+            }),
+            None => (self.present_by_pages(now)).filter(|_| self.current_for_ms(now) > 0),
+        }
+    }
+
+    fn present_by_pages(&self, now: Moment) -> Option<Present> {
+        let page_ms = self.as_of_ms().filter(|_| self.has_caught_up())?;
+        let gap_ms = self.directories.at_time(page_ms).settings.page_gap_ms();
         Some(Present {
             now,
-            earliest_ms,
-            latest_ms,
+            earliest_ms: page_ms,
+            latest_ms: now.wall_ms.max(page_ms + gap_ms + self.offer_phase_ms()),
         })
     }
 }

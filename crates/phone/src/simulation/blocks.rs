@@ -2,7 +2,7 @@
 
 use lantern_protocol::Hash;
 
-use super::world::{BEGINS_MS, ORGANIZER, World};
+use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use super::{Trial, skewed};
 use crate::clock::Moment;
 use crate::rows::Rows;
@@ -101,4 +101,22 @@ fn a_clock_that_was_a_little_slow_in_the_boot_in_which_she_blocked_loses_no_earl
         is_shown(early_ms - true_ms),
         "open bug: block-by-a-changed-clock"
     );
+}
+
+#[test]
+fn a_phone_that_never_learns_the_time_shows_what_was_sent_outside_the_block() {
+    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
+    for ahead_ms in [30_000, HOUR_MS] {
+        let mut trial = Trial::new(&world, 0);
+        let cache = world.local.directory.replicas(SHARD)[0];
+        (trial.reads, trial.link.cache, trial.phone_ahead_ms) =
+            (Reads::Poll, Some(cache), ahead_ms);
+        for (page, blocked) in [(40, true), (60, false)] {
+            let now = skewed(world.pages[page].saved_ms, ahead_ms);
+            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
+        }
+        trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
+        let [before, _, after] = alerts.map(|it| trial.shown_ids().contains(&it));
+        assert!(before && after, "{ahead_ms}");
+    }
 }
