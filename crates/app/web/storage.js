@@ -12,6 +12,8 @@ const answer = (request) =>
     request.onerror = () => reject(request.error);
   });
 
+const RECHECK_MS = 500;
+
 class NotOwner extends Error {
   message = "another tab has taken the storage over, or it was erased";
 }
@@ -76,10 +78,17 @@ export class Storage {
   }
 
   /** A browser closes the database when it erases it, but also when the disk is full. */
-  async #onClosed() {
+  #onClosed() {
     this.#database = undefined;
-    const isLost = this.#transact("readonly", async (_, head) => !(await this.#isOwner(head)));
-    if (await isLost.catch(() => false)) this.#onLost();
+    this.#checkOwner();
+  }
+
+  /** It cannot be opened while either goes on. */
+  #checkOwner() {
+    this.#transact("readonly", (_, head) => this.#isOwner(head)).then(
+      (isOwner) => isOwner || this.#onLost(),
+      () => setTimeout(() => this.#checkOwner(), RECHECK_MS),
+    );
   }
 
   /** @param {IDBObjectStore} head */
