@@ -15,6 +15,8 @@ const TRIAL_AFTER_MS: u64 = 40_000;
 const LEADERLESS_MS: u64 = 3_000;
 /// A leader that makes too few pages has this many times as long as one that makes none.
 const ARREARS_TIMES: u64 = 3;
+/// A leader that leaves out two rounds in a row of every four reaches this in about a hundred.
+const MAX_LAPSES: u64 = 24;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -23,6 +25,8 @@ pub(crate) struct Watch {
     idle_ms: BTreeMap<RelayId, u64>,
     /// The same, but each page takes off only what an honest leader may need for one, and half a gap more.
     arrears_ms: BTreeMap<RelayId, u64>,
+    /// Two for each page that took longer than that, less one for each that did not.
+    lapses: BTreeMap<RelayId, u64>,
     leaderless_ms: u64,
     /// Oldest first, each with the time at which it may lead again.
     failed: VecDeque<(RelayId, u64)>,
@@ -53,7 +57,14 @@ impl Watch {
         let made = pages.abs_diff(std::mem::replace(&mut self.pages, pages));
         if made > 0 {
             // Full uplinks may have every second round left out.
-            let earned_ms = made.saturating_mul(page_gap_ms * 5 / 2 + sync_ms);
+            let allowed_ms = page_gap_ms * 5 / 2 + sync_ms;
+            for (&leader, &idle_ms) in &self.idle_ms {
+                // On slow disks pages come in bursts, each of which waits for all its syncs.
+                let is_lapse = idle_ms > allowed_ms + 3 * sync_ms;
+                let lapses = self.lapses.entry(leader).or_default();
+                *lapses = (*lapses + 3 * u64::from(is_lapse)).saturating_sub(made);
+            }
+            let earned_ms = made.saturating_mul(allowed_ms);
             (self.arrears_ms.values_mut()).for_each(|it| *it = it.saturating_sub(earned_ms));
             self.idle_ms.clear();
             self.failing = None;
@@ -72,13 +83,17 @@ impl Watch {
         let others = self.passed_over().filter(|it| *it != leader).count() as u64;
         let idle_ms = self.idle_ms.entry(leader).or_default();
         let arrears_ms = self.arrears_ms.entry(leader).or_default();
+        let lapses = self.lapses.entry(leader).or_default();
         *idle_ms += step_ms;
         *arrears_ms += step_ms;
         let limit_ms = (1 + others) * timeout_ms(settings, page_gap_ms);
-        if *idle_ms < limit_ms && *arrears_ms < ARREARS_TIMES * limit_ms {
+        if *idle_ms < limit_ms
+            && *arrears_ms < ARREARS_TIMES * limit_ms
+            && *lapses < (1 + others) * MAX_LAPSES
+        {
             return false;
         }
-        (*idle_ms, *arrears_ms) = (0, 0);
+        (*idle_ms, *arrears_ms, *lapses) = (0, 0, 0);
         self.fail(leader, now_ms);
         true
     }

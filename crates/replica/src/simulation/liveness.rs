@@ -304,11 +304,32 @@ fn a_leader_that_leaves_out_every_second_round_stays() -> Outcome {
     Ok(())
 }
 
+/// Whether machine 0 keeps the lead for 400 rounds, of which it runs those that `runs` picks.
+fn keeps_the_lead(runs: impl Fn(u64) -> bool) -> bool {
+    let mut world = running(1);
+    world.run_for(ROUND_MS - world.now_ms % ROUND_MS).unwrap();
+    (0..400).all(|round| {
+        world.idle = (!runs(round)).then_some(0).into_iter().collect();
+        world.run_for(ROUND_MS).unwrap();
+        world.leader() == Some(0)
+    })
+}
+
+#[test]
+fn a_leader_that_runs_exactly_one_or_two_rounds_in_four_is_replaced() {
+    assert!(!keeps_the_lead(|round| round % 4 < 1));
+    assert!(!keeps_the_lead(|round| round % 4 < 2));
+}
+
+#[test]
+fn a_leader_that_now_and_then_loses_two_rounds_in_a_row_stays() {
+    assert!(keeps_the_lead(|round| round % 6 < 4));
+    assert!(keeps_the_lead(|round| round % 2 == 0 && round % 16 != 0));
+}
+
 #[test]
 fn a_leader_that_runs_one_round_in_four_is_replaced() {
     let mut world = running(1);
-    // A turn that began within a round would take in the next one too.
-    world.run_for(ROUND_MS - world.now_ms % ROUND_MS).unwrap();
     let mut pages_in = |rounds: u64| {
         let before = world.checker.pages();
         for round in 0..rounds {
