@@ -11,7 +11,8 @@ const { org } = federation;
 
 /** @param {import("playwright-core").Page} page */
 async function leaveAndErase(page) {
-  await page.locator("#by-hand").uncheck();
+  // A view that was on its way can tick it again for a moment, which `uncheck` takes for a failure.
+  await page.locator("#by-hand").click();
   await page.locator("#leave-0-all").click();
   await confirm(page, "Leave");
   await press(page, "Erase everything");

@@ -210,6 +210,8 @@ class Run {
 
   /** Erasing takes a leave code too, and its organizer would go on sending to nobody. */
   async postLeaves() {
+    // The leave itself may still be waiting for its turn.
+    await this.turns;
     for (const endMs = performance.now() + LEAVE_PATIENCE_MS; performance.now() < endMs; await pause()) {
       /** @type {Phone | null} */
       const phone = JSON.parse(this.keeper.phone() ?? "null");
