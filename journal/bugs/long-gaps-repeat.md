@@ -15,6 +15,6 @@ A first try waits 128 pages for old receipts and is then repeated, which is quic
 | One range, oldest first | Every short gap would wait for hours after a long one |
 
 **Cost.** Every agent that is cut off or asleep, and not restarted, later fetches the receipts that it would have had meanwhile. A relay reads each one's pages from its archive.
-They come two at a time, which is 40 a second at a round trip of 50 ms, and a city makes 24. So an agent there that is awake for less than about two fifths of the time falls ever further behind. Its long texts are shown, and are saved once it stays awake for one try.
+An agent that is seldom awake [can fall behind](sleeper-falls-behind.md).
 
 **Tests.** `pages_are_checked_after_an_outage_of_any_length`, `a_text_is_saved_although_every_try_spans_absences_of_more_than_the_look_back` and `one_long_absence_delays_a_save_by_a_repeat_at_most`.

@@ -354,8 +354,8 @@ impl Links {
         let is_wanted = (self.recalls.of(receipt.shard)).is_some_and(|it| it.lacks(receipt.number));
         if is_wanted && is_genuine(certified, &self.directories, &self.key) {
             let held = self.held_of_hers(certified);
-            let recall = self.recalls.of(receipt.shard).expect("it is wanted");
-            recall.handle_recalled((receipt.number, receipt.round), held);
+            let page = (receipt.shard, receipt.number, receipt.round);
+            self.recalls.handle_recalled(page, held, now.steady_ms);
             self.recall(transport, now);
         }
     }

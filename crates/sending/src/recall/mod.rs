@@ -14,15 +14,22 @@ use lantern_protocol::{
 use lantern_round::ToRelay;
 use roaring::RoaringTreemap;
 
-/// So few are on their way at once that a new receipt never waits long behind them, even on a thin link.
-const MOST_ASKED: usize = 2;
+/// So many may always be on their way. A new receipt never waits long behind them, even on a thin link.
+const LEAST_WINDOW: usize = 2;
+/// An answer that takes so much longer than the quickest has waited in a queue.
+const QUEUED_MS: u64 = 100;
 /// No run spans more: readers wait for a rest until the end of the next day.
 const REACH_MS: u64 = 2 * 24 * 60 * 60 * 1000;
 /// Of offers that have no receipt. An older one passes for fakes.
 const KEPT_OFFERS: usize = 4096;
 
 /// Times are on a clock that never jumps.
-pub(crate) struct Recalls(Vec<Recall>);
+pub(crate) struct Recalls {
+    shards: Vec<Recall>,
+    /// How many may be on their way at once. It grows while answers meet no queue.
+    window: usize,
+    quickest_ms: u64,
+}
 
 /// One shard's.
 #[derive(Clone, Default)]
@@ -47,15 +54,38 @@ pub(crate) struct Recall {
 impl Recalls {
     pub fn new(settings: &Settings, key: &PublicKey) -> Self {
         let recall = Recall {
-            reach: REACH_MS / u64::from(settings.round_ms),
+            reach: reach(settings),
             choice: key.0[0].into(),
             ..Recall::default()
         };
-        Self(vec![recall; settings.shards.into()])
+        Self {
+            shards: vec![recall; settings.shards.into()],
+            window: LEAST_WINDOW,
+            quickest_ms: u64::MAX,
+        }
     }
 
     pub fn of(&mut self, shard: Shard) -> Option<&mut Recall> {
-        self.0.get_mut(usize::from(shard.0))
+        self.shards.get_mut(usize::from(shard.0))
+    }
+
+    /// For a verified receipt that she [lacks](Recall::lacks). `held` is the hash of her columns, unless all are absent.
+    pub fn handle_recalled(
+        &mut self,
+        (shard, number, round): (Shard, PageNumber, Round),
+        held: Option<Hash>,
+        now_ms: u64,
+    ) {
+        let recall = &mut self.shards[usize::from(shard.0)];
+        recall.handle_recalled((number, round), held);
+        if recall.asked.take_if(|it| *it == number).is_some() {
+            let taken_ms = now_ms.saturating_sub(recall.asked_ms);
+            self.quickest_ms = self.quickest_ms.min(taken_ms);
+            self.window = LEAST_WINDOW.max(match taken_ms - self.quickest_ms < QUEUED_MS {
+                true => self.shards.len().min(self.window + 1),
+                false => self.window / 2,
+            });
+        }
     }
 
     /// The requests to make now, one for a shard at most. Shards take turns, and recent pages go first.
@@ -66,12 +96,21 @@ impl Recalls {
         now_ms: u64,
     ) -> Vec<(RelayId, ToRelay)> {
         let settings = &directory.settings;
-        for recall in &mut self.0 {
+        for recall in &mut self.shards {
             let is_overdue = now_ms >= recall.asked_ms + u64::from(settings.page_lag_ms());
-            recall.choice += usize::from(recall.asked.take_if(|_| is_overdue).is_some());
+            if recall.asked.take_if(|_| is_overdue).is_some() {
+                recall.choice += 1;
+                self.window = LEAST_WINDOW;
+            }
+            recall.reach = reach(settings);
         }
-        let room = MOST_ASKED - self.0.iter().filter(|it| it.asked.is_some()).count();
-        let all = settings.all_shards().zip(&mut self.0);
+        if self.shards.iter().all(|it| it.lacking.is_empty()) {
+            // She may be on another link by the next outage.
+            (self.window, self.quickest_ms) = (LEAST_WINDOW, u64::MAX);
+        }
+        let asked = self.shards.iter().filter(|it| it.asked.is_some()).count();
+        let room = self.window.saturating_sub(asked);
+        let all = settings.all_shards().zip(&mut self.shards);
         let mut due =
             Vec::from_iter(all.filter(|(_, it)| it.asked.is_none() && !it.lacking.is_empty()));
         due.sort_by_cached_key(|(_, it)| (it.first_recent().is_none(), it.asked_ms));
@@ -89,6 +128,12 @@ impl Recalls {
         };
         due.into_iter().filter_map(ask).take(room).collect()
     }
+}
+
+/// In pages. Nobody answers for one that relays have pruned.
+fn reach(settings: &Settings) -> u64 {
+    let kept = (settings.retention_rounds).map_or(u64::MAX, |it| it / settings.page_rounds());
+    (REACH_MS / u64::from(settings.round_ms)).min(kept.saturating_sub(1))
 }
 
 impl Recall {
@@ -129,9 +174,7 @@ impl Recall {
         self.lacking.contains(page)
     }
 
-    /// For a verified receipt that she [lacks](Self::lacks). `held` is the hash of her columns, unless all are absent.
-    pub fn handle_recalled(&mut self, (number, round): (PageNumber, Round), held: Option<Hash>) {
-        self.asked.take_if(|it| *it == number);
+    fn handle_recalled(&mut self, (number, round): (PageNumber, Round), held: Option<Hash>) {
         self.lacking.remove(number.0);
         let mut offers = self.offers.iter();
         if held.is_some() && !offers.any(|it| it.0 == round && it.1.contains(&held)) {
@@ -162,3 +205,6 @@ impl Recall {
         page.checked_sub(1).map_or(0, |it| self.lacking.rank(it))
     }
 }
+
+#[cfg(test)]
+mod tests;
