@@ -20,7 +20,7 @@ pub(crate) fn link_problems(traffic: &Traffic, now_ms: u64) -> Vec<Finding> {
         Trouble::NoRelays => Finding::new(
             Concern::NoRelays,
             format!(
-                "None of the {relays} relays answers, so nothing is going out. If other sites load on this computer, the relays are down or blocked: tell the administrator."
+                "None of the {relays} relays answers, so nothing is going out. If other sites load on this computer, the relays are down or blocked: tell the administrator. If they have moved while Lantern was off, or since its backup, stop it and run `lantern org join` with the newest `directories`."
             ),
         ),
         Trouble::Starting => Finding::new(
