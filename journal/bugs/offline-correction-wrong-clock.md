@@ -11,4 +11,8 @@ The first needs her text to lose, and the second needs it to win. Dating it by t
 **Test.** `a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one`, which is expected to fail.
 
 **Checked by a second model.** The conclusion holds, but the two histories need a restart between the last receipt and the writing too. Without one, the uptime since that receipt tells day 6 from day 8. `Clock::present` uses that already.
-It forgets the receipt when only the program restarts. Storing it would narrow the bug to two restarts of the machine, and was not built.
+It forgot the receipt when only the program restarted.
+
+**That part is fixed.** The store keeps the time of the machine's start as receipts give it, at the cost of about one commit for each boot. A later run dates nothing before that time plus the uptime, less 20 s.
+So a slow clock now needs two restarts of the machine. The stored time is no upper bound, since uptime stands still in a paused virtual machine whose clock is then set right.
+`a_slow_clock_dates_no_version_before_the_last_receipt_of_an_earlier_run` fails without it.

@@ -50,6 +50,9 @@ export const refusals = () => state.refusals;
 /** @param {Written} written */
 const nameOf = (written) => Object.keys(state.all).find((name) => state.all[name] === written) ?? "";
 
+/** Whether an earlier try has had one. @param {Written} written */
+export const hasKey = (written) => (written.key ?? bareKeys[nameOf(written)]) !== undefined;
+
 /** The idempotency key for a try. @param {Written} written */
 export function keyOf(written) {
   written.key ??=

@@ -245,13 +245,14 @@ async function send(written) {
   if (await isTaken(written)) return;
   const foreseen = await agreed(written, pressed);
   if (!foreseen || !drafts.has(written)) return;
+  const isNew = !drafts.hasKey(written);
   written.tried = { ...foreseen.wanted, confirm: foreseen.it.plan, key: drafts.keyOf(written) };
   written.triedValues = JSON.stringify(written.values);
   await drafts.save();
   const { purpose, original } = foreseen.written;
   const { repeat } = await (purpose === "edit"
     ? post(`alerts/${original?.alert}`, written.tried, "PUT")
-    : post("alerts", written.tried)
+    : post("alerts", { ...written.tried, new_key: isNew })
   ).catch((problem) => {
     if (problem.status !== 0) throw problem;
     throw new Error(
@@ -266,6 +267,12 @@ act(form, async () => {
   await send(written).catch((problem) => {
     if (!(problem instanceof Problem)) throw problem;
     if (problem.refused) drafts.noteRefusal(written, text.value, problem.message);
+    if (problem.status === 409 && problem.message.includes("before a restore")) {
+      drafts.forgetTry(written);
+      throw new Error(
+        "Your earlier try may have gone out before the restore, and been corrected since. If this is still the last word, press Send again.",
+      );
+    }
     if (problem.status !== 409 || !problem.message.includes("idempotency key")) throw problem;
     drafts.forgetTry(written);
     throw new Error("Your earlier try did go out; see Sent. Press Send again to send this one as well.");

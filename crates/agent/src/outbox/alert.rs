@@ -14,6 +14,9 @@ use crate::roster::values::Tally;
 pub struct Draft {
     /// Sending twice with one idempotency key sends once.
     pub key: Option<String>,
+    /// The key was made for this very call, so no restore can have forgotten it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub new_key: bool,
     /// Looked up when the alert is sent.
     #[serde(skip_serializing_if = "Audience::is_unset")]
     pub to: Audience,
@@ -263,6 +266,7 @@ impl Default for Draft {
             never_expires: false,
             corrects: None,
             seen: None,
+            new_key: false,
             confirm: None,
         }
     }

@@ -65,7 +65,7 @@ impl Checker<'_> {
         if follows {
             return self.audience_now(original);
         }
-        if draft.key.is_some() {
+        if draft.key.is_some() && !draft.new_key {
             self.check_keys_are_known(series.number)?;
         }
         let audience = self.audience(&draft.to, &alert.left_out)?;

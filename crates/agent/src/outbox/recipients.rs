@@ -163,9 +163,9 @@ impl Checker<'_> {
             Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients().clone(),
             audience => audience?,
         };
-        // Those who may have a newer version need no older one.
+        // A newer version that is not yet saved may never be.
         let newer = series.after(alert.id);
-        Ok(newer.fold(audience, |rest, it| rest - &it.holders) & self.roster.present())
+        Ok(newer.fold(audience, |rest, it| rest - &it.saved) & self.roster.present())
     }
 
     /// A scheduled alert as it would start now.

@@ -150,6 +150,18 @@ impl Series {
         self.traces().skip_while(move |it| it.id != id).skip(1)
     }
 
+    /// The versions that were written before this one. An edit that keeps its revision keeps its place.
+    fn before(&self, alert: &Stored) -> &[Version] {
+        let is_edited = |row: &Stored| {
+            alert.origin.stale_ids.last() == Some(&row.id)
+                && row.revision.least() == alert.revision.least()
+        };
+        let is_it =
+            |it: &Version| it.trace.id == alert.id || it.row.as_ref().is_some_and(is_edited);
+        let place = self.versions.iter().position(is_it);
+        &self.versions[..place.unwrap_or(self.versions.len())]
+    }
+
     /// The version that has or had this id.
     pub fn find(&self, id: AlertId) -> Option<&Version> {
         let had_it = |row: &Stored| row.ids().any(|it| it == id);
@@ -167,26 +179,28 @@ impl Series {
         if alert.place.corrects.is_none() || self.versions.is_empty() {
             return;
         }
-        let (id, due) = (alert.id, &alert.place.due);
-        let others = || self.traces().filter(move |it| it.id != id);
+        let (before, due) = (self.before(alert), &alert.place.due);
+        let earlier = || before.iter().map(|it| &it.trace);
         let (mut rest, mut named) = (alert.recipients().clone(), Vec::new());
         let (started, planned): (Vec<_>, _) =
-            others().rev().partition(|it| it.started_ms.is_some());
+            earlier().rev().partition(|it| it.started_ms.is_some());
         for version in started.into_iter().chain(planned) {
             let theirs = &rest & &version.holders;
             rest -= &theirs;
             let threads = version.threads.split(&theirs);
             named.extend(threads.map(|(it, people)| (it.or(Some(version.id)), people)));
         }
-        let first = others().find(|it| it.started_ms.is_some() || !it.holders.is_empty());
+        let first = earlier().find(|it| it.started_ms.is_some() || !it.holders.is_empty());
         let first = first.map(|it| it.threads.usual().unwrap_or(it.id));
         named.push((first, &rest - due));
         named.push((None, rest & due));
         let outranks = self.outranked_by(alert);
+        let id = alert.id;
+        let others = self.traces().filter(|it| it.id != id);
         alert.progress(|delivery| {
             (delivery.threads, delivery.outranks) = (Threads::new(named), outranks);
             // Phones list alerts by this time, and clocks can go back.
-            let starts = others().filter_map(|it| Some(it.started_ms? + 1));
+            let starts = others.filter_map(|it| Some(it.started_ms? + 1));
             delivery.started_ms = starts.fold(delivery.started_ms, u64::max);
         });
     }
@@ -194,9 +208,7 @@ impl Series {
     /// The corrections that a restored store could send as newer. Each is named only to those whom it was
     /// for, since others must not learn of it.
     fn outranked_by(&self, alert: &Stored) -> Threads<Vec<u16>> {
-        let before =
-            Vec::from_iter((self.versions.iter()).take_while(|it| it.trace.id != alert.id));
-        let earlier = before.into_iter().rev().filter_map(|it| {
+        let earlier = self.before(alert).iter().rev().filter_map(|it| {
             let erased = (it.number != self.number).then_some(it.trace.id);
             Some((
                 it.row.as_ref().map_or(erased, Stored::repeatable_id)?,

@@ -89,6 +89,7 @@ pub(crate) enum Table {
     CodeLog = 82,
     HeldReplies = 83,
     Upgraded = 84,
+    Uptime = 90,
 }
 
 impl Table {
@@ -106,6 +107,7 @@ impl Table {
             Self::Cohorts | Self::LostPhones => "an audience key",
             Self::Series => "a series of corrections",
             Self::Ratchet => "the time of the keys",
+            Self::Uptime => "the time of the machine's start",
             Self::Keyholders => "the list of deputies",
             Self::Orphans => "the list of removed logins' alerts",
             Self::FormerKeys => "the keys of earlier devices",

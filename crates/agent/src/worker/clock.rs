@@ -42,6 +42,8 @@ pub struct Clock {
     newest: Option<Heard>,
     /// The latest time that any receipt gives for this machine's start.
     booted_ms: Option<u64>,
+    /// What receipts gave for it, as the store has that.
+    remembered: Option<ClockSetting>,
     runs_on_ms: u64,
 }
 
@@ -91,6 +93,7 @@ impl Clock {
             instant: Instant::now(),
             newest: None,
             booted_ms: None,
+            remembered: None,
             runs_on_ms: RUNS_ON_MS,
         };
         #[cfg(test)]
@@ -108,6 +111,7 @@ impl Clock {
         *self = Self {
             newest: self.newest,
             booted_ms: self.booted_ms,
+            remembered: self.remembered,
             runs_on_ms: self.runs_on_ms,
             ..Self::new()
         };
@@ -201,10 +205,32 @@ impl Clock {
         }
     }
 
+    pub fn remember(&mut self, setting: ClockSetting) {
+        self.remembered = Some(setting).filter(|it| it.boot == *BOOT);
+    }
+
+    fn remembered_ms(&self) -> Option<u64> {
+        Some(self.remembered?.booted_ms.wrapping_add(self.now.steady_ms))
+    }
+
+    /// Whether receipts give a time that the next run could not work out.
+    pub fn is_unremembered(&self) -> bool {
+        self.certified().is_some_and(|now| {
+            (self.remembered_ms()).is_none_or(|ms| ms.abs_diff(now.receipt_ms) > SLACK_MS)
+        })
+    }
+
+    /// Uptime stands still in a machine that is paused, so an earlier run's receipts only show a clock to be slow.
+    fn unproved_ms(&self) -> u64 {
+        let earlier = self.remembered_ms().filter(|_| self.booted_ms.is_none());
+        let least_ms = earlier.unwrap_or(0).saturating_sub(SLACK_MS);
+        least_ms.max(self.now_ms() + self.lag_ms())
+    }
+
     /// The time that every copy of a store agrees on, if there is a fresh receipt.
     pub fn present(&self) -> Present {
         let certified = self.certified();
-        let ms = certified.map_or(self.now_ms() + self.lag_ms(), |it| it.receipt_ms);
+        let ms = certified.map_or(self.unproved_ms(), |it| it.receipt_ms);
         Present {
             ms,
             setting: ClockSetting {

@@ -36,6 +36,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod upkeep;
+mod uptime;
 mod whole;
 
 use std::sync::Arc;
@@ -152,6 +153,7 @@ impl Worker {
         self.inherited = Inherited::load(&self.store)?;
         self.outbox = Outbox::load(&self.store)?;
         self.load_orphans()?;
+        self.recall_uptime()?;
         // These writes can wait, so that a full disk does not stop what was accepted.
         let _unwritten = import::discard(&self.roster, &self.store);
         for number in &self.outbox.open.numbers {
@@ -257,6 +259,7 @@ impl Worker {
             () if makes_keys && self.keys.plan_is_due(self.round(), clock.instant()) => {
                 Self::plan_cohorts
             }
+            () if is_idle && clock.is_unremembered() => Self::keep_uptime,
             () if is_idle && self.ratchet.is_due() => Self::step_ratchet,
             () if is_idle && upkeep.erasing.is_due(&self.profile, clock) => Self::erase_old_alerts,
             () if is_idle && upkeep.compaction.is_due(clock) => Self::compact,

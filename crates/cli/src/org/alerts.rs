@@ -293,6 +293,7 @@ impl Send {
         let (expires_ms, expires_in_ms) = When::split(self.expires);
         Ok(Draft {
             key: self.key.clone(),
+            new_key: false,
             to: to.expect("the arguments name an audience"),
             kind,
             urgent: self.urgent,

@@ -142,12 +142,14 @@ fn someone_who_has_a_newer_correction_does_not_count_as_dropped() {
     let old = bench.sent(Draft {
         corrects,
         to: all,
-        ..later(to_all("Tuesday"), SOON_MS)
+        ..later(to_all("Tuesday"), HOUR_MS)
     });
-    bench.sent(Draft {
+    let newer = bench.sent(Draft {
         corrects,
         ..to("0", "by post")
     });
+    (0..5).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.alert(newer).saved, 1);
     bench.worker().cut_off(vec!["2".into()], None).unwrap();
     bench.drain_after(old);
     assert_eq!((bench.alert(old).saved, bench.alert(old).dropped), (1, 1));

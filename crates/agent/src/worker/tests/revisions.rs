@@ -439,3 +439,82 @@ fn a_correction_for_others_takes_no_scheduled_alert_from_someone_between_phones(
     bench.drain_after(first);
     assert_eq!(bench.texts("new"), ["Monday"]);
 }
+
+/// "Tuesday" for both starts while the newer "Wednesday" is only queued for one. Returns the newer.
+fn start_an_older_correction(bench: &mut Bench, first: AlertId, is_edited: bool) -> AlertId {
+    let tuesday = Draft {
+        corrects: Some(first),
+        ..to_all("Tuesday")
+    };
+    let older = bench.sent(later(tuesday, HOUR_MS));
+    let newer = bench.sent(Draft {
+        corrects: Some(first),
+        ..keyed("key", to("0", "Wednesday"))
+    });
+    match is_edited {
+        true => _ = edited(bench, older, later(to_all("Tuesday"), 0)).unwrap(),
+        false => bench.skip_to(older),
+    }
+    pass_time(bench);
+    bench.work();
+    assert_eq!(bench.alert(older).state, State::Queued);
+    newer
+}
+
+#[test]
+fn a_scheduled_correction_goes_to_someone_whose_newer_one_is_queued_and_then_cancelled() {
+    for is_edited in [false, true] {
+        let mut bench = Bench::new(2);
+        let first = bench.sent(to_all("Monday"));
+        bench.drain();
+        let newer = start_an_older_correction(&mut bench, first, is_edited);
+        bench.worker().cancel(newer).unwrap();
+        bench.drain();
+        assert_eq!(["0", "1"].map(|it| bench.unmarked(it)), [["Tuesday"]; 2]);
+    }
+}
+
+#[test]
+fn if_both_go_the_older_neither_names_nor_outranks_the_newer() {
+    for is_edited in [false, true] {
+        let mut bench = Bench::new(2);
+        let first = bench.sent(later(to_all("Monday"), HOUR_MS));
+        bench.worker().cancel(first).unwrap();
+        let newer = start_an_older_correction(&mut bench, first, is_edited);
+        bench.drain();
+        assert_eq!(bench.unmarked("0"), ["Wednesday"]);
+        let mut all = bench.phones.values().flat_map(|it| &it.inbox);
+        assert!(all.all(|it| it.corrects != Some(newer)));
+    }
+}
+
+#[test]
+fn a_correction_with_a_new_key_goes_once_to_its_own_audience_after_a_restore() {
+    let mut bench = Bench::new(2);
+    let first = bench.sent(to_all("first"));
+    bench.drain();
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    switch(&mut bench, &mut other);
+    let draft = |new_key| Draft {
+        corrects: Some(first),
+        new_key,
+        ..keyed("key", to("0", "right"))
+    };
+    assert!(matches!(bench.send(draft(false)), Err(Error::Conflict(_))));
+    assert_eq!(bench.sent(draft(true)), bench.sent(draft(false)));
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["first", "right"]);
+}
+
+#[test]
+fn a_slow_clock_dates_no_version_before_the_last_receipt_of_an_earlier_run() {
+    let mut bench = Bench::new(1);
+    pass_time(&mut bench);
+    bench.work();
+    bench.stop_and_start();
+    let clock = &mut bench.worker().clock;
+    let true_ms = clock.wall_ms();
+    clock.misset(-86_400_000);
+    let present = clock.present();
+    assert!(!present.is_proved && present.ms.abs_diff(true_ms) < 60_000);
+}
