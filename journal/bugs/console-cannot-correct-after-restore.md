@@ -2,7 +2,7 @@
 
 **Found by** a model testing the clients, by reading.
 
-**How it showed.** The agent answered 409 and said to send the correction without a key. The console always adds one.
+**How it showed.** An edit that changed the audience came too late, and so became a correction. The agent answered 409 and said to send the correction without a key. The console always adds one.
 
 **Cause.** [The fix for repeated corrections](old-correction-again.md) took every key for one that the restore might have forgotten.
 

@@ -11,3 +11,5 @@
 **Test.** `an_alert_that_was_accepted_after_the_backup_outlasts_the_disk`, an expected failure.
 
 **Checked by a second model.** The proof holds while an alert is accepted with no network and one disk. It does not cover an alert that waits for hours on a linked agent, such as a scheduled one. A sealed copy of fixed size in each day's backup, or with relays, would save most of those. That part is unbuilt, and not impossible.
+
+By the code, each day's automatic backup already has the alerts that are open then. More frequent ones would show by their sizes when she sends, unless they were padded.

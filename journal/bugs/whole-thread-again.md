@@ -4,8 +4,14 @@ It is what remains of [old-correction-again](old-correction-again.md). The backu
 
 **Why the agent cannot tell.** The store and the requests are the same as for a new thread. Refusing them would refuse such corrections for ever after one restore.
 
-**What could work, and was not built for lack of time.** Every correction could carry a fixed number of hashes of the corrections that it outranks, padded at random, which a phone can test only once it has that correction.
-Plain tags will not do, since they tell a member of corrections that went to others. It changes the format, and lengthens every correction.
+**What was built.** In [experiments/blind-outranks](../../experiments/blind-outranks), every correction carries a secret, and four hashes of the corrections that it outranks, padded, which a phone can test only once it has that correction.
+Plain tags will not do, since they tell a member of corrections that went to others. With it the bug's test passes. The phone's part compiles, and was not run. It was not taken:
+
+| Fault | Shown by |
+| --- | --- |
+| The bug is back once four more keyed corrections lie between. A list that grows would tell him how many there were | A test in the patch |
+| A correction that goes in an alert's place no longer passes for a plain alert, so she learns of a version that she was never sent. Hiding that costs every alert 27 bytes or more of a 204-byte column | A test in the patch |
+| A phone of 0.6.0 takes the twelve new words for tags, so about one later correction in 5,500 would lose to an older one. With a new header it would drop every correction | Reading |
 
 **Test.** `nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of`, which is expected to fail.
 
