@@ -1,17 +1,19 @@
-//! When a replica may sign a page that its leader has called committed. There is one rule for all sizes:
+//! When a replica may sign a page that its leader has called committed.
 //!
-//! **A page is agreed once more than half of an even number of seats have confirmed it.** Any two such sets
-//! share two seats, so one liar decides nothing. Each replica of the page before has a seat.
+//! **A quorum is more than half of an even number of seats.** Any two share two seats, so one liar decides
+//! nothing. Each replica of the page before has a seat. A page is agreed once a quorum has [locked](crate::lock)
+//! it or, among an odd number, **confirmed** it. A confirmation is never taken back.
 //!
 //! An odd number of replicas get one **spare seat**, which most of the shard's [witnesses](crate::witness)
 //! fill. A bare majority must publish even if it reaches nobody else, so after [`ALONE_MS`] the spare seat's
 //! silence counts as its word. A fork then takes a liar that also keeps honest relays from hearing each
 //! other. This is the bound of cross fault tolerance (Liu et al., "XFT", OSDI 2016).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_protocol::{Directory, Hash, RelayId, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Directory, Hash, RelayId, Shard, SignedDirectory};
 
+use crate::chain::Chain;
 use crate::membership::majority;
 use crate::witness::witnesses;
 
@@ -22,6 +24,29 @@ const OBJECTION_MS: u64 = 300;
 /// Whether so many replicas hold every seat themselves, so that any two of their majorities share an honest one.
 pub(crate) fn fill_all_seats(replicas: impl Into<usize>) -> bool {
     replicas.into().is_multiple_of(2)
+}
+
+/// Among three a liar and any one other are a majority, so locks would only cost time.
+pub(crate) fn have_locks(replicas: usize) -> bool {
+    !matches!(replicas, 1 | 3)
+}
+
+/// Whether a swap to `successors` must wait for a certified page that names them, where the `last` such page
+/// names this version. With no spare seat, only its replicas can settle the next.
+pub(crate) fn must_keep_seats(last: &Directory, shard: Shard, successors: &[RelayId]) -> bool {
+    let replicas = last.replicas(shard);
+    fill_all_seats(replicas.len()) && replicas.iter().any(|id| !successors.contains(id))
+}
+
+/// The version whose replicas have the seats for the next page of `chain`, which has `named` for its own.
+pub(crate) fn seats_after<'a>(
+    chain: &Chain,
+    named: &'a SignedDirectory,
+    directories: &'a Directories,
+) -> &'a SignedDirectory {
+    // Rivals for the first page have only version 1 in common.
+    let version = chain.directory.max(u32::from(chain.next_page == 0));
+    directories.version(version).unwrap_or(named)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +64,9 @@ pub(crate) struct Agreement {
     pub before: SignedDirectory,
     shard: Shard,
     /// Whether each relay's latest word is for this page.
-    confirmations: BTreeMap<RelayId, bool>,
+    words: BTreeMap<RelayId, bool>,
+    /// Those whose word for it is final.
+    confirmed: BTreeSet<RelayId>,
     vouchers: BTreeMap<RelayId, bool>,
     /// When the witnesses were first asked.
     asked_ms: Option<u64>,
@@ -51,7 +78,8 @@ impl Agreement {
             hash: Hash::of(&Vec::from_iter(hashes.iter().map(|hash| &hash.0[..]))),
             before,
             shard,
-            confirmations: BTreeMap::new(),
+            words: BTreeMap::new(),
+            confirmed: BTreeSet::new(),
             vouchers: BTreeMap::new(),
             asked_ms: None,
         }
@@ -65,14 +93,28 @@ impl Agreement {
         !fill_all_seats(self.replicas().len())
     }
 
-    /// How many seats must confirm the page.
+    pub fn has_locks(&self) -> bool {
+        have_locks(self.replicas().len())
+    }
+
+    pub fn has_the_seats_of(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.replicas(), other.replicas());
+        ours.len() == theirs.len() && ours.iter().all(|it| theirs.contains(it))
+    }
+
+    /// How many seats must lock or confirm the page.
     pub fn quorum(&self) -> usize {
         let replicas = self.replicas().len();
         majority(replicas.next_multiple_of(2)).min(replicas)
     }
 
+    pub fn note_word(&mut self, replica: RelayId, agrees: bool) {
+        self.words.insert(replica, agrees);
+    }
+
     pub fn note_confirmation(&mut self, replica: RelayId, agrees: bool) {
-        self.confirmations.insert(replica, agrees);
+        self.note_word(replica, agrees);
+        self.confirmed.extend(agrees.then_some(replica));
     }
 
     /// The witnesses to ask now, if they have a seat to fill.
@@ -82,6 +124,10 @@ impl Agreement {
         }
         self.asked_ms.get_or_insert(now_ms);
         witnesses(&self.before, self.shard)
+    }
+
+    pub fn has_asked_witnesses(&self) -> bool {
+        self.asked_ms.is_some()
     }
 
     pub fn note_voucher(&mut self, witness: RelayId, hash: Hash) {
@@ -106,11 +152,11 @@ impl Agreement {
         // One of two signers is honest, and has heard a quorum unless it took silence for a word.
         let signers = self.replicas().iter().filter(|it| has_signed(it));
         let is_seconded = !self.has_spare_seat() && signers.count() >= 2;
-        let mut words = self.confirmations.values().chain(self.vouchers.values());
-        if self.count(&self.before, true) + usize::from(spare) >= self.quorum() || is_seconded {
+        let mut words = self.words.values().chain(self.vouchers.values());
+        if self.confirmations(&self.before) + usize::from(spare) >= self.quorum() || is_seconded {
             Verdict::Agreed
         } else if self.asked_ms.is_some_and(|it| now_ms - it >= OBJECTION_MS)
-            && self.count(named, true) >= named.settings.majority()
+            && self.confirmations(named) >= named.settings.majority()
             && words.all(|agrees| *agrees)
         {
             Verdict::Unopposed
@@ -119,25 +165,20 @@ impl Agreement {
         }
     }
 
-    /// Whether so many have another page that this one cannot have a majority.
-    pub fn is_outvoted(&self) -> bool {
-        2 * self.count(&self.before, false) >= self.replicas().len()
+    /// Whether a majority of its seats or of its signers is for it, and at most one seat is against it.
+    pub fn is_favoured(&self, named: &Directory) -> bool {
+        let has_majority = |it: &Directory| self.saying(it, true).count() >= it.settings.majority();
+        (has_majority(&self.before) || has_majority(named))
+            && self.saying(&self.before, false).count() <= 1
     }
 
-    /// Whether its signers, should it ever be certified, would hold enough seats to stop a rival.
-    pub fn is_settled_by_signers(&self, named: &Directory) -> bool {
-        let (seats, signers) = (self.replicas(), named.replicas(self.shard));
-        !self.has_spare_seat()
-            && signers.len() == seats.len()
-            && signers.iter().all(|it| seats.contains(it))
+    fn confirmations(&self, directory: &Directory) -> usize {
+        let is_final = |it: &&RelayId| self.confirmed.contains(it);
+        self.saying(directory, true).filter(is_final).count()
     }
 
-    fn count(&self, directory: &Directory, word: bool) -> usize {
-        let says_so = |replica: &&RelayId| self.confirmations.get(replica) == Some(&word);
-        directory
-            .replicas(self.shard)
-            .iter()
-            .filter(says_so)
-            .count()
+    fn saying<'a>(&self, of: &'a Directory, word: bool) -> impl Iterator<Item = &'a RelayId> {
+        let replicas = of.replicas(self.shard).iter();
+        replicas.filter(move |it| self.words.get(it) == Some(&word))
     }
 }

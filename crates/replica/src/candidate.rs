@@ -1,4 +1,4 @@
-//! One committed round, with the confirmations and signatures that it has so far.
+//! One committed round, with the words and signatures that it has so far.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,28 +9,35 @@ use lantern_protocol::{
 
 use crate::agreement::{Agreement, Verdict};
 use crate::certified::Certified;
-use crate::chain::Committed;
+use crate::chain::{Chain, Committed};
 use crate::encoding::encode;
+use crate::lock::{Ballot, Pledges, Rank, Stand, digest};
+use crate::message::Body;
 use crate::status::Dispute;
 
 /// What this replica has done about a round.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     Committed,
-    Confirmed,
     Agreed,
     /// Or it is not among those who sign.
-    Signed,
+    Signed {
+        at_ms: u64,
+    },
 }
 
 pub(crate) struct Candidate {
     pub committed: Committed,
     pub directory: SignedDirectory,
     pub agreement: Agreement,
-    /// Of its entry in the log.
-    pub index: u64,
+    pub ballot: Ballot,
+    /// The chain with this round as its last entry.
+    pub after: Chain,
     pub since_ms: u64,
     pub stage: Stage,
+    pub is_confirmed: bool,
+    /// A quorum is out of touch or late, so a spare seat is needed.
+    pub is_short: bool,
     /// It hides no newer directory, or a later round has named it.
     pub is_released: bool,
     /// A rival has a certificate.
@@ -46,16 +53,21 @@ impl Candidate {
     pub fn new(
         committed: Committed,
         (before, directory): (SignedDirectory, SignedDirectory),
-        (index, sent_by): (u64, Option<RelayId>),
+        (after, sent_by): (Chain, Option<RelayId>),
         now_ms: u64,
     ) -> Self {
+        let (shard, number) = (committed.receipt.shard, committed.receipt.number.0);
+        let agreement = Agreement::new(&committed.hashes, before, shard);
         Self {
-            agreement: Agreement::new(&committed.hashes, before, committed.receipt.shard),
+            ballot: Ballot::new(number, digest(shard, agreement.hash, &after)),
+            agreement,
             committed,
             directory,
-            index,
+            after,
             since_ms: now_ms,
             stage: Stage::Committed,
+            is_confirmed: false,
+            is_short: false,
             is_released: false,
             is_beaten: false,
             sent_by,
@@ -64,19 +76,52 @@ impl Candidate {
         }
     }
 
-    pub fn verdict(&self, now_ms: u64) -> Verdict {
-        let has_signed = |it: &RelayId| self.signed.contains_key(it);
-        self.agreement.verdict(&self.directory, has_signed, now_ms)
+    pub fn number(&self) -> u64 {
+        self.committed.receipt.number.0
     }
 
-    /// Whether a replica that has only confirmed it may take that back.
-    pub fn may_be_retracted(&self) -> bool {
-        self.agreement.is_settled_by_signers(&self.directory)
+    /// Of its entry in the log.
+    pub fn index(&self) -> u64 {
+        self.after.applied.index
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.committed.pages.iter().map(|it| it.body.len()).sum()
+    }
+
+    pub fn verdict(&self, now_ms: u64) -> Verdict {
+        let has_signed = |it: &RelayId| self.signed.contains_key(it);
+        match self.ballot.decided_in(&self.agreement) {
+            Some(_) => Verdict::Agreed,
+            None => self.agreement.verdict(&self.directory, has_signed, now_ms),
+        }
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.stage >= Stage::Agreed || self.is_certified()
+    }
+
+    pub fn lock_in(&self, pledges: &Pledges) -> Option<Rank> {
+        let lock = pledges.locks.get(&self.index());
+        (lock.filter(|it| it.digest == self.ballot.digest))?.rank(&self.agreement)
+    }
+
+    /// It changes whenever [`Self::words_of`] has news.
+    pub fn spoken(&self, me: RelayId) -> (Option<(u64, bool)>, bool) {
+        (self.ballot.step_of(me), self.is_confirmed)
+    }
+
+    /// All that we have said of it, but for signatures.
+    pub fn words_of(&self, me: RelayId) -> impl Iterator<Item = Body> + use<> {
+        let (number, hash) = (self.number(), self.agreement.hash);
+        let confirmation = self.is_confirmed.then_some(Body::Confirm { number, hash });
+        let stand = self.ballot.stand_of(me).map(Body::Back);
+        stand.into_iter().chain(confirmation)
     }
 
     /// Our signatures, if its directory lists us as a replica.
-    pub fn sign(&mut self, me: RelayId, identity: &Identity) -> Option<Vec<Signature>> {
-        self.stage = Stage::Signed;
+    pub fn sign(&mut self, me: RelayId, identity: &Identity, at_ms: u64) -> Option<Vec<Signature>> {
+        self.stage = Stage::Signed { at_ms };
         let signers = self.directory.replicas(self.committed.receipt.shard);
         signers.contains(&me).then_some(())?;
         let sign = |hash| Certificate::sign(identity, hash);
@@ -144,9 +189,21 @@ impl Candidate {
         }
     }
 
-    /// Takes a peer's word for or against this round.
+    pub fn hear_stand(&mut self, peer: RelayId, stand: Stand, dissent: &mut Dissent) {
+        if self.agreement.has_locks() {
+            let agrees = self.ballot.hear(peer, stand, &self.agreement);
+            self.agreement.note_word(peer, agrees);
+            self.note_dissent(peer, agrees, dissent);
+        }
+    }
+
+    /// Takes a peer's final word for or against this round.
     pub fn hear(&mut self, peer: RelayId, agrees: bool, dissent: &mut Dissent) {
         self.agreement.note_confirmation(peer, agrees);
+        self.note_dissent(peer, agrees, dissent);
+    }
+
+    fn note_dissent(&self, peer: RelayId, agrees: bool, dissent: &mut Dissent) {
         let receipt = &self.committed.receipt;
         if agrees {
             dissent.peers.remove(&peer);

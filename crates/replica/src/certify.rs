@@ -1,18 +1,15 @@
 //! Committed rounds on their way to the archive, in page order.
-//!
-//! Before it gives a word that must stand, a replica syncs a **pledge**: the index up to which it keeps its
-//! log whatever it is told. That word is usually the signature, and until then the page may be taken back.
-//! Where the signers are not those who hold the seats, it is the confirmation. With a spare seat there is no
-//! pledge, since the witnesses keep nothing on disk.
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Hash, Identity, RelayId, Signature};
+use lantern_protocol::{Hash, RelayId, Signature};
 
-use crate::agreement::{ALONE_MS, Agreement, Verdict};
+use crate::agreement::Agreement;
 use crate::candidate::{Candidate, Dissent, Stage};
 use crate::certified::Certified;
+use crate::lock::Stand;
 use crate::message::Body;
+use crate::steps::{Speaker, Steps};
 
 /// Confirmations and signatures are kept for this many pages that we have not yet seen committed.
 const EARLY_PAGES: u64 = 8;
@@ -22,6 +19,7 @@ const LATE_PAGES: usize = 2;
 /// What a peer said of a round before we knew it to be committed.
 #[derive(Default)]
 struct Early {
+    stand: Option<Stand>,
     hash: Option<Hash>,
     signatures: Option<Vec<Signature>>,
 }
@@ -32,17 +30,14 @@ pub(crate) struct Certifier {
     waiting: BTreeMap<u64, Candidate>,
     early: BTreeMap<(u64, RelayId), Early>,
     archived: BTreeMap<u64, Candidate>,
-    /// Since when no round has been certain.
-    alone_since_ms: Option<u64>,
-    /// The index that is pledged, or is to be.
-    pub pledged: u64,
+    pub steps: Steps,
     pub dissent: Dissent,
 }
 
 impl Certifier {
-    pub fn new(pledged: u64) -> Self {
+    pub fn new(steps: Steps) -> Self {
         Self {
-            pledged,
+            steps,
             ..Self::default()
         }
     }
@@ -52,6 +47,9 @@ impl Certifier {
         let number = waiting.committed.receipt.number.0;
         let early = self.early.extract_if(.., |key, _| key.0 <= number);
         for ((_, peer), early) in early.filter(|(key, _)| key.0 == number) {
+            if let Some(stand) = early.stand {
+                waiting.hear_stand(peer, stand, &mut self.dissent);
+            }
             if let Some(hash) = early.hash {
                 waiting.hear(peer, hash == waiting.agreement.hash, &mut self.dissent);
             }
@@ -69,61 +67,32 @@ impl Certifier {
             .for_each(|waiting| waiting.is_released = true);
     }
 
-    /// Takes each round as far as it can go with the pledge that is on the disk, and returns what to tell the peers.
-    pub fn advance(
-        &mut self,
-        (me, identity): (RelayId, &Identity),
-        saved_pledge: u64,
-        now_ms: u64,
-    ) -> Vec<Body> {
-        let (mut words, mut is_first) = (Vec::new(), true);
-        let mut pledge = |it: &Candidate| {
-            let is_pledged = it.agreement.has_spare_seat() || it.index <= saved_pledge;
-            if !is_pledged {
-                self.pledged = self.pledged.max(it.index);
-            }
-            is_pledged
+    /// As [`Steps::advance`].
+    pub fn advance(&mut self, speaker: &Speaker) -> Vec<Body> {
+        (self.steps).advance(&mut Vec::from_iter(self.waiting.values_mut()), speaker)
+    }
+
+    /// A signature that has brought no certificate since `since_ms` gets a pledge too. It then stands even
+    /// if the locks that allowed it were a liar's, and one on a disk that is lost.
+    pub fn pledge_signed(&mut self, since_ms: u64) {
+        let is_old = |it: &&Candidate| {
+            !it.is_certified() && matches!(it.stage, Stage::Signed { at_ms } if at_ms <= since_ms)
         };
-        for (&number, it) in &mut self.waiting {
-            if it.stage == Stage::Committed && (it.may_be_retracted() || pledge(it)) {
-                it.stage = Stage::Confirmed;
-                it.agreement.note_confirmation(me, true);
-                let hash = it.agreement.hash;
-                words.push(Body::Confirm { number, hash });
-            }
-            if it.stage == Stage::Confirmed && it.is_released {
-                let is_agreed = match it.verdict(now_ms) {
-                    Verdict::Agreed => {
-                        // Pages are served in order, so a later one is no news for one that still waits.
-                        self.alone_since_ms.take_if(|_| is_first);
-                        true
-                    }
-                    Verdict::Unopposed => {
-                        now_ms - *self.alone_since_ms.get_or_insert(now_ms) >= ALONE_MS
-                    }
-                    Verdict::Open => false,
-                };
-                match is_agreed {
-                    true => it.stage = Stage::Agreed,
-                    false => is_first &= it.is_certified(),
-                }
-            }
-            if it.stage == Stage::Agreed && pledge(it) {
-                let signed = it.sign(me, identity);
-                words.extend(signed.map(|signatures| Body::Signatures { number, signatures }));
-            }
-        }
-        words
+        let old = self
+            .waiting
+            .values()
+            .filter(|it| it.agreement.has_locks())
+            .rfind(is_old);
+        let pledged = &mut self.steps.pledges.index;
+        *pledged = old.map_or(0, Candidate::index).max(*pledged);
     }
 
     /// What we have said of a round that is not yet in the archive.
     pub fn said_of(&self, number: u64, me: RelayId) -> Option<Vec<Body>> {
         let it = self.waiting.get(&number)?;
-        let hash = it.agreement.hash;
-        let confirmation = (it.stage >= Stage::Confirmed).then_some(Body::Confirm { number, hash });
         let signed = it.signatures_of(me).cloned();
         let signatures = signed.map(|signatures| Body::Signatures { number, signatures });
-        Some(confirmation.into_iter().chain(signatures).collect())
+        Some(it.words_of(me).chain(signatures).collect())
     }
 
     /// Oldest first.
@@ -133,6 +102,21 @@ impl Certifier {
 
     pub fn agreement(&mut self, number: u64) -> Option<&mut Agreement> {
         Some(&mut self.waiting.get_mut(&number)?.agreement)
+    }
+
+    pub fn waiting_mut(&mut self) -> impl Iterator<Item = &mut Candidate> {
+        self.waiting.values_mut()
+    }
+
+    pub fn add_stand(&mut self, peer: RelayId, stand: Stand, next_page: u64) {
+        let number = stand.backing.number;
+        if let Some(waiting) = (self.waiting.get_mut(&number)).or(self.archived.get_mut(&number)) {
+            waiting.hear_stand(peer, stand, &mut self.dissent);
+        } else if let Some(early) = self.early(number, peer, next_page)
+            && (early.stand.as_ref()).is_none_or(|it| it.step() <= stand.step())
+        {
+            early.stand = Some(stand);
+        }
     }
 
     /// `next_page` is the first page that is not committed here.

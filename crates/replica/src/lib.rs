@@ -1,7 +1,7 @@
 //! One shard's replicated log: Raft, a gate for replicas that come back, and the page archive.
 //!
 //! A round's columns are one Raft entry. Once it is committed and flushed, each replica builds the
-//! pages and the receipt for itself, and signs them once the others confirm that they have the same.
+//! pages and the receipt for itself, and signs them once the replicas have decided on them.
 //! With a majority's signatures they move to the archive, which is what readers see. The Raft log keeps only the last few dozen entries.
 //!
 //! `node` makes every decision and touches no socket, file or clock. [`Replica`] runs it on a
@@ -21,6 +21,7 @@ mod encoding;
 mod error;
 mod gate;
 mod latest_round;
+mod lock;
 mod log;
 mod membership;
 #[cfg(any(test, feature = "simulation"))]
@@ -42,7 +43,9 @@ mod setup;
 mod simulation;
 mod starts;
 mod status;
+mod steps;
 mod store;
+mod tail;
 mod watch;
 mod witness;
 

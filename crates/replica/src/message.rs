@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::certified::Certified;
 use crate::chain::Chain;
+use crate::lock::Stand;
 use crate::log::Entry;
 use crate::membership::raft_id;
 use crate::position::{MAX_COUNTER, Position};
 use crate::recovery::Report;
 use crate::starts::Incarnations;
+use crate::tail::Tail;
 
 const VERSION: u8 = 5;
 /// Takes the place of the version in a message with copies of certified pages.
@@ -31,6 +33,8 @@ pub(crate) const CATCH_UP_BYTES: usize = 256 << 10;
 pub(crate) const FETCH_PAGES: usize = 32;
 /// A minority of the largest group.
 const MAX_PASSED_OVER: usize = 3;
+/// More than any shard has.
+const MAX_SEATS: usize = 16;
 /// Raft's mark on a vote request that the leader itself asked for.
 const HANDOVER: &[u8] = b"CampaignTransfer";
 
@@ -80,6 +84,10 @@ pub(crate) enum Body {
     Recalled(Vec<Bytes>),
     /// To a replica whose disk is lost: the sender has had no leader since its process started.
     Absent,
+    /// The sender backs a page in a term, and may have locked it.
+    Back(Stand),
+    /// Between a leader and a follower whose log is at odds with the leader's.
+    Tail(Tail),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,6 +198,8 @@ impl Body {
             }
             Self::Fetch(numbers) => numbers.len() <= FETCH_PAGES,
             Self::Pages(rounds) => rounds.len() <= FETCH_PAGES,
+            Self::Back(stand) => stand.backing.signatures.len() <= MAX_SEATS,
+            Self::Tail(tail) => tail.is_well_formed(),
             Self::Confirm { .. }
             | Self::Vouch { .. }
             | Self::Signatures { .. }

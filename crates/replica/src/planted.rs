@@ -16,6 +16,10 @@ pub(crate) enum Bug {
     SignsAtOnce,
     /// Any peer may unseat a leader at any time, as in textbook Raft.
     BelievesAnyTerm,
+    /// As [`Bug::BelievesAnyTerm`], and a leader's word is enough to drop a locked page.
+    DropsLocks,
+    /// As [`Bug::BelievesAnyTerm`], and a replica signs without waiting for the others' locks.
+    SignsOnItsOwnLock,
 }
 
 thread_local! {
@@ -23,9 +27,13 @@ thread_local! {
 }
 
 pub(crate) fn has(bug: Bug) -> bool {
-    // The witnesses would hide most of what a forgetful replica does.
-    let implied = bug == Bug::SignsAtOnce && BUG.get() == Some(Bug::TrustsItsDisk);
-    BUG.get() == Some(bug) || implied
+    let implied = match BUG.get() {
+        // The witnesses would hide most of what a forgetful replica does.
+        Some(Bug::TrustsItsDisk) => Some(Bug::SignsAtOnce),
+        Some(Bug::DropsLocks | Bug::SignsOnItsOwnLock) => Some(Bug::BelievesAnyTerm),
+        _ => None,
+    };
+    BUG.get() == Some(bug) || implied == Some(bug)
 }
 
 pub(crate) fn floor(surveyed: Option<Floor>, own: &Report) -> Option<Floor> {

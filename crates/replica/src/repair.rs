@@ -81,7 +81,7 @@ pub(crate) fn apply(
             repaired_by: by.version,
             ..Chain::default()
         });
-        (image.commit, image.promises.pledged) = (next_page + 1, 0);
+        (image.commit, image.promises.pledges) = (next_page + 1, Default::default());
         image.promises.term = image.promises.term.max(1);
     }
 }

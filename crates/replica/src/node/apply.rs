@@ -7,10 +7,10 @@ use raft::StateRole;
 
 use super::compaction::Checkpoints;
 use super::group::Group;
-use super::outbox::Outbox;
 use super::signing::Signing;
 use super::staying::hides_a_version;
 use super::writer::Writer;
+use crate::agreement::seats_after;
 use crate::chain::Command;
 use crate::log::Entry;
 use crate::membership::{Change, majority};
@@ -60,7 +60,6 @@ pub(super) struct Applying<'a> {
     pub signing: &'a mut Signing,
     pub checkpoints: &'a mut Checkpoints,
     pub writer: &'a mut Writer,
-    pub outbox: &'a mut Outbox,
     /// After a restart most of the log's pages are.
     pub is_archived: &'a dyn Fn(u64) -> bool,
 }
@@ -75,11 +74,15 @@ impl Applying<'_> {
             let entry = self.group.log().after(index - 1)[0].clone();
             match &entry.command {
                 Command::Nothing => {}
-                Command::Membership(change) => self.change(change, index),
+                Command::Membership(change) => self.change(change),
                 Command::Publish(proposal) | Command::GoBack(proposal) => {
                     let named = self.group.setup.directories.version(proposal.directory);
                     let Some(directory) = named else { break };
-                    self.publish((&entry.command, proposal), directory.clone(), index);
+                    self.publish(
+                        (&entry.command, proposal),
+                        directory.clone(),
+                        entry.at(index),
+                    );
                 }
             }
             self.group.chain.applied = entry.at(index);
@@ -92,11 +95,10 @@ impl Applying<'_> {
         }
     }
 
-    fn change(&mut self, change: &Change, index: u64) {
+    fn change(&mut self, change: &Change) {
         let group = &mut *self.group;
         if let Some(change) = group.chain.membership.apply(change) {
             self.writer.note_new_group();
-            self.signing.note_settled(index);
             (group.raft.apply_conf_change(&change)).expect("the change fits the membership");
         }
         // Raft would let a removed leader carry on, and then panic.
@@ -113,24 +115,20 @@ impl Applying<'_> {
         &mut self,
         (command, proposal): (&Command, &Proposal),
         directory: SignedDirectory,
-        index: u64,
+        at: Position,
     ) {
         let group = &mut *self.group;
         let (number, shard) = (group.chain.next_page, group.setup.shard);
         let directories = &group.setup.directories;
-        // Rivals for the first page have only version 1 in common.
-        let before = directories.version(group.chain.directory.max(u32::from(number == 0)));
-        let before = before.unwrap_or(&directory).clone();
+        let before = seats_after(&group.chain, &directory, directories).clone();
         let kept = directories.kept_pages(&directory, proposal.round);
         let Some(committed) = group.chain.publish(command, &directory, shard, kept) else {
             return;
         };
-        group.last_commit_ms = group.now.steady_ms;
+        (group.chain.applied, group.last_commit_ms) = (at, group.now.steady_ms);
         match (self.is_archived)(number) {
-            true => self.signing.note_settled(index),
-            false => {
-                (self.signing).begin(group, (committed, index), (before, directory), self.outbox)
-            }
+            true => self.signing.note_settled(&group.chain),
+            false => (self.signing).begin(group, committed, (before, directory)),
         }
         if !hides_a_version(group, proposal) {
             self.signing.release();

@@ -1,6 +1,6 @@
 //! Acting on the inputs so far, and on the jobs that the disk has done. Nothing here waits for a sync.
 //!
-//! A healthy round costs each replica a sync of its entry and one of its pages, and with no spare seat one of its pledge.
+//! A healthy round costs each replica a sync of its entry and one of its pages, and unless it is one of three one of its lock.
 
 use std::io;
 
@@ -61,13 +61,13 @@ impl<S: Store> Node<S> {
             pass_gate(&mut self.group, &own, self.needed.has_guessed());
         }
         let (group, signing, outbox) = (&mut self.group, &mut self.signing, &mut self.outbox);
-        signing.advance(group, self.writer.saved().pledged, outbox);
+        signing.advance(group, &self.writer.saved().pledges, outbox);
         let first_unarchived = signing.rounds().oldest().unwrap_or(u64::MAX);
         (self.checkpoints).compact(group, first_unarchived, &mut self.writer);
         self.shelf.write(group, signing, &mut self.disk);
         // The log may drop an entry only once its page is durable.
         if self.shelf.is_synced() {
-            (self.writer).write(group, signing.rounds().pledged, &mut self.disk);
+            (self.writer).write(group, signing.pledges(), &mut self.disk);
         }
         self.shelf.fetch(group, outbox);
         // However long Raft waits on slow disks, readers are told as soon as ever.
@@ -102,7 +102,6 @@ impl<S: Store> Node<S> {
                 signing: &mut self.signing,
                 checkpoints: &mut self.checkpoints,
                 writer: &mut self.writer,
-                outbox: &mut self.outbox,
                 is_archived: &|number| number < end && archive.get(number).is_some(),
             };
             applying.run();
@@ -118,6 +117,7 @@ impl<S: Store> Node<S> {
     fn absorb(&mut self, ready: &Ready) {
         let group = &mut self.group;
         if !ready.snapshot().is_empty() {
+            self.signing.note_dropped();
             group.chain = Chain::from_raft(ready.snapshot());
             *group.raft.mut_store() = Log::starting_at(group.chain.clone());
             group.last_commit_ms = group.now.steady_ms;
@@ -126,6 +126,9 @@ impl<S: Store> Node<S> {
             self.writer.note_snapshot();
         }
         if let Some(first) = ready.entries().first() {
+            if first.index <= group.log().last().index {
+                self.signing.note_dropped();
+            }
             let entries = ready.entries().iter().map(Entry::from_raft).collect();
             (group.raft.mut_store()).replace_after(first.index - 1, entries);
             self.writer.note_entries_after(first.index - 1);

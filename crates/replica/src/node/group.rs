@@ -192,6 +192,13 @@ impl Group {
     pub fn peers(&self) -> BTreeSet<RelayId> {
         let membership = &self.chain.membership;
         let all = (membership.everyone()).chain(self.setup.listed_since(membership.version));
+        // A voter that has come as far and is still in the swap shows that its end may have been a lie.
+        let dissenting = self.gate.reports().filter(|(id, it)| {
+            membership.votes(*id)
+                && it.membership.version == membership.version
+                && it.commit.index >= self.chain.applied.index
+        });
+        let all = all.chain(dissenting.flat_map(|(_, it)| it.membership.outgoing.iter().copied()));
         all.filter(|&id| id != self.setup.me).collect()
     }
 

@@ -7,7 +7,6 @@ use super::currency::Currency;
 use super::restarts::note_starts;
 use super::retreat::Retreat;
 use super::screen::counter_limit;
-use super::signing::Signing;
 use super::state::Node;
 use super::timing::ELECTION_TICKS;
 use crate::certified::Certified;
@@ -66,7 +65,10 @@ impl<S: Store> Node<S> {
         group
             .clock
             .note_logged(group.chain.last_round, group.last_round_time_ms(), now);
-        if let Some(retreat) = self.doubts.tick(group, &self.signing) {
+        let retreat =
+            (self.doubts).tick((group, &self.signing), &mut self.screen, &mut self.outbox);
+        (self.screen.proof).ask(group, self.disk.archive(), &mut self.outbox);
+        if let Some(retreat) = retreat {
             self.retreat(retreat);
         }
         let is_following = self.currency.is_following(&self.group);
@@ -151,6 +153,7 @@ impl<S: Store> Node<S> {
                 self.disk.read_for(from, numbers);
             }
             Body::Pages(rounds) => self.handle_pages(from, rounds),
+            Body::Tail(tail) => self.doubts.note_tail(group, from, tail),
             body => self.signing.handle(group, from, body),
         }
     }
@@ -188,6 +191,11 @@ impl<S: Store> Node<S> {
         if self.leadership.shuns(group, sender, &message) {
             return;
         }
+        if let RaftMessage::Snapshot(chain) = &message
+            && (Some(from), term) == (group.leader(), group.term())
+        {
+            self.doubts.note_snapshot(group, chain.applied);
+        }
         // Raft asserts that a new leader has saved its whole log.
         let is_saved = self.writer.has_saved_entries()
             && group.raft_log().persisted == group.raft_log().last_index();
@@ -214,9 +222,12 @@ impl<S: Store> Node<S> {
         let mut new = Vec::new();
         match &message {
             RaftMessage::Append {
-                previous, entries, ..
+                previous,
+                entries,
+                commit,
             } if term >= self.group.term() => {
-                self.doubts.note_append(&self.group, *previous, entries);
+                self.doubts
+                    .note_append(&self.group, *previous, entries, *commit);
                 let offered = entries.iter().zip(previous.index + 1..);
                 new.extend(offered.map(|(entry, index)| entry.at(index)));
                 new.retain(|at| !self.group.has_entry(*at));
@@ -250,10 +261,11 @@ impl<S: Store> Node<S> {
         let (group, rounds) = (&mut self.group, self.signing.rounds());
         let leader = (rounds.dissent.first).and_then(|it| it.sent_by.map(|it| it.0));
         tracing::error!(shard = %group.setup.shard, leader, "{}; taking back our last entries", retreat.reason);
-        let log = retreat.shorten(group.log());
-        let index = log.last().index;
-        group.go_back_to(log, index.min(group.raft_log().committed));
-        self.signing = Signing::new(rounds.pledged.min(index));
+        if retreat.log.base.next_page > group.chain.next_page {
+            self.shelf.look_below(retreat.log.base.next_page);
+        }
+        group.go_back_to(retreat.log, retreat.commit);
+        self.signing.begin_again(retreat.pledges, retreat.commit);
         self.currency = Currency::new(group);
         (self.checkpoints, self.acknowledgements, self.outbox) = Default::default();
         self.writer.note_new_raft();

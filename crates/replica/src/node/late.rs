@@ -77,16 +77,19 @@ pub(super) fn rounds_held(group: &Group, certified: Option<Round>) -> Vec<Hash> 
     needed.map(digest).collect()
 }
 
-/// The entry of a round that half of the replicas will not take, so that this leader would block them for
+/// The entry after `kept` of a round that half of the replicas will not take, so that this leader would block them for
 /// good. It keeps one that may be committed, since the other holder will second it or take it back.
-pub(super) fn first_unseconded(group: &Group) -> Option<u64> {
+pub(super) fn first_unseconded(group: &Group, kept: u64) -> Option<u64> {
     (group.leads() && group.reaches_a_majority()).then_some(())?;
     let me = group.setup.me;
     let is_refused = |(proposal, at): &(&Proposal, Position)| {
         let holds = |it: &Report| it.last.index >= at.index && group.has_entry(it.last);
         is_unseconded(group, proposal, me) && !may_be_committed(group, me, holds)
     };
-    Some(group.uncommitted_rounds().find(is_refused)?.1.index)
+    // An earlier leader may have lied that it was committed.
+    let entries = group.log().after(kept).iter().zip(kept + 1..);
+    let mut rounds = entries.filter_map(|(it, index)| Some((it.proposal()?, it.at(index))));
+    Some(rounds.find(is_refused)?.1.index)
 }
 
 /// No peer can put it back, and no minority of other clocks can put it forward.

@@ -33,6 +33,7 @@ mod signing;
 mod state;
 mod status;
 mod staying;
+mod tails;
 mod terms;
 mod timing;
 mod writer;

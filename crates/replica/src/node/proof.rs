@@ -62,12 +62,12 @@ impl Proof {
     }
 
     /// If the snapshot's last page is missing it is wanted. The leader sends the snapshot again.
-    pub fn bears_out(&mut self, group: &Group, leader: RelayId, snapshot: &Chain) -> bool {
+    pub fn bears_out(&mut self, own: &Chain, leader: RelayId, snapshot: &Chain) -> bool {
         let Some(number) = snapshot.next_page.checked_sub(1) else {
             return (snapshot.last_round, snapshot.directory) == (None, 0)
                 && snapshot.heads.iter().all(|head| *head == Hash::default());
         };
-        let is_proven = Tip::of(&group.chain).bears_out(snapshot)
+        let is_proven = Tip::of(own).bears_out(snapshot)
             || self.found.as_ref().is_some_and(|it| it.bears_out(snapshot));
         if !is_proven {
             self.want(number, leader);

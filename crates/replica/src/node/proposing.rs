@@ -7,7 +7,7 @@ use super::shelf::Shelf;
 use super::signing::Signing;
 use super::staying::version_to_name;
 use super::timing::{LEVEL_WITHIN, MAX_UNCERTIFIED, MAX_UNCOMMITTED};
-use crate::agreement::fill_all_seats;
+use crate::agreement::must_keep_seats;
 use crate::chain::Command;
 use crate::log::Entry;
 use crate::membership::raft_id;
@@ -95,14 +95,13 @@ pub(super) fn follow_directory(group: &mut Group, signing: &Signing, shelf: &She
     }
 }
 
-/// With no spare seat, only the replicas of the page before can settle a page. So they stay until one
-/// that names their successors is certified.
 fn needs_old_voters(group: &Group, shelf: &Shelf, successors: &[RelayId]) -> bool {
     let last = (shelf.newest_directory().unwrap_or(1)).max(group.chain.repaired_by);
-    group.setup.directories.version(last).is_some_and(|it| {
-        let replicas = it.replicas(group.setup.shard);
-        fill_all_seats(replicas.len()) && replicas.iter().any(|id| !successors.contains(id))
-    })
+    group
+        .setup
+        .directories
+        .version(last)
+        .is_some_and(|it| must_keep_seats(it, group.setup.shard, successors))
 }
 
 /// Goes round `RawNode::propose_conf_change`, which would have changes encoded in protobuf.

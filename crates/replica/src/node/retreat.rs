@@ -1,47 +1,53 @@
 //! Taking back commits that were only a lying leader's word.
 //!
-//! With no spare seat, half of the replicas have honestly [pledged](crate::certify) a certified page, and the
-//! other half is too few to certify a rival. So a replica may drop all after its pledge, and does once it sees
-//! that its log is not the shard's. It then goes on as if its disk were old. Without a lie it never sees that.
+//! A replica that sees that its log is not the leader's drops all after its last [lock](crate::lock) or pledge.
+//! If that is not enough, the two [compare their logs' ends](super::tails). Whoever changes its log goes on
+//! as if its disk were old. Without a lie none of this happens.
+
+use std::collections::BTreeMap;
+
+use lantern_protocol::RelayId;
 
 use super::group::Group;
 use super::late::first_unseconded;
+use super::outbox::Outbox;
+use super::screen::Screen;
 use super::signing::Signing;
-use crate::agreement::fill_all_seats;
-use crate::candidate::Candidate;
+use super::tails;
+use crate::agreement::have_locks;
+use crate::allowance::Allowance;
+use crate::chain::Command;
+use crate::lock::Pledges;
 use crate::log::{Entry, Log};
+use crate::membership::{Change, Membership};
+use crate::message::Body;
 use crate::position::Position;
+use crate::tail::Tail;
 
 /// Longer than a directory and then a report take to come.
 const SECONDING_MS: u64 = 3_000;
+/// The wait before a leader is shown our log again.
+const TAIL_EVERY_MS: u64 = 500;
 
-/// The log is to end at this index.
+/// What a replica is to go on with.
 pub(super) struct Retreat {
-    pub index: u64,
+    pub log: Log,
+    pub commit: u64,
+    pub pledges: Pledges,
     pub reason: &'static str,
-    /// Entries that stay, and take the leader's later terms.
-    pub retagged: Vec<Position>,
 }
 
 impl Retreat {
-    /// What is left of `log`.
-    pub fn shorten(&self, log: &Log) -> Log {
-        let (base, mut term) = (log.base.applied.index, 0);
-        let kept = log
-            .after(base)
-            .iter()
-            .zip(base + 1..=self.index)
-            .map(|(entry, index)| {
-                let later = self.retagged.iter().find(|it| it.index == index);
-                term = term.max(entry.term).max(later.map_or(0, |it| it.term));
-                Entry {
-                    term,
-                    ..entry.clone()
-                }
-            });
-        let mut shorter = Log::starting_at(log.base.clone());
-        shorter.replace_after(base, kept.collect());
-        shorter
+    /// The log is to end at `index`.
+    fn to(index: u64, (group, signing): (&Group, &Signing), reason: &'static str) -> Self {
+        let mut log = group.log().clone();
+        log.replace_after(index, Vec::new());
+        Self {
+            commit: log.last().index.min(group.raft_log().committed),
+            log,
+            pledges: signing.pledges().clone().cut_at(index),
+            reason,
+        }
     }
 }
 
@@ -51,89 +57,170 @@ pub(super) struct Doubts {
     seconded_ms: u64,
     /// A committed entry in whose place the leader has another.
     contradicted: Option<u64>,
-    /// Committed entries that the leader has too, under these later terms.
-    retagged: Vec<Position>,
+    /// The leader has sent a snapshot that cannot follow our log.
+    is_passed_by: bool,
+    /// The entry after which we refuse one that the leader calls committed, and since when.
+    refusing: Option<(u64, u64)>,
+    /// Those that have come since the last tick.
+    tails: BTreeMap<RelayId, Tail>,
+    tails_taken: Allowance<TAIL_EVERY_MS, 2>,
+    /// When the leader may next be shown ours.
+    tail_due_ms: u64,
+    /// The term whose leader owes us its tail, and whether its log was at odds with ours.
+    asked: Option<(u64, bool)>,
 }
 
-/// Whether our log has an entry of another term there.
+/// Whether what is committed here rules out an entry at that place.
 fn conflicts(group: &Group, at: Position) -> bool {
     // A snapshot that has come since the last flush has taken the entries before it.
-    let held = group.raft_log().first_index()..=group.log().last().index;
-    held.contains(&at.index) && !group.has_entry(at)
+    let (log, base) = (group.raft_log(), group.raft_log().first_index() - 1);
+    match at.index < base {
+        true => log.term(base).is_ok_and(|it| it < at.term),
+        false if at.index <= log.committed => !group.has_entry(at),
+        false => at.term < log.commit_info().1,
+    }
+}
+
+/// A relay that has been dismissed deletes its copy. So it gets its vote back only if two peers say that it has one.
+pub(super) fn may_return_to(group: &Group, earlier: &Membership) -> bool {
+    let own = &group.chain.membership;
+    let revives = |it: &Membership| {
+        it.version <= own.version && it.everyone().any(|id| it.votes(id) && !own.votes(id))
+    };
+    let seconders = (group.gate.reports())
+        .filter(|(id, it)| (own.votes(*id) || earlier.votes(*id)) && revives(&it.membership));
+    !revives(earlier) || seconders.count() >= 2
+}
+
+/// The first entry from `index` on at which the log may end, for the sake of its voters.
+fn sparing_swaps(group: &Group, index: u64) -> u64 {
+    let base = &group.log().base;
+    let (mut membership, mut end) = (base.membership.clone(), index);
+    let applied = base.applied.index + 1..=group.chain.applied.index;
+    for (entry, at) in group.log().after(0).iter().zip(applied) {
+        if let Command::Membership(change) = &entry.command {
+            if *change == Change::FinishSwap && !may_return_to(group, &membership) {
+                end = end.max(at);
+            }
+            membership.apply(change);
+        }
+    }
+    end
+}
+
+/// The last entry that stays unless a rival is proved.
+fn kept(group: &Group, signing: &Signing) -> u64 {
+    sparing_swaps(group, signing.firm(group).max(signing.pledges().kept()))
 }
 
 impl Doubts {
     /// Notes whether a leader's entries are at odds with what is committed here.
-    pub fn note_append(&mut self, group: &Group, previous: Position, entries: &[Entry]) {
+    pub fn note_append(
+        &mut self,
+        group: &Group,
+        previous: Position,
+        entries: &[Entry],
+        commit: u64,
+    ) {
         let offered = (entries.iter().zip(previous.index + 1..)).map(|(it, index)| it.at(index));
         let mut theirs = [previous].into_iter().chain(offered);
-        let found =
-            theirs.find(|at| at.index <= group.raft_log().committed && conflicts(group, *at));
-        self.contradicted = self.contradicted.max(found.map(|it| it.index));
-        if found.is_some_and(|it| it != previous) && group.has_entry(previous) {
-            let pairs = entries.iter().zip(group.log().after(previous.index));
-            let alike =
-                pairs.take_while(|(new, old)| new.command == old.command && new.term >= old.term);
-            let indexed = alike.zip(previous.index + 1..);
-            self.retagged = Vec::from_iter(indexed.map(|((new, _), index)| new.at(index)));
+        let found = theirs.find(|at| conflicts(group, *at));
+        self.contradicted = self
+            .contradicted
+            .max(found.map(|it| it.index.min(group.raft_log().committed)));
+        let end = previous.index;
+        if entries.is_empty()
+            && end < commit
+            && group.has_entry(previous)
+            && self.refusing.is_none_or(|it| it.0 != end)
+        {
+            self.refusing = Some((end, group.now.steady_ms));
         }
     }
 
-    pub fn tick(&mut self, group: &Group, signing: &Signing) -> Option<Retreat> {
-        let unseconded = first_unseconded(group);
+    pub fn note_snapshot(&mut self, group: &Group, at: Position) {
+        self.is_passed_by |= conflicts(group, at);
+    }
+
+    pub fn note_tail(&mut self, group: &Group, from: RelayId, tail: Tail) {
+        let is_answer =
+            group.leader() == Some(from) && self.asked.is_some_and(|it| it.0 == group.term());
+        if (is_answer || group.leads()) && self.tails_taken.spend(from, group.now.steady_ms) {
+            self.tails.insert(from, tail);
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        (group, signing): (&Group, &Signing),
+        screen: &mut Screen,
+        outbox: &mut Outbox,
+    ) -> Option<Retreat> {
+        let unseconded = first_unseconded(group, kept(group, signing));
         if unseconded.is_none() {
             self.seconded_ms = group.now.steady_ms;
         }
-        let evidence = (self.contradicted.take(), std::mem::take(&mut self.retagged));
         match unseconded.filter(|_| group.now.steady_ms - self.seconded_ms >= SECONDING_MS) {
-            Some(index) => Some(Retreat {
-                index: index - 1,
-                reason: "no replica had a round before a revocation",
-                retagged: Vec::new(),
-            }),
-            None => from_a_lie(group, signing, evidence),
+            Some(index) => {
+                let reason = "no replica had a round before a revocation";
+                Some(Retreat::to(index - 1, (group, signing), reason))
+            }
+            None => self.undo_a_lie((group, signing), screen, outbox),
         }
     }
-}
 
-fn from_a_lie(
-    group: &Group,
-    signing: &Signing,
-    (contradicted, mut retagged): (Option<u64>, Vec<Position>),
-) -> Option<Retreat> {
-    (group.chain.membership.sizes().all(fill_all_seats)).then_some(())?;
-    let rounds = signing.rounds();
-    let is_final = |it: &&Candidate| it.is_certified() || !it.may_be_retracted();
-    let last_final = rounds.waiting().rfind(is_final).map_or(0, |it| it.index);
-    let settled = last_final.max(signing.settled(group));
-    let oldest = rounds.waiting().next();
-    if oldest.is_some_and(|it| it.is_beaten && it.index > settled) {
-        // Ours can never be certified now, so the pledge protects nothing.
-        return Some(Retreat {
-            index: settled,
-            reason: "another page has been certified in place of ours",
-            retagged: Vec::new(),
-        });
+    fn undo_a_lie(
+        &mut self,
+        (group, signing): (&Group, &Signing),
+        screen: &mut Screen,
+        outbox: &mut Outbox,
+    ) -> Option<Retreat> {
+        let (contradicted, shown) = (self.contradicted.take(), std::mem::take(&mut self.tails));
+        let is_passed_by = std::mem::take(&mut self.is_passed_by);
+        let (own, pledges) = ((group, signing), signing.pledges());
+        let may_retreat = group.chain.membership.sizes().all(have_locks)
+            && group.chain.applied.index >= pledges.kept().max(signing.replayed_until());
+        may_retreat.then_some(())?;
+        let (settled, rounds) = (signing.settled(group).applied.index, signing.rounds());
+        // Ours can never be certified now, so no pledge protects anything. Among five, one that we have signed
+        // may be a fork, which only a repair mends.
+        if let Some(it) = rounds.waiting().next().filter(|it| it.is_beaten)
+            && !(it.agreement.has_spare_seat() && signing.may_have_signed(it))
+            && let index = sparing_swaps(group, settled)
+            && it.index() > index
+        {
+            let reason = "another page has been certified in place of ours";
+            return Some(Retreat::to(index, own, reason));
+        }
+        if let Some(contradicted) = contradicted
+            && let kept = kept(group, signing)
+            && contradicted > kept
+        {
+            let reason = "the leader lacks an entry that was called committed";
+            return Some(Retreat::to(kept, own, reason));
+        }
+        for (from, tail) in shown {
+            let yields = self.asked.take().is_some_and(|it| it.1) && !group.leads();
+            if let Some(retreat) = tails::adopt(own, screen, (from, tail), yields) {
+                return Some(retreat);
+            } else if group.leads() {
+                outbox.send(from, Body::Tail(tails::own(group, signing)));
+            }
+        }
+        let leader = group.leader().filter(|_| !group.leads())?;
+        let is_refused = (rounds.waiting())
+            .any(|it| !it.is_certified() && it.ballot.word_of(leader, group.term()) == Some(false));
+        let is_at_odds = contradicted.is_some() || is_passed_by || is_refused;
+        // A round may come too late to be taken on the leader's word, though a quorum had it in time.
+        self.refusing
+            .take_if(|it| it.0 < group.raft_log().committed);
+        let lacks_proof =
+            (self.refusing).is_some_and(|it| group.now.steady_ms - it.1 >= SECONDING_MS);
+        if (is_at_odds || lacks_proof) && group.now.steady_ms >= self.tail_due_ms {
+            self.tail_due_ms = group.now.steady_ms + TAIL_EVERY_MS + group.transfer_ms();
+            self.asked = Some((group.term(), is_at_odds));
+            outbox.send(leader, Body::Tail(tails::own(group, signing)));
+        }
+        None
     }
-    let index = settled.max(rounds.pledged);
-    retagged.retain(|it| it.index <= index && conflicts(group, *it));
-    // Any leader that is unseated may leave other entries past our commit, and Raft replaces those.
-    let commits = group.gate.reports().map(|(_, it)| it.commit);
-    let commits = commits.filter(|it| it.index <= group.raft_log().committed);
-    let reason = if (rounds.waiting()).any(|it| it.index > index && it.agreement.is_outvoted()) {
-        "half of the replicas were told of another page"
-    } else if contradicted.is_some_and(|it| it > index) {
-        "the leader lacks an entry that was called committed"
-    } else if (commits.filter(|it| it.index > index && conflicts(group, *it))).count() >= 2 {
-        "two replicas were told that other entries are committed"
-    } else if !retagged.is_empty() {
-        "the leader was given our entries in a later term"
-    } else {
-        return None;
-    };
-    Some(Retreat {
-        index,
-        reason,
-        retagged,
-    })
 }

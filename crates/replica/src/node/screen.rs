@@ -13,6 +13,7 @@ use super::held::is_held_back;
 use super::late;
 use super::proof::Proof;
 use super::signing::Signing;
+use crate::agreement::must_keep_seats;
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Command};
 use crate::log::Entry;
@@ -21,6 +22,7 @@ use crate::message::RaftMessage;
 use crate::position::{MAX_COUNTER, Position};
 use crate::proposal::Proposal;
 use crate::retention::fewest_kept_pages;
+use crate::tail::Tail;
 
 #[derive(Default)]
 pub(super) struct Screen {
@@ -101,7 +103,11 @@ impl Screen {
             });
             let is_unwarranted = matches!(entry.command, Command::GoBack(_))
                 && !going_back::is_warranted(group, from, (entry, index));
-            is_past && timely && !is_unwarranted && is_plausible(group, &entry.command)
+            is_past
+                && timely
+                && !is_unwarranted
+                && !is_early_swap(group, signing, &entry.command)
+                && is_plausible(group, &entry.command)
         };
         let indexed = entries.iter().zip(previous.index + 1..);
         indexed.take_while(acceptable).count()
@@ -132,6 +138,24 @@ impl Screen {
         indexed.take_while(is_paid).count()
     }
 
+    /// Whether the tail starts at a certified page, which is no earlier than our `settled` one. Its place in the
+    /// log may be earlier, since ours may be a liar's. Its rounds were screened by those who backed them.
+    pub fn admits_tail(
+        &mut self,
+        group: &Group,
+        settled: &Chain,
+        from: RelayId,
+        tail: &Tail,
+    ) -> bool {
+        let (base, mut entries) = (&tail.log.base, tail.log.after(0).iter());
+        may_succeed(group, settled, base)
+            && tail.log.last().term <= group.term()
+            && (base.membership == settled.membership
+                || may_follow(group, &Membership::default(), &base.membership))
+            && entries.all(|it| it.proposal().is_some() || is_plausible(group, &it.command))
+            && self.proof.bears_out(settled, from, base)
+    }
+
     fn is_plausible_snapshot(&mut self, group: &Group, leader: RelayId, snapshot: &Chain) -> bool {
         let (own, setup) = (&group.chain, &group.setup);
         // A repair gives an empty disk a log that does not know what earlier versions have pruned.
@@ -141,19 +165,24 @@ impl Screen {
             false => group.shortest_retention(),
         };
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
-        let plausible = snapshot.is_well_formed(setup.settings(), setup.shard)
-            && snapshot.applied.index <= counter_limit(group)
-            && snapshot.repaired_by == own.repaired_by
+        let plausible = may_succeed(group, own, snapshot)
             && snapshot.applied.term >= own.applied.term
-            && snapshot.next_page >= own.next_page
-            && (!snapshot.predates_committees || own.predates_committees || own.next_page == 0)
             && snapshot.first_page <= may_prune_before
             && snapshot.last_round.is_none_or(|it| has_come(group, it))
-            && may_follow(group, &snapshot.membership);
+            && may_follow(group, &own.membership, &snapshot.membership);
         // A retention shorter than the log may have pruned the proof.
         let unprovable = kept <= 2 * group.max_logged_rounds();
-        plausible && (unprovable || self.proof.bears_out(group, leader, snapshot))
+        plausible && (unprovable || self.proof.bears_out(own, leader, snapshot))
     }
+}
+
+/// Whether a log could start from `next`, where ours has come to `own`.
+fn may_succeed(group: &Group, own: &Chain, next: &Chain) -> bool {
+    next.is_well_formed(group.setup.settings(), group.setup.shard)
+        && next.applied.index <= counter_limit(group)
+        && next.repaired_by == own.repaired_by
+        && next.next_page >= own.next_page
+        && (!next.predates_committees || own.predates_committees || own.next_page == 0)
 }
 
 /// No peer's word counts, so that one right clock in a quorum is enough. But a clock that would refuse
@@ -197,6 +226,18 @@ fn is_plausible(group: &Group, command: &Command) -> bool {
     }
 }
 
+/// It could dismiss a replica that the next page needs. One that lags takes the swap once it has the pages before.
+fn is_early_swap(group: &Group, signing: &Signing, command: &Command) -> bool {
+    let Command::Membership(Change::BeginSwap { version, voters }) = command else {
+        return false;
+    };
+    let last = group
+        .setup
+        .directories
+        .version(signing.settled(group).directory);
+    last.is_some_and(|it| it.version < *version && must_keep_seats(it, group.setup.shard, voters))
+}
+
 /// Whether a round that no committee signed can be one that a release without committees logged.
 /// Only such a release writes `parcel_buckets`, and none can be leading now.
 fn may_predate_committees(group: &Group, proposal: &Proposal, directory: &Directory) -> bool {
@@ -213,9 +254,8 @@ fn would_release(group: &Group, signing: &Signing, proposal: &Proposal) -> bool 
             .is_some_and(|directory| group.chain.admits(proposal, directory, group.setup.shard))
 }
 
-/// Whether steps that the directories allow lead from our membership to `next`.
-fn may_follow(group: &Group, next: &Membership) -> bool {
-    let own = &group.chain.membership;
+/// Whether steps that the directories allow lead from `own` to `next`.
+fn may_follow(group: &Group, own: &Membership, next: &Membership) -> bool {
     let left = |version| lists(group, version, &next.outgoing);
     lists(group, next.version, &next.voters)
         && next.version >= own.version

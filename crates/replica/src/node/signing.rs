@@ -4,14 +4,19 @@ use std::collections::BTreeMap;
 
 use lantern_protocol::{RelayId, SignedDirectory};
 
+use super::elections::majority_sync_ms;
 use super::group::Group;
 use super::outbox::Outbox;
-use crate::candidate::{Candidate, Stage};
+use crate::candidate::Candidate;
 use crate::certified::Certified;
 use crate::certify::Certifier;
-use crate::chain::Committed;
+use crate::chain::{Chain, Committed};
+use crate::lock::Pledges;
+use crate::membership::relay_id;
 use crate::message::{Body, FETCH_PAGES, WitnessRequest};
 use crate::recovery::Trust;
+use crate::steps::{Speaker, Steps};
+use crate::store::Image;
 
 /// What takes longer than this is asked for again, and of the witnesses too.
 const ANSWER_WAIT_MS: u64 = 400;
@@ -21,18 +26,58 @@ pub(super) struct Signing {
     ask_again_ms: u64,
     /// Who sent each entry that is not yet applied, by index.
     senders: BTreeMap<u64, RelayId>,
-    /// The last entry that is a page in the archive, or a change of voters.
-    settled: u64,
+    /// The chain as of its last page in the archive.
+    settled: Chain,
+    /// The entries up to this were committed before the log was last read from its start.
+    replayed_until: u64,
+    /// What was pledged or locked by then may have been signed.
+    kept_before: u64,
+    awaits_disk: bool,
 }
 
 impl Signing {
-    pub fn new(pledged: u64) -> Self {
+    /// It may have backed any page in its log, if that has an entry of the present term.
+    pub fn starting_from(image: &Image) -> Self {
+        let (log, pledges) = (&image.log, image.promises.pledges.clone());
+        let end = log.base.next_page + log.proposals_after(0).count() as u64;
+        Self::new(Steps::new(pledges, (log.last().term, end)), image.commit)
+    }
+
+    /// For another log, which is committed up to `commit`.
+    pub fn begin_again(&mut self, pledges: Pledges, commit: u64) {
+        let steps = &self.certifier.steps;
+        let spent = steps.backed.max(steps.pledges.spent);
+        *self = Self::new(Steps::new(Pledges { spent, ..pledges }, spent), commit);
+    }
+
+    fn new(steps: Steps, replayed_until: u64) -> Self {
         Self {
-            certifier: Certifier::new(pledged),
+            kept_before: steps.pledges.kept(),
+            certifier: Certifier::new(steps),
             ask_again_ms: 0,
             senders: BTreeMap::new(),
-            settled: 0,
+            settled: Chain::default(),
+            replayed_until,
+            awaits_disk: false,
         }
+    }
+
+    pub fn pledges(&self) -> &Pledges {
+        &self.certifier.steps.pledges
+    }
+
+    pub fn replayed_until(&self) -> u64 {
+        self.replayed_until
+    }
+
+    pub fn may_have_signed(&self, page: &Candidate) -> bool {
+        page.is_decided() || page.index() <= self.kept_before
+    }
+
+    /// Raft is replacing entries. Before a restart they may have been committed, and backed.
+    pub fn note_dropped(&mut self) {
+        let steps = &mut self.certifier.steps;
+        steps.pledges.spent = steps.pledges.spent.max(steps.backed);
     }
 
     pub fn rounds(&self) -> &Certifier {
@@ -47,36 +92,47 @@ impl Signing {
         self.senders.retain(|it, _| *it > index);
     }
 
-    pub fn note_settled(&mut self, index: u64) {
-        self.settled = self.settled.max(index);
+    pub fn note_settled(&mut self, chain: &Chain) {
+        if chain.applied.index > self.settled.applied.index {
+            self.settled.clone_from(chain);
+        }
     }
 
-    pub fn settled(&self, group: &Group) -> u64 {
-        self.settled.max(group.log().base.applied.index)
+    /// The part of the log that is never taken back on a leader's word.
+    pub fn settled<'a>(&'a self, group: &'a Group) -> &'a Chain {
+        std::cmp::max_by_key(&self.settled, &group.log().base, |it| it.applied.index)
     }
 
-    /// Takes a round that has just been committed as entry `index`, with the versions that the page before
+    pub fn has_archived_in(&self, term: u64) -> bool {
+        self.settled.applied.term == term
+    }
+
+    /// The last entry that no lock can take away.
+    pub fn firm(&self, group: &Group) -> u64 {
+        let decided = self.certifier.waiting().rfind(|it| it.is_decided());
+        (decided.map_or(0, Candidate::index))
+            .max(self.settled(group).applied.index)
+            .max(self.pledges().index)
+    }
+
+    /// Takes a round that has just been applied, with the versions that the page before
     /// and this one name.
     pub fn begin(
         &mut self,
         group: &Group,
-        (committed, index): (Committed, u64),
+        committed: Committed,
         versions: (SignedDirectory, SignedDirectory),
-        outbox: &mut Outbox,
     ) {
-        let number = committed.receipt.number.0;
-        let source = (index, self.senders.get(&index).copied());
-        let candidate = Candidate::new(committed, versions, source, group.now.steady_ms);
+        let sender = self.senders.get(&group.chain.applied.index).copied();
+        let source = (group.chain.clone(), sender);
+        let mut candidate = Candidate::new(committed, versions, source, group.now.steady_ms);
         let is_able = |id: &&RelayId| {
             let report = group.gate.report_of(**id);
             **id == group.setup.me || report.is_some_and(|it| it.trust == Trust::Sound)
         };
         let able = candidate.agreement.replicas().iter().filter(is_able);
-        let is_short = able.count() < candidate.agreement.quorum();
+        candidate.is_short = able.count() < candidate.agreement.quorum();
         self.certifier.begin(candidate);
-        if is_short {
-            self.ask_witnesses(group, number, outbox);
-        }
     }
 
     /// Lets every round so far be signed.
@@ -84,17 +140,33 @@ impl Signing {
         self.certifier.release();
     }
 
-    pub fn advance(&mut self, group: &Group, saved_pledge: u64, outbox: &mut Outbox) {
-        let me = (group.setup.me, &*group.setup.identity);
-        for word in (self.certifier).advance(me, saved_pledge, group.now.steady_ms) {
+    pub fn advance(&mut self, group: &Group, saved: &Pledges, outbox: &mut Outbox) {
+        let speaker = Speaker {
+            me: group.setup.me,
+            identity: &group.setup.identity,
+            term: Some(group.term()).filter(|it| *it == group.chain.applied.term),
+            leader: relay_id(group.raft.raft.leader_id),
+            saved,
+            now_ms: group.now.steady_ms,
+        };
+        for word in self.certifier.advance(&speaker) {
             outbox.broadcast(group, &word);
         }
+        let unasked =
+            (self.certifier.waiting_mut()).filter(|it| !it.agreement.has_asked_witnesses());
+        unasked.for_each(|it| ask_witnesses(group, it, outbox));
+        let next = self.certifier.waiting().find(|it| !it.is_certified());
+        self.awaits_disk = next.is_some_and(|it| {
+            let cover = |pledges: &Pledges| (it.index() <= pledges.index, it.lock_in(pledges));
+            cover(saved) != cover(self.pledges())
+        });
     }
 
-    /// Takes a confirmation, a witness's word or signatures.
+    /// Takes a replica's or a witness's word on a page, or signatures.
     pub fn handle(&mut self, group: &Group, from: RelayId, body: Body) {
         let (next_page, hashes) = (group.chain.next_page, group.chain.heads.len() + 1);
         match body {
+            Body::Back(stand) => self.certifier.add_stand(from, stand, next_page),
             Body::Confirm { number, hash } => {
                 (self.certifier).add_confirmation(number, from, hash, next_page);
             }
@@ -130,19 +202,24 @@ impl Signing {
     pub fn forget_before(&mut self, number: u64) {
         let is_gone = |it: &&Candidate| it.committed.receipt.number.0 < number;
         let last = self.certifier.waiting().take_while(is_gone).last();
-        self.note_settled(last.map_or(0, |it| it.index));
+        if let Some(chain) = last.map(|it| it.after.clone()) {
+            self.note_settled(&chain);
+        }
         self.certifier.forget_before(number);
     }
 
     /// After a lost disk, the `former` replicas may have the only certificates.
     pub fn tick(&mut self, group: &Group, former: &[RelayId], outbox: &mut Outbox) {
         let now_ms = group.now.steady_ms;
+        let patience_ms = ANSWER_WAIT_MS + 2 * majority_sync_ms(group);
+        (self.certifier).pledge_signed(now_ms.saturating_sub(patience_ms));
         let overdue = (self.certifier).overdue(now_ms.saturating_sub(ANSWER_WAIT_MS));
         let overdue = Vec::from_iter(overdue.take(FETCH_PAGES));
         if !overdue.is_empty() && now_ms >= self.ask_again_ms {
             self.ask_again_ms = now_ms + ANSWER_WAIT_MS + group.transfer_ms();
-            for &number in &overdue {
-                self.ask_witnesses(group, number, outbox);
+            for it in (self.certifier.waiting_mut()).filter(|it| overdue.contains(&it.number())) {
+                it.is_short = true;
+                ask_witnesses(group, it, outbox);
             }
             let fetch = Body::Fetch(overdue);
             former.iter().for_each(|it| outbox.send(*it, fetch.clone()));
@@ -164,20 +241,20 @@ impl Signing {
 
     /// Whether the next certificate waits for our own disk.
     pub fn awaits_pledge(&self) -> bool {
-        let next = self.certifier.waiting().find(|it| !it.is_certified());
-        next.is_some_and(|it| matches!(it.stage, Stage::Committed | Stage::Agreed))
+        self.awaits_disk
     }
+}
 
-    fn ask_witnesses(&mut self, group: &Group, number: u64, outbox: &mut Outbox) {
-        if let Some(agreement) = self.certifier.agreement(number) {
-            let request = WitnessRequest {
-                directory: agreement.before.version,
-                number,
-                hash: agreement.hash,
-            };
-            for witness in agreement.ask_witnesses(group.now.steady_ms) {
-                outbox.ask_witness(witness, request.encode());
-            }
+/// A witness takes the request for a confirmation.
+fn ask_witnesses(group: &Group, page: &mut Candidate, outbox: &mut Outbox) {
+    if page.is_short && page.is_confirmed {
+        let request = WitnessRequest {
+            directory: page.agreement.before.version,
+            number: page.number(),
+            hash: page.agreement.hash,
+        };
+        for witness in page.agreement.ask_witnesses(group.now.steady_ms) {
+            outbox.ask_witness(witness, request.encode());
         }
     }
 }

@@ -58,7 +58,7 @@ impl<S: Store> Node<S> {
             &mut image,
             (now.wall_ms, 0),
         );
-        let signing = Signing::new(image.promises.pledged);
+        let signing = Signing::starting_from(&image);
         let mut group = Group::new(setup, image, rng, now);
         Self {
             outbox: Outbox::default(),
@@ -87,7 +87,9 @@ mod for_simulation {
     use lantern_protocol::{RelayId, Round};
 
     use super::Node;
+    use crate::candidate::Candidate;
     use crate::chain::Chain;
+    use crate::log::Log;
     use crate::node::compaction::bytes;
 
     impl<S> Node<S> {
@@ -100,6 +102,14 @@ mod for_simulation {
             let rounds = self.signing.rounds();
             let dispute = (rounds.dissent.first).filter(|it| it.sent_by == Some(leader));
             dispute.map_or(Vec::new(), |it| rounds.rounds_from(it.page.0))
+        }
+
+        pub fn waiting(&self) -> impl Iterator<Item = &Candidate> {
+            self.signing.rounds().waiting()
+        }
+
+        pub fn unsettled_until(&self, end: u64) -> Log {
+            crate::node::tails::unsettled_until(&self.group, &self.signing, end)
         }
 
         pub fn is_sound(&self) -> bool {

@@ -5,6 +5,7 @@
 
 use super::disk::Disk;
 use super::group::Group;
+use crate::lock::Pledges;
 use crate::store::{Image, Job, Lane, Promises, Store, Update};
 
 pub(super) struct Writer {
@@ -27,12 +28,12 @@ pub(super) struct Writer {
     group_in: u64,
 }
 
-fn promises(group: &Group, pledged: u64) -> Promises {
+fn promises(group: &Group, pledges: &Pledges) -> Promises {
     Promises {
         term: group.term(),
         incarnations: group.gate.incarnations.clone(),
         trust: group.gate.trust,
-        pledged,
+        pledges: pledges.clone(),
     }
 }
 
@@ -103,8 +104,9 @@ impl Writer {
         self.entries_in = self.begun + 1;
     }
 
-    /// Raft has been started again, on another log.
+    /// Raft has been started again, on another log. What was pledged of the old one covers no word on this.
     pub fn note_new_raft(&mut self) {
+        (self.written.pledges, self.saved.pledges) = Default::default();
         self.note_snapshot();
         (self.unwritten_batch, self.written_batch) = (None, None);
     }
@@ -119,11 +121,11 @@ impl Writer {
     }
 
     /// Begins a write if one is needed and the disk is free. The commit index rides along.
-    pub fn write(&mut self, group: &Group, pledged: u64, disk: &mut Disk<impl Store>) {
+    pub fn write(&mut self, group: &Group, pledges: &Pledges, disk: &mut Disk<impl Store>) {
         if !disk.is_free(Lane::Log) {
             return;
         }
-        let (promises, commit) = (promises(group, pledged), group.raft_log().committed);
+        let (promises, commit) = (promises(group, pledges), group.raft_log().committed);
         let job = if self.must_rewrite {
             Job::Rewrite(Box::new(Image {
                 promises: promises.clone(),

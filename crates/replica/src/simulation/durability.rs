@@ -1,11 +1,12 @@
 //! Every promise that a replica sends is held against what its disk has at that moment.
 
 use crate::chain::Command;
+use crate::lock::Stand;
 use crate::membership::Membership;
 use crate::message::{Body, RaftMessage};
 use crate::store::Image;
 
-/// What `body` promises that a power cut could undo. `is_pledging` is whether signatures need a pledge.
+/// What `body` promises that a power cut could undo. `is_pledging` is whether signatures need a lock or a pledge.
 pub fn unsaved_promise(body: &Body, disk: &Image, is_pledging: bool) -> Option<&'static str> {
     let (saved, log) = (&disk.promises, &disk.log);
     match body {
@@ -19,9 +20,19 @@ pub fn unsaved_promise(body: &Body, disk: &Image, is_pledging: bool) -> Option<&
             }
             _ => None,
         },
+        Body::Back(Stand { backing, .. }) if saved.term < backing.term => Some("a backing"),
+        Body::Back(Stand {
+            backing,
+            is_locked: true,
+        }) => {
+            let mut locks = saved.pledges.locks.range(..=disk.commit).map(|it| it.1);
+            let is_saved = locks.any(|it| it.digest == backing.digest && it.term >= backing.term);
+            (!is_saved).then_some("a lock")
+        }
         Body::Signatures { number, .. } => {
+            let locked = saved.pledges.locks.keys().copied();
             let kept = match is_pledging {
-                true => saved.pledged.min(disk.commit),
+                true => locked.fold(saved.pledges.index, u64::max).min(disk.commit),
                 false => log.last().index,
             };
             let rounds = log.proposals_after(0).count() - log.proposals_after(kept).count();

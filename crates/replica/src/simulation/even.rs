@@ -197,9 +197,9 @@ fn a_replaced_relay_stays_until_a_page_names_its_successor() -> Outcome {
 }
 
 #[test]
-fn a_page_is_served_four_trips_after_its_proposal_and_five_with_two_down() -> Outcome {
+fn a_page_is_served_five_trips_after_its_proposal_and_six_with_two_down() -> Outcome {
     const TRIP_MS: u64 = 100;
-    for (up, trips) in [(6, 4), (5, 4), (4, 5)] {
+    for (up, trips) in [(6, 5), (5, 5), (4, 6)] {
         let mut world = running_among(6, 1);
         (up..6).for_each(|index| world.kill(index));
         world.network.trip_ms = Some(TRIP_MS);

@@ -16,8 +16,30 @@ pub struct Packet {
     pub bytes: Bytes,
 }
 
+/// What a replica says of a page.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    Backing,
+    Lock,
+    /// Or a whole certificate.
+    Signature,
+}
+
+impl Word {
+    fn of(bytes: &[u8]) -> Option<Self> {
+        match Envelope::decode(bytes)?.body {
+            Body::Back(stand) if stand.is_locked => Some(Self::Lock),
+            Body::Back(_) => Some(Self::Backing),
+            Body::Signatures { .. } | Body::Pages(_) => Some(Self::Signature),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Network {
+    /// Machines that get no such word.
+    pub unheard: BTreeSet<(usize, Word)>,
     /// Directions that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
     /// Directions that keep everything until they are released, as a stalled connection does.
@@ -39,6 +61,10 @@ impl Network {
     pub fn send(&mut self, mut packet: Packet, at_ms: u64, rng: &mut ChaCha8Rng) {
         let is_pages = |envelope: Envelope| matches!(envelope.body, Body::Pages(_));
         if self.loses_pages && Envelope::decode(&packet.bytes).is_some_and(is_pages) {
+            return;
+        }
+        let is_unheard = |word| self.unheard.contains(&(packet.to, word));
+        if !self.unheard.is_empty() && Word::of(&packet.bytes).is_some_and(is_unheard) {
             return;
         }
         if rng.random_bool(self.garbling) {
@@ -101,6 +127,7 @@ impl Network {
     pub fn heal(&mut self) {
         self.cut.clear();
         self.held.clear();
+        self.unheard.clear();
         self.drops_replaced = false;
     }
 }

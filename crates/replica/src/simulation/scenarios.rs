@@ -253,15 +253,17 @@ fn a_failed_sync_stops_the_replica() -> Outcome {
 }
 
 #[test]
-fn a_healthy_round_costs_two_syncs_and_a_part_of_compaction() -> Outcome {
-    let mut world = running(7);
-    world.compact_every = 32;
-    world.kill(1);
-    world.start(1);
-    world.publish(4, 5_000)?;
-    let before = world.machines[1].disk.0.borrow().syncs;
-    world.publish(96, 97 * ROUND_MS)?;
-    assert!(world.machines[1].disk.0.borrow().syncs - before <= 2 * 96 + 1 + 3 * 3);
+fn a_healthy_round_costs_two_syncs_one_for_its_lock_and_a_part_of_compaction() -> Outcome {
+    for (replicas, syncs) in [(3, 2), (4, 3), (5, 3), (6, 3)] {
+        let mut world = running_among(replicas, 7);
+        world.compact_every = 32;
+        world.kill(1);
+        world.start(1);
+        world.publish(4, 5_000)?;
+        let before = world.machines[1].disk.0.borrow().syncs;
+        world.publish(96, 97 * ROUND_MS)?;
+        assert!(world.machines[1].disk.0.borrow().syncs - before <= syncs * 96 + 1 + 3 * 3);
+    }
     Ok(())
 }
 
@@ -454,12 +456,12 @@ fn a_replaced_relay_keeps_its_copy_while_its_successors_lack_a_page() -> Outcome
     Ok(())
 }
 
-/// The entry, the acknowledgements, the confirmations and the signatures. With two replicas down the
+/// The entry, the acknowledgements, the backings, the locks and the signatures. With two replicas down the
 /// leader must pass on the commit, and the witnesses must be asked.
 #[test]
-fn a_page_is_served_four_trips_after_its_proposal_and_six_with_two_replicas_down() -> Outcome {
+fn a_page_is_served_five_trips_after_its_proposal_and_seven_with_two_replicas_down() -> Outcome {
     const TRIP_MS: u64 = 100;
-    for (up, trips) in [(5, 4), (4, 4), (3, 6)] {
+    for (up, trips) in [(5, 5), (4, 5), (3, 7)] {
         let mut world = running(1);
         (up..5).for_each(|index| world.kill(index));
         world.network.trip_ms = Some(TRIP_MS);

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use super::checker::{Checker, Violation};
 use super::durability::unsaved_promise;
 use super::network::{Network, Packet};
-use crate::agreement::fill_all_seats;
+use crate::agreement::have_locks;
 use crate::chain::Chain;
 use crate::clock::Now;
 use crate::memory::disk::{Contents, SharedDisk};
@@ -505,7 +505,7 @@ impl World {
                     "replicas send well-formed messages"
                 );
                 let (mut versions, disk) = (self.directories.iter(), &self.machines[from].disk);
-                let is_pledging = versions.all(|it| fill_all_seats(it.settings.replicas));
+                let is_pledging = versions.all(|it| have_locks(it.settings.replicas.into()));
                 (body.as_ref())
                     .and_then(|it| {
                         unsaved_promise(it, &disk.0.borrow().contents.image, is_pledging)
@@ -561,9 +561,14 @@ fn outline(node: &Node<SharedDisk>) -> String {
     let lists = [status.needed, report.passed_over, status.dissenters];
     let [needed, passed_over, dissenters] =
         lists.map(|it| Vec::from_iter(it.iter().map(|id| id.0)));
+    let waiting = node.waiting().map(|it| {
+        let (at, digest) = (it.after.applied, it.ballot.digest.0[0]);
+        format!("{} at {}.{} is {digest}", it.number(), at.term, at.index)
+    });
+    let waiting = Vec::from_iter(waiting);
     format!(
         "{role:?} under {leader:?} in {term}, log {}.{} to {commit}, {pages} pages, current {}, \
-         needs {needed:?}, passes over {passed_over:?}, against {dissenters:?}",
+         needs {needed:?}, passes over {passed_over:?}, against {dissenters:?}, awaits {waiting:?}",
         last.term, last.index, status.current
     )
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+use crate::lock::Pledges;
 use crate::log::{Entry, Log};
 use crate::recovery::Trust;
 use crate::starts::Incarnations;
@@ -14,8 +15,7 @@ pub(crate) struct Promises {
     pub incarnations: Incarnations,
     /// A store that is opened lowers this to what it can vouch for.
     pub trust: Trust,
-    /// The index up to which the log is [pledged](crate::certify).
-    pub pledged: u64,
+    pub pledges: Pledges,
 }
 
 /// All that a replica starts from. There is no vote: a starting replica counts it as spent.

@@ -211,9 +211,9 @@ fn only_a_log_that_reaches_its_bookmark_stays_sound() {
 
 #[test]
 fn files_of_a_later_release_are_refused() {
-    for (name, magic) in [("log", b"LNTLOG"), ("0.pages", b"LNTPGS")] {
+    for (name, magic, next) in [("log", b"LNTLOG", 6), ("0.pages", b"LNTPGS", 5)] {
         let dir = TempDir::new().unwrap();
-        fs::write(dir.path().join(name), header(magic, 5)).unwrap();
+        fs::write(dir.path().join(name), header(magic, next)).unwrap();
         assert!(matches!(
             open(dir.path(), None),
             Err(Error::UnknownFormat(_))

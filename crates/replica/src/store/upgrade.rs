@@ -1,5 +1,5 @@
 //! Reading what earlier releases stored. Up to 0.2.0 rounds have no attestation, and in 0.3.0 it does
-//! not say whose offers counted. Up to 0.5.0 nothing is placed, and the log has no turn.
+//! not say whose offers counted. Up to 0.5.0 nothing is placed, and the log has no turn. Up to 0.6.0 it has no locks.
 
 use bytes::Bytes;
 use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use super::image::{Image, Promises, Update};
 use crate::chain::{Chain, Command};
 use crate::encoding::encode;
+use crate::lock::Pledges;
 use crate::log::{Entry, Log};
 use crate::membership::{Change, Membership};
 use crate::position::Position;
@@ -39,7 +40,28 @@ impl OldPromises {
             term: self.term,
             incarnations: Incarnations::default(),
             trust: self.trust,
-            pledged: commit,
+            pledges: Pledges::up_to(commit),
+        }
+    }
+}
+
+/// Of release 0.6.0.
+#[derive(Deserialize)]
+struct PromisesWithoutLocks {
+    term: u64,
+    incarnations: Incarnations,
+    trust: Trust,
+    pledged: u64,
+}
+
+impl PromisesWithoutLocks {
+    /// An odd number of replicas signed with no pledge, so any committed page may have been signed.
+    fn upgrade(self, commit: u64) -> Promises {
+        Promises {
+            term: self.term,
+            incarnations: self.incarnations,
+            trust: self.trust,
+            pledges: Pledges::up_to(self.pledged.max(commit)),
         }
     }
 }
@@ -192,6 +214,18 @@ pub(super) fn image(version: u8, body: &[u8]) -> Option<(Option<Hash>, Image)> {
             let (id, old) = read::<(Hash, OldImage<ChainWithoutTurn, Option<Attestation>>)>(body)?;
             (Some(id), old.upgrade())
         }
+        4 => {
+            let (id, old, commit, log) = read::<(Hash, PromisesWithoutLocks, u64, Log)>(body)?;
+            let promises = old.upgrade(commit);
+            (
+                Some(id),
+                Image {
+                    promises,
+                    commit,
+                    log,
+                },
+            )
+        }
         _ => read(body).map(|(id, image)| (Some(id), image))?,
     })
 }
@@ -210,6 +244,15 @@ pub(super) fn update(version: u8, body: &[u8]) -> Option<Update> {
         1 => read::<OldUpdate<Missing>>(body).map(upgrade),
         2 => read::<OldUpdate<Option<OldAttestation>>>(body).map(upgrade),
         3 => read::<OldUpdate<Option<Attestation>>>(body).map(upgrade),
+        4 => {
+            let (old, commit, after, entries) = read::<(PromisesWithoutLocks, _, _, _)>(body)?;
+            Some(Update {
+                promises: old.upgrade(commit),
+                commit,
+                after,
+                entries,
+            })
+        }
         _ => read(body),
     }
 }

@@ -21,7 +21,7 @@ use crate::encoding::encode;
 use crate::error::Error;
 use crate::recovery::Trust;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const HEADER: &[u8; 8] = &header(b"LNTLOG", VERSION);
 const FRAME_HEAD_BYTES: usize = 12;
 const LOG: &str = "log";

@@ -11,7 +11,7 @@ use crate::chain::Command;
 use crate::membership::Change;
 use crate::message::Body;
 use crate::simulation::checker::Violation;
-use crate::simulation::liveness::stuck_by;
+use crate::simulation::network::Word;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
 
@@ -131,8 +131,7 @@ fn equivocate(replicas: u8, seed: u64) -> Outcome {
         // Those that were told different things may meet, and the liar contradicts them all.
         if liar.world.rng.random() {
             liar.world.network.heal();
-            let (number, hash) = (liar.chain.next_page, Hash::default());
-            liar.send(Body::Confirm { number, hash })?;
+            liar.contradict()?;
             liar.hold_for(1_000)?;
         }
         let calm = [6, 40][seed as usize % 2];
@@ -307,7 +306,7 @@ fn followers_go_on_after_splits_in_entries_of_any_kind() {
     assert_each_passes(seeds(), split_and_leave);
 }
 
-/// All five sign it, so none can drop it, and yet their logs differ.
+/// They agree on the page, and yet their logs differ.
 #[test]
 fn followers_that_were_told_one_page_in_different_terms_go_on() {
     assert_each_passes(2..4, |first| {
@@ -322,9 +321,9 @@ fn followers_that_were_told_one_page_in_different_terms_go_on() {
         }
         liar.hold_for(400)?;
         assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
-        assert_eq!(liar.world.checker.pages(), liar.chain.next_page + 1);
         liar.world.proposing = true;
-        liar.world.publish(8, 20_000).map(drop)
+        liar.world.publish(9, 20_000)?;
+        liar.world.checker.check_none_skipped()
     });
 }
 
@@ -335,11 +334,12 @@ impl Liar {
         let quorum = victim..victim + replicas / 2;
         self.learn_of_restarts();
         self.confirms_to = Some(victim);
+        // Or the victim's lock would show them the quorum too.
+        self.world.network.unheard = (1..replicas).map(|it| (it, Word::Lock)).collect();
         (quorum.end..replicas).try_for_each(|other| self.branch_unsigned(&[other]))?;
         self.branch_unsigned(&Vec::from_iter(quorum))?;
         self.audience = (victim + 1..replicas).collect();
-        let (number, hash) = (self.chain.next_page, Hash::default());
-        self.send(Body::Confirm { number, hash })?;
+        self.contradict()?;
         // It answers their surveys, so that they listen to it again before they elect another.
         self.world.run_for(100)?;
         self.learn_of_restarts();
@@ -351,28 +351,29 @@ impl Liar {
         self.hold_for(600)
     }
 
-    /// Its followers should go on without it, and have none of its pages certified.
+    /// Its followers should go on without it.
     #[track_caller]
     fn leave(mut self) {
         assert_eq!(self.certifiable(), 0);
+        self.world.network.heal();
         self.world.proposing = true;
-        stuck_by("stopped-by-a-liar", self.world.publish(1, 120_000));
+        self.world.publish(1, 120_000).unwrap();
+        self.world.publish(8, 20_000).unwrap();
+        assert!(self.certifiable() <= 1);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn followers_go_on_after_three_of_them_have_each_signed_another_page() {
+fn followers_go_on_after_three_of_them_have_each_alone_heard_a_quorum() {
     let mut liar = Liar::among(6, 1);
     (1..4).try_for_each(|victim| liar.trap(victim)).unwrap();
     liar.leave();
 }
 
-/// Without the liar, every page needs the one that has signed.
+/// Without the liar, every page needs the victim.
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
-fn three_of_four_go_on_after_one_of_them_has_signed_another_page() {
+fn three_of_four_go_on_after_one_of_them_alone_has_heard_a_quorum() {
     let mut liar = Liar::among(4, 1);
     liar.trap(1).unwrap();
     liar.learn_of_restarts();
@@ -382,9 +383,7 @@ fn three_of_four_go_on_after_one_of_them_has_signed_another_page() {
     liar.leave();
 }
 
-/// A page that names other replicas is pledged before it is confirmed, so nobody takes it back.
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_go_on_after_a_split_in_the_first_page_that_names_a_successor() {
     let mut liar = Liar::among(6, 1);

@@ -1,6 +1,7 @@
 //! A leader that tells different followers that different pages are committed.
 
-use lantern_protocol::{Certificate, PageNumber, RelayId, Shard};
+use lantern_protocol::planted::{self, Flaw};
+use lantern_protocol::{Certificate, Hash, PageNumber, RelayId, Shard};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
@@ -8,8 +9,10 @@ use rayon::prelude::*;
 use super::leader::Liar;
 use crate::agreement::{ALONE_MS, Agreement};
 use crate::chain::Command;
+use crate::lock::{Backing, Stand, digest};
 use crate::message::{Body, WitnessRequest};
 use crate::planted::{BUG, Bug};
+use crate::position::Position;
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
 use crate::simulation::liveness::stuck_by;
@@ -20,6 +23,8 @@ use crate::simulation::world::ROUND_MS;
 
 const MACHINES: usize = 10;
 pub const LONG_MS: u64 = 5 * ALONE_MS;
+/// Longer than replicas wait before they sign alone, and too short for them to elect another leader.
+const UNREPLACED_MS: u64 = 3_000;
 
 impl Liar {
     /// Tells `audience` of a next page that nobody else gets. It confirms the page to them and to
@@ -70,11 +75,30 @@ impl Liar {
         self.commit(Command::Publish(proposal))?;
         self.report.last.index -= 1;
         (self.audience).retain(|it| self.confirms_to.is_none_or(|only| *it == only));
+        let (term, index) = (self.report.term, self.report.last.index + 1);
+        chain.applied = Position { term, index };
+        self.back(number, digest(Shard(0), hash, &chain));
         self.send(Body::Confirm { number, hash })?;
         match self.signs {
             true => self.send(Body::Signatures { number, signatures }),
             false => Ok(()),
         }
+    }
+
+    /// Says that it has backed and locked a page. No time passes.
+    pub fn back(&mut self, number: u64, digest: Hash) {
+        let mut backing = Backing::new(number, self.report.term, digest);
+        let signature = backing.sign(&self.world.local.relays[0]);
+        backing.signatures.insert(RelayId(0), signature);
+        let is_locked = true;
+        self.post(Body::Back(Stand { backing, is_locked }));
+    }
+
+    /// Speaks against whatever next page its audience has.
+    pub fn contradict(&mut self) -> Outcome {
+        let (number, hash) = (self.chain.next_page, Hash::default());
+        self.back(number, hash);
+        self.send(Body::Confirm { number, hash })
     }
 
     /// Keeps its followers from electing another leader.
@@ -93,10 +117,15 @@ impl Liar {
     }
 
     fn tell_both_pairs(&mut self) -> Outcome {
+        self.split_into_pairs()?;
+        self.hold_for(LONG_MS - UNREPLACED_MS)
+    }
+
+    fn split_into_pairs(&mut self) -> Outcome {
         self.branch(&[1, 2])?;
         self.hold_for(400)?;
         self.branch(&[3, 4])?;
-        self.hold_for(LONG_MS)
+        self.hold_for(UNREPLACED_MS)
     }
 
     pub fn repair(mut self) -> Outcome {
@@ -108,7 +137,7 @@ impl Liar {
 #[test]
 fn a_leader_that_tells_each_pair_another_page_gets_at_most_one_certified() -> Outcome {
     let mut liar = Liar::new();
-    liar.tell_both_pairs()?;
+    liar.split_into_pairs()?;
     for (index, others) in [(1, [3, 4]), (2, [3, 4]), (3, [1, 2]), (4, [1, 2])] {
         let status = liar.world.status(index).unwrap();
         let honest = status.dissenters.iter().filter(|id| id.0 != 0);
@@ -119,6 +148,7 @@ fn a_leader_that_tells_each_pair_another_page_gets_at_most_one_certified() -> Ou
             (PageNumber(liar.chain.next_page), Some(RelayId(0)))
         );
     }
+    liar.hold_for(LONG_MS - UNREPLACED_MS)?;
     liar.repair()
 }
 
@@ -141,11 +171,13 @@ fn the_witnesses_stop_a_fork_between_pairs_that_cannot_hear_each_other() -> Outc
 }
 
 #[test]
-fn without_witnesses_pairs_that_hear_each_other_certify_neither() -> Outcome {
+fn without_witnesses_pairs_that_hear_each_other_certify_neither_while_the_liar_leads() -> Outcome {
     let mut liar = Liar::new();
     liar.cut(&[1, 2, 3, 4], &[5, 6, 7, 8, 9]);
-    liar.tell_both_pairs()?;
+    planted::with(&[Flaw::KeepsIdleLeader], || liar.tell_both_pairs())?;
     assert_eq!(liar.world.checker.pages(), liar.chain.next_page);
+    liar.world.proposing = true;
+    liar.world.publish(8, 20_000)?;
     liar.repair()
 }
 
@@ -175,12 +207,12 @@ fn a_pair_that_hears_only_the_liar_signs_a_fork_and_a_repair_ends_it() -> Outcom
 }
 
 #[test]
-fn followers_that_were_each_told_another_page_stall_until_a_repair() -> Outcome {
+fn followers_that_were_each_told_another_page_say_so_and_can_be_repaired() -> Outcome {
     let mut liar = Liar::new();
     (1..5).try_for_each(|follower| liar.branch(&[follower]))?;
-    let world = &mut liar.world;
-    world.proposing = true;
-    assert!(matches!(world.publish(1, 30_000), Err(Violation::Stuck(_))));
+    liar.hold_for(UNREPLACED_MS)?;
+    let world = &liar.world;
+    assert_eq!(world.checker.pages(), liar.chain.next_page);
     assert!((1..5).all(|index| world.status(index).unwrap().dissenters.len() == 3));
     liar.repair()
 }
@@ -280,11 +312,40 @@ fn among_three_a_liar_and_a_partition_fork_a_shard_and_a_repair_ends_it() -> Out
 }
 
 #[test]
-#[should_panic(expected = "open bug: stopped-by-a-liar")]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_that_were_each_told_another_page_go_on_by_themselves() {
     let mut liar = Liar::new();
     (1..5).for_each(|follower| liar.branch(&[follower]).unwrap());
     liar.world.proposing = true;
-    stuck_by("stopped-by-a-liar", liar.world.publish(1, 120_000));
+    liar.world.publish(1, 120_000).unwrap();
+}
+
+/// Each side hears the same as when the leader is honest and the other side is dead, and must then give its final word.
+fn go_on_after_a_lie_and_a_cut(replicas: u8, one: &[usize], other: &[usize]) {
+    let mut liar = Liar::among(replicas, 1);
+    liar.cut(one, other);
+    liar.signs = false;
+    for side in [one, other] {
+        liar.branch(side).unwrap();
+        liar.hold_for(1_000).unwrap();
+    }
+    liar.world.network.heal();
+    liar.world.proposing = true;
+    stuck_by(
+        "odd-shard-stopped-by-a-liar",
+        liar.world.publish(1, 120_000),
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: odd-shard-stopped-by-a-liar")]
+fn two_of_three_that_were_told_different_pages_go_on_by_themselves() {
+    go_on_after_a_lie_and_a_cut(3, &[1], &[2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: odd-shard-stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn pairs_of_five_that_were_cut_apart_and_told_different_pages_go_on_by_themselves() {
+    go_on_after_a_lie_and_a_cut(5, &[1, 2], &[3, 4]);
 }

@@ -74,13 +74,17 @@ impl Liar {
     }
 
     pub fn send(&mut self, body: Body) -> Outcome {
+        self.post(body);
+        self.world.run_for(20)
+    }
+
+    pub fn post(&mut self, body: Body) {
         self.envelope.body = body;
         for &to in &self.audience {
             let bytes = self.envelope.encode();
             let packet = Packet { from: 0, to, bytes };
             self.world.network.deliver_at(packet, 0);
         }
-        self.world.run_for(20)
     }
 
     pub fn say(&mut self, message: RaftMessage) -> Outcome {

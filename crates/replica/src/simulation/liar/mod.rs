@@ -2,6 +2,7 @@
 //! still do.
 
 mod attested;
+mod cunning;
 mod even;
 mod forks;
 mod hecklers;
