@@ -194,7 +194,7 @@ impl<S: Store> Node<S> {
         if let RaftMessage::Snapshot(chain) = &message
             && (Some(from), term) == (group.leader(), group.term())
         {
-            self.doubts.note_snapshot(group, chain.applied);
+            self.doubts.note_snapshot(group, chain);
         }
         // Raft asserts that a new leader has saved its whole log.
         let is_saved = self.writer.has_saved_entries()

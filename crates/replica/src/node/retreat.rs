@@ -16,7 +16,7 @@ use super::signing::Signing;
 use super::tails;
 use crate::agreement::have_locks;
 use crate::allowance::Allowance;
-use crate::chain::Command;
+use crate::chain::{Chain, Command};
 use crate::lock::Pledges;
 use crate::log::{Entry, Log};
 use crate::membership::{Change, Membership};
@@ -138,8 +138,10 @@ impl Doubts {
         }
     }
 
-    pub fn note_snapshot(&mut self, group: &Group, at: Position) {
-        self.is_passed_by |= conflicts(group, at);
+    pub fn note_snapshot(&mut self, group: &Group, snapshot: &Chain) {
+        let (own, at) = (&group.chain, snapshot.applied);
+        let lacks_a_page = at.index >= own.applied.index && snapshot.next_page < own.next_page;
+        self.is_passed_by |= lacks_a_page || conflicts(group, at);
     }
 
     pub fn note_tail(&mut self, group: &Group, from: RelayId, tail: Tail) {

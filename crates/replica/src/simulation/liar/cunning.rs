@@ -198,6 +198,16 @@ impl Cunning {
         Ok(())
     }
 
+    /// Its pages are true, and its place in the log is not.
+    fn send_snapshot(&mut self) {
+        let (mut chain, term) = (self.some_log().base, self.liar.report.term);
+        chain.applied.index += [1, 3, 1_000].choose(&mut self.liar.world.rng).unwrap();
+        chain.applied.term = term;
+        self.liar.audience = self.some_followers();
+        let message = RaftMessage::Snapshot(chain);
+        self.liar.post(Body::Raft { term, message });
+    }
+
     /// Tells some followers anything that it can prove of each recent page.
     fn whisper(&mut self) -> Outcome {
         let (known, pages) = (
@@ -329,10 +339,11 @@ impl Cunning {
                 Amid::LostDisks if self.chance(0.5) => self.lose_a_disk()?,
                 _ => {}
             }
-            match self.liar.world.rng.random_range(0..10) {
+            match self.liar.world.rng.random_range(0..11) {
                 0..5 => self.lead()?,
                 5..7 => self.rig_network(),
                 7..9 => self.restart_one(),
+                9 => self.send_snapshot(),
                 // The others may elect a leader of their own.
                 _ => {
                     self.liar.world.proposing = self.chance(0.7);
