@@ -57,6 +57,8 @@ pub(super) struct Doubts {
     seconded_ms: u64,
     /// A committed entry in whose place the leader has another.
     contradicted: Option<u64>,
+    /// Where its log ended when it last dropped a page for a certified one.
+    beaten_after: Option<u64>,
     /// The leader has sent a snapshot that cannot follow our log.
     is_passed_by: bool,
     /// The entry after which we refuse one that the leader calls committed, and since when.
@@ -184,12 +186,11 @@ impl Doubts {
             && group.chain.applied.index >= pledges.kept().max(signing.replayed_until());
         may_retreat.then_some(())?;
         let (settled, rounds) = (signing.settled(group).applied.index, signing.rounds());
-        // Ours can never be certified now, so no pledge protects anything. Among five, one that we have signed
-        // may be a fork, which only a repair mends.
-        if let Some(it) = rounds.waiting().next().filter(|it| it.is_beaten)
-            && !(it.agreement.has_spare_seat() && signing.may_have_signed(it))
+        // If it happens twice, our last true page is in another place than the leader's.
+        if let Some(it) = signing.beaten()
             && let index = sparing_swaps(group, settled)
             && it.index() > index
+            && (self.beaten_after.replace(index) != Some(index) || group.leads())
         {
             let reason = "another page has been certified in place of ours";
             return Some(Retreat::to(index, own, reason));
@@ -212,7 +213,8 @@ impl Doubts {
         let leader = group.leader().filter(|_| !group.leads())?;
         let is_refused = (rounds.waiting())
             .any(|it| !it.is_certified() && it.ballot.word_of(leader, group.term()) == Some(false));
-        let is_at_odds = contradicted.is_some() || is_passed_by || is_refused;
+        let is_at_odds =
+            contradicted.is_some() || is_passed_by || is_refused || signing.beaten().is_some();
         // A round may come too late to be taken on the leader's word, though a quorum had it in time.
         self.refusing
             .take_if(|it| it.0 < group.raft_log().committed);

@@ -70,8 +70,12 @@ impl Signing {
         self.replayed_until
     }
 
-    pub fn may_have_signed(&self, page: &Candidate) -> bool {
-        page.is_decided() || page.index() <= self.kept_before
+    /// Our oldest page, if a rival has a certificate, so that no lock or pledge protects anything. Among five,
+    /// one that we may have signed may be a fork, which only a repair mends.
+    pub fn beaten(&self) -> Option<&Candidate> {
+        let oldest = self.certifier.waiting().next().filter(|it| it.is_beaten)?;
+        let may_be_signed = oldest.is_decided() || oldest.index() <= self.kept_before;
+        (!(oldest.agreement.has_spare_seat() && may_be_signed)).then_some(oldest)
     }
 
     /// Raft is replacing entries. Before a restart they may have been committed, and backed.

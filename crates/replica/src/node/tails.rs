@@ -10,6 +10,7 @@ use super::group::Group;
 use super::retreat::{Retreat, may_return_to};
 use super::screen::Screen;
 use super::signing::Signing;
+use crate::candidate::Candidate;
 use crate::lock::{Pledges, Rank};
 use crate::log::Log;
 use crate::tail::{Shown, Tail};
@@ -43,7 +44,9 @@ pub(super) fn adopt(
 ) -> Option<Retreat> {
     let (settled, base) = (signing.settled(group), &tail.log.base);
     // Its certificates will first put our own pages in the archive, or beat them.
-    let is_level = (signing.rounds().oldest()).is_none_or(|it| it == base.next_page);
+    let is_level = standing(signing, &tail)
+        .next()
+        .is_none_or(|it| it.number() == base.next_page);
     // A quorum has followed a leader that has a page of its own term.
     let is_proven_leader = group.leads() && signing.has_archived_in(group.term());
     (is_level && !is_proven_leader && screen.admits_tail(group, settled, from, &tail))
@@ -78,6 +81,12 @@ pub(super) fn adopt(
     })
 }
 
+/// Our pages that wait, unless they are beaten and `tail` starts after that.
+fn standing<'a>(signing: &'a Signing, tail: &Tail) -> impl Iterator<Item = &'a Candidate> {
+    let are_void = (signing.beaten()).is_some_and(|it| it.number() < tail.log.base.next_page);
+    signing.rounds().waiting().filter(move |_| !are_void)
+}
+
 /// The part of a tail that we have already or that locks prove.
 struct Merged {
     pages: Vec<Shown>,
@@ -98,7 +107,7 @@ fn merge(group: &Group, signing: &Signing, tail: &Tail) -> Option<Merged> {
     let rank = |page: &Shown| -> Option<Rank> { page.lock.as_ref().map(|it| it.0) };
     // A lock is of no use to a later leader unless each page before it can be proved too.
     let mut is_unbroken = true;
-    for ours in signing.rounds().waiting() {
+    for ours in standing(signing, tail) {
         let (index, own_rank) = (ours.index(), ours.lock_in(held));
         // Signatures do not cover a page's place, so we may have pledged it in one that no quorum backed.
         let is_same = |it: &Shown| {
