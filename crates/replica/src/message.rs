@@ -88,6 +88,8 @@ pub(crate) enum Body {
     Back(Stand),
     /// Between a leader and a follower whose log is at odds with the leader's.
     Tail(Tail),
+    /// Asks the leader for its tail, whose locks may show that a late round came in time.
+    WantLocks,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -201,6 +203,7 @@ impl Body {
             Self::Back(stand) => stand.backing.signatures.len() <= MAX_SEATS,
             Self::Tail(tail) => tail.is_well_formed(),
             Self::Confirm { .. }
+            | Self::WantLocks
             | Self::Vouch { .. }
             | Self::Signatures { .. }
             | Self::Seen { .. }

@@ -153,7 +153,8 @@ impl<S: Store> Node<S> {
                 self.disk.read_for(from, numbers);
             }
             Body::Pages(rounds) => self.handle_pages(from, rounds),
-            Body::Tail(tail) => self.doubts.note_tail(group, from, tail),
+            Body::Tail(tail) => self.doubts.note_tail(group, from, Some(tail)),
+            Body::WantLocks => self.doubts.note_tail(group, from, None),
             body => self.signing.handle(group, from, body),
         }
     }
@@ -222,12 +223,9 @@ impl<S: Store> Node<S> {
         let mut new = Vec::new();
         match &message {
             RaftMessage::Append {
-                previous,
-                entries,
-                commit,
+                previous, entries, ..
             } if term >= self.group.term() => {
-                self.doubts
-                    .note_append(&self.group, *previous, entries, *commit);
+                self.doubts.note_append(&self.group, *previous, entries);
                 let offered = entries.iter().zip(previous.index + 1..);
                 new.extend(offered.map(|(entry, index)| entry.at(index)));
                 new.retain(|at| !self.group.has_entry(*at));

@@ -18,7 +18,7 @@ use crate::position::Position;
 use crate::proposal::Proposal;
 use crate::recovery::Report;
 
-fn digest(proposal: &Proposal) -> Hash {
+pub(super) fn digest(proposal: &Proposal) -> Hash {
     Hash::of(&[&encode(proposal)])
 }
 
@@ -56,10 +56,13 @@ fn may_be_committed(group: &Group, sender: RelayId, holds: impl Fn(&Report) -> b
 }
 
 /// The sender's word that it has certified the round is not enough, so its newest page is then wanted.
+/// A lock will do too, since honest replicas took the round to back it.
 pub(super) fn refuses(group: &Group, proof: &mut Proof, round: &Proposal, sender: RelayId) -> bool {
     let is_refused = proof.round() < Some(round.round)
         && is_unseconded(group, round, sender)
+        && !proof.locked.contains(&digest(round))
         && !(group.gate.may_have_forgotten && may_be_committed(group, sender, |_| false));
+    proof.wants_locks |= is_refused;
     let report = group.gate.report_of(sender).filter(|_| is_refused);
     let claimed = report.filter(|it| it.certified_round >= Some(round.round));
     if let Some(newest) = claimed.and_then(|it| it.pages_archived.checked_sub(1)) {

@@ -1,4 +1,4 @@
-//! The certified page that must bear out a snapshot, or rounds that come late.
+//! The certified page that must bear out a snapshot, and the same or the locks for rounds that come late.
 
 use lantern_protocol::{Hash, PageNumber, RelayId, Round};
 use rand::seq::IteratorRandom;
@@ -20,6 +20,9 @@ pub(super) struct Proof {
     asked: Option<PageNumber>,
     ask_again_ms: u64,
     found: Option<Tip>,
+    /// The rounds that the leader has shown a quorum's backing for.
+    pub locked: Vec<Hash>,
+    pub wants_locks: bool,
 }
 
 /// The part of a [`Chain`] that its last page shows.

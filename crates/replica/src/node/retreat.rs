@@ -61,10 +61,8 @@ pub(super) struct Doubts {
     beaten_after: Option<u64>,
     /// The leader has sent a snapshot that cannot follow our log.
     is_passed_by: bool,
-    /// The entry after which we refuse one that the leader calls committed, and since when.
-    refusing: Option<(u64, u64)>,
-    /// Those that have come since the last tick.
-    tails: BTreeMap<RelayId, Tail>,
+    /// Those that have come since the last tick. `None` only asks for ours.
+    tails: BTreeMap<RelayId, Option<Tail>>,
     tails_taken: Allowance<TAIL_EVERY_MS, 2>,
     /// When the leader may next be shown ours.
     tail_due_ms: u64,
@@ -117,36 +115,23 @@ fn kept(group: &Group, signing: &Signing) -> u64 {
 
 impl Doubts {
     /// Notes whether a leader's entries are at odds with what is committed here.
-    pub fn note_append(
-        &mut self,
-        group: &Group,
-        previous: Position,
-        entries: &[Entry],
-        commit: u64,
-    ) {
+    pub fn note_append(&mut self, group: &Group, previous: Position, entries: &[Entry]) {
         let offered = (entries.iter().zip(previous.index + 1..)).map(|(it, index)| it.at(index));
         let mut theirs = [previous].into_iter().chain(offered);
         let found = theirs.find(|at| conflicts(group, *at));
         self.contradicted = self
             .contradicted
             .max(found.map(|it| it.index.min(group.raft_log().committed)));
-        let end = previous.index;
-        if entries.is_empty()
-            && end < commit
-            && group.has_entry(previous)
-            && self.refusing.is_none_or(|it| it.0 != end)
-        {
-            self.refusing = Some((end, group.now.steady_ms));
-        }
     }
 
     pub fn note_snapshot(&mut self, group: &Group, snapshot: &Chain) {
         let (own, at) = (&group.chain, snapshot.applied);
-        let lacks_a_page = at.index >= own.applied.index && snapshot.next_page < own.next_page;
-        self.is_passed_by |= lacks_a_page || conflicts(group, at);
+        let is_behind = snapshot.next_page < own.next_page
+            || snapshot.membership.version < own.membership.version;
+        self.is_passed_by |= is_behind && at.index >= own.applied.index || conflicts(group, at);
     }
 
-    pub fn note_tail(&mut self, group: &Group, from: RelayId, tail: Tail) {
+    pub fn note_tail(&mut self, group: &Group, from: RelayId, tail: Option<Tail>) {
         let is_answer =
             group.leader() == Some(from) && self.asked.is_some_and(|it| it.0 == group.term());
         if (is_answer || group.leads()) && self.tails_taken.spend(from, group.now.steady_ms) {
@@ -181,6 +166,7 @@ impl Doubts {
     ) -> Option<Retreat> {
         let (contradicted, shown) = (self.contradicted.take(), std::mem::take(&mut self.tails));
         let is_passed_by = std::mem::take(&mut self.is_passed_by);
+        let wants_locks = std::mem::take(&mut screen.proof.wants_locks);
         let (own, pledges) = ((group, signing), signing.pledges());
         let may_retreat = group.chain.membership.sizes().all(have_locks)
             && group.chain.applied.index >= pledges.kept().max(signing.replayed_until());
@@ -203,9 +189,17 @@ impl Doubts {
             return Some(Retreat::to(kept, own, reason));
         }
         for (from, tail) in shown {
-            let yields = self.asked.take().is_some_and(|it| it.1) && !group.leads();
-            if let Some(retreat) = tails::adopt(own, screen, (from, tail), yields) {
-                return Some(retreat);
+            let was_at_odds = self.asked.take().is_some_and(|it| it.1);
+            let retreat = match tail {
+                Some(it) if was_at_odds || group.leads() => tails::adopt(own, screen, from, it),
+                Some(it) => {
+                    screen.proof.locked = tails::locked_rounds(own, screen, from, &it);
+                    None
+                }
+                None => None,
+            };
+            if retreat.is_some() {
+                return retreat;
             } else if group.leads() {
                 outbox.send(from, Body::Tail(tails::own(group, signing)));
             }
@@ -215,15 +209,11 @@ impl Doubts {
             .any(|it| !it.is_certified() && it.ballot.word_of(leader, group.term()) == Some(false));
         let is_at_odds =
             contradicted.is_some() || is_passed_by || is_refused || signing.beaten().is_some();
-        // A round may come too late to be taken on the leader's word, though a quorum had it in time.
-        self.refusing
-            .take_if(|it| it.0 < group.raft_log().committed);
-        let lacks_proof =
-            (self.refusing).is_some_and(|it| group.now.steady_ms - it.1 >= SECONDING_MS);
-        if (is_at_odds || lacks_proof) && group.now.steady_ms >= self.tail_due_ms {
+        if (is_at_odds || wants_locks) && group.now.steady_ms >= self.tail_due_ms {
             self.tail_due_ms = group.now.steady_ms + TAIL_EVERY_MS + group.transfer_ms();
             self.asked = Some((group.term(), is_at_odds));
-            outbox.send(leader, Body::Tail(tails::own(group, signing)));
+            let tail = is_at_odds.then(|| tails::own(group, signing));
+            outbox.send(leader, tail.map_or(Body::WantLocks, Body::Tail));
         }
         None
     }

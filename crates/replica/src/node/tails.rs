@@ -4,15 +4,16 @@
 //! lacks, by a certificate or by a higher lock. Otherwise it answers with its own, which the follower takes
 //! unless a lock or pledge forbids that.
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{Hash, RelayId};
 
 use super::group::Group;
+use super::late;
 use super::retreat::{Retreat, may_return_to};
 use super::screen::Screen;
 use super::signing::Signing;
 use crate::candidate::Candidate;
 use crate::lock::{Pledges, Rank};
-use crate::log::Log;
+use crate::log::{Entry, Log};
 use crate::tail::{Shown, Tail};
 
 /// Our log from its last page in the archive, up to entry `end`.
@@ -35,12 +36,32 @@ pub(super) fn own(group: &Group, signing: &Signing) -> Tail {
     Tail { log, locks }
 }
 
-/// The log to go on with, if `tail` is to replace ours. Unless this replica `yields`, it must prove a page.
+/// The rounds of `tail` that a quorum has backed.
+pub(super) fn locked_rounds(
+    (group, signing): (&Group, &Signing),
+    screen: &mut Screen,
+    from: RelayId,
+    tail: &Tail,
+) -> Vec<Hash> {
+    let is_admitted = screen.admits_tail(group, signing.settled(group), from, tail);
+    let pages = is_admitted
+        .then(|| tail.pages(&group.setup))
+        .into_iter()
+        .flatten();
+    let locked = pages.filter(|it| matches!(it.lock, Some((Rank::Quorum(_), _))));
+    let entries = locked.filter_map(|it| tail.log.after(it.after.applied.index - 1).first());
+    entries
+        .filter_map(Entry::proposal)
+        .map(late::digest)
+        .collect()
+}
+
+/// The log to go on with, if `tail` is to replace ours.
 pub(super) fn adopt(
     (group, signing): (&Group, &Signing),
     screen: &mut Screen,
-    (from, tail): (RelayId, Tail),
-    yields: bool,
+    from: RelayId,
+    tail: Tail,
 ) -> Option<Retreat> {
     let (settled, base) = (signing.settled(group), &tail.log.base);
     // Its certificates will first put our own pages in the archive, or beat them.
@@ -63,8 +84,7 @@ pub(super) fn adopt(
         && !unapplied.any(|it| {
             it.term == group.term() && it.proposal().map(|it| it.round) == base.last_round
         });
-    let is_warranted =
-        yields || group.leads() && is_ahead || news.is_some_and(|it| it < group.term());
+    let is_warranted = !group.leads() || is_ahead || news.is_some_and(|it| it < group.term());
     (is_warranted && (news.is_some() || may_return_to(group, &end.membership))).then_some(())?;
     let commit = end.applied.index;
     let mut log = tail.log;

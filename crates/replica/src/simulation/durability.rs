@@ -30,7 +30,8 @@ pub fn unsaved_promise(body: &Body, disk: &Image, is_pledging: bool) -> Option<&
             (!is_saved).then_some("a lock")
         }
         Body::Signatures { number, .. } => {
-            let locked = saved.pledges.locks.keys().copied();
+            let locked = (saved.pledges.locks.iter())
+                .filter_map(|(index, it)| (it.number == *number).then_some(*index));
             let kept = match is_pledging {
                 true => locked.fold(saved.pledges.index, u64::max).min(disk.commit),
                 false => log.last().index,

@@ -213,3 +213,29 @@ fn a_page_is_served_five_trips_after_its_proposal_and_six_with_two_down() -> Out
     }
     Ok(())
 }
+
+/// It has refused committed entries for a while, and yet nobody has lied.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_replica_that_gets_a_directory_late_takes_nothing_back() {
+    assert_each_passes(seeds(), |seed| {
+        let replicas = 4 + seed as usize % 3;
+        let mut world = running_among(replicas as u8, seed);
+        let round = lantern_protocol::Round(world.clock_of(1).wall_ms / ROUND_MS + 1);
+        let next = world.directories.latest().successor(round);
+        (world
+            .directories
+            .add(next.sign(&world.local.federation).unwrap()))
+        .unwrap();
+        let others = (0..world.machines.len()).filter(|it| *it != replicas - 1);
+        others.for_each(|it| world.spread_directories(it));
+        world.run_for(1_500)?;
+        (0..(replicas - 1) / 2).for_each(|it| world.kill(it));
+        world.run_for(5_000 + 10 * seed % 1_000)?;
+        world.spread_directories(replicas - 1);
+        world.publish(6, 20_000)?;
+        (!world.has_retreated)
+            .then_some(())
+            .ok_or(super::checker::Violation::NeedlessRetreat)
+    });
+}

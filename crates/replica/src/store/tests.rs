@@ -210,6 +210,32 @@ fn only_a_log_that_reaches_its_bookmark_stays_sound() {
 }
 
 #[test]
+fn a_log_without_locks_opens_with_all_that_it_may_have_signed_pledged() {
+    let Image { promises, log, .. } = founding();
+    for (pledged, commit) in [(7_u64, 9_u64), (0, 9), (9, 9)] {
+        let old = (
+            promises.term,
+            &promises.incarnations,
+            promises.trust,
+            pledged,
+        );
+        let (_, image) = super::upgrade::image(
+            4,
+            &crate::encoding::encode(&(lantern_protocol::Hash::default(), old, commit, &log)),
+        )
+        .unwrap();
+        let update = super::upgrade::update(
+            4,
+            &crate::encoding::encode(&(old, commit, 1_u64, log.after(0))),
+        )
+        .unwrap();
+        assert_eq!((image.commit, &image.log), (9, &log));
+        assert_eq!(image.promises.pledges, crate::lock::Pledges::up_to(9));
+        assert_eq!((update.promises, update.after), (image.promises, 1));
+    }
+}
+
+#[test]
 fn files_of_a_later_release_are_refused() {
     for (name, magic, next) in [("log", b"LNTLOG", 6), ("0.pages", b"LNTPGS", 5)] {
         let dir = TempDir::new().unwrap();

@@ -8,12 +8,15 @@ use super::forks::LONG_MS;
 use super::leader::Liar;
 use crate::Status;
 use crate::chain::Command;
+use crate::lock::Pledges;
 use crate::membership::Change;
 use crate::message::Body;
 use crate::simulation::checker::Violation;
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::network::Word;
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::{assert_each_passes, seeds};
+use crate::store::Pages;
 
 impl Liar {
     /// The pages of the next number for which it has heard enough signatures to add its own and
@@ -323,7 +326,9 @@ fn followers_that_were_told_one_page_in_different_terms_go_on() {
         assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
         liar.world.proposing = true;
         liar.world.publish(9, 20_000)?;
-        liar.world.checker.check_none_skipped()
+        let next = liar.world.machines[1].disk.get(liar.chain.next_page);
+        assert_eq!(next.unwrap().round, page.round);
+        Ok(())
     });
 }
 
@@ -394,4 +399,71 @@ fn followers_go_on_after_a_split_in_the_first_page_that_names_a_successor() {
         liar.branch_under(2, audience).unwrap();
     }
     liar.leave();
+}
+
+/// A log of release 0.6.0 opens with a pledge, and no lock.
+#[test]
+fn a_page_that_was_signed_before_locks_gets_no_rival() -> Outcome {
+    let mut liar = Liar::among(4, 1);
+    liar.cut(&[3], &[1, 2]);
+    liar.branch_unsigned(&[1, 2])?;
+    liar.hold_for(200)?;
+    assert_eq!(liar.certifiable(), 1);
+    let signed = liar.chain_of(1).last_round;
+    for index in [1, 2] {
+        liar.world.kill(index);
+        let image = &mut liar.world.machines[index]
+            .disk
+            .0
+            .borrow_mut()
+            .contents
+            .image;
+        image.promises.pledges = Pledges::up_to(image.commit);
+    }
+    liar.world.network.heal();
+    liar.world.start(2);
+    for _ in 0..3 {
+        liar.hold_for(200)?;
+        liar.learn_of_restarts();
+        liar.world.peers_lose(0, &[2, 3]);
+        liar.report.term += 1;
+        liar.branch_unsigned(&[3, 2])?;
+    }
+    liar.world.start(1);
+    liar.world.proposing = true;
+    liar.world.publish(8, 30_000)?;
+    assert_eq!(liar.certifiable(), 1);
+    let next = liar.world.machines[3].disk.get(liar.chain.next_page);
+    assert_eq!(next.map(|it| it.round), signed);
+    Ok(())
+}
+
+/// Those that reboot take the longest log for their floor. Its holder does not know that it has a vote, and never stands.
+#[test]
+#[should_panic(expected = "open bug: swap-stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn followers_go_on_after_some_were_told_of_a_swap_and_others_reboot() {
+    let mut liar = Liar::among(4, 1);
+    let (voters, version) = (Vec::from_iter((0..6).map(RelayId)), 2);
+    let log = liar.world.machines[1].disk.0.borrow().contents.clone();
+    (4..6).for_each(|index| liar.world.machines[index].disk.0.borrow_mut().contents = log.clone());
+    (liar.world).amend(|it| (it.settings.replicas, it.shards) = (6, vec![voters.clone()]));
+    liar.world.start_all();
+    liar.hold_for(600).unwrap();
+    for learner in [RelayId(4), RelayId(5)] {
+        liar.commit(Command::Membership(Change::AddLearner(learner)))
+            .unwrap();
+    }
+    let last = liar.report.last;
+    liar.audience = vec![1, 2];
+    liar.commit(Command::Membership(Change::BeginSwap { version, voters }))
+        .unwrap();
+    (liar.audience, liar.report.last) = (vec![5], last);
+    liar.world.peers_lose(0, &[5]);
+    liar.report.term += 1;
+    liar.append(Command::Nothing, 0).unwrap();
+    (3..5).for_each(|index| liar.world.cut_power(index));
+    liar.world.start_all();
+    liar.world.proposing = true;
+    stuck_by("swap-stopped-by-a-liar", liar.world.publish(1, 120_000));
 }
