@@ -40,7 +40,7 @@ The first honest signature on a page follows its decision, since one of two sign
 | A snapshot or a tail replaces the log | It must start at a certified page, and waits until each earlier page here is archived or beaten |
 | Lost disks, and no liar | Nothing is ever dropped, so Raft and the gate protect pages as before. The crash schedules fail on any retreat |
 | A page that 0.6.0 signed | Its signers' logs open with all that they had pledged or committed as a pledge. They back no rival, and without them there is no quorum |
-| Old and new replicas together | Among an even number neither counts the other's words, but for signatures. An old signer has pledged. A new one has pledged, or has seen a quorum of locks, which leaves too few replicas for a rival under either rule |
+| Old and new replicas together | Among an even number, old ones hear only the new ones' signatures. New ones also sign on a quorum of old confirmations. An old signer has pledged. A new one has pledged, or has seen a quorum of locks, which leaves too few replicas for a rival under either rule |
 
 **A liar and a lost disk** are two faults, as before, if the disk held a word on a page that is not yet in every archive. No rule can help while four go on with one silent and one disk lost: the wiped replica, the liar and a third are then a quorum that never saw the page.
 One thing is new there. A replica that signed on its lock alone, and restarted, could be released by such a pair. So a signature that has brought no certificate in 400 ms and two syncs is pledged too.
@@ -52,6 +52,8 @@ Taking one costs an election, and each replica's lock only rises. So a leader wi
 We did not make elections prefer the highest lock: a liar could then win them by showing a lock and withholding its page.
 
 A follower backs a page of an earlier term only once the new leader has. Two logs can differ under one index and term, which Raft cannot see, and backing the wrong page would use up the term.
+
+A locked round may reach a follower after a revocation, when it takes nothing on the leader's word alone. It then asks for the leader's locks, and takes the round on those.
 
 ## Odd sizes
 

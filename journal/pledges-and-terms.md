@@ -43,7 +43,9 @@ What failed on the way:
 - Replicas granted a trial vote and then ignored the real one. One crash schedule of four, with no liar, went a minute without a leader. The trial now has the same test.
 - The last lie gave 0 pages. Short terms stretched the wait for an election to 6 s, and replicas forgot whom they had passed over after 3 s.
 
-## Still open
+## What stayed open
+
+[Locks](locks.md) have since replaced most pledges, and the rules for taking entries back.
 
 A leader can let one follower alone hear a quorum, and then outvote that page at the others. One such victim recovers. Three have signed three pages, and none can be certified.
 Among four, one victim is enough, since every page needs it. A page that names other replicas is pledged before it is confirmed, so there a plain split is enough. A tester showed both.

@@ -1,4 +1,4 @@
-# K22: one lying leader stops its shards until a repair (mended in part)
+# K22: one lying leader stops its shards until a repair
 
 **Found by** a model that reviewed the lying leader.
 
@@ -24,4 +24,15 @@ because a replica with no leader took a dropped relay back at once. The others n
 
 **Tests.** `followers_that_were_told_different_pages_go_on_by_themselves`, `a_liar_that_has_stopped_its_shard_is_cut_off_by_its_replacement`, and the searches for forks among six.
 
-**Later,** [pledges and limits on terms](../pledges-and-terms.md) ended all three rows. That entry says what is still open.
+**Later,** [pledges and limits on terms](../pledges-and-terms.md) ended all three rows.
+
+## The last cause: signing before the page was decided
+
+**How it showed.** The liar let one follower alone hear a quorum. That one signed for good, and the others dropped the page. One such victim stopped four replicas, and three stopped six.
+Among five, or in the first page that names a successor, any split was enough.
+
+**Fix.** [Locks](../locks.md), where the costs and the failed steps are too.
+
+**Tests.** The four expected failures in `simulation/liar/even.rs` and `forks.rs`, with their seeds and limits. Their liar now also backs and locks its pages, and hides the victim's lock, which would otherwise spoil the trap. `liar/cunning.rs` searches at random.
+
+**Still open:** [three or five with a cut](odd-shard-stopped-by-a-liar.md), and [a lie about a swap, with reboots](swap-stopped-by-a-liar.md).

@@ -77,6 +77,22 @@ impl Alteration for Thief {
 }
 
 #[test]
+#[should_panic(expected = "open bug: leader-drops-an-organizer")]
+fn an_organizer_whose_columns_a_leader_drops_gets_her_alert_out_through_another() {
+    let drains_despite = |theft| {
+        let mut world = rota(1);
+        world.alter(first_leader(&world), Thief(theft, Round(0)));
+        world.agents[0].send("Meeting", Priority::Bulk, 0..1, world.now_ms);
+        world.drains_within(40 * CYCLE * ROUND_MS)
+    };
+    assert!(drains_despite(Theft::None));
+    assert!(
+        drains_despite(Theft::Offer),
+        "open bug: leader-drops-an-organizer"
+    );
+}
+
+#[test]
 fn an_organizer_whose_columns_a_leader_drops_is_told_so_while_it_lasts() {
     for theft in [Theft::Offer, Theft::LastColumn, Theft::Round, Theft::Lanes] {
         let mut world = rota(1);
