@@ -10,4 +10,7 @@
 
 The first fix also brought back a withdrawn plan that undid an earlier one, as a model testing it found. A plan now counts as withdrawn if it was left out while it still had something to change.
 
+With three plans for one value, a first withdrawal could make the last plan needless, and a second then lost it. `withdraw` now restores every part of a standing plan that changes nothing as things are, whenever it was dropped, back to the last recovery. `of_three_plans_for_one_value_the_one_that_is_not_withdrawn_happens` tries every order.
+A plan for a value that would already hold at its time records nothing, so no withdrawal can bring it out.
+
 **Tests.** `withdrawing_a_change_leaves_the_plan_that_it_had_forestalled`, the test after it, and `nor_is_a_revocation_that_another_plan_still_makes`.

@@ -42,7 +42,8 @@ pub fn withdraw(
     let unchanged = timeline[0].taking_effect(from.min(planned[0].activation));
     let steps = timeline.array_windows().copied();
     let kept = steps.filter(|[_, after]| after.version != version);
-    let restored = forestalled(directories, activation);
+    let mut restored = forestalled(directories, activation);
+    restored.extend(needless(directories, activation));
     let mut steps = Vec::from_iter(restored.iter().map(|it| it.each_ref()).chain(kept));
     steps.sort_by_key(|[_, after]| after.activation);
     let mut versions = carry_over(unchanged, steps.into_iter());
@@ -72,15 +73,46 @@ fn forestalled(directories: &Directories, round: Round) -> Vec<[Directory; 2]> {
     parts
 }
 
+/// The parts of plans after this round that change nothing as things stand, and so may have been dropped at any
+/// signing. Those from before a recovery may be a thief's.
+fn needless(directories: &Directories, round: Round) -> Vec<[Directory; 2]> {
+    let versions = Timeline::of(directories).0;
+    let recovery = (versions.array_windows())
+        .rposition(|[last, next]| last.keys().recovery == Some(next.keys().signed_by));
+    let trusted = versions[recovery.unwrap_or(0) + 1..].iter();
+    let mut rounds = BTreeSet::new();
+    let plans = trusted.filter(|it| it.activation > round && rounds.insert(it.activation));
+    let part = |&after: &&Directory| {
+        let before = Timeline::up_to(directories, after.version - 1).at(after.activation);
+        let now = directories.at(Round(after.activation.0 - 1));
+        let with_the_rest = redone(before, [now, &redone(now, [before, after])]);
+        [with_the_rest, after.clone()]
+    };
+    let standing = plans.filter(|it| !is_withdrawn(directories, it.activation));
+    standing.map(part).collect()
+}
+
 /// Whether the plan for this round was left out although it still had something to change.
 fn is_withdrawn(directories: &Directories, round: Round) -> bool {
-    let Some(last) = directories.iter().rfind(|it| it.activation == round) else {
+    let versions = Timeline::of(directories).0;
+    let Some(place) = versions.iter().rposition(|it| it.activation == round) else {
         return true;
     };
+    let last = versions[place];
     let before = Timeline::up_to(directories, last.version - 1).at(round);
-    let mut later = directories.iter().skip(last.version as usize);
-    (later.find(|it| it.activation < round))
-        .is_some_and(|it| redone(it, [before, last]) != it.taking_effect(round))
+    let Some(first) = (place..versions.len()).find(|it| versions[*it].activation < round) else {
+        return false;
+    };
+    // The plans before it were signed again in the same command.
+    let is_carried = |[one, next]: &&[&Directory; 2]| {
+        (one.activation.next()..round).contains(&next.activation)
+            && versions[..first]
+                .iter()
+                .any(|it| it.activation == next.activation)
+    };
+    let carried = versions[first..].array_windows().take_while(is_carried);
+    let then = carried.last().map_or(versions[first], |it| it[1]);
+    redone(then, [before, last]) != then.taking_effect(round)
 }
 
 /// `now` after the step.
@@ -380,6 +412,44 @@ mod tests {
             };
             assert_eq!([999, 1000].map(|it| settings(admin.at(it))), [was, planned]);
         }
+    }
+
+    #[test]
+    fn of_three_plans_for_one_value_the_one_that_is_not_withdrawn_happens() {
+        const ROUNDS: [u64; 3] = [100, 500, 1000];
+        let triples = || (0..27).map(|it: usize| [it % 3, it / 3 % 3, it / 9]);
+        let orders = || triples().filter(|[a, b, c]| a != b && b != c && a != c);
+        let mut admin = Administrator::new();
+        let (founded, was) = (admin.directories.clone(), admin.at(0).settings.pace);
+        let mut tried = 0;
+        for (more, signed) in triples().flat_map(|it| orders().map(move |order| (it, order))) {
+            let paces = more.map(|it| was + it as u16);
+            admin.directories = founded.clone();
+            // A version records only what it changes.
+            let all_change = signed.into_iter().all(|plan| {
+                let changes = admin.at(ROUNDS[plan]).settings.pace != paces[plan];
+                admin.change(ROUNDS[plan], |next| next.settings.pace = paces[plan]);
+                changes
+            });
+            let planned = admin.directories.clone();
+            for [one, other, left] in orders().filter(|_| all_change) {
+                admin.directories = planned.clone();
+                let both_go = [one, other].into_iter().all(|plan| {
+                    let it = admin.at(ROUNDS[plan]).clone();
+                    let signed = withdraw(&admin.directories, Round(1), Round(5), it.version);
+                    admin.sign(signed.unwrap_or_default());
+                    it.activation.0 == ROUNDS[plan]
+                });
+                if both_go {
+                    let found =
+                        [ROUNDS[left] - 1, ROUNDS[left], 2000].map(|it| admin.at(it).settings.pace);
+                    let case = (more, signed, one, other);
+                    assert_eq!(found, [was, paces[left], paces[left]], "{case:?}");
+                    tried += 1;
+                }
+            }
+        }
+        assert!(tried > 100);
     }
 
     #[test]
