@@ -232,6 +232,35 @@ fn after_saved_pages_are_made_void_an_enrolment_is_unconfirmed_until_something_n
     );
 }
 
+/// The void pages are seconds old, so her agent would tell her again of any removal on them.
+#[test]
+#[should_panic(expected = "open bug: unconfirmed-after-repair")]
+fn a_repair_of_the_last_few_pages_leaves_an_enrolment_confirmed() {
+    let (mut world, events) = (world(), &mut Vec::new());
+    let mut state = Trial::new(&world, 0).state;
+    world.send(ORDINARY);
+    world.publish(2);
+    let repair = Repair {
+        shard: SHARD,
+        page: PageNumber(7),
+        last_round: Some(Round(world.round.0 - 1)),
+        heads: vec![world.pages[6].head],
+    };
+    world.amend(|it| (it.repairs, it.voids_pages) = (vec![repair], vec![SHARD]));
+    world.publish(2);
+    let directory = Report::Directory(world.directories.latest().clone());
+    for report in [directory, pages(&world, 0..9)] {
+        state.apply(report, at(world.now_ms()), events).unwrap();
+    }
+    let status = state.status(at(world.now_ms()));
+    assert_eq!(status.alerts, 1);
+    assert_ne!(
+        status.organizers[0].enrolments[0].state,
+        EnrolmentState::Unconfirmed,
+        "open bug: unconfirmed-after-repair"
+    );
+}
+
 #[test]
 fn an_alert_after_an_unblocking_is_shown_although_pages_were_from_the_future() {
     for is_her_clock_ahead in [false, true] {

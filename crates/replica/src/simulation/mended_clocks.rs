@@ -1,5 +1,6 @@
 //! Clocks that were ahead together.
 
+use super::liveness::stuck_by;
 use super::scenarios::{running, running_among};
 use super::world::{DAY_MS, World};
 
@@ -54,6 +55,44 @@ fn a_replica_that_missed_the_false_time_catches_up_when_the_shard_needs_it() {
         (1..count.div_ceil(2)).for_each(|it| world.kill(it));
         world.start(count - 1);
         world.publish(8, 20_000).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: replica-missed-false-time")]
+fn it_does_although_the_shard_has_yet_to_go_back() {
+    for count in 3..=6 {
+        let mut world = running_among(count as u8, 1);
+        world.settled_error_ms = 3_600_000;
+        world.kill(count - 1);
+        (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 3_600_000);
+        world.publish(4, 15_000).unwrap();
+        (1..count.div_ceil(2)).for_each(|it| world.kill(it));
+        world.run_for(5_000).unwrap();
+        (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
+        world.checker.may_go_back = true;
+        world.start(count - 1);
+        stuck_by("replica-missed-false-time", world.publish(8, 60_000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: replica-missed-false-time")]
+fn a_shard_goes_back_although_a_power_cut_left_a_false_round_on_few_disks() {
+    for (count, after_ms) in (2..=6).flat_map(|it| (0..50).map(move |ms| (it, 10 * ms))) {
+        let mut world = running_among(count as u8, 1);
+        world.settled_error_ms = 3_600_000;
+        (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 3_600_000);
+        world.publish(4, 30_000).unwrap();
+        world.proposing = false;
+        world.run_for(1000).unwrap();
+        world.propose_now(world.leader().unwrap()).unwrap();
+        world.run_for(after_ms).unwrap();
+        (0..count).for_each(|it| world.cut_power(it));
+        (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
+        (world.checker.may_go_back, world.proposing) = (true, true);
+        world.start_all();
+        stuck_by("replica-missed-false-time", world.publish(6, 60_000));
     }
 }
 
