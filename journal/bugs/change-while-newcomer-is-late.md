@@ -19,6 +19,6 @@ Heralds get bridges too. Before, a late newcomer kept pages from naming them, so
 
 **Cost.** Each such change takes two numbers. If `publish` is cut off between the two at every relay, the bridge is in force until it is run again.
 
-**Open.** There is no bridge for a change of keys or for two late newcomers in one shard, which the command then says. Nor is there for a change that was signed offline or before the newcomer was late.
+**Open.** There is no bridge for a change of keys or for two late newcomers in one shard, so the command asks before it stops that shard. At first `fed recover` only warned, after it had signed. Nor is there for a change that was signed offline or before the newcomer was late.
 
 **Tests.** `with_a_bridge_the_next_page_has_the_revocation_and_the_shard_goes_on`, and `replication/newcomer.rs` on real processes. Without a bridge, `a_revocation_never_waits_with_it` now requires that the next page names the revocation. `nor_does_it_stop_the_shard` is expected to fail.

@@ -39,7 +39,8 @@ impl Amendment {
         let old = survey.answers.keys().filter(|it| survey.is_outdated(**it));
         let old = Vec::from_iter(old.copied());
         (outline.doubts).extend((!old.is_empty()).then_some(Doubt::OldRelays(old)));
-        let mut closed = survey.in_force().oldest_named;
+        let start = survey.round().min(versions[0].activation);
+        let mut closed = survey.directories.at(start).oldest_named;
         for next in &mut versions {
             closed = closed.max(next.oldest_named).max(survey.closable(next));
             next.oldest_named = closed;
@@ -74,7 +75,9 @@ impl Amendment {
             uplinks::check(pairs.clone())?;
         }
         (outline.doubts).extend(uplinks::overfull(pairs));
-        (outline.doubts).extend(harm::stopped_shards(survey, &before, &after));
+        let stopped = harm::stopped_shards(survey, &before, &after);
+        let unbridged = || bridge::stopped_shards(&versions[0], change.changes_keys(), survey);
+        (outline.doubts).extend(stopped.or_else(unbridged));
         let displaced = before.at(versions[0].activation);
         (outline.doubts).extend(browsers::newly_cut_off(displaced, &versions[0]));
         let asks = !members::newly_asked(&before, &after, survey.round()).is_empty();

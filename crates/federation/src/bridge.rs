@@ -6,6 +6,8 @@
 
 use lantern_protocol::{Directories, Directory, Shard};
 
+use crate::doubt::Doubt;
+use crate::health;
 use crate::survey::Survey;
 
 /// No command moves a shard in the round of another version.
@@ -22,6 +24,31 @@ pub fn is_bridge(directories: &Directories, version: u32) -> bool {
 /// Whether a shard that is waiting for a newcomer loses its old relay's help under `next`, unless that has a bridge.
 pub fn is_needed(next: &Directory, survey: &Survey) -> bool {
     !next.differs_only_in_relays(survey.in_force()) && before(next, survey).is_some()
+}
+
+/// The shards that go on only with a dropped relay, and for which `next` can have no bridge. Keys pass on from
+/// the first version, and no version may replace two replicas.
+pub(crate) fn stopped_shards(
+    next: &Directory,
+    changes_keys: bool,
+    survey: &Survey,
+) -> Option<Doubt> {
+    let is_news = !next.differs_only_in_relays(survey.in_force());
+    let stops = |&shard: &Shard| {
+        let Some(named) = stayed_on(survey, shard) else {
+            return false;
+        };
+        let (old, new) = (named.replicas(shard), next.replicas(shard));
+        let dropped = old.iter().filter(|it| !new.contains(it)).count();
+        let reports = new.iter().filter_map(|it| survey.replica(*it, shard));
+        (changes_keys && old != new || is_news && dropped > 1)
+            && health::goes_on(survey, shard)
+            && reports.filter(|it| it.keeps_up()).count() < next.settings.majority()
+    };
+    let shards = Vec::from_iter(next.settings.all_shards().filter(stops));
+    let relays = next.relays.iter().map(|it| it.id);
+    let silent = relays.filter(|it| survey.is_silent(*it)).collect();
+    (!shards.is_empty()).then_some(Doubt::StopsShards { shards, silent })
 }
 
 /// The bridge to sign before `next`, if any shard needs one.

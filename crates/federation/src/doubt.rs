@@ -116,6 +116,11 @@ pub enum Doubt {
         ids(.0)
     )]
     CutsOffApp(Vec<Shard>),
+    #[error(
+        "the relays' clocks are ahead of this machine's, so the revocation would not wait, and could not be \
+         withdrawn; to keep its delay, first mend the clocks that are wrong"
+    )]
+    LosesDelay,
     #[error("a repair cannot be withdrawn")]
     RepairIsFinal,
 }

@@ -335,6 +335,15 @@ fn has_stalled(survey: &Survey, following: &[&ReplicaReport]) -> bool {
     fresh.count() < survey.in_force().settings.majority()
 }
 
+/// Whether the shard has had a round lately, and has not lost most of its voters since.
+pub(crate) fn goes_on(survey: &Survey, shard: Shard) -> bool {
+    let mut reports = (survey.answers.keys()).filter_map(|it| survey.replica(*it, shard));
+    reports.any(|it| {
+        let silent = it.voters.iter().filter(|it| survey.is_silent(**it));
+        is_fresh(survey, it) && 2 * silent.count() < it.voters.len()
+    })
+}
+
 fn is_fresh(survey: &Survey, replica: &ReplicaReport) -> bool {
     let settings = &survey.in_force().settings;
     let allowed_ms = allowed_ms(settings);

@@ -5,6 +5,7 @@ mod pacing;
 mod recovery;
 mod relays;
 mod tuning;
+mod undated;
 mod web;
 
 use std::path::PathBuf;
@@ -79,6 +80,13 @@ impl Change {
         matches!(self, Self::ReplaceRelay(..) | Self::Step | Self::Repair(..))
     }
 
+    pub(crate) fn changes_keys(&self) -> bool {
+        matches!(
+            self,
+            Self::RotateKey | Self::NameRecoveryKey { .. } | Self::Recover(_)
+        )
+    }
+
     /// The same change, for the relays as they are now.
     pub(crate) fn renewed(self, survey: &Survey, network: &dyn Network) -> Result<Self, Error> {
         let Self::Repair(scope, before) = self else {
@@ -147,16 +155,14 @@ impl Change {
             outline.from = repair::earliest(mendings).max(outline.from);
         }
         let is_urgent = outline.from <= outline.survey.round_in(SHORT_DELAY_S);
-        let is_replacement = matches!(self, Self::ReplaceOrganizer(..));
-        if is_replacement {
+        if matches!(self, Self::ReplaceOrganizer(..)) {
             if !is_urgent {
                 return Err(Error::PlannedDevice);
             }
             outline.from = outline.survey.round_in(0);
         }
-        let shuts_out = is_replacement || matches!(self, Self::Revoke(_));
-        if shuts_out && is_time_in_doubt(outline) {
-            outline.from = (outline.from).min(directories.at(outline.from).activation.next());
+        if let Self::Revoke(id) | Self::ReplaceOrganizer(id, _) = self {
+            undated::bring_forward(outline, *id);
         }
         // Two moves in one round would be one step too long to sign again, after a revocation.
         while self.moves_shards() && directories.at(outline.from).activation == outline.from {
@@ -202,20 +208,6 @@ impl Change {
         }
         Ok(plan::followed_by_plans(directories, next))
     }
-}
-
-/// Whether a change that is due soon might be timed by clocks that are ahead, and so wait long once they are
-/// mended. With no relay to ask, that is hers. If the relays' are ahead of hers, either may be the wrong one.
-fn is_time_in_doubt(outline: &Outline) -> bool {
-    let survey = outline.survey;
-    let soon_s = match survey.clock_error_ms() {
-        Some(ahead_ms @ 1..) => {
-            (ahead_ms / 1000).clamp(SHORT_DELAY_S.into(), ORDINARY_DELAY_S.into()) as u32
-        }
-        _ if survey.has_relays_time() => return false,
-        _ => SHORT_DELAY_S,
-    };
-    outline.from <= survey.round_in(soon_s)
 }
 
 /// Keys and repairs hold once their version is known, whatever is in force.

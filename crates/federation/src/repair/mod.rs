@@ -6,12 +6,14 @@ mod sources;
 use std::collections::BTreeSet;
 
 use lantern_protocol::{
-    Card, Directories, Directory, Hash, PageNumber, RelayEntry, RelayId, Repair, Round, Shard,
+    Card, Directories, Directory, Hash, PageNumber, PublicKey, RelayEntry, RelayId, Repair, Round,
+    Shard,
 };
 
 pub use self::evidence::Finding;
 use self::evidence::{Account, Served};
 use self::sources::Sources;
+use crate::change::ORDINARY_DELAY_S;
 use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::health;
@@ -45,6 +47,8 @@ pub struct Mending {
     silent: Vec<RelayId>,
     /// The version that the last page names.
     named: u32,
+    /// That page's round, if it is from the future.
+    false_round: Option<Round>,
 }
 
 /// The repairs that the scope's shard needs, or without one, those of every shard whose replicas differ.
@@ -105,27 +109,49 @@ pub(crate) fn mend(next: &mut Directory, mendings: &[Mending], outline: &mut Out
                 outline.doubts.push(Doubt::SilentReplicas(silent.clone()));
             }
         }
-        keep_revocations(next, outline.directories(), mending.named);
+        keep_revocations(next, outline.directories(), mending);
         unseat(next, repair.shard, &mending.finding.liars, outline.survey);
         next.repairs.push(repair.clone());
     }
     outline.doubts.push(Doubt::RepairIsFinal);
 }
 
-/// A device that was shut out by the version that the last page names stays so, although by true clocks
-/// that version's time has not come. Its successor keeps its place.
-fn keep_revocations(next: &mut Directory, directories: &Directories, named: u32) {
-    let Some(named) = (directories.version(named)).filter(|it| it.activation > next.activation)
-    else {
+/// A device that was shut out under false clocks stays so, although by true ones that version's time has not
+/// come. The last page names it, or it follows such a version at once, or it was about to take effect.
+fn keep_revocations(next: &mut Directory, directories: &Directories, mending: &Mending) {
+    let Some(named) = directories.version(mending.named) else {
         return;
     };
-    let shut_out = Timeline::up_to(directories, named.version).shut_out(named.activation);
+    let mut due = named.activation;
+    if due > next.activation {
+        let shut_out = Timeline::up_to(directories, named.version).shut_out(due);
+        keep_out(next, &shut_out, directories.at(due));
+    }
+    let imminent = mending.false_round.map(|round| {
+        let until_ms = named.settings.round_start_ms(round) + u64::from(ORDINARY_DELAY_S) * 1000;
+        round..=named.settings.round_at(until_ms)
+    });
+    let all = Timeline::of(directories);
+    for version in all.effective() {
+        let round = version.activation;
+        if round == due.next() || imminent.as_ref().is_some_and(|it| it.contains(&round)) {
+            due = round;
+            if round > next.activation {
+                let shut_out = &all.shut_out(round) - &all.shut_out(Round(round.0 - 1));
+                keep_out(next, &shut_out, version);
+            }
+        }
+    }
+}
+
+/// A device's successor in version `by` keeps its place.
+fn keep_out(next: &mut Directory, shut_out: &BTreeSet<PublicKey>, by: &Directory) {
     let listed = next.clone();
     next.organizers.retain_mut(|entry| {
         if !shut_out.contains(&entry.card.signing) {
             return true;
         }
-        let successor = directories.at(named.activation).organizer(entry.id);
+        let successor = by.organizer(entry.id);
         let is_new = |it: &Card| listed.organizer_with_key(&it.signing).is_none();
         let card = successor.map(|it| it.card).filter(is_new);
         card.inspect(|it| entry.card = *it).is_some()
@@ -221,6 +247,7 @@ fn examine_shard(
     // The log goes on after the last page, and the time after the last that was true.
     let true_round = |it: &Served| ahead.into_iter().fold(it.round, Round::min);
     let named = last.as_ref().map_or(0, |it| it.directory);
+    let false_round = ahead.and(last.as_ref()).map(|it| it.round);
     let repair = Repair {
         shard,
         page: PageNumber(finding.first_void),
@@ -235,6 +262,7 @@ fn examine_shard(
         finding,
         silent,
         named,
+        false_round,
     }))
 }
 

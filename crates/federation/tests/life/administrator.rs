@@ -194,9 +194,11 @@ impl Administrator {
             {
                 asked_ms = paces::with_next_layout(asked_ms, &before);
             }
-            let soon_ms = self.cluster().now_ms + error_ms.unsigned_abs().clamp(10_000, 120_000);
-            match shuts_out && !offline && error_ms < -5_000 && asked_ms <= soon_ms {
-                true => rules::timed_by_no_clock(asked_ms, &before, first)?,
+            let is_amiss = error_ms < -5_000 || !self.cluster().has_new_pages();
+            let may_be_early =
+                is_amiss && (is_urgent || !waits || amendment.doubts.contains(&Doubt::LosesDelay));
+            match shuts_out && !offline {
+                true => rules::shuts_out_in_time(asked_ms, may_be_early, first)?,
                 false => rules::timed(&change, asked_ms, offline, &before, first)?,
             }
             paces::signed(&change, &amendment, now, &before, &after)?;

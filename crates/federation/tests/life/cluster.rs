@@ -131,6 +131,15 @@ impl Cluster {
             && !self.is_split
     }
 
+    /// Whether every shard makes pages, and has made one in the last ten seconds.
+    pub fn has_new_pages(&self) -> bool {
+        let settings = &self.in_force().settings;
+        let lately = settings.round_at(self.now_ms - 10_000);
+        (settings.all_shards().zip(&self.shards)).all(|(shard, group)| {
+            self.makes_pages(shard) && group.log.last().is_some_and(|it| it.1 >= lately)
+        })
+    }
+
     pub fn wait(&mut self, seconds: u64) {
         let end_ms = self.now_ms + seconds * 1000;
         while self.now_ms < end_ms {

@@ -128,13 +128,14 @@ pub fn timed(
     )
 }
 
-/// Nothing tells her slow clock from relays that are ahead, so a device is then shut out right after the
-/// version before.
-pub fn timed_by_no_clock(asked_ms: u64, before: &Directories, first: &Directory) -> Verdict {
+/// A device is shut out no later than she asked. It is sooner only if she agreed to that, or if she left
+/// herself no more than ten seconds and something was amiss.
+pub fn shuts_out_in_time(asked_ms: u64, may_be_early: bool, first: &Directory) -> Verdict {
     let due = first.settings.round_at(asked_ms).next();
+    require(first.activation <= due, "a device is shut out late")?;
     require(
-        first.activation == before.at(due).activation.next().min(due),
-        "a clock that is in doubt times a revocation",
+        may_be_early || first.activation == due,
+        "a revocation loses its delay unasked",
     )
 }
 

@@ -222,7 +222,6 @@ fn it_stands_without_a_repair_too() {
 
 /// It is signed and published by false clocks, which are mended before any page has named it.
 #[test]
-#[should_panic(expected = "open bug: mended-clocks-undo-revocation")]
 fn and_if_her_clock_was_as_far_ahead_as_theirs() {
     let mut world = World::founded_with(3, "--buckets 1");
     let mend = put_ahead(&mut world, 86_400);
@@ -234,7 +233,69 @@ fn and_if_her_clock_was_as_far_ahead_as_theirs() {
     mend();
     let directories = world.store().load().unwrap();
     let is_out = directories.at_time(now_ms() + 15_000).organizers.is_empty();
-    assert!(is_out, "open bug: mended-clocks-undo-revocation");
+    assert!(is_out);
+}
+
+/// The relays' false time has passed a plan, and no page names the revocation.
+fn revoke_beside_a_plan(is_named: bool) {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let plan = |world: &World| {
+        world.ok("fed --offline set --retention-days 9 --in 3600");
+        world.run("fed publish");
+    };
+    let mend = put_ahead(&mut world, 86_400);
+    let version = world.newest().version;
+    if is_named {
+        plan(&world);
+        world.wait_for_page_after(version);
+    }
+    ["r1", "r2"].into_iter().for_each(|it| world.kill(it));
+    if !is_named {
+        plan(&world);
+    }
+    world.ok("fed revoke 0");
+    world.run("fed publish");
+    mend();
+    if is_named {
+        (1..3).for_each(|it| world.start_relay(it));
+        world.wait_for("the advice", || {
+            super::said(&world.run("fed status")).contains("from the future")
+        });
+        world.ok("fed repair --yes --in 2");
+    }
+    let directories = world.store().load().unwrap();
+    let [soon, later] = [15_000, 3_700_000].map(|it| directories.at_time(now_ms() + it));
+    assert!(soon.organizers.is_empty() && later.organizers.is_empty());
+    assert_ne!(
+        soon.settings.retention_rounds,
+        later.settings.retention_rounds
+    );
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_a_plan_that_only_false_clocks_had_passed() {
+    revoke_beside_a_plan(false);
+}
+
+#[test]
+fn nor_for_one_that_their_pages_had_named() {
+    revoke_beside_a_plan(true);
+}
+
+#[test]
+fn a_repair_keeps_a_revocation_that_false_clocks_had_almost_reached() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let mend = put_ahead(&mut world, 86_400);
+    for line in ["fed revoke 0 --in 60", "fed publish"] {
+        with_clock(&world, 86_460, line);
+    }
+    mend();
+    world.wait_for("the advice", || {
+        super::said(&world.run("fed status")).contains("from the future")
+    });
+    world.ok("fed repair --yes --in 2");
+    let directories = world.store().load().unwrap();
+    assert!(directories.at_time(now_ms() + 15_000).organizers.is_empty());
 }
 
 #[test]

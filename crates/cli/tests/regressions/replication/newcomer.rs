@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use crate::federation_world::World;
 
 fn with_a_late_newcomer(relays: usize) -> World {
-    let mut world = World::founded_with(relays, "--buckets 1");
+    let mut world = World::founded_with(relays, "--buckets 1 --recovery-key recovery.key");
     world.init_relay_of(relays, "c0");
     world.ok(&format!(
         "fed replace-relay 0 r{relays}/request.json --in 5"
@@ -45,6 +45,9 @@ fn organizers_come_and_go_while_a_shard_needs_the_dropped_relay() {
     world.wait_for("a status that calls no shard stopped", || {
         world.run("fed status").status.code() == Some(1)
     });
+    for line in ["fed recover recovery.key", "fed rotate-key"] {
+        world.refused(line, "shards 0 would stop");
+    }
 
     world.ok("org --dir bo init --name Bo --roster 50");
     world.change("add-organizer bo/request.json");
