@@ -8,4 +8,6 @@
 
 **Fix.** For a scheduled version, everyone counts who has not opted out. The same rule says which other versions a correction stops.
 
-**Test.** `a_correction_for_others_takes_no_scheduled_alert_from_someone_between_phones`.
+**What that broke.** Its tester found that a correction for all recipients no longer stopped a scheduled one for their group, if anyone in it had no phone. Whoever enrolled then got only the outdated text. For such a correction only enrolled people count, as before, unless they were named.
+
+**Tests.** `a_correction_for_others_takes_no_scheduled_alert_from_someone_between_phones`, `a_correction_for_all_recipients_stops_a_scheduled_one_although_someone_has_no_phone`.

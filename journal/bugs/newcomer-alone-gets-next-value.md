@@ -8,7 +8,7 @@
 
 **Fix.** A series notes who came with a list whose values were kept from it. An edition that is closed later leaves them out, so his text is held until she gives him a code for it.
 
-**What failed.** Closing every field of the newcomer's also froze fields that had not changed.
+**What failed.** Closing every field of the newcomer's also froze fields that had not changed. The first fix also held a newcomer whose code had since been mended, as its tester found. The note is now for each field, and a mended value takes him off it.
 
 **Limit.** Until a field changes for someone else, nothing tells his code from his flat's number, and he gets both. `--keep-field` names the field at once.
 

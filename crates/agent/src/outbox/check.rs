@@ -43,7 +43,7 @@ impl Checker<'_> {
     pub fn check(&self, submission: Submission) -> Result<Checked, Error> {
         let (mut alert, original, audience) = self.plan(&submission)?;
         let outdated = match (&original, submission.edits) {
-            (Some((number, it)), None) => self.outdated((*number, it), &audience)?,
+            (Some((number, it)), None) => self.outdated((*number, it), (&alert, &audience))?,
             _ => Vec::new(),
         };
         check_limits(&alert)?;

@@ -69,7 +69,7 @@ impl Checker<'_> {
             self.check_keys_are_known(series.number)?;
         }
         let audience = self.audience(&draft.to, &alert.left_out)?;
-        if original.is_open() && !self.covers(&audience, original)? {
+        if original.is_open() && !self.covers((alert, &audience), original)? {
             return Err(Error::Conflict(
                 "that alert is still to go to others; correct it for all of its recipients, or \
                  cancel it first"
@@ -95,15 +95,23 @@ impl Checker<'_> {
         Ok(due)
     }
 
-    /// Whether `audience` has all who are due a version, or may have one that has ended.
-    fn covers(&self, audience: &RoaringBitmap, version: &Stored) -> Result<bool, Error> {
+    /// Whether a correction's `audience` has all who are due a version, or may have one that has ended.
+    fn covers(
+        &self,
+        (correction, audience): (&Stored, &RoaringBitmap),
+        version: &Stored,
+    ) -> Result<bool, Error> {
         let theirs = match version.is_open() {
             true => self.audience_now(version)?,
             false => version.reached(),
         };
-        // Someone who has no phone may have one by the time that it starts.
+        // Someone who has no phone may have one by the time that it starts. But a correction for those who
+        // have the alert can never reach the rest of their group, who would get only the outdated text.
+        let is_for_holders = correction.follows()
+            && !matches!(version.to, Audience::People(_))
+            && !theirs.is_disjoint(audience);
         let reachable = match version.state() {
-            State::Scheduled => self.roster.willing(),
+            State::Scheduled if !is_for_holders => self.roster.willing(),
             _ => self.roster.enrolled().clone(),
         };
         Ok((theirs & reachable).is_subset(audience))
@@ -113,7 +121,7 @@ impl Checker<'_> {
     pub(super) fn outdated(
         &self,
         (number, original): (u32, &Stored),
-        audience: &RoaringBitmap,
+        correction: (&Stored, &RoaringBitmap),
     ) -> Result<Vec<(u32, Stored)>, Error> {
         let (series, mut outdated) = (
             self.outbox.series(self.store, number, original)?,
@@ -124,7 +132,7 @@ impl Checker<'_> {
                 continue;
             };
             let is_standing = row.is_open() || series.correction(row).is_none();
-            if version.number == number || (is_standing && self.covers(audience, row)?) {
+            if version.number == number || (is_standing && self.covers(correction, row)?) {
                 outdated.push((version.number, row.clone()));
             }
         }

@@ -37,8 +37,9 @@ pub struct Edition {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Editions {
     pub closed: Vec<Edition>,
-    /// Those who came with a list whose values were kept from the series. No later edition has them.
-    pub newcomers: RoaringBitmap,
+    /// By the field's key, those who came with a list whose values were kept from the series. No later
+    /// edition has them.
+    pub newcomers: BTreeMap<String, RoaringBitmap>,
 }
 
 impl Row for Editions {
@@ -86,9 +87,10 @@ impl Editions {
     }
 
     /// The people of an edition that is closed when the roster ends at `end`.
-    pub fn people_before(&self, end: u32) -> Vec<Range<u32>> {
+    pub fn people_before(&self, key: &str, end: u32) -> Vec<Range<u32>> {
         let mut start = 0;
-        (self.newcomers.range(..end).chain([end]))
+        let newcomers = self.newcomers.get(key).into_iter();
+        (newcomers.flat_map(|it| it.range(..end)).chain([end]))
             .map(|gap| std::mem::replace(&mut start, gap + 1)..gap)
             .filter(|it| !it.is_empty())
             .collect()

@@ -35,6 +35,8 @@ pub struct Rewording {
     /// Whose blanks are kept.
     blanks: BTreeMap<EditionId, RoaringBitmap>,
     newcomers: u32,
+    /// By the field's key, those whose new value the alerts take.
+    mended: BTreeMap<String, RoaringBitmap>,
 }
 
 struct Noted {
@@ -79,6 +81,7 @@ impl Rewording {
     pub fn restart(&mut self) {
         self.noted.clear();
         self.open.clear();
+        self.mended.clear();
         self.newcomers = 0;
     }
 
@@ -224,6 +227,9 @@ impl Rewording {
         kept: &mut Kept,
     ) {
         let (key, answer) = (group_key(&value.field), self.takes_new(&value.field));
+        if answer == Some(true) && !value.is_renaming {
+            self.mended.entry(key.clone()).or_default().insert(person);
+        }
         let mut keeping = Vec::new();
         for edition in alerts.editions.values().filter(|it| it.key == key) {
             let other = kept.other(edition, person, &value.present);
@@ -305,7 +311,7 @@ impl Rewording {
                 {
                     let people = match roles.says_who_she_is(field) {
                         true => std::iter::once(0..u32::MAX).collect(),
-                        false => editions.people_before(first_new),
+                        false => editions.people_before(&key, first_new),
                     };
                     editions.closed.push(Edition {
                         id,
@@ -313,10 +319,27 @@ impl Rewording {
                         people,
                         blanks: RoaringBitmap::new(),
                     });
-                } else if self.takes_new(field) == Some(false) && !roles.says_who_she_is(field) {
-                    (editions.newcomers).insert_range(first_new..first_new + self.newcomers);
+                } else if let Some(mended) = self.mended.get(&key) {
+                    editions.newcomers.entry(key).and_modify(|it| *it -= mended);
+                } else if self.takes_new(field) == Some(false)
+                    && self.newcomers > 0
+                    && !roles.says_who_she_is(field)
+                {
+                    let newcomers = editions.newcomers.entry(key).or_default();
+                    newcomers.insert_range(first_new..first_new + self.newcomers);
                 }
             }
+        }
+        for Editions { newcomers, .. } in all.values_mut() {
+            let renamed = |(key, people): (String, _)| {
+                (
+                    renamings
+                        .field(&key)
+                        .map_or(key.clone(), |it| group_key(it)),
+                    people,
+                )
+            };
+            *newcomers = std::mem::take(newcomers).into_iter().map(renamed).collect();
         }
         for edition in all.values_mut().flat_map(|it| &mut it.closed) {
             let is_mended = self.takes_new(&edition.key) == Some(true) && alerts.is_latest(edition);

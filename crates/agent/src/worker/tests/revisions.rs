@@ -518,3 +518,17 @@ fn a_slow_clock_dates_no_version_before_the_last_receipt_of_an_earlier_run() {
     let present = clock.present();
     assert!(!present.is_proved && present.ms.abs_diff(true_ms) < 60_000);
 }
+
+#[test]
+fn a_correction_for_all_recipients_stops_a_scheduled_one_although_someone_has_no_phone() {
+    let mut bench = Bench::new(1);
+    bench.put("cy", "Cy", &[]);
+    let first = bench.sent(to_all("Monday"));
+    bench.drain();
+    let second = bench.sent(Draft {
+        corrects: Some(first),
+        ..later(to_all("Tuesday"), HOUR_MS)
+    });
+    bench.sent(correction(first, "Wednesday"));
+    assert_eq!(bench.alert(second).state, State::Replaced);
+}

@@ -225,3 +225,15 @@ fn a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes() {
     bench.drain();
     assert_eq!(bench.texts("new"), ["use rent7"]);
 }
+
+#[test]
+fn such_a_newcomer_keeps_a_code_that_she_was_given_for_the_first_ballot_meanwhile() {
+    let mut bench = with_codes();
+    let alert = bench.sent(later(ballot(), SOON_MS));
+    answer(&mut bench, one(7, "board7"), "keep");
+    answer(&mut bench, one(7, "rent7"), "take_new");
+    answer(&mut bench, one(0, "board0"), "keep");
+    bench.enrol("7", "new");
+    start(&mut bench, alert);
+    assert_eq!(bench.texts("new"), ["use rent7"]);
+}
