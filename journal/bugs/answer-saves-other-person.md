@@ -8,4 +8,6 @@
 
 **Fix.** The form opens for another person only when its presses have been dealt with. If one fails after she has closed it, it opens again with the reason.
 
+**Its tester** found that a second question replaced an open one, whose press then never ended. Questions now take turns.
+
 **Test.** The scene "an answer about one person is not applied to another whose form she opened meanwhile".

@@ -6,6 +6,6 @@
 
 **Cause.** Each cell was read alone, and a blank says nothing.
 
-**Fix.** In a column of opt-ins that has only ticks and blanks, a blank is a no. Someone may only never have been asked, so the import stops until the organizer chooses that column.
+**Fix.** In a column of opt-ins that has "checked" or "ticked", a blank is a no. Someone may only never have been asked, so the import stops until the organizer chooses that column.
 
 **Test.** `a_box_that_is_not_ticked_under_subscribed_is_a_question`.

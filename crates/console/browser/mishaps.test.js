@@ -53,7 +53,7 @@ scene("a lost answer says that the alert may have gone", async () => {
 async function whileSlow(meanwhile) {
   let release = () => {};
   const released = new Promise((resolve) => (release = () => resolve(null)));
-  await page.route(/\/console\/(alerts|people)/, (route) => released.then(() => route.continue()));
+  await page.route(/\/console\/(alerts|people|logins)/, (route) => released.then(() => route.continue()));
   await meanwhile();
   release();
   await page.unrouteAll({ behavior: "wait" });
@@ -70,8 +70,11 @@ scene("what comes into the form after the press is not sent", async () => {
     await message().fill("We meet on Sun");
     await page.getByRole("button", { name: /^Open: .*You owe 900/ }).click();
   });
-  await card("We meet on Saturday.").waitFor();
-  assert.deepEqual(["We meet on Sun", "You owe 900."].map(copies), [0, 0]);
+  await see("What you typed afterwards has not gone");
+  assert.deepEqual(["We meet on Saturday.", "We meet on Sun", "You owe 900."].map(copies), [1, 0, 0]);
+  await page.getByRole("button", { name: /^Open: .*We meet on/ }).click();
+  assert.equal(await message().inputValue(), "We meet on Sun");
+  await page.locator("#drop-draft").click();
 });
 
 scene("an answer about one person is not applied to another whose form she opened meanwhile", async () => {
@@ -92,6 +95,27 @@ scene("an answer about one person is not applied to another whose form she opene
   assert.deepEqual(ids, ["t2", "t3"]);
   await page.locator("#person").waitFor();
   await page.keyboard.press("Escape");
+});
+
+scene("a login is made for the name that was there at the press", async () => {
+  await go("Settings");
+  await page.locator("#new-login").fill("carla");
+  await page.locator("#new-passphrase").fill("a long passphrase for carla");
+  await whileSlow(async () => {
+    await page.locator("#new-passphrase").press("Enter");
+    await page.locator("#new-login").fill("marta");
+  });
+  await page.locator("#login-list", { hasText: "carla" }).waitFor();
+  assert.equal(await page.locator("#new-login").inputValue(), "marta");
+});
+
+scene("a question that comes while another is open waits its turn", async () => {
+  const answers = page.evaluate(
+    'import("./decide.js").then((it) => Promise.all(["One", "Two"].map((word) => it.asked(word, "", [word]))))',
+  );
+  await answer("One");
+  await answer("Two");
+  assert.deepEqual(await answers, ["One", "Two"]);
 });
 
 scene("typing in the menu of groups selects one", async () => {

@@ -11,6 +11,8 @@ import { $, act, make, number, own } from "./dom.js";
 const dialog = $("dialog", "confirm");
 /** Those that were open when her login expired. @type {HTMLDialogElement[]} */
 const suspended = [];
+/** Questions take turns, since a slow agent can bring one while another is open. @type {Promise<unknown>} */
+let lastQuestion = Promise.resolve();
 
 /** @param {Part | Part[]} body @returns {Node[]} */
 export const paragraphs = (body) =>
@@ -20,6 +22,13 @@ export const paragraphs = (body) =>
  * @param {string} title @param {Part | Part[]} body @param {string[]} answers
  * @param {string | null} back none, for a question that must be answered @returns {Promise<string>} */
 export function asked(title, body, answers, back = "Go back") {
+  const answer = lastQuestion.then(() => show(title, body, answers, back));
+  lastQuestion = Promise.allSettled([answer]);
+  return answer;
+}
+
+/** @type {typeof asked} */
+function show(title, body, answers, back) {
   $("h2", "confirm-title").textContent = title;
   $("div", "confirm-text").replaceChildren(...paragraphs(body));
   const button = (/** @type {string} */ label, /** @type {string} */ answer) =>

@@ -36,10 +36,10 @@ const fieldBox = (field, value) =>
 /** @param {Listed} [listed] nobody, to add one */
 export async function edit(listed) {
   await pressed;
-  if (editor.open) return;
   // The list may have been on the screen for hours.
   const now = listed && (await findPerson(listed.uid));
   if (now === null) throw gone(listed);
+  if (editor.open) return;
   [isNewcomer, opened] = [false, now?.person];
   await fill(now, now?.person);
   base = detailsOf(now?.person);

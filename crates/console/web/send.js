@@ -239,6 +239,12 @@ async function agreed(written, { typed, read, values }) {
   return (await agrees(foreseen, warnings)) ? foreseen : undefined;
 }
 
+/** @param {Written} written @param {import("./api.js").Draft} sent */
+function wasReworded(written, sent) {
+  const now = written === drafts.active() ? readForm() : { ...sent, text: written.values.text };
+  return JSON.stringify([now.text, now.texts]) !== JSON.stringify([sent.text, sent.texts]);
+}
+
 /** @param {Written} written */
 async function send(written) {
   const pressed = atPress();
@@ -247,7 +253,9 @@ async function send(written) {
   if (!foreseen || !drafts.has(written)) return;
   const isNew = !drafts.hasKey(written);
   written.tried = { ...foreseen.wanted, confirm: foreseen.it.plan, key: drafts.keyOf(written) };
-  written.triedValues = JSON.stringify(written.values);
+  written.triedValues = JSON.stringify(
+    wasReworded(written, foreseen.wanted) ? pressed.values : written.values,
+  );
   await drafts.save();
   const { purpose, original } = foreseen.written;
   const { repeat } = await (purpose === "edit"
@@ -259,14 +267,20 @@ async function send(written) {
       "Lantern is not answering, and the alert may have gone. Press Send again without changing it, and it goes only once.",
     );
   });
+  if (wasReworded(written, foreseen.wanted)) {
+    await drafts.forgetTry(written);
+    throw new Error(
+      "It went as it was when you pressed Send; see Sent. What you typed afterwards has not gone.",
+    );
+  }
   finish(written, repeat);
 }
 
 act(form, async () => {
-  const written = drafts.active();
+  const [written, words] = [drafts.active(), text.value];
   await send(written).catch((problem) => {
     if (!(problem instanceof Problem)) throw problem;
-    if (problem.refused) drafts.noteRefusal(written, text.value, problem.message);
+    if (problem.refused) drafts.noteRefusal(written, words, problem.message);
     if (problem.status === 409 && problem.message.includes("before a restore")) {
       drafts.forgetTry(written);
       throw new Error(

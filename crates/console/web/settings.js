@@ -98,16 +98,17 @@ act(saved, async () => {
   await showBackups();
 });
 act(logins, async () => {
+  const login = { name: name.value, passphrase: passphrase.value };
   /** @type {string[]} */
   const all = await get("logins");
-  const known = all.find((it) => it.toLowerCase() === name.value.trim().toLowerCase());
+  const known = all.find((it) => it.toLowerCase() === login.name.trim().toLowerCase());
   const text = [
     "The old one stops working.",
     known && deputies.includes(known) && "She is a deputy no longer, until you name her again.",
   ];
   if (known && !(await confirmed(`Give ${isolated(known)} a new passphrase?`, text, "Change it"))) return;
-  await post("logins", { name: name.value, passphrase: passphrase.value });
-  logins.reset();
+  await post("logins", login);
+  if (name.value === login.name) logins.reset();
   await showLogins();
 });
 for (const what of ["people", "alerts"])

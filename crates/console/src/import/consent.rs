@@ -3,7 +3,7 @@
 
 use lantern_agent::headings::{is_among, simplify};
 
-use super::cell::{value, whole_number};
+use super::cell::whole_number;
 use super::dates::{self, Date};
 use super::headings::{Consent, speaks_of_leaving};
 
@@ -47,11 +47,8 @@ pub fn has_opted_out(value: &str, consent: Consent) -> Option<bool> {
 }
 
 /// Some programs write nothing at all for a box that is not ticked.
-pub fn of_column<'a>(cells: impl Iterator<Item = &'a str>, sense: Consent) -> Consent {
-    let mut filled = cells.map(value).filter(|it| !it.is_empty()).peekable();
-    let has_boxes = sense == Consent::OptIn
-        && filled.peek().is_some()
-        && filled.all(|it| is_among(&simplify(it), TICKS));
+pub fn of_column<'a>(mut cells: impl Iterator<Item = &'a str>, sense: Consent) -> Consent {
+    let has_boxes = sense == Consent::OptIn && cells.any(|it| is_among(&simplify(it), TICKS));
     if has_boxes { Consent::Ticks } else { sense }
 }
 
@@ -64,8 +61,8 @@ fn said(word: &str, consent: Consent) -> Option<bool> {
         _ if is_among(word, OUT) => Some(true),
         _ if is_among(word, IN) || is_among(word, NOTHING) => Some(false),
         Consent::Status => None,
-        Consent::OptIn if word == "active" => Some(false),
+        Consent::OptIn | Consent::Ticks if word == "active" => Some(false),
         _ if is_among(word, YES) => Some(consent == Consent::OptOut),
-        _ => is_among(word, NO).then_some(consent == Consent::OptIn),
+        _ => is_among(word, NO).then_some(consent != Consent::OptOut),
     }
 }

@@ -317,6 +317,7 @@ fn a_total_in_capitals_below_a_gap_is_a_question() {
 fn a_box_that_is_not_ticked_under_subscribed_is_a_question() {
     let list = "id,Name,Subscribed\n1,Ana,checked\n2,Bo Li,\n";
     assert_stops(list, "", "whose box is not ticked");
+    assert_stops(format!("{list}3,Cy,yes\n"), "", "whose box is not ticked");
     let chosen = people(list, "opt_out=Subscribed");
     assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
     assert_eq!(people("id,Name,Subscribed\n1,Ana,checked\n", ""), ["1/Ana"]);
