@@ -13,7 +13,7 @@ So each end is first *noted*, with both of the phone's clocks, and *dated* once 
 | After a restart, with the same error in its clock as before her word | The wall clock's reading, less that error |
 | After a restart, with another error or an impossible reading | Any time from her cursor to the restart. The block is made as short as that allows |
 
-Behind a cache the phone may never be told the time. It then goes by the newest page, once it is up to date.
+Behind a cache the phone may never be told the time. It then goes by the newest page, once it is up to date. If that page looks old by her clock, [alerts in the block wait](bugs/fast-clock-puts-block-off.md) and none is skipped.
 
 ## When the alert was saved
 

@@ -6,6 +6,6 @@
 
 **Cause.** They waited for the time, which [such a phone never learns](fast-clock-behind-cache.md).
 
-**Fix.** Once it has caught up, it takes the present to lie between the newest page and its own clock. Only alerts that the block still surely covers go on waiting.
+**Fix.** Once it has caught up, it dates her words by the newest page, and keeps no such date. Only alerts that the block then covers go on waiting. Going by her own clock [put blocks off](fast-clock-puts-block-off.md).
 
 **Test.** `a_phone_that_never_learns_the_time_shows_what_was_sent_outside_the_block`.

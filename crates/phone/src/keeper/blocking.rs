@@ -36,6 +36,14 @@ struct Present {
 }
 
 impl Present {
+    /// A cache may lag.
+    fn up_to_wall(self) -> Self {
+        Self {
+            latest_ms: self.latest_ms.max(self.now.wall_ms),
+            ..self
+        }
+    }
+
     /// The earliest and the latest time at which she can have given that word.
     fn bounds_ms(self, noted: Noted) -> [u64; 2] {
         let ago = |ms| [self.earliest_ms, self.latest_ms].map(|it| it.saturating_sub(ms));
@@ -119,9 +127,13 @@ impl State {
         }
         let (present, is_up_to_date) = (self.present(now), self.is_up_to_date(now));
         let mut blocks = blocks.clone();
-        // The time may never be known. These dates are not kept, so they can only let an alert through.
+        // The time may never be known. These dates are not kept, so they only make an alert wait or come.
         if let Some(rough) = self.present_by_pages(now).filter(|_| present.is_none()) {
-            blocks.date(|noted| self.bounds_ms(rough, noted));
+            blocks.date(|noted| {
+                // Her clock is probably fast, and by itself would put the block off for as long.
+                let [earliest_ms, latest_ms] = self.bounds_ms(rough.up_to_wall(), noted);
+                [earliest_ms, latest_ms.min(self.bounds_ms(rough, noted)[1])]
+            });
         }
         let dated_ms = self.member.taken_ms(alert, self.directories.latest());
         let now_ms = present.map_or(self.corrected_clock_ms(now), |it| it.latest_ms);
@@ -230,7 +242,9 @@ impl State {
                 earliest_ms,
                 latest_ms: self.latest_time_ms(now),
             }),
-            None => (self.present_by_pages(now)).filter(|_| self.current_for_ms(now) > 0),
+            None => (self.present_by_pages(now))
+                .filter(|_| self.current_for_ms(now) > 0)
+                .map(Present::up_to_wall),
         }
     }
 
@@ -240,7 +254,7 @@ impl State {
         Some(Present {
             now,
             earliest_ms: page_ms,
-            latest_ms: now.wall_ms.max(page_ms + gap_ms + self.offer_phase_ms()),
+            latest_ms: page_ms + gap_ms + self.offer_phase_ms(),
         })
     }
 }

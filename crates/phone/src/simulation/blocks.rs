@@ -120,3 +120,23 @@ fn a_phone_that_never_learns_the_time_shows_what_was_sent_outside_the_block() {
         assert!(before && after, "{ahead_ms}");
     }
 }
+
+#[test]
+fn a_fast_clock_behind_a_cache_does_not_put_a_block_off() {
+    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
+    for ahead_ms in [30_000, HOUR_MS] {
+        for (words, right) in [(1, [true, false, false]), (2, [true, false, true])] {
+            let mut trial = Trial::new(&world, 0);
+            let cache = world.local.directory.replicas(SHARD)[0];
+            (trial.reads, trial.link.cache, trial.phone_ahead_ms) =
+                (Reads::Poll, Some(cache), ahead_ms);
+            for (page, blocked) in [(40, true), (60, false)].into_iter().take(words) {
+                let now = skewed(world.pages[page].saved_ms, ahead_ms);
+                trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
+            }
+            trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
+            let shown = alerts.map(|it| trial.shown_ids().contains(&it));
+            assert_eq!(shown, right, "{ahead_ms} {words}");
+        }
+    }
+}
