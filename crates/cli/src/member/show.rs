@@ -1,5 +1,6 @@
 //! Alerts, events and status as text and as JSON.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use jiff::{SignedDuration, Span, SpanRound, Unit};
@@ -369,9 +370,17 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
                 same.unwrap_or_default()
             )?;
         }
-        for Left { person, code, .. } in &organizer.left {
-            writeln!(out, "    Code to opt out{}: {code}", for_whom(person))?;
-        }
+        leave_codes(out, &organizer.left)?;
+    }
+    Ok(())
+}
+
+/// Enrolments that ended together share a code, and one person may have had several of them.
+fn leave_codes(out: &mut impl Write, left: &[Left]) -> io::Result<()> {
+    for ended in left.chunk_by(|one, next| one.code == next.code) {
+        let names = BTreeSet::from_iter(ended.iter().filter_map(|it| it.person.clone()));
+        let whom = for_whom(&names.into_iter().reduce(|all, it| format!("{all}, {it}")));
+        writeln!(out, "    Code to opt out{whom}: {}", ended[0].code)?;
     }
     Ok(())
 }
@@ -689,4 +698,25 @@ fn a_verdict_says_that_alerts_still_wait_only_if_they_may() {
         }
         assert_eq!(out.ends_with(b"still WAITING.\n"), says_so);
     }
+}
+
+#[test]
+fn a_joint_leave_code_is_listed_once_with_all_whom_it_is_for() {
+    let ended = [
+        (Some("Ana"), "JOINT"),
+        (Some("Ben"), "JOINT"),
+        (Some("Ana"), "JOINT"),
+        (None, "OTHER"),
+    ];
+    let left = ended.map(|(person, code)| Left {
+        organizer: OrganizerId(0),
+        person: person.map(String::from),
+        code: code.into(),
+    });
+    let mut out = Vec::new();
+    leave_codes(&mut out, &left).unwrap();
+    assert_eq!(
+        String::from_utf8(out).unwrap(),
+        "    Code to opt out for Ana, Ben: JOINT\n    Code to opt out: OTHER\n"
+    );
 }
