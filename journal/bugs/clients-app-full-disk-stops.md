@@ -8,7 +8,7 @@
 
 **Fix.** A closed database is opened again at each write, and the keeper goes on from memory while that fails. It ends only if the database opens without its stamp, which means that it was erased.
 On a real full disk that was not enough: aborting a transaction that the browser had already ended threw, which ended the keeper too.
-The stamp was at first looked for only once, which fails while the browser is still erasing. A model testing that saw "Up to date" for 48 s, so it is now tried until it answers.
+The stamp was at first looked for only once, which fails while the browser is still erasing. A model testing that saw "Up to date" for 48 s, so it is now tried until it answers. `losses.test.js` clears the site's data and makes the first look fail.
 
 **What is left.** If she closes the app meanwhile, it cannot read her keys until the browser opens the database again.
 

@@ -31,6 +31,6 @@
 
 **Cost.** A relay cannot tell a carrier from one client. So during such an outage, a client that stays within that margin can lower the pace, as a carrier must. Pages that are saved stay in time. A pong has one more field at its end, which older relays ignore.
 
-**Not mended.** If carriers alone overfill the links with every relay up, the pace does not fall. That federation needs a lower pace or more uplink.
+**Not mended.** If carriers alone overfill the links with every relay up, [the pace does not fall](few-addresses-overfill.md). That federation needs a lower pace or more uplink.
 
 **Tests.** `phones_that_return_are_never_late_behind_four_addresses`, and `testbed/city/tests/addresses.rs`. All figures are from that simulation.

@@ -10,6 +10,6 @@
 
 **Cost.** The app's server sees her address twice a day, and not only when she opens the app.
 
-**What is left.** A notification that is still there 12 hours after the app was closed. A page cannot turn the browser's check off.
+**What is left.** [A notification that is still there 12 hours after the app was closed](old-notification-fetches-worker.md).
 
 **Test.** The last step of `device.test.js` checks the timer. A headless browser has no notification to touch.

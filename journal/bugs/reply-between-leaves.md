@@ -1,4 +1,4 @@
-# A reply that is accepted between two leaves enrols erased keys
+# A reply that is accepted between two leaves enrols erased keys (open)
 
 **Found by** a model, while fixing [earlier-reply-undoes-leave](earlier-reply-undoes-leave.md).
 
@@ -10,4 +10,4 @@
 
 **What is left.** A phone of 0.6.0 still makes two codes. So does one that has had no notice since its agent was upgraded.
 
-**Test.** `a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys`. It replaces the expected failure, which made the two codes itself.
+**Test.** `a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys` has a joint code. `a_reply_that_is_accepted_between_her_two_leaves_enrols_no_erased_keys` has two, and is expected to fail.

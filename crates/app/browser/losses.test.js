@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { startFederation, until, within } from "./federation.js";
-import { card, enrol, newPhone, notified, see, startBrowser, workerOf } from "./member.js";
+import { card, enrol, newPhone, notified, see, startBrowser, status, workerOf } from "./member.js";
 
 const PATIENCE_MS = 10_000;
 
@@ -67,4 +67,33 @@ test("on a disk that is really full, alerts are shown from memory", async () => 
   await page.reload();
   await card(page, "The second").waitFor();
   assert.ok(isShown);
+});
+
+/** Chromium opens no database while it is still erasing. That is a race, which this always loses. */
+function eraseSlowly() {
+  const { open } = IDBFactory.prototype;
+  IDBFactory.prototype.open = () => {
+    IDBFactory.prototype.open = open;
+    throw new DOMException("it is being erased", "UnknownError");
+  };
+}
+
+test("an open app that has nothing to write says that the site's data were cleared", async () => {
+  const phone = await newPhone(browser);
+  const page = await phone.newPage();
+  await enrol(page, await federation.org("invite", "cleared"), federation.org);
+  await federation.send("cleared", "Soon erased.");
+  await card(page, "Soon erased").waitFor();
+  const keeper = await workerOf(page, "keeper.js");
+  // The next write would notice too, up to a minute later.
+  await keeper.evaluate(
+    `import("./storage.js").then((it) => { it.Storage.prototype.write = async () => {} })`,
+  );
+  await keeper.evaluate(eraseSlowly);
+  await (await phone.newCDPSession(page)).send("Storage.clearDataForOrigin", {
+    origin: new URL(federation.link).origin,
+    storageTypes: "all",
+  });
+  await status(page, "The browser erased your keys and alerts");
+  assert.equal(await page.locator("#inbox").isVisible(), false);
 });

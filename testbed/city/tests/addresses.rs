@@ -43,3 +43,23 @@ fn dozing_phones_are_in_time_beside_a_silent_relay() {
     };
     play_in_time(Case::Mixed, size, 150);
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: few-addresses-overfill")]
+fn links_that_are_too_small_lower_the_pace_while_every_relay_is_up() {
+    let [apart, together] = [None, Some(4)].map(|networks| {
+        run(Scenario {
+            networks,
+            pace: Some(32),
+            duration_ms: 120_000,
+            ..Case::Healthy.scenario(SMALL)
+        })
+    });
+    println!("{apart}\n{together}");
+    assert!(apart.rounds.skipped > 0);
+    assert!(
+        together.rounds.skipped > 0 && together.all().late <= apart.all().late,
+        "open bug: few-addresses-overfill"
+    );
+}

@@ -200,3 +200,16 @@ fn a_block_that_begins_in_an_outage_holds() {
     let steps = [Stop(5), Block, Stop(5), Alert];
     assert!(!is_shown_after(&steps, false, 9));
 }
+
+#[test]
+#[should_panic(expected = "open bug: midnight-outage-undoes-block")]
+fn a_block_that_begins_in_an_outage_over_midnight_holds() {
+    // Her phone reads twelve minutes before that hour, and then no page is made for thirty.
+    let [by_day, over_midnight] = [23, 24].map(|hour| {
+        let evening = [Stop(60 * hour - 110), Read, Read];
+        let outage = [Stop(15), Block, Stop(15), Alert];
+        is_shown_after(&[&evening[..], &outage].concat(), false, 9)
+    });
+    assert!(!by_day);
+    assert!(!over_midnight, "open bug: midnight-outage-undoes-block");
+}

@@ -111,3 +111,29 @@ fn an_agent_of_release_0_6_0_gets_a_code_for_each_enrolment() {
             .eq([false; 2])
     );
 }
+
+fn assert_leaves_as_she_joined(mut phone: Household) {
+    let mut joiner = Household::new();
+    joiner.join(Some(7), None).unwrap();
+    phone.state.leave(ORGANIZER, None).unwrap();
+    let [of_join, of_leave] = [joiner, phone].map(|mut it| posts(&mut it, 1).len());
+    assert!(of_leave >= of_join);
+    assert_eq!(of_leave, of_join, "open bug: leave-posts-in-a-burst");
+}
+
+#[test]
+#[should_panic(expected = "open bug: leave-posts-in-a-burst")]
+fn a_leave_of_twelve_enrolments_posts_as_a_join_does() {
+    assert_leaves_as_she_joined(enrolled(&Vec::from_iter(1..=12)));
+}
+
+#[test]
+fn a_leave_of_eleven_enrolments_posts_as_a_join_does() {
+    assert_leaves_as_she_joined(enrolled(&Vec::from_iter(1..=11)));
+}
+
+#[test]
+#[should_panic(expected = "open bug: leave-posts-in-a-burst")]
+fn a_leave_posts_as_a_join_does_if_her_only_notices_came_from_release_0_6_0() {
+    assert_leaves_as_she_joined(enrolled_by_notices_of(Kind::Vote, &[7, 8]));
+}

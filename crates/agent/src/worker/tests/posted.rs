@@ -303,6 +303,24 @@ fn a_reply_from_before_she_left_does_not_undo_her_leaving() {
     }
 }
 
+/// A phone of release 0.6.0 makes two codes, and so does one that has had no notice from this agent.
+#[test]
+#[should_panic(expected = "open bug: reply-between-leaves")]
+fn a_reply_that_is_accepted_between_her_two_leaves_enrols_no_erased_keys() {
+    let mut bench = Bench::new(0);
+    let slip = bench.slip("ana");
+    let [first, first_leave] = bench.codes(&slip, 1);
+    bench.post(&[first]);
+    let slip = bench.slip("ana");
+    let [second, second_leave] = bench.codes(&slip, 1);
+    bench.post(&[first_leave]);
+    bench.accept(&Code::from(second).to_string());
+    let is_enrolled = !bench.worker().roster.enrolled().is_empty();
+    bench.post(&[second_leave]);
+    assert!(bench.worker().person("ana").unwrap().opted_out);
+    assert!(!is_enrolled, "open bug: reply-between-leaves");
+}
+
 #[test]
 fn a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys() {
     let mut bench = Bench::new(0);
