@@ -2,7 +2,7 @@
 
 import { after } from "node:test";
 import { startFederation, until } from "./federation.js";
-import { confirm, enrol, newPhone, press, see, startBrowser, step } from "./member.js";
+import { confirm, enrol, newPhone, press, see, startBrowser, step, workerOf } from "./member.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -25,6 +25,21 @@ step("a leave reaches the organizer although she erases everything at once", asy
   await leaveAndErase(page);
   await see(page, "This browser gets no alerts");
   await until("her leave", async () => /"left"/.test(await org("replies", "--json")));
+});
+
+step("so it does if the leave still waits for a slow disk", async () => {
+  const page = await (await newPhone(browser)).newPage();
+  await enrol(page, await org("invite", "slow"), org);
+  const keeper = await workerOf(page, "keeper.js");
+  await keeper.evaluate(`import("./storage.js").then(({ Storage: { prototype } }) => {
+    const { write } = prototype;
+    self.listener = new BroadcastChannel("lantern /");
+    const erasing = new Promise((go) => listener.onmessage = (it) => it.data.command?.do === "erase" && go());
+    prototype.write = function (...args) { return erasing.then(() => write.apply(this, args)) };
+  })`);
+  await leaveAndErase(page);
+  await see(page, "This browser gets no alerts");
+  await until("her leave", async () => (await org("replies", "--json")).match(/"left"/g)?.length === 2);
 });
 
 step("she is asked again if it cannot be sent", async () => {
