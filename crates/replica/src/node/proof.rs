@@ -60,6 +60,10 @@ impl Proof {
         self.found.as_ref()?.next_page.checked_sub(1)
     }
 
+    pub fn is_lacking(&self) -> bool {
+        self.lacking.is_some()
+    }
+
     pub fn want(&mut self, number: u64, from: RelayId) {
         self.lacking = Some((number, from));
     }

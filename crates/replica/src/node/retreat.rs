@@ -189,6 +189,14 @@ impl Doubts {
             return Some(Retreat::to(kept, own, reason));
         }
         for (from, tail) in shown {
+            // It waits for its first page's certificate, since the leader's next would start at a later page.
+            if let Some(it) = tail.as_ref().filter(|_| group.leader() == Some(from))
+                && !screen.admits_tail(group, signing.settled(group), from, it)
+                && screen.proof.is_lacking()
+            {
+                self.tails.insert(from, tail);
+                continue;
+            }
             let was_at_odds = self.asked.take().is_some_and(|it| it.1);
             let retreat = match tail {
                 Some(it) if was_at_odds || group.leads() => tails::adopt(own, screen, from, it),

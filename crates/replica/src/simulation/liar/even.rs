@@ -467,3 +467,18 @@ fn followers_go_on_after_some_were_told_of_a_swap_and_others_reboot() {
     liar.world.proposing = true;
     stuck_by("swap-stopped-by-a-liar", liar.world.publish(1, 120_000));
 }
+
+#[test]
+fn a_follower_whose_log_was_moved_by_a_snapshot_rejoins_a_shard_that_has_gone_on() -> Outcome {
+    let mut liar = Liar::among(6, 1);
+    liar.audience = vec![5];
+    liar.send_snapshot(|_| {})?;
+    let world = &mut liar.world;
+    world.network.isolate(&[5], 6);
+    world.proposing = true;
+    world.publish(4, 20_000)?;
+    world.network.heal();
+    world.publish(20, 20_000)?;
+    assert!(world.status(5).unwrap().current);
+    Ok(())
+}
