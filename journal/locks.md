@@ -62,3 +62,41 @@ Three are unchanged. A liar and any one other are a majority, which must be able
 Five use locks while four answer. Otherwise, or after 400 ms, they pledge and give the old final confirmation, with the witnesses, but only if three are for the page and at most one is against.
 The two ways cannot disagree: four locks hold three of the four honest replicas, and the other way needs two.
 A liar that also cuts the honest replicas apart can still stop three or five, as it can still fork them: [odd-shard-stopped-by-a-liar](bugs/odd-shard-stopped-by-a-liar.md).
+
+## What it costs
+
+| | Before | Now |
+| --- | --- | --- |
+| Trips from a proposal to a page, among five or six | 4 | 5 |
+| The same with two of six down, and two of five | 5, 6 | 6, 7 |
+| Syncs a page among three; five; four or six | 2; 2; 3 | 2; 3; 3 |
+
+The log is of version 5. Messages of 0.6.0 are still read, but that release cannot count locks, so a shard of even size pauses while neither release has a majority of it.
+Running shards of four and six were upgraded one relay at a time, with SIGKILL. Each made no page while exactly half were upgraded, and went on at the next. Every alert was saved and shown once.
+
+## What went wrong on the way
+
+The first version passed the four scripted cases. A liar that sees into every replica, in `simulation/liar/cunning.rs`, then found these stalls, and no fork:
+
+| Stall | Change |
+| --- | --- |
+| A locked page was dated by clocks that had since been mended, so its tail was refused | A lock or certificate stands in for the screen |
+| A liar's tail gave a replica a lock with none on the pages before, which no leader could take | Locks are taken only in an unbroken run |
+| Two signatures made a replica pledge a true page in a false place | A lock may move a pledged page |
+| The same with a page that it had archived | A page that is beaten twice makes it take the leader's tail |
+| A liar's snapshot left a leader with no entries to show | A snapshot that cannot follow our log leads to tails too |
+| While the shard went on, each tail was stale before its certificate came | The tail waits for it |
+
+A model reviewing the change found a fault that needed no liar. A follower that had refused entries for 3 s, as when a directory is late, took the leader's tail and went to the gate. That stopped five with two down in 4 of 100 seeds. It now only takes the locks as proof.
+
+## Tests
+
+That liar plays amid cuts, crashes and reboots, and in turn amid new voters, lost disks, mended clocks and a revocation. It takes a disk only from a replica that has said nothing of a page under way. Two planted bugs, dropping a lock and signing on one's own, show as rival signatures.
+
+| Replicas | Seeds | Forks | Stalls |
+| --- | --- | --- | --- |
+| 4 | 1,000, and 2,000 before the last change above | 0 | 0 |
+| 6 | 1,000 | 0 | 2, both [swap-stopped-by-a-liar](bugs/swap-stopped-by-a-liar.md) |
+| 5, in reach of their witnesses | 500, before that change | 0 | Not required. An earlier build left a replica or all stuck in 52 of 400 |
+
+On real processes, a leader with the patch in `experiments/lying-leader` split four and six replicas for 3 s and was killed. Alerts were saved 3 s later. That lie is a plain split, so it shows only that tails work outside the simulation.

@@ -35,4 +35,4 @@ Among five, or in the first page that names a successor, any split was enough.
 
 **Tests.** The four expected failures in `simulation/liar/even.rs` and `forks.rs`, with their seeds and limits. Their liar now also backs and locks its pages, and hides the victim's lock, which would otherwise spoil the trap. `liar/cunning.rs` searches at random.
 
-**Still open:** [three or five with a cut](odd-shard-stopped-by-a-liar.md), and [a lie about a swap, with reboots](swap-stopped-by-a-liar.md).
+**Still open:** [three or five with a cut](odd-shard-stopped-by-a-liar.md), and [a lie about a swap](swap-stopped-by-a-liar.md).

@@ -1,5 +1,7 @@
 //! Shards of two, four and six, in which any two majorities share two replicas.
 
+use rand::RngExt;
+
 use super::checker::Violation;
 use super::faults::{self, Clocks, Damage};
 use super::liveness::outlast_a_minority_of;
@@ -219,8 +221,12 @@ fn a_page_is_served_five_trips_after_its_proposal_and_six_with_two_down() -> Out
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn a_replica_that_gets_a_directory_late_takes_nothing_back() {
     assert_each_passes(seeds(), |seed| {
-        let replicas = 4 + seed as usize % 3;
+        let replicas = 5;
         let mut world = running_among(replicas as u8, seed);
+        world.network.trip_ms = Some(world.rng.random_range(10..100));
+        for machine in &world.machines {
+            machine.disk.0.borrow_mut().sync_ms = world.rng.random_range(2..60);
+        }
         let round = lantern_protocol::Round(world.clock_of(1).wall_ms / ROUND_MS + 1);
         let next = world.directories.latest().successor(round);
         (world
@@ -229,9 +235,11 @@ fn a_replica_that_gets_a_directory_late_takes_nothing_back() {
         .unwrap();
         let others = (0..world.machines.len()).filter(|it| *it != replicas - 1);
         others.for_each(|it| world.spread_directories(it));
-        world.run_for(1_500)?;
+        let wait_ms = world.rng.random_range(300..2_500);
+        world.run_for(wait_ms)?;
         (0..(replicas - 1) / 2).for_each(|it| world.kill(it));
-        world.run_for(5_000 + 10 * seed % 1_000)?;
+        let wait_ms = world.rng.random_range(3_000..9_000);
+        world.run_for(wait_ms)?;
         world.spread_directories(replicas - 1);
         world.publish(6, 20_000)?;
         (!world.has_retreated)

@@ -1,7 +1,8 @@
 //! A liar that sees into every replica, and decides which of their words reach each other.
 //!
 //! While it is at work, replicas believe any term and never pass it over, so it can lead as often as it likes.
-//! Then it falls silent, and they must go on by themselves.
+//! Then it falls silent, and they must go on by themselves. Beyond the usual seeds, about one in a thousand
+//! meets the open bug `swap-stopped-by-a-liar`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -482,3 +482,29 @@ fn a_follower_whose_log_was_moved_by_a_snapshot_rejoins_a_shard_that_has_gone_on
     assert!(world.status(5).unwrap().current);
     Ok(())
 }
+
+/// Their logs differ, and none will give the dismissed relay its vote back in order to take another's.
+#[test]
+#[should_panic(expected = "open bug: swap-stopped-by-a-liar")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn followers_go_on_after_they_were_told_of_a_swaps_end_in_different_terms() {
+    let mut liar = Liar::among(6, 1);
+    let (voters, version) = (Vec::from_iter((0..4).map(RelayId)), 2);
+    (liar.world).amend(|it| (it.settings.replicas, it.shards) = (4, vec![voters.clone()]));
+    liar.publish(1, version).unwrap();
+    liar.world.publish(1, 400).unwrap();
+    liar.commit(Command::Membership(Change::BeginSwap { version, voters }))
+        .unwrap();
+    let last = liar.report.last;
+    for audience in [vec![1, 2, 4, 5], vec![3]] {
+        liar.world.peers_lose(0, &audience);
+        (liar.audience, liar.report.last) = (audience, last);
+        liar.report.term += 1;
+        liar.commit(Command::Membership(Change::FinishSwap))
+            .unwrap();
+    }
+    // Until no report tells of the swap.
+    liar.hold_for(3_000).unwrap();
+    liar.world.proposing = true;
+    stuck_by("swap-stopped-by-a-liar", liar.world.publish(1, 120_000));
+}
