@@ -107,11 +107,13 @@ impl Checker<'_> {
         };
         // Someone who has no phone may have one by the time that it starts. But a correction for those who
         // have the alert can never reach the rest of their group, who would get only the outdated text.
-        let is_for_holders = correction.follows()
-            && !matches!(version.to, Audience::People(_))
-            && !theirs.is_disjoint(audience);
-        let reachable = match version.state() {
-            State::Scheduled if !is_for_holders => self.roster.willing(),
+        let is_for_holders = correction.follows() && !theirs.is_disjoint(audience);
+        let reachable = match (version.state(), &version.to) {
+            (State::Scheduled, Audience::People(_)) => self.roster.willing(),
+            (State::Scheduled, _) if !is_for_holders => self.roster.willing(),
+            (State::Scheduled, Audience::Mix(mix)) => {
+                (self.named(&[], &mix.people) & self.roster.willing()) | self.roster.enrolled()
+            }
             _ => self.roster.enrolled().clone(),
         };
         Ok((theirs & reachable).is_subset(audience))

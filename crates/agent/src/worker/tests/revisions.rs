@@ -532,3 +532,25 @@ fn a_correction_for_all_recipients_stops_a_scheduled_one_although_someone_has_no
     bench.sent(correction(first, "Wednesday"));
     assert_eq!(bench.alert(second).state, State::Replaced);
 }
+
+#[test]
+fn it_stops_none_that_names_someone_between_phones() {
+    let people = vec!["0".to_owned(), "1".to_owned()];
+    let mix = crate::Mix {
+        people: people.clone(),
+        ..Default::default()
+    };
+    for audience in [Audience::People(people), Audience::Mix(mix.into())] {
+        let mut bench = Bench::new(2);
+        let first = bench.sent(to("0", "Monday"));
+        bench.drain();
+        let second = bench.sent(Draft {
+            corrects: Some(first),
+            to: audience,
+            ..later(to_all("Tuesday"), HOUR_MS)
+        });
+        bench.worker().cut_off(vec!["1".into()], None).unwrap();
+        bench.sent(correction(first, "Wednesday"));
+        assert_eq!(bench.alert(second).state, State::Scheduled);
+    }
+}
