@@ -115,6 +115,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [Three stalls, of which one is forced](replication-limits.md)
 - [K14, K17: six replicas](six-replicas.md)
 - [Going back after clocks that were ahead](going-back.md)
+- [Deciding a page before signing it](locks.md)
 
 ## Links
 
@@ -177,6 +178,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [A block begins and ends when she says so](when-a-block-begins.md)
 - [A light reader with a bare majority](borrowed-pages.md)
 - [Deadlines and queues at the light pace](deadlines-and-queues.md)
+- [One code for all that a leave ends](joint-leave.md)
 
 ## Administration
 

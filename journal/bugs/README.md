@@ -51,8 +51,8 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [`--renamed new` was ignored under an unchanged name](agent-new-tenant-keeps-old-phone.md)
 - [A refused renewal had withdrawn 200 slips](agent-refused-renewal-kills-slips.md)
 - [Notes right under the list became people](console-people-note-without-gap.md)
-- [A group cannot be renamed to another spelling of its name (open)](group-cannot-be-respelled.md)
-- [An id typed in another case adds a second person (open)](id-in-another-case-is-added.md)
+- [A group cannot be renamed to another spelling of its name](group-cannot-be-respelled.md)
+- [An id typed in another case adds a second person](id-in-another-case-is-added.md)
 - [A reply that had waited was posted after she left](kept-reply-outlives-leave.md)
 - [A leave could be lost, and nobody was told](leave-lost-unnoticed.md)
 - [A leave can still be lost if every copy is (open)](leave-outlasted.md)
@@ -75,15 +75,18 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A leave by an ended enrolment opts out a housemate](ended-leave-opts-out-housemate.md)
 - [A junk row that is like a member's in every cell is imported (open)](junk-like-a-member.md)
 - [Leaving by a replaced enrolment left nothing](leave-for-one-person-leaves-nothing.md)
-- [A leave posts several codes at once](leave-posts-in-a-burst.md)
+- [A leave posts several codes at once (open)](leave-posts-in-a-burst.md)
 - [The next copy of a waiting answer enrolled its phone](repeat-enrols-waiting.md)
 - [A phone's repeats of a code could be used up, or silenced](repeats-of-codes.md)
 - [A reply that is accepted between two leaves enrols erased keys (open)](reply-between-leaves.md)
 - [A second list of movers left them in their old group](second-movers-stay.md)
-- [A reboot before the first run shows the day of her slip (open)](slip-date-shows-after-reboot.md)
+- [A reboot before the first run shows the day of her slip (open in part)](slip-date-shows-after-reboot.md)
 - [Ending a spare enrolment opted her out](spare-leave-opts-out.md)
-- [With no team, a light reader waits for replicas that are silent (open)](stopgap-waits-for-silent.md)
+- [With no team, a light reader waited for replicas that were silent](stopgap-waits-for-silent.md)
 - [Deleting her correction took a housemate's text](wrong-answer-loses-text.md)
+- [The fallback on whole pages counted data that never came](stopgap-overcounts.md)
+- [Three silent relays stop all enrolment from the drop (open)](three-silent-relays-stop-joins.md)
+- [People whose box under Subscribed was not ticked went on getting alerts](unticked-subscribed-is-sent-to.md)
 
 ## Corrections, edits and scheduled alerts
 
@@ -121,14 +124,14 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [`send --wait` succeeded although someone was dropped](clients-wait-succeeds-with-dropped.md)
 - [Open: a scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
 - [A removed deputy's alert went out as the organizer's](guards-removed-deputy-still-sends.md)
-- [Five ways to the next ballot's code, despite "keep" (two open)](kept-values-have-holes.md)
+- [Eight ways to the next ballot's code, despite "keep"](kept-values-have-holes.md)
 - [A repeated key got the id of a later edit](key-after-edit.md)
 - [Open: a correction that is written offline is dated by a wrong clock](offline-correction-wrong-clock.md)
 - [After a restore, a repeated correction passed for the last word](old-correction-again.md)
-- [An hour without its leading zero is refused (open)](one-digit-hour-refused.md)
+- [An hour without its leading zero is refused](one-digit-hour-refused.md)
 - [Mending a value sent her alert behind all later ones](record-edit-sends-alert-to-back.md)
-- [A time in seconds sends an alert at once (open)](send-time-in-seconds.md)
-- [A text that starts with a minus is refused (open)](text-with-a-minus-refused.md)
+- [A time in seconds sends an alert at once](send-time-in-seconds.md)
+- [A text that starts with a minus is refused](text-with-a-minus-refused.md)
 - [A repair sent a saved alert again with today's values](repair-remerges-saved.md)
 - [`confirm` let a changed date through](user-confirm-misses-changed-text.md)
 - [An edit of the text dropped the expiry](user-edit-drops-expiry.md)
@@ -145,6 +148,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - ["Keep" froze a field that had not changed](keep-freezes-unchanged-field.md)
 - [A keyed correction could not be repeated](keyed-correction-retry-refused.md)
 - [A newcomer blocked every edit of a kept ballot](newcomer-blocks-edit.md)
+- [A correction for others took a scheduled alert from someone between phones](correction-drops-phoneless.md)
+- [Someone got neither of two corrections](neither-correction.md)
+- [A scheduled correction outranked one that was written after it](older-correction-outranks-newer.md)
 
 ## The console
 
@@ -161,18 +167,21 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](stale-person.md)
 - [The console asked whom a correction was for, and hid the choices](stuck-correction-draft.md)
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
-- [A cancelled alert's warning stays on a new text (open)](cancelled-warning-stays.md)
+- [A cancelled alert's warning stays on a new text](cancelled-warning-stays.md)
 - [Answering a preview's question hid a colleague's changes](console-people-answer-hides-colleague.md)
 - [The open list did not show who had joined](console-people-list-stays-stale.md)
 - [Settings said "locked" after an unlock](console-people-settings-says-locked.md)
 - [Those who had the wrong text were corrected last](console-send-corrected-before-any-holder.md)
 - [A person's form took a scheduled alert's field away](console-send-merged-field-unwatched.md)
 - [A renamed column left a scheduled alert with the old values](console-send-renamed-column-stale.md)
-- [A named person who was cut off blocks an edit (open)](cut-off-person-blocks-edit.md)
-- [Typing in the Group menu selects nothing (open)](group-menu-ignores-typing.md)
-- [After a lost answer, the console does not say that the alert may have gone (open)](lost-answer-says-nothing.md)
-- [A preview calls people who opted out "not yet enrolled" (open)](opted-out-called-unenrolled.md)
-- [A second conflict shows no error (open)](second-conflict-unsaid.md)
+- [A named person who was cut off blocks an edit](cut-off-person-blocks-edit.md)
+- [Typing in the Group menu selects nothing](group-menu-ignores-typing.md)
+- [After a lost answer, the console does not say that the alert may have gone](lost-answer-says-nothing.md)
+- [A preview calls people who opted out "not yet enrolled"](opted-out-called-unenrolled.md)
+- [A second conflict shows no error](second-conflict-unsaid.md)
+- [An answer about one person removed another](answer-saves-other-person.md)
+- [After a restore, the console could not correct an alert for an audience of its own](console-cannot-correct-after-restore.md)
+- [The console sent one draft's text to another's audience](send-takes-other-draft.md)
 
 ## The agent: sending
 
@@ -212,14 +221,16 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
 - [A long queue's expiry held up urgent alerts](crowd-expiry-stalls-agent.md)
 - [After a crash, a new phone got an alert that was saved for the old one](guards-new-phone-gets-earlier-alert.md)
-- [An agent refuses a leader that once lost her offers (open)](mended-leader-refused.md)
+- [An agent refused a leader that had once lost her offers](mended-leader-refused.md)
 - [An agent that missed a receipt in each run never called its alert saved](missed-receipts.md)
-- [A long alert never arrives from an agent that keeps being paused (open)](pauses-restart-long-alert.md)
-- [At a budget's floor, an agent saves nothing for over 45 s (open)](stall-at-the-floor.md)
+- [A long alert never arrived from an agent that kept being paused](pauses-restart-long-alert.md)
+- [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [An agent did not take its new key if there was a revocation before or after](new-key-never-taken.md)
-- [A very thin link publishes nothing (open)](very-thin-link.md)
+- [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
 - [An agent that was often away for minutes never called a long alert saved](long-gaps-repeat.md)
 - [An agent reads a whole mailing before it sends (open)](slow-start-in-a-mailing.md)
+- [A pruned receipt held up later ones](pruned-receipt-blocks-recall.md)
+- [Open: an agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
 
 ## The agent: its store and clock
 
@@ -249,6 +260,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [The status said nothing of a full disk](agent-full-disk-status-says-well.md)
 - [An alert went although its renewal was refused](agent-refused-renew-is-sent.md)
 - [One failed write brought a review at the agent's next start](brief-full-disk-brings-review.md)
+- [A false expiry stood if the agent's clock was mended last](agent-mended-last-stays-expired.md)
 
 ## Backups, restores and handovers
 
@@ -283,7 +295,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After a restore, a correction missed someone who was entered before the review](restore-group-grew.md)
 - [Colleagues who waited for the review locked its owner out](review-locks-owner-out.md)
 - [After a lost write, the review spoke of a backup that did not exist](review-of-no-backup.md)
-- [After a fast clock, a restore asks for two reviews (open)](second-review.md)
+- [After a fast clock, a restore asked for two reviews (partly fixed)](second-review.md)
 - [Saving one file could delete another that was being made](swept-backup.md)
 - [A backup from an unwritable disk failed if another was saved in the same folder](swept-fallback-copy.md)
 - [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
@@ -295,7 +307,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A whole disk goes back, and no relay had heard of the change (open)](disk-snapshot.md)
 - [A missing backup folder gave "os error 2"](missing-backup-folder.md)
 - [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
-- [Open: a forgotten phone that misses the mark says "enrolled"](restore-mark-pruned.md)
+- [A forgotten phone that missed the mark said "enrolled"](restore-mark-pruned.md)
 - [A device that has its place back sends to phones that its successor cut off](returned-device-forgets-cut-offs.md)
 - [A device that had its place back told no phone](returned-device-tells-nobody.md)
 
@@ -334,11 +346,11 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After an outage every phone asked four replicas directly](crowd-direct-after-outage.md)
 - [Later alerts waited behind pages that she had not agreed to](declined-backlog.md)
 - [A first join agreed to light reads without always saying so](first-join-agrees-unsaid.md)
-- [Beside a frozen tab, a notification can stay for good (open)](frozen-tab-strands-notification.md)
+- [Beside a frozen tab, a notification can stay for good](frozen-tab-strands-notification.md)
 - [A join showed that it was for a new organizer](guards-join-shows-new-organizer.md)
-- [A light backlog waits for a restored relay to copy it (open)](light-backlog-waits-for-copy.md)
-- [A light reader needs a majority that each hold the page (open)](light-needs-four-holders.md)
-- [A first run shows a light reader's address to three replicas (open)](light-reader-shows-address.md)
+- [A light backlog waited for a restored relay to copy it](light-backlog-waits-for-copy.md)
+- [A light reader needed a majority that each hold the page](light-needs-four-holders.md)
+- [A first run showed a light reader's address to three replicas](light-reader-shows-address.md)
 - [A long alert had too early a date](long-alert-dated-early.md)
 - [A phone that lost a row forgot `--by-hand`](lost-row-forgets-by-hand.md)
 - [A block lost earlier alerts, and an unblock brought blocked ones back](member-app-block-loses-earlier.md)
@@ -353,7 +365,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Pages of a pace that was withdrawn late could not be read](operator-late-withdrawal.md)
 - [A withdrawn plan stopped a phone](operator-withdrawn-interval-stops-phone.md)
 - [Small faults in People and imports](people-small-faults.md)
-- [Open: on a thin link a light reader's new alerts wait behind her backlog](phone-backlog-delays-new-alerts.md)
+- [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
 - [Behind a cache, light pages were never read, and nothing said why](phone-cache-stops-at-light-pace.md)
 - [`--reads light` stuck after a crash](phone-light-flag-stuck-after-crash.md)
 - [A light reader whose replicas had all changed waited 13.5 s](phone-moved-shard-late.md)
@@ -372,7 +384,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A tab that she had left kept the app's lock](reports-tab-left-keeps-lock.md)
 - [The command line refuses a link with a tracking parameter](reports-tracked-link-on-command-line.md)
 - [Files with fixed dates hid an upgrade](reports-upgrade-with-fixed-dates.md)
-- [Open: a version with the id of one that she deleted is dropped](same-id-as-deleted.md)
+- [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 - [The phone dropped the second of two versions with one id](same-id-twice.md)
 - [A phone kept a version that was never published](phone-keeps-set-aside-version.md)
 - [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
@@ -398,6 +410,19 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Four small faults in what an organizer is told](small-faults-of-reports.md)
 - [Two faulty replicas made a subscriber late](two-faulty-partners.md)
 - [A housemate's enrolment hid one that waited](waiting-housemate-counts-as-well.md)
+- [Unticking "I will carry my codes" did not post her leave](carried-leave-stays-unposted.md)
+- [With every follower and two replicas dead, a phone in twenty was late](dead-replicas.md)
+- [Erasing everything lost a leave that was still to be posted](erase-loses-leave.md)
+- [After an outage over midnight, a blocked alert is shown (open)](midnight-outage-undoes-block.md)
+- [Touching a notification showed the app's server that she had one](notification-fetches-worker.md)
+- [Touching an old notification can show the app's server that she had one (open)](old-notification-fetches-worker.md)
+- [A federation of one cooperative could not grow to three](shared-pair-cannot-grow.md)
+- [A phone says CUT OFF while its shard is only slow (open)](slow-shard-says-cut-off.md)
+- [A change to slower pages made phones say CUT OFF](slower-pace-cuts-off.md)
+- [`fed status` was well while the app was cut off](status-well-while-app-cut-off.md)
+- [Two fronts that dawdle in turn make an old backlog late (open)](two-dawdlers.md)
+- [Open: after a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
+- [A block that could not be dated held wanted alerts back](undated-block-holds-alerts.md)
 
 ## Phones: clocks
 
@@ -419,6 +444,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A fast clock and an announced change stopped all reading](phone-fast-clock-never-reads.md)
 - [One fast relay of two kept `run --once` from ending](phone-once-hangs-on-fast-relay.md)
 - [A block across a reboot goes by a clock that was changed (open)](block-by-a-changed-clock.md)
+- [Behind a cache, a fast clock put a block off](fast-clock-puts-block-off.md)
 
 ## Phones: storage
 
@@ -453,19 +479,22 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K24: phones that return in a crowd missed the 10 s](returning-phones-late.md)
 - [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](scattered-alerts.md)
 - [N18: after a power cut, the newest saved page was not served](served-page-after-power-cut.md)
-- [Returning streams are late beside pollers behind two addresses (open)](streams-beside-pollers.md)
+- [Returning streams were late beside pollers behind two addresses](streams-beside-pollers.md)
 - [A wrong clock emptied a relay's drop](agent-wrong-clock-empties-drop.md)
-- [A relay that is cut off calls published pages unpublished (open)](core-stale-relay-says-unpublished.md)
+- [A relay that is cut off calls published pages unpublished](core-stale-relay-says-unpublished.md)
 - [Relays see about how many organizers she follows (open)](front-counts-organizers.md)
 - [One address's backlog went ahead of others' new pages](guards-greedy-fetches-starve-whole-readers.md)
-- [One address keeps new subscribers out at the partners (open)](guards-one-address-fills-partners.md)
+- [One address kept new subscribers out at the partners](guards-one-address-fills-partners.md)
 - [Erased shares stayed in a relay's memory](guards-shares-stay-in-memory.md)
 - [One address's WebSocket pings stalled every subscriber](guards-websocket-pings-stall-front.md)
-- [A new layout fills the fronts (open)](new-layout-fills-fronts.md)
+- [A new layout filled the fronts](new-layout-fills-fronts.md)
 - [A planned address was dialled too soon](operator-planned-move-cuts-partners.md)
 - [nginx's stock limit turns browsers away](reports-nginx-runs-out.md)
 - [One address could push others out of three waiting rooms](one-address-pushes-others-out.md)
 - [A full relay refused the partners that it needed](partners-wait-with-phones.md)
+- [A recorded handshake held a replica's reserved places](copied-knock.md)
+- [Dozing phones were late in a crowd, and after all relays restarted](dozing-in-a-crowd.md)
+- [Phones behind a few addresses overfill the links, and the pace stays (open)](few-addresses-overfill.md)
 
 ## Light reads, which subscriptions replaced
 
@@ -505,14 +534,14 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [With very slow disks, replicas that have every page are not current](slow-disks-not-current.md)
 - [A replica that had just caught up called its old head current](stale-head.md)
 - [A bare majority publishes nothing while two of its followers cannot reach each other](star-majority.md)
-- [K22: one lying leader stops its shards until a repair (mended in part)](stopped-by-a-liar.md)
+- [K22: one lying leader stops its shards until a repair](stopped-by-a-liar.md)
 - [N89: with committees and five relays, two wrong clocks stopped every shard](two-wrong-clocks.md)
 - [K15: a log from before committees took pages that none signed](unattested-until-the-first.md)
 - [Open: a lying leader can publish a revoked laptop's rounds late](backdated-rounds.md)
-- [A restarted replica says `current` while it lacks old pages (open)](core-current-with-holes.md)
+- [A restarted replica said `current` while it lacked old pages](core-current-with-holes.md)
 - [Two clocks that had once been fast stopped a shard before a planned revocation](core-past-fast-clocks-stop-shard.md)
 - [A needed replica that rebooted with a slow clock stopped its shard](core-reboot-with-slow-clock-stops-shard.md)
-- [Open: a leader that is slow on purpose keeps its shard](idling-leader.md)
+- [A leader that was slow on purpose kept its shard](idling-leader.md)
 - [Slower pages that were published late shortened the retention](late-pace-prunes-early.md)
 - [A majority of lost disks used page numbers again](lost-majority.md)
 - [Open: a bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
@@ -522,6 +551,12 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Open: a majority of copied disks waits for a repair though it lacks nothing](copies-await-repair.md)
 - [A shard that had once been repaired used page numbers again](repaired-shard-forgets.md)
 - [Relays that are short of processor time stop, and do not only slow down](starved-relays-stop.md)
+- [Closing a version cut phones off from pages of the future](closed-future-pages-strand-phones.md)
+- [Open: a leader that drops one organizer's columns is not replaced](leader-drops-an-organizer.md)
+- [Open: a liar stops three replicas, or five that it also cuts apart](odd-shard-stopped-by-a-liar.md)
+- [Open: a replica that missed clocks that were ahead cannot help its shard go back](replica-missed-false-time.md)
+- [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
+- [Open: a lie about a change of voters, with reboots, can stop a shard](swap-stopped-by-a-liar.md)
 
 ## Replication: replacing and adding relays
 
@@ -542,16 +577,17 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N88: replacing a relay stopped pages for up to 36 s](replacement-stalls-pages.md)
 - [No alert was saved while a lone replica's successor copied the archive](unlisted-leader-publishes-filler.md)
 - [Agents refused every invite once all replicas had been replaced](all-replaced-silences-agents.md)
-- [A copy takes a third of a slow relay's uplink (open)](core-catch-up-fills-slow-uplink.md)
-- [A death just before a plan stops the shard (open)](death-just-before-a-plan.md)
-- [Light readers wait for a new replica that has not started (open)](light-readers-await-newcomer.md)
+- [A copy took a third of a slow relay's uplink](core-catch-up-fills-slow-uplink.md)
+- [A death just before a plan stopped the shard](death-just-before-a-plan.md)
+- [Light readers wait for a new replica that has not started](light-readers-await-newcomer.md)
 - [A replacement stopped a shard that had a majority of its old replicas](plan-stops-shard.md)
 - [Relays that were replaced while down went on with the old log](replaced-relays-return.md)
 - [A restored relay never rejoined if the others had moved or been replaced](restored-relay-knows-nobody.md)
 - [Two new relays published their folder](two-newcomers-publish.md)
-- [Open: a revocation stops a shard while most of its listed replicas are down](change-while-newcomer-is-late.md)
+- [A revocation stopped a shard while most of its listed replicas were down (mended in part)](change-while-newcomer-is-late.md)
 - [One death stopped a shard whose newcomer was late](death-while-newcomer-is-late.md)
 - [Relays that were moved waited for a newcomer that had been withdrawn](withdrawn-newcomer-stops-move.md)
+- [`fed status` called a working shard stopped](status-stopped-with-late-newcomer.md)
 
 ## Repairs and forks
 
@@ -584,13 +620,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N95: an organizer who held a version that was set aside could never send](set-aside-version.md)
 - [N69: the service undid a later proxy](unit-forgets-proxy.md)
 - [N20: `fed withdraw` said that a change of keys would not happen, and it had](withdraw-key-change.md)
-- [Statuses count a detour as a link (open)](detour-counts-as-link.md)
+- [Statuses counted a detour as a link](detour-counts-as-link.md)
 - [An organizer who was added again lost her members](operator-added-again-strands-members.md)
-- [A relay says that its disk has room, and it will fill (open)](operator-disk-says-room.md)
+- [A relay says that its disk has room, and it will fill](operator-disk-says-room.md)
 - [Two small steps stopped every phone](operator-interval-in-two-steps.md)
 - [Retiring a relay stopped all light readers, unsaid](operator-retiring-stops-all-phones.md)
 - [A recovery let a revoked laptop back in](recover-forgets-revocation.md)
-- [An expired certificate shuts browsers out, and no status says so (open)](reports-renewal-unread.md)
+- [An expired certificate shuts browsers out, and no status says so](reports-renewal-unread.md)
 - [`fed set` signed web addresses that no browser can use](unusable-web-addresses.md)
 - ["3 of 2 other relays answer"](user-three-of-two-relays.md)
 - [The guide let a replaced relay be switched off too soon](guide-frees-replaced-relay-early.md)
@@ -598,6 +634,12 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [`fed publish` gave up on relays whose disks were only slow](publish-gives-up-on-slow-disks.md)
 - [Withdrawing a change also dropped a later plan for the same thing](withdrawal-drops-other-plan.md)
 - [A repair after false clocks shuts out a device that nobody revoked](repair-shuts-out-new-device.md)
+- [Shards shrank a week after a new relay had made that needless](needless-shrink-stays-planned.md)
+- [With the key offline, former relays' keys stayed good](offline-key-closes-nothing.md)
+- [A rebalance ended too soon, or never](rebalance-done-before-closing.md)
+- [A stopped shard's replicas said that they were healthy](stopped-shard-is-healthy.md)
+- [A relay that had no connections left said that it was healthy](tops-full-relay-is-healthy.md)
+- [A newcomer's disk of any size passed its preflight](tops-newcomer-disk-says-room.md)
 
 ## Upgrades
 
