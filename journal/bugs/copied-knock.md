@@ -8,6 +8,6 @@
 
 **Fix.** A knock carries a signed date. Each partner has one place, and a later knock takes it from an earlier one. A free place goes to any date, so a clock that is set back shuts nobody out.
 
-**What is left.** A knock that was recorded while the partner's clock was ahead outranks its true ones until that time. The partner then waits with the phones.
+A knock from a clock that was ahead needed [a second fix](future-knock-holds-place.md).
 
 **Test.** `a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it`.

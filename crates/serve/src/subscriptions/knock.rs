@@ -26,6 +26,9 @@ pub(super) struct Doorsteps(HashMap<RelayId, (u64, oneshot::Sender<()>)>);
 /// It is free again once this is dropped. It resolves when a later knock has taken the place.
 pub(crate) type Doorstep = oneshot::Receiver<()>;
 
+/// A knock that is dated further ahead of the front's clock ranks below all that are not.
+const MOST_AHEAD_MS: u64 = 10_000;
+
 const KNOCK: Proof = Proof {
     purpose: "knock at this front",
     separator: ".",
@@ -49,17 +52,21 @@ pub(super) fn answer(desk: &Desk, server_name: &str) -> Option<Doorstep> {
     let (date_ms, proof) = server_name.strip_suffix(KNOCK_SUFFIX)?.split_once('.')?;
     let date_ms: u64 = date_ms.parse().ok()?;
     let partner = KNOCK.check(desk, proof, &date_ms.to_be_bytes())?;
-    desk.doorsteps.lock().take(partner, date_ms)
+    let now_ms = desk.moment().now().unix_ms;
+    desk.doorsteps.lock().take(partner, date_ms, now_ms)
 }
 
 impl Doorsteps {
-    fn take(&mut self, partner: RelayId, date_ms: u64) -> Option<Doorstep> {
+    fn take(&mut self, partner: RelayId, date_ms: u64, now_ms: u64) -> Option<Doorstep> {
+        let rank = |ms: u64| (ms <= now_ms + MOST_AHEAD_MS, ms);
         let holder = self.0.get(&partner).filter(|(_, it)| !it.is_closed());
-        holder.is_none_or(|(ms, _)| *ms < date_ms).then(|| {
-            let (holder, doorstep) = oneshot::channel();
-            self.0.insert(partner, (date_ms, holder));
-            doorstep
-        })
+        holder
+            .is_none_or(|(ms, _)| rank(*ms) < rank(date_ms))
+            .then(|| {
+                let (holder, doorstep) = oneshot::channel();
+                self.0.insert(partner, (date_ms, holder));
+                doorstep
+            })
     }
 }
 
@@ -89,12 +96,12 @@ impl Proof {
 fn a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it() {
     use oneshot::error::TryRecvError::{Closed, Empty};
     let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
-    let mut copy = doorsteps.take(partner, 1000).unwrap();
-    let mut fresh = doorsteps.take(partner, 2000).unwrap();
+    let mut copy = doorsteps.take(partner, 1000, 2000).unwrap();
+    let mut fresh = doorsteps.take(partner, 2000, 2000).unwrap();
     assert!(
         [1000, 2000]
             .iter()
-            .all(|ms| doorsteps.take(partner, *ms).is_none())
+            .all(|ms| doorsteps.take(partner, *ms, 2000).is_none())
     );
     assert_eq!(
         (copy.try_recv(), fresh.try_recv()),
@@ -102,7 +109,18 @@ fn a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it() {
     );
     drop(fresh);
     assert!(
-        doorsteps.take(partner, 500).is_some(),
+        doorsteps.take(partner, 500, 2000).is_some(),
         "its clock was set back"
     );
+}
+
+#[test]
+fn nor_does_one_from_when_the_partners_clock_was_fast() {
+    let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
+    let _copy = doorsteps.take(partner, 3_600_000, 1000).unwrap();
+    let still_fast = doorsteps.take(partner, 3_601_000, 2000);
+    assert!(still_fast.is_some());
+    let mended = doorsteps.take(partner, 3000, 3000);
+    assert!(mended.is_some());
+    assert!(doorsteps.take(partner, 3_600_000, 3000).is_none());
 }
