@@ -1,5 +1,6 @@
 //! `lantern relay`: the volunteer's commands.
 
+mod any_issuer;
 mod inspect;
 mod probe;
 

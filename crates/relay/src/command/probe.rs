@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, CertificateError, ClientConfig, RootCertStore};
 
+use super::any_issuer::AnyIssuer;
 use crate::operate::Status;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,13 +39,27 @@ pub async fn has_pages(relay: &RelayEntry, bucket: Bucket) -> bool {
     matches!(answer, Ok(Ok((Head { next: 1.. }, _))))
 }
 
-/// Asks as a browser would, through whatever web server stands in front of the relay.
-pub async fn as_a_browser(web_address: &str) -> Result<()> {
-    let url = format!("{web_address}/v1/status").parse()?;
-    tokio::time::timeout(TIMEOUT, browse(url)).await?
+/// Whose certificates are taken.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Issuers {
+    Known,
+    Any,
 }
 
-async fn browse(url: Uri) -> Result<()> {
+/// Asks as a browser would, through whatever web server stands in front of the relay.
+/// Returns whose certificates it had to take.
+pub async fn as_a_browser(web_address: &str) -> Result<Issuers> {
+    let url = format!("{web_address}/v1/status").parse()?;
+    let visit = |issuers| tokio::time::timeout(TIMEOUT, browse(&url, issuers));
+    match visit(Issuers::Known).await? {
+        Err(error) if error.downcast_ref().is_some_and(is_only_untrusted) => {
+            visit(Issuers::Any).await?.map(|()| Issuers::Any)
+        }
+        outcome => outcome.map(|()| Issuers::Known),
+    }
+}
+
+async fn browse(url: &Uri, issuers: Issuers) -> Result<()> {
     let authority = url.authority().context("it has no host")?;
     let (host, is_plain) = (
         authority.host().trim_matches(['[', ']']),
@@ -56,18 +71,15 @@ async fn browse(url: Uri) -> Result<()> {
     let socket = TcpStream::connect((host, port)).await?;
     let answer = match is_plain {
         true => get::<Status>(socket, authority.as_str(), url.path()).await,
-        false => match web_connector()
-            .connect(host.to_owned().try_into()?, socket)
-            .await
-        {
-            Err(error) if is_only_untrusted(&error) => return Ok(()),
-            stream => get(stream?, authority.as_str(), url.path()).await,
-        },
+        false => {
+            let stream = web_connector(issuers).connect(host.to_owned().try_into()?, socket);
+            get(stream.await?, authority.as_str(), url.path()).await
+        }
     };
     answer.map(drop)
 }
 
-fn web_connector() -> TlsConnector {
+fn web_connector(issuers: Issuers) -> TlsConnector {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let mut config =
@@ -77,6 +89,12 @@ fn web_connector() -> TlsConnector {
             .with_root_certificates(roots)
             .with_no_client_auth();
     config.alpn_protocols = vec![b"http/1.1".into()];
+    if issuers == Issuers::Any {
+        let verifier = AnyIssuer(config.crypto_provider().signature_verification_algorithms);
+        config
+            .dangerous()
+            .set_certificate_verifier(Arc::new(verifier));
+    }
     Arc::new(config).into()
 }
 

@@ -102,3 +102,23 @@ fn a_status_says_that_a_full_web_server_turns_browsers_away() {
     });
     assert!(!status(1).contains("browsers"), "{}", status(1));
 }
+
+#[test]
+fn a_status_checks_the_name_in_a_certificate_of_an_unknown_issuer() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let made = rcgen::generate_simple_self_signed(["other.test".into()]).unwrap();
+    fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    world.kill("r0");
+    world.start(
+        "r0",
+        "relay --dir r0 run --web-certificate chain.pem --web-key key.pem",
+    );
+    world.wait_until_clean();
+    let address = world.newest().relays[0].public_address.clone();
+    world.ok(&format!("fed set --web-address 0=https://{address} --in 3"));
+    world.ok("fed publish");
+    world.wait_for("the problem", || {
+        said(&world.run("relay --dir r0 status")).contains("not valid for name")
+    });
+}
