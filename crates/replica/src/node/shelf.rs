@@ -1,5 +1,6 @@
 //! The archive's upkeep: new pages in, old ones pruned, holes filled from peers, and all read back.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -237,9 +238,10 @@ impl Shelf {
         if !self.backfill.has_holes() || unwritten >= UNWRITTEN_BYTES {
             return;
         }
-        // The leader's uplink carries every live round, so it is asked last.
+        // The leader's uplink carries every live round, so only slow peers are asked after it.
         let mut peers = Vec::from_iter(group.gate.reports().map(|(peer, _)| peer));
-        peers.sort_by_key(|&peer| Some(peer) == group.leader());
+        let fast = fast_peers(group);
+        peers.sort_by_key(|peer| (!fast.contains(peer), Some(*peer) == group.leader()));
         peers.extend(self.former.keys());
         let times_ms = (group.now.steady_ms, group.transfer_ms());
         for (peer, numbers) in self.backfill.requests(peers, sources(group), times_ms) {
@@ -248,9 +250,35 @@ impl Shelf {
     }
 }
 
+/// A relay that has been replaced is in an earlier version.
+fn uplink_kbit(group: &Group, relay: RelayId) -> Option<u64> {
+    let directory = group.in_force();
+    let usual = directory
+        .settings
+        .uplink_mbit
+        .map(|it| 1000 * u64::from(it));
+    (1..=directory.version)
+        .rev()
+        .find_map(|it| group.setup.directories.version(it)?.relay(relay))
+        .map_or(usual, |it| directory.uplink_kbit(it))
+}
+
+/// The peers in touch, without those so slow that the rest send more without them.
+fn fast_peers(group: &Group) -> Vec<RelayId> {
+    let kbit = |peer| uplink_kbit(group, peer).unwrap_or(u64::MAX);
+    let mut peers = Vec::from_iter(group.gate.reports().map(|(peer, _)| peer));
+    if group.in_force().layout.is_some() {
+        peers.sort_by_key(|it| Reverse(kbit(*it)));
+        let best =
+            (1..=peers.len()).max_by_key(|&it| kbit(peers[it - 1]).saturating_mul(it as u64));
+        peers.truncate(best.unwrap_or(0));
+    }
+    peers
+}
+
 /// How many peers send old pages at once. At the whole pace phones leave their uplinks little room.
 fn sources(group: &Group) -> usize {
-    let followers = group.gate.reports().count().saturating_sub(1);
+    let followers = fast_peers(group).len().saturating_sub(1);
     (group.in_force().layout.as_ref()).map_or(1, |_| followers.max(1))
 }
 
@@ -259,28 +287,15 @@ fn speed(group: &Group, peer: RelayId) -> Option<u64> {
     let directory = group.in_force();
     let shards = directory.shards.iter();
     let held = shards.filter(|it| it.contains(&group.setup.me)).count();
-    // A relay that has been replaced is in an earlier version.
-    let kbit = |id| {
-        let mut versions = (1..=directory.version)
-            .rev()
-            .filter_map(|it| group.setup.directories.version(it));
-        let usual = directory
-            .settings
-            .uplink_mbit
-            .map(|it| 1000 * u64::from(it));
-        versions
-            .find_map(|it| it.relay(id))
-            .map_or(usual, |it| directory.uplink_kbit(it))
-    };
+    let kbit = |id| uplink_kbit(group, id);
     let own = kbit(group.setup.me).map(|it| it * OWN_PERCENT / 100 / held.max(1) as u64);
     // Peers that send at once send about as much each, so the slowest sets the speed.
-    let beside = group
-        .gate
-        .reports()
-        .map(|it| it.0)
-        .filter(|_| sources(group) > 1);
+    let fast = fast_peers(group);
+    let is_slow = group.gate.report_of(peer).is_some() && !fast.contains(&peer);
+    let at_once = if is_slow { 1 } else { sources(group) };
+    let beside = fast.into_iter().filter(|_| at_once > 1);
     let slowest = beside.chain([peer]).filter_map(kbit).min();
-    let peers = slowest.map(|it| it * PEER_PERCENT * sources(group) as u64 / 100);
+    let peers = slowest.map(|it| it * PEER_PERCENT * at_once as u64 / 100);
     own.into_iter().chain(peers).min()
 }
 

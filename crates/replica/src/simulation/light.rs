@@ -57,6 +57,21 @@ fn a_city_s_rounds_take_little_memory_and_are_seldom_written_to_the_log_again() 
     Ok(())
 }
 
+#[test]
+fn one_slow_uplink_does_not_slow_a_copy_from_fast_peers() -> Outcome {
+    const PAGES: u64 = 100;
+    let mut world = World::founded_with(1, 6, None, |it| {
+        lay_out(it, 2, 100);
+        it.settings.uplink_mbit = Some(1_000);
+        it.relays[1].uplink_kbit = Some(2_000);
+    });
+    world.publish(PAGES, 200_000)?;
+    world.damage(4, Damage::Wipe);
+    world.start(4);
+    world.run_until(8_000, "its pages", |it| it.hole(4, PAGES).is_none())?;
+    Ok(())
+}
+
 /// Each of four followers gives 4% of its gigabit.
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
