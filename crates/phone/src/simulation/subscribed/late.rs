@@ -183,6 +183,17 @@ fn so_it_is_if_the_other_two_are_silent_and_refuse_no_dial() {
     assert!(catches_up_in_time(6, &faults));
 }
 
+#[test]
+#[should_panic(expected = "open bug: old-disks-hide-holders")]
+fn a_team_that_lacks_the_pages_does_not_hide_the_replica_that_has_them() {
+    let (behind, holder) = (Fault::OutOfTouch, Fault::IsCutFrom(0b11));
+    assert!(catches_up_in_time(3, &[behind, Fault::Dead, holder]));
+    assert!(
+        catches_up_in_time(3, &[behind, behind, holder]),
+        "open bug: old-disks-hide-holders"
+    );
+}
+
 /// Two runs with no team, of a phone whose spare data for the day is down to so many whole pages.
 fn with_spare_pages(world: &World, pages: u64) -> Trial {
     let (mut trial, back_ms) = (Trial::new(world, 0), world.now_ms());
