@@ -10,6 +10,6 @@
 
 **Tried first.** Sending nothing if the form had changed. That was safe, but left an urgent correction unsent after she had pressed Send.
 
-**Its tester** found that what she typed after the press was then discarded unseen. That draft is now kept, and the console says what went. The form for logins had the first mistake too, and gave one person's passphrase to the next name.
+**Its tester** found that what she changed after the press was then discarded unseen. That draft is now kept, and the console says what went. The form for logins had the first mistake too, and gave one person's passphrase to the next name.
 
 **Test.** The scene "what comes into the form after the press is not sent".

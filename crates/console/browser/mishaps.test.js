@@ -70,11 +70,24 @@ scene("what comes into the form after the press is not sent", async () => {
     await message().fill("We meet on Sun");
     await page.getByRole("button", { name: /^Open: .*You owe 900/ }).click();
   });
-  await see("What you typed afterwards has not gone");
+  await see("What you changed afterwards has not gone");
   assert.deepEqual(["We meet on Saturday.", "We meet on Sun", "You owe 900."].map(copies), [1, 0, 0]);
   await page.getByRole("button", { name: /^Open: .*We meet on/ }).click();
   assert.equal(await message().inputValue(), "We meet on Sun");
   await page.locator("#drop-draft").click();
+});
+
+scene("an audience that is chosen after the press is not dropped unseen", async () => {
+  await write("A person", "The roof leaks.");
+  await page.getByLabel("Find by name").fill("ada");
+  await see("Goes to 1 person");
+  await lastPreview();
+  await whileSlow(async () => {
+    await button("Send").click();
+    await page.getByRole("radio", { name: "Everyone" }).check();
+  });
+  await see("What you changed afterwards has not gone");
+  assert.equal(await message().inputValue(), "The roof leaks.");
 });
 
 scene("an answer about one person is not applied to another whose form she opened meanwhile", async () => {

@@ -17,6 +17,8 @@ import { chosen } from "./send-values.js";
 const notice = $("div", "send-notice");
 /** The preview beside the form, until she changes anything. @type {Foreseen | undefined} */
 let shown;
+/** The drafts that she has changed since she pressed Send. @type {Set<Written>} */
+const changed = new Set();
 
 const showPreview = coalesced(form, async () => {
   const written = drafts.active();
@@ -206,7 +208,10 @@ async function agrees(foreseen, warnings) {
 }
 
 /** What goes is what she saw, whatever she does while the agent is slow. */
-const atPress = () => ({ typed: readForm(), read: shown, values: { ...drafts.active().values } });
+function atPress() {
+  changed.clear();
+  return { typed: readForm(), read: shown, values: { ...drafts.active().values } };
+}
 
 /** The preview that she has agreed to, if she has. @param {Written} written
  * @param {ReturnType<typeof atPress>} pressed @returns {Promise<Foreseen | undefined>} */
@@ -239,12 +244,6 @@ async function agreed(written, { typed, read, values }) {
   return (await agrees(foreseen, warnings)) ? foreseen : undefined;
 }
 
-/** @param {Written} written @param {import("./api.js").Draft} sent */
-function wasReworded(written, sent) {
-  const now = written === drafts.active() ? readForm() : { ...sent, text: written.values.text };
-  return JSON.stringify([now.text, now.texts]) !== JSON.stringify([sent.text, sent.texts]);
-}
-
 /** @param {Written} written */
 async function send(written) {
   const pressed = atPress();
@@ -253,9 +252,7 @@ async function send(written) {
   if (!foreseen || !drafts.has(written)) return;
   const isNew = !drafts.hasKey(written);
   written.tried = { ...foreseen.wanted, confirm: foreseen.it.plan, key: drafts.keyOf(written) };
-  written.triedValues = JSON.stringify(
-    wasReworded(written, foreseen.wanted) ? pressed.values : written.values,
-  );
+  written.triedValues = JSON.stringify(changed.has(written) ? pressed.values : written.values);
   await drafts.save();
   const { purpose, original } = foreseen.written;
   const { repeat } = await (purpose === "edit"
@@ -267,10 +264,10 @@ async function send(written) {
       "Lantern is not answering, and the alert may have gone. Press Send again without changing it, and it goes only once.",
     );
   });
-  if (wasReworded(written, foreseen.wanted)) {
+  if (changed.has(written)) {
     await drafts.forgetTry(written);
     throw new Error(
-      "It went as it was when you pressed Send; see Sent. What you typed afterwards has not gone.",
+      "It went as it was when you pressed Send; see Sent. What you changed afterwards has not gone.",
     );
   }
   finish(written, repeat);
@@ -302,7 +299,11 @@ act($("button", "draft-to-new"), () => {
   restore();
   showSend();
 });
-form.addEventListener("input", update);
+form.addEventListener("input", ({ target }) => {
+  // The form itself announces a search's answer.
+  if (form.ariaBusy && target !== form) changed.add(drafts.active());
+  update();
+});
 // How long an alert takes depends on whether anything is going out.
 addEventListener("connectionchange", () => {
   if (!$("section", "screen-send").hidden && !form.ariaBusy) showPreview();
