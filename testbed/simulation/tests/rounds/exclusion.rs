@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use lantern_protocol::Round;
+use lantern_protocol::{Round, Signature};
 use lantern_round::{Refusal, ToAgent};
 use lantern_simulation::Frame;
 
@@ -23,6 +23,8 @@ fn a_leader_cannot_keep_certified_receipts_from_one_agent() {
     let mut world = one_shard(30);
     let replicas = world.keys.directory.replicas(Shard(0)).to_vec();
     let starved = Vec::from_iter(replicas[3..].iter().map(|it| Party::Relay(it.0.into())));
+    let withheld = Rc::new(Cell::new(0));
+    let count = Rc::clone(&withheld);
     let hoarding = Sending(move |to, frame| {
         let is_kept = match &frame {
             Frame::Raft(_, message) => match raft_kind(message) {
@@ -33,10 +35,12 @@ fn a_leader_cannot_keep_certified_receipts_from_one_agent() {
             Frame::ToAgent(ToAgent::Receipt(_)) => to == Party::Agent(0),
             _ => false,
         };
+        count.set(count.get() + u32::from(is_kept && matches!(frame, Frame::Raft(..))));
         Vec::from_iter((!is_kept).then_some((to, frame)))
     });
     world.alter(first_leader(&world), hoarding);
     world.run(30 * ROUND_MS);
+    assert!(withheld.get() > 0);
     let pages = published(&world);
     let with_others = &pages & &offered(&world, 1);
     assert_eq!(&with_others - &offered(&world, 0), BTreeSet::new());
@@ -44,9 +48,13 @@ fn a_leader_cannot_keep_certified_receipts_from_one_agent() {
 
 /// The tags of a replica's message and of the Raft message in it.
 fn raft_kind(message: &[u8]) -> Option<(u8, u8)> {
-    type Header = (u32, BTreeMap<RelayId, (u64, u64)>, u64, u8);
-    let ((.., kind), rest) =
-        postcard::take_from_bytes::<Header>(message.strip_prefix(&[3])?).ok()?;
+    type Header = (
+        u32,
+        BTreeMap<RelayId, (u64, u64, Option<Signature>)>,
+        u64,
+        u8,
+    );
+    let ((.., kind), rest) = postcard::take_from_bytes::<Header>(message.get(1..)?).ok()?;
     let (_term, inner) = postcard::from_bytes::<(u64, u8)>(rest).unwrap_or_default();
     Some((kind, inner))
 }
