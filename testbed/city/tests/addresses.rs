@@ -1,6 +1,6 @@
 //! Faults while all phones share a few addresses, as behind carriers or a proxy.
 
-use lantern_city::{Case, Outcome, Scenario, Size, run};
+use lantern_city::{Case, Greed, Outcome, Scenario, Size, run};
 
 const SMALL: Size = Size {
     relays: 12,
@@ -61,5 +61,24 @@ fn links_that_are_too_small_lower_the_pace_while_every_relay_is_up() {
     assert!(
         together.rounds.skipped > 0 && together.all().late <= apart.all().late,
         "open bug: few-addresses-overfill"
+    );
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: one-address-lowers-pace")]
+fn one_client_lowers_no_pace_while_a_site_is_dark() {
+    let [alone, beside] = [None, Some((Greed::Streams, 400))].map(|greed| {
+        run(Scenario {
+            pace: Some(8),
+            greed,
+            duration_ms: 120_000,
+            ..Case::DarkSite.scenario(SMALL)
+        })
+    });
+    assert_eq!(alone.rounds.skipped, 0);
+    assert_eq!(
+        beside.rounds.skipped, 0,
+        "open bug: one-address-lowers-pace"
     );
 }
