@@ -116,6 +116,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [K14, K17: six replicas](six-replicas.md)
 - [Going back after clocks that were ahead](going-back.md)
 - [Deciding a page before signing it](locks.md)
+- [What the locks and the shorter runs cost](cost-of-locks-and-short-runs.md)
 
 ## Links
 

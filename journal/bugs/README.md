@@ -423,6 +423,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Two fronts that dawdle in turn make an old backlog late (open)](two-dawdlers.md)
 - [Open: after a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
 - [A block that could not be dated held wanted alerts back](undated-block-holds-alerts.md)
+- [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
 
 ## Phones: clocks
 
@@ -495,6 +496,9 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A recorded handshake held a replica's reserved places](copied-knock.md)
 - [Dozing phones were late in a crowd, and after all relays restarted](dozing-in-a-crowd.md)
 - [Phones behind a few addresses overfill the links, and the pace stays (open)](few-addresses-overfill.md)
+- [A knock from a fast clock held a replica's reserved place](future-knock-holds-place.md)
+- [One address can lower the pace while relays are down (open)](one-address-lowers-pace.md)
+- [One slow relay slowed every copy in its shards](one-slow-uplink-slows-every-copy.md)
 
 ## Light reads, which subscriptions replaced
 
@@ -556,7 +560,8 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Open: a liar stops three replicas, or five that it also cuts apart](odd-shard-stopped-by-a-liar.md)
 - [Open: a replica that missed clocks that were ahead cannot help its shard go back](replica-missed-false-time.md)
 - [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
-- [Open: a lie about a change of voters, with reboots, can stop a shard](swap-stopped-by-a-liar.md)
+- [Open: a lie about a change of voters can stop a shard](swap-stopped-by-a-liar.md)
+- [A test's lying leader withheld nothing from its followers](hoarding-leader-hoarded-nothing.md)
 
 ## Replication: replacing and adding relays
 
@@ -640,6 +645,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A stopped shard's replicas said that they were healthy](stopped-shard-is-healthy.md)
 - [A relay that had no connections left said that it was healthy](tops-full-relay-is-healthy.md)
 - [A newcomer's disk of any size passed its preflight](tops-newcomer-disk-says-room.md)
+- [A self-signed certificate for another name passed the relay's status](untrusted-certificate-is-healthy.md)
 
 ## Upgrades
 
