@@ -562,6 +562,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
 - [Open: a lie about a change of voters can stop a shard](swap-stopped-by-a-liar.md)
 - [A test's lying leader withheld nothing from its followers](hoarding-leader-hoarded-nothing.md)
+- [A shard skips rounds on links that are nearly full (open)](nearly-full-links-lose-rounds.md)
 
 ## Replication: replacing and adding relays
 
