@@ -65,6 +65,18 @@ fn a_short_alert_waits_about_a_quarter_of_a_cycle_at_most() {
 }
 
 #[test]
+#[should_panic(expected = "open bug: lone-alert-waits-its-turn")]
+fn every_organizer_of_a_city_has_a_turn_for_a_lone_alert_within_10_s() {
+    let directory = zipf(318_000);
+    let pages = (0..300).map(|whose| most_pages(&directory, whose, 1));
+    let wait_ms = pages.max().unwrap() * u64::from(directory.settings.round_ms);
+    assert!(
+        wait_ms <= 10_000,
+        "open bug: lone-alert-waits-its-turn: {wait_ms} ms"
+    );
+}
+
+#[test]
 fn one_senders_list_of_the_whole_peak_has_its_turns_within_two_minutes() {
     // The fullest bucket has about 2,500 records, at 13 to a column, and the text five times.
     let columns = 200;
