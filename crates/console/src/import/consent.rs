@@ -3,9 +3,9 @@
 
 use lantern_agent::headings::{is_among, simplify};
 
-use super::cell::whole_number;
+use super::cell::{self, whole_number};
 use super::dates::{self, Date};
-use super::headings::{Consent, speaks_of_leaving};
+use super::headings::{self, Consent, speaks_of_leaving};
 
 // These are as `simplify` leaves a value.
 const YES: &str = "yes y true t 1 x on checked ticked si sí sim oui ja vrai wahr verdadero";
@@ -46,10 +46,27 @@ pub fn has_opted_out(value: &str, consent: Consent) -> Option<bool> {
     blank.or_else(|| word(value)).or_else(dated).or_else(other)
 }
 
+/// A blank may be how a column of opt-ins says no, if it has boxes, or a yes and no other way.
+pub fn of_column<'a>(cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> Consent {
+    let sense = headings::sense(heading).unwrap_or(Consent::OptOut);
+    let any = |says: &dyn Fn(&str) -> bool| cells.clone().map(cell::value).any(says);
+    let is_no = |it: &str| has_opted_out(it, sense) == Some(true);
+    // Under "Opt-in time", a missing date says nothing.
+    let takes_dates = headings::is_opt_out(heading);
+    let is_yes = |it: &str| {
+        is_among(&simplify(it), IN)
+            || ((takes_dates || is_yes_or_no(it))
+                && has_opted_out(it, Consent::OptOut) == Some(true))
+    };
+    match sense == Consent::OptIn && (has_boxes(cells.clone()) || (any(&is_yes) && !any(&is_no))) {
+        true => Consent::Ticks,
+        false => sense,
+    }
+}
+
 /// Some programs write nothing at all for a box that is not ticked.
-pub fn of_column<'a>(mut cells: impl Iterator<Item = &'a str>, sense: Consent) -> Consent {
-    let has_boxes = sense == Consent::OptIn && cells.any(|it| is_among(&simplify(it), TICKS));
-    if has_boxes { Consent::Ticks } else { sense }
+pub fn has_boxes<'a>(mut cells: impl Iterator<Item = &'a str>) -> bool {
+    cells.any(|it| is_among(&simplify(it), TICKS))
 }
 
 pub fn is_yes_or_no(value: &str) -> bool {

@@ -9,6 +9,7 @@ use super::cell::{self, FAULT_MARK};
 use super::consent::{self, has_opted_out};
 use super::headings::{self, Consent, id_rank};
 use super::options::Choices;
+use super::rows::is_code;
 use super::table::{Row, STATUS_HEADING, Table};
 use super::{Column, Role};
 use super::{Error, Report, TOP_ROWS, quote};
@@ -90,10 +91,15 @@ impl Layout {
         let (names, mut sources) = (assigned.names, assigned.sources);
         report.names = Vec::from_iter(names.iter().map(|it| columns[*it].heading.clone()));
         let headed = header.map_or(columns.len(), Row::filled_width);
+        let ids = Vec::from_iter((0..columns.len()).filter(|it| columns[*it].role == Role::Id));
+        let is_id = |it: &str| is_code(it) || (options.keep_doubtful_rows && !it.is_empty());
+        let people = (table.rows().skip(first))
+            .filter(|row| !row.is_lone() || ids.iter().any(|it| is_id(row.cell(*it))));
         let mut questions = Vec::new();
         for (index, column) in columns.iter_mut().enumerate() {
             let full = table.rows().skip(first).filter(|row| !row.is_lone());
             let mut cells = full.map(|row| row.cell(index));
+            let answers = people.clone().map(|row| row.cell(index));
             let is_again = |it: usize| match export {
                 Some(_) => given(it) == given(index) && !EXPORT_HEADINGS.contains(&given(it)),
                 None => group_key(given(it)) == group_key(given(index)),
@@ -114,6 +120,13 @@ impl Layout {
                 {
                     "says who has opted out"
                 }
+                _ if column.role == Role::OptOut
+                    && !is_settled(answers.clone(), sources[index])
+                    && consent::of_column(answers.clone(), given(index)) == Consent::Ticks
+                    && answers.clone().any(cell::is_placeholder) =>
+                {
+                    "may opt out everyone whose box is not ticked, or whose cell is blank"
+                }
                 _ if sources[index] != Source::Guessed => continue,
                 _ if index >= headed && cells.any(|it| !it.is_empty()) => {
                     "has values and no heading"
@@ -127,18 +140,11 @@ impl Layout {
                 {
                     "may say who has opted out"
                 }
-                Some(sense)
-                    if column.role == Role::OptOut
-                        && consent::of_column(cells.clone(), sense) == Consent::Ticks
-                        && opts_out_by_sense(cells.clone(), sense, given(index)) =>
-                {
-                    "may opt out everyone whose box is not ticked"
-                }
-                Some(sense)
+                Some(_)
                     if column.role == Role::Field
                         && export.is_none()
                         && !headings::is_about_something_else(given(index))
-                        && opts_out_by_sense(cells, sense, given(index)) =>
+                        && opts_out_by_sense(answers, given(index)) =>
                 {
                     "may say who has opted out"
                 }
@@ -163,7 +169,7 @@ impl Layout {
         let consent = |index: usize| match columns[index].role {
             Role::OptOut => {
                 let cells = table.rows().skip(first).map(|row| row.cell(index));
-                Some(chosen_consent(cells, given(index)))
+                Some(chosen_consent(cells, given(index), sources[index]))
             }
             Role::Field if export.is_none() && sources[index] == Source::Guessed => {
                 headings::is_own_status(given(index)).then_some(Consent::Status)
@@ -258,13 +264,22 @@ fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
     }
 }
 
+/// Whether she has said that a blank is a no. A remembered choice may be of a file that had none.
+fn is_settled<'a>(cells: impl Iterator<Item = &'a str>, source: Source) -> bool {
+    source == Source::Chosen || (source == Source::Remembered && consent::has_boxes(cells))
+}
+
 /// How a column of opt-outs says so. Where a status has words such as "unsubscribed", its other
 /// words are no refusal.
-fn chosen_consent<'a>(mut cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> Consent {
-    let usual = consent::of_column(
-        cells.clone(),
-        headings::sense(heading).unwrap_or(Consent::OptOut),
-    );
+fn chosen_consent<'a>(
+    mut cells: impl Iterator<Item = &'a str> + Clone,
+    heading: &str,
+    source: Source,
+) -> Consent {
+    let usual = match consent::of_column(cells.clone(), heading) {
+        Consent::Ticks if !is_settled(cells.clone(), source) => Consent::OptIn,
+        usual => usual,
+    };
     let is_out = |it, consent| has_opted_out(cell::value(it), consent) == Some(true);
     let has_words = headings::is_status(heading)
         && cells.clone().any(|it| is_out(it, Consent::Status))
@@ -280,20 +295,16 @@ fn opts_out_of_something<'a>(mut cells: impl Iterator<Item = &'a str>, heading: 
 }
 
 /// Whether a cell would opt someone out if its column were taken at its word, and not as it is.
-fn opts_out_by_sense<'a>(
-    mut cells: impl Iterator<Item = &'a str> + Clone,
-    sense: Consent,
-    heading: &str,
-) -> bool {
-    let sense = consent::of_column(cells.clone(), sense);
+fn opts_out_by_sense<'a>(mut cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> bool {
+    let sense = consent::of_column(cells.clone(), heading);
     let is_number = |it: &str| it.contains(char::is_numeric) && !it.contains(char::is_alphabetic);
     let is_amount = |it: &str| is_number(it) && has_opted_out(it, sense).is_none();
-    // Under "Subscription", a 0 among such numbers is no refusal.
-    let has_amounts = sense == Consent::OptIn && cells.clone().any(is_amount);
+    // Under "Subscription", a 0 or a blank among such numbers is no refusal.
+    let has_amounts = sense != Consent::OptOut && cells.clone().any(is_amount);
     cells.any(|cell| {
         let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
         is_out(sense)
-            && !(has_amounts && is_number(cell))
+            && !(has_amounts && (is_number(cell) || cell.is_empty()))
             && !(headings::is_own_status(heading) && is_out(Consent::Status))
     })
 }

@@ -341,7 +341,7 @@ impl List {
         };
         person.check().map_err(|error| error.to_string())?;
         let mut opted_out = false;
-        for (column, consent) in &self.layout.consents {
+        for (column, consent) in layout.consents.iter().filter(|it| !unread.contains(&it.0)) {
             let (heading, value) = (&columns[*column].heading, value(*column));
             opted_out |= consent::has_opted_out(value, *consent).ok_or_else(|| {
                 let how = match consent {

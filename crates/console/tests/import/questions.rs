@@ -322,3 +322,24 @@ fn a_box_that_is_not_ticked_under_subscribed_is_a_question() {
     assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
     assert_eq!(people("id,Name,Subscribed\n1,Ana,checked\n", ""), ["1/Ana"]);
 }
+
+#[test]
+fn a_blank_under_subscribed_is_a_question_where_nothing_else_says_no() {
+    for yes in ["x", "Yes", "TRUE", "1", "sí", "subscribed", "3 May 2030"] {
+        for blank in ["", "-"] {
+            let list = format!("id,Name,Subscribed\n1,Ana,{yes}\n2,Bo Li,{blank}\n");
+            assert_stops(&list, "", "whose box is not ticked");
+            let chosen = people(&list, "opt_out=Subscribed");
+            assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
+            assert_eq!(people(&list, "skip=Subscribed"), ["1/Ana", "2/Bo Li"]);
+        }
+    }
+    let bare = "Email,Subscribed\na@example.org,checked\nb@example.org,\n";
+    assert_stops(bare, "", "whose box is not ticked");
+    let with_no = "id,Name,Subscribed\n1,Ana,yes\n2,Bo Li,\n3,Cy,no\n";
+    assert_eq!(people(with_no, ""), ["1/Ana", "2/Bo Li", "3/Cy/opted out"]);
+    let unread = "id,Name,Subscribed\n1,Ana,x\n2,Bo Li,#N/A\n";
+    assert_eq!(people(unread, "opt_out=Subscribed"), ["1/Ana", "2/Bo Li"]);
+    let timed = "id,Name,OPTIN_TIME\n1,Ana,2030-05-03\n2,Bo Li,\n";
+    assert_eq!(people(timed, "")[1], "2/Bo Li");
+}

@@ -46,3 +46,12 @@ fn a_group_can_be_renamed_to_another_spelling() {
     let groups = her.person("1").person.groups;
     assert!(groups.contains("North"));
 }
+
+#[test]
+fn a_choice_for_a_list_with_no_blanks_opts_out_no_blank_in_the_next() {
+    let her = Organizer::start();
+    let list = "id,Name,Subscribed\n1,Ana,yes\n";
+    her.import(list, "--opt-out Subscribed").unwrap();
+    let question = her.import(&format!("{list}2,Bo Li,\n"), "").unwrap_err();
+    assert!(question.contains("whose cell is blank"), "{question}");
+}
