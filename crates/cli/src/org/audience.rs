@@ -82,7 +82,7 @@ impl Whom {
         let (mut all, mut given) = (earlier, Vec::new());
         for [whom, text] in self.text_for.as_chunks().0 {
             let (field, value) = field_value(whom)?;
-            let (key, text) = (value_key(&value), &super::text::read_positional(text)?);
+            let (key, text) = (value_key(&value), &super::text::read_value(text)?);
             ensure!(!given.contains(&key), "{value:?} has two texts");
             let texts = all.get_or_insert_with(|| Texts {
                 field: field.clone(),

@@ -29,6 +29,18 @@ pub fn read(argument: &str) -> Result<String> {
     Ok(text.trim_end_matches(['\r', '\n']).into())
 }
 
+/// The same as an option's value, which `--` cannot escape. If she left the text out, the next option stands here.
+pub fn read_value(argument: &str) -> Result<String> {
+    let name = argument.strip_prefix("--");
+    let is_option =
+        name.is_some_and(|it| it.chars().next().is_none_or(|it| it.is_ascii_alphabetic()));
+    ensure!(
+        !is_option && argument != "-h",
+        "expected a text, and not {argument:?}; if it is the text, put - in its place and give it on standard input"
+    );
+    read(argument)
+}
+
 /// The same among options. A text may start with a minus, but a mistyped option must not be sent as one.
 pub fn read_positional(argument: &str) -> Result<String> {
     let name = argument.trim_start_matches('-');
@@ -36,7 +48,7 @@ pub fn read_positional(argument: &str) -> Result<String> {
     let mut escaped = std::env::args_os().skip_while(|it| it != "--");
     ensure!(
         !is_option || escaped.any(|it| it == argument),
-        "there is no such option; if it is the text, put -- before it"
+        "there is no such option; if it is the text, put it last, with -- before it"
     );
     read(argument)
 }

@@ -69,3 +69,20 @@ fn a_repeat_that_waits_for_an_erased_alert_ends_as_that_did() {
     send(&world, "--all --wait --key vote", "Friday");
     [agent, phone].into_iter().for_each(kill);
 }
+
+#[test]
+fn another_text_may_start_with_a_dash_and_is_never_an_option() {
+    let her = with_a_member();
+    her.run("add ana --field L=es");
+    her.run("send --all --text-for L=es -Hola Hello");
+    for rest in ["-- -Hola", "--urgent Hello"] {
+        let refused = org(&her.root, &format!("send --all --text-for L=es {rest}")).output();
+        assert!(String::from_utf8_lossy(&refused.unwrap().stderr).contains("standard input"));
+    }
+    let page: AlertsPage = her.client.get("alerts", &()).unwrap();
+    assert_eq!(page.alerts.len(), 1);
+    assert_eq!(
+        page.alerts[0].texts.as_ref().unwrap().variants[0].text,
+        "-Hola"
+    );
+}
