@@ -18,6 +18,7 @@ At first a copy belonged to one alert, one spelling and one reader. That left [e
 Now `keep` gives every series that merges the field an **edition** of it: the whole field as it was. The list's commit writes that, with the number of the first person who came later.
 From then on every change to the field is copied for the edition, whoever the audience is and whatever the text says. A copy has all spellings of the field.
 A `keep` that names no field makes editions only of those that change for someone who is already on the roster.
+If it settles no question, scheduled alerts [hold its newcomers](bugs/newcomer-before-the-list.md) instead.
 
 | Her text | A change to a value in it |
 | --- | --- |

@@ -6,6 +6,6 @@
 
 **Cause.** A renaming leads from one key to another, and these two have the same key.
 
-**Fix.** A group may be renamed to its own key. That renaming gives the spelling until someone has it, and the roster then goes by hers. Fields and values still cannot be respelled.
+**Fix.** A group may be renamed to its own key. That renaming gives the spelling until someone has it, and the roster then goes by hers. [Fields and values](field-cannot-be-respelled.md) came later.
 
 **Test.** `a_group_can_be_renamed_to_another_spelling`.

@@ -10,6 +10,6 @@
 
 **What failed.** Closing every field of the newcomer's also froze fields that had not changed. The first fix also held a newcomer whose code had since been mended, as its tester found. The note is now for each field, and a mended value takes him off it.
 
-**Limit.** Until a field changes for someone else, nothing tells his code from his flat's number, and he gets both. `--keep-field` names the field at once.
+That left [the ballot that starts before the list comes](newcomer-before-the-list.md).
 
 **Test.** `a_newcomer_who_is_added_before_the_next_list_gets_none_of_its_codes`.

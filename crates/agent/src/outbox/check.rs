@@ -146,7 +146,7 @@ impl Checker<'_> {
         let (number, original) = self.outbox.find(self.store, id)?;
         let series = original.place.series.unwrap_or(number);
         let view = View::load(self.store, series, submission.edits.and(Some(number)))?;
-        let earlier = match view.editions.closed.is_empty() {
+        let earlier = match view.editions.closed.is_empty() && view.editions.awaited.is_empty() {
             true => RoaringBitmap::new(),
             false => self.audience_now(&original)?,
         };

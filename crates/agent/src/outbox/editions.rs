@@ -31,6 +31,8 @@ pub struct Edition {
     pub people: Vec<Range<u32>>,
     /// Those for whom a list had it keep a blank.
     pub blanks: RoaringBitmap,
+    /// Those whose blank the organizer has since filled with the roster's value.
+    pub released: RoaringBitmap,
 }
 
 /// A series' editions, under the number of its first alert. Its other fields are as on the roster.
@@ -40,6 +42,8 @@ pub struct Editions {
     /// By the field's key, those who came with a list whose values were kept from the series. No later
     /// edition has them.
     pub newcomers: BTreeMap<String, RoaringBitmap>,
+    /// Those of them whose own values were all that there was to keep. They have a blank even with no edition.
+    pub awaited: BTreeMap<String, RoaringBitmap>,
 }
 
 impl Row for Editions {
@@ -51,8 +55,7 @@ impl Edition {
         self.people.iter().any(|it| it.contains(&person))
     }
 
-    /// Those of `people` who may lack a value in it, although they have one on the roster.
-    pub fn may_lack(&self, people: &RoaringBitmap) -> RoaringBitmap {
+    fn may_lack(&self, people: &RoaringBitmap) -> RoaringBitmap {
         let mut later = people.clone();
         for range in &self.people {
             later.remove_range(range.clone());
@@ -83,7 +86,27 @@ impl Editions {
 
     /// Whether the field was kept from before she had a value for it.
     pub fn withholds(&self, field: &str, person: u32) -> bool {
-        (self.of(&group_key(field))).is_some_and(|it| !it.has(person) || it.blanks.contains(person))
+        self.may_lack(&group_key(field), &[person].into())
+            .contains(person)
+    }
+
+    /// Those of `people` who may lack a value in the series, although they have one on the roster.
+    pub fn may_lack(&self, key: &str, people: &RoaringBitmap) -> RoaringBitmap {
+        let awaited = self.awaited.get(key).map(|it| it & people);
+        let others = self.of(key).map(|it| it.may_lack(people));
+        awaited.unwrap_or_default() | others.unwrap_or_default()
+    }
+
+    pub fn awaits(&self, key: &str, person: u32) -> bool {
+        self.awaited.get(key).is_some_and(|it| it.contains(person))
+    }
+
+    /// The organizer has given these people a value for the series.
+    pub fn admit(&mut self, key: &str, people: &RoaringBitmap) {
+        for all in [&mut self.newcomers, &mut self.awaited] {
+            all.entry(key.into()).and_modify(|it| *it -= people);
+            all.retain(|_, it| !it.is_empty());
+        }
     }
 
     /// The people of an edition that is closed when the roster ends at `end`.

@@ -17,7 +17,7 @@ use crate::roster::roles::Roles;
 use crate::roster::rows;
 use crate::store::{Row, Store, Table, unless_damaged};
 
-static BLANK: Values = Values {
+pub(super) static BLANK: Values = Values {
     fields: Vec::new(),
     built_in: None,
 };
@@ -121,7 +121,7 @@ impl Kept {
             Some(Copied::Present) => None,
             None => (!edition.has(person)).then_some(&BLANK),
         };
-        values.filter(|it| *it != present)
+        values.filter(|it| *it != present && !(it.is_blank() && edition.released.contains(person)))
     }
 }
 
@@ -151,6 +151,14 @@ impl View {
         }
         for ((_, key), values) in kept.texts.iter().filter(|it| Some(it.0.0) == self.alert) {
             values.put(&mut person, key);
+        }
+        for (key, _) in self
+            .editions
+            .awaited
+            .iter()
+            .filter(|it| it.1.contains(number))
+        {
+            BLANK.put(&mut person, key);
         }
         (!self.is_damaged).then_some(person)
     }

@@ -82,6 +82,26 @@ impl Mergings {
         self.latest.get(&edition.key) == Some(&edition.id.rank)
     }
 
+    pub(super) fn takes_changes(&self, series: &Editions, key: &str) -> bool {
+        series.of(key).is_none_or(|it| self.is_latest(it))
+    }
+
+    /// Whether any series has kept anyone's value from its texts.
+    pub(super) fn may_withhold(&self, key: &str) -> bool {
+        (self.series.values()).any(|it| it.of(key).is_some() || it.awaited.contains_key(key))
+    }
+
+    /// Whether her value is kept from an alert that has this edition, or that gets it if it is new.
+    pub(super) fn came_later(&self, (id, key): (EditionId, &str), person: u32) -> bool {
+        let id = Some(id).filter(|it| self.editions.contains_key(it));
+        let all = self
+            .alerts
+            .values()
+            .filter_map(|it| self.series.get(&it.series));
+        all.filter(|it| it.of(key).map(|it| it.id) == id)
+            .any(|it| it.newcomers.get(key).is_some_and(|it| it.contains(person)))
+    }
+
     pub fn fields(&self) -> impl Iterator<Item = &String> {
         self.fields.iter()
     }

@@ -26,6 +26,7 @@ pub mod mergings;
 mod naming;
 mod needs;
 mod recipients;
+mod releases;
 mod restored;
 pub mod revision;
 pub mod rewording;

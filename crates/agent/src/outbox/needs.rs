@@ -184,10 +184,9 @@ impl Checker<'_> {
         let (view, mut unfilled) = (view.unwrap_or_default(), BTreeSet::new());
         let fields = alert.merged_fields().filter(|it| !merge::is_built_in(it.0));
         for (field, text) in BTreeSet::from_iter(fields) {
-            let edition = view.editions.of(&group_key(field));
-            let others = edition.map(|it| it.may_lack(&readers[text]));
+            let others = view.editions.may_lack(&group_key(field), &readers[text]);
             let blank = self.roster.blank(self.store, field)? & &readers[text];
-            for person in blank | others.unwrap_or_default() {
+            for person in blank | others {
                 let details = view.details((self.store, &self.roster.roles), person)?;
                 if details.is_some_and(|it| merge::value(&it, field).is_none()) {
                     unfilled.insert(format!("the field {field:?}"));

@@ -11,9 +11,10 @@ use rand::RngExt;
 use roaring::RoaringBitmap;
 
 use super::editions::{Edition, EditionId, Editions};
-use super::kept::{Copied, Kept, Values};
+use super::kept::{BLANK, Copied, Kept, Values};
 use super::merge;
 use super::mergings::{Merging, Mergings};
+use super::releases::Releases;
 use crate::error::{Affected, Error};
 use crate::roster::Roster;
 use crate::roster::departures::{Departure, DepartureKind};
@@ -37,6 +38,9 @@ pub struct Rewording {
     newcomers: u32,
     /// By the field's key, those whose new value the alerts take.
     mended: BTreeMap<String, RoaringBitmap>,
+    releases: Releases,
+    /// The answers settle a question. If they settle none, they can only be about newcomers or the held.
+    is_asked: bool,
 }
 
 struct Noted {
@@ -82,7 +86,24 @@ impl Rewording {
         self.noted.clear();
         self.open.clear();
         self.mended.clear();
-        self.newcomers = 0;
+        (self.newcomers, self.releases, self.is_asked) = Default::default();
+    }
+
+    /// The keys of the fields in which a value that stays as it is may release a held text.
+    pub fn releasable(&self, alerts: &Mergings) -> Vec<String> {
+        let named = self
+            .takes_new
+            .iter()
+            .filter(|it| *it.1)
+            .filter_map(|it| it.0.as_ref());
+        named
+            .filter(|it| alerts.may_withhold(it))
+            .cloned()
+            .collect()
+    }
+
+    pub fn released(&self) -> impl Iterator<Item = (&String, &RoaringBitmap)> {
+        self.releases.people().filter(|_| !self.is_asked)
     }
 
     /// Takes one person's details, and what headings stand for, before the change and after it.
@@ -105,6 +126,13 @@ impl Rewording {
             old_roles.expand(before.clone()),
             new_roles.expand(after.clone()),
         );
+        for key in self.releasable(alerts) {
+            let present = Values::of(&was, &key);
+            let is_repeated = present == Values::of(&is, &key);
+            self.releases
+                .noted
+                .push((key, before.id.clone(), present, is_repeated));
+        }
         let changed = |field: &String| {
             let today = renamings.field(field).unwrap_or(field);
             let (old, new) = (merge::value(&was, field), merge::value(&is, today));
@@ -157,7 +185,7 @@ impl Rewording {
             match self.takes_new(field) {
                 Some(false) if is_named => drop(self.close(alerts, key)),
                 // An answer for all fields keeps only those that change for someone on the roster.
-                Some(_) => {}
+                Some(_) => self.is_asked |= alerts.growing.iter().any(|it| lacks_her(&it)),
                 None => {
                     if let Some(alert) = alerts.growing.iter().find(lacks_her)
                         && asked.insert(key)
@@ -184,6 +212,7 @@ impl Rewording {
         (alerts, renamings): (&Mergings, &Renamings),
         (roster, store): (&Roster, &Store),
     ) -> Result<Vec<(u32, Kept)>, Error> {
+        self.releases.settle(alerts, roster, store)?;
         let noted = std::mem::take(&mut self.noted).into_iter();
         let noted = noted.filter_map(|it| Some((roster.number(&it.id).ok()?, (it, Vec::new()))));
         let mut noted = BTreeMap::from_iter(noted);
@@ -251,11 +280,15 @@ impl Rewording {
             kept.editions.insert(edition.id, copy);
         }
         if answer == Some(false) && !value.is_renaming && alerts.has_present(&key) {
-            keeping.push(self.close(alerts, key));
+            keeping.push(self.close(alerts, key.clone()));
         }
         for id in keeping {
-            (kept.editions).insert(id, Copied::Fixed(value.present.clone()));
-            if value.present.is_blank() {
+            let values = match alerts.came_later((id, &key), person) {
+                true => &BLANK,
+                false => &value.present,
+            };
+            (kept.editions).insert(id, Copied::Fixed(values.clone()));
+            if values.is_blank() {
                 self.blanks.entry(id).or_default().insert(person);
             }
         }
@@ -263,7 +296,7 @@ impl Rewording {
 
     /// A text that has gone stays as it was. Returns false if only the organizer can say what hers is to be.
     fn copy_for_text(
-        &self,
+        &mut self,
         (alerts, renamings): (&Mergings, &Renamings),
         (person, value, alert): (u32, &NewValue, &Merging),
         kept: &mut Kept,
@@ -292,6 +325,7 @@ impl Rewording {
         if answer == Some(true) {
             kept.texts.remove(&place);
         }
+        self.is_asked |= value.old.is_some();
         let is_settled = |it| !(is_in_edition && alerts.is_latest(it));
         answer.is_some() || edition.map_or(value.old.is_none(), is_settled)
     }
@@ -318,19 +352,28 @@ impl Rewording {
                         key,
                         people,
                         blanks: RoaringBitmap::new(),
+                        released: RoaringBitmap::new(),
                     });
-                } else if let Some(mended) = self.mended.get(&key) {
-                    editions.newcomers.entry(key).and_modify(|it| *it -= mended);
                 } else if self.takes_new(field) == Some(false)
                     && self.newcomers > 0
                     && !roles.says_who_she_is(field)
                 {
-                    let newcomers = editions.newcomers.entry(key).or_default();
-                    newcomers.insert_range(first_new..first_new + self.newcomers);
+                    let people = RoaringBitmap::from_iter(first_new..first_new + self.newcomers);
+                    if alert.is_scheduled && !self.is_asked {
+                        *editions.awaited.entry(key.clone()).or_default() |= &people;
+                    }
+                    *editions.newcomers.entry(key).or_default() |= people;
                 }
             }
         }
-        for Editions { newcomers, .. } in all.values_mut() {
+        for (key, people) in self.mended.iter().chain(self.released()) {
+            let open = all.values_mut().filter(|it| alerts.takes_changes(it, key));
+            open.for_each(|it| it.admit(key, people));
+        }
+        for newcomers in all
+            .values_mut()
+            .flat_map(|it| [&mut it.newcomers, &mut it.awaited])
+        {
             let renamed = |(key, people): (String, _)| {
                 (
                     renamings
@@ -346,16 +389,19 @@ impl Rewording {
             if is_mended && self.newcomers > 0 {
                 edition.people.push(first_new..first_new + self.newcomers);
             }
+            if is_mended && let Some((_, people)) = self.released().find(|it| *it.0 == edition.key)
+            {
+                edition.released |= people;
+            }
             if let Some(blanks) = self.blanks.get(&edition.id) {
                 edition.blanks |= blanks;
+                edition.released -= blanks;
             }
             if let Some(name) = renamings.field(&edition.key) {
                 edition.key = group_key(name);
             }
         }
-        all.retain(|series, it| {
-            *it != Editions::default() && alerts.series.get(series) != Some(it)
-        });
+        all.retain(|series, it| alerts.series.get(series).unwrap_or(&Editions::default()) != it);
         all
     }
 

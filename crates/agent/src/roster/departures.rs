@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lantern_notification::AlertId;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::field_index::values;
@@ -208,6 +209,16 @@ impl Regrouping {
             .keys()
             .chain(self.watched.merged.fields());
         !self.renamings.is_empty() || fields.any(|it| self.before.find(it) != self.after.find(it))
+    }
+
+    /// Whether a listed person must be passed on even if nothing of hers changes.
+    pub fn may_release(&self) -> bool {
+        !self.rewording.releasable(&self.watched.merged).is_empty()
+    }
+
+    /// Those whose held texts can be made once the change is committed, though their details stay.
+    pub(crate) fn released(&self) -> RoaringBitmap {
+        self.rewording.released().flat_map(|it| it.1).collect()
     }
 
     /// For someone new, `before` is blank.

@@ -48,6 +48,22 @@ pub struct Answer {
 pub struct Answers(pub Vec<Answer>);
 
 impl Answers {
+    /// Has a `take_new` for all name the fields that the organizer gave, since only that releases a held text.
+    pub fn naming<'a>(mut self, fields: impl IntoIterator<Item = &'a String>) -> Self {
+        let is_for_all = self.0.iter().any(|it| it.take_new && it.field.is_none());
+        for field in fields.into_iter().filter(|_| is_for_all) {
+            let mut kept = self.0.iter().filter(|it| it.keep).flat_map(|it| &it.field);
+            if !kept.any(|it| group_key(it) == group_key(field)) {
+                self.0.push(Answer {
+                    field: Some(field.clone()),
+                    take_new: true,
+                    ..Answer::default()
+                });
+            }
+        }
+        self
+    }
+
     pub fn to_query(&self) -> String {
         serde_urlencoded::to_string([("answers", self)]).expect("it is one text")
     }
@@ -174,8 +190,19 @@ impl Renamings {
                     (group_key(old), group_key(new))
                 }
             };
-            let is_respelt = matches!(label, Label::Group { .. })
-                && roster.spelling(&old).is_some_and(|it| it != new.trim());
+            let is_respelt = match &label {
+                Label::Group { .. } => roster.spelling(&old).is_some_and(|it| it != new.trim()),
+                Label::Field { .. }
+                    if key == old
+                        && let Some(what) = roster.roles.stands_for(&key) =>
+                {
+                    return refusal(&format!(
+                        "has no spelling of its own, since it stands for {what}"
+                    ));
+                }
+                // Each person has her own spelling.
+                _ => true,
+            };
             if old.is_empty() || key.is_empty() || (key == old && !is_respelt) {
                 return refusal("can only be renamed to another name, and neither can be blank");
             }
@@ -189,7 +216,11 @@ impl Renamings {
                 return refusal("cannot have two new names");
             }
         }
-        if let Some(name) = all.fields.values().find(|it| all.field(it).is_some()) {
+        let mut given = all
+            .fields
+            .iter()
+            .filter(|(old, new)| group_key(new) != **old);
+        if let Some((_, name)) = given.find(|it| all.field(it.1).is_some()) {
             let reason = format!("rename the field {name:?} first, and then give its name away");
             return Err(Error::Invalid(reason));
         }

@@ -64,6 +64,13 @@ impl Worker {
             }
         })?;
         self.roster.renamings = all;
+        let released = regrouping.released();
+        if !released.is_empty() {
+            self.outbox.details_stamp = rand::random();
+            for number in self.outbox.merging.clone() {
+                *self.dispatch.stale_texts.entry(number).or_default() |= &released;
+            }
+        }
         Ok(())
     }
 

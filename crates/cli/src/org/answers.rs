@@ -93,9 +93,9 @@ impl Args {
         )
     }
 
-    /// The route that takes people with these answers.
-    pub fn route(&self) -> String {
-        format!("people?{}", self.answers().to_query())
+    /// The route that takes people with these answers, and with values for these fields.
+    pub fn route(&self, fields: &[String]) -> String {
+        format!("people?{}", self.answers().naming(fields).to_query())
     }
 }
 
@@ -106,7 +106,7 @@ pub fn rename(command: Rename, client: &Client, json: bool) -> Result<()> {
         Rename::Field { old, new } => args.renamings.rename_field = vec![old, new],
         Rename::Value { field, old, new } => args.renamings.rename_value = vec![field, old, new],
     }
-    let counts: Upserted = client.post(&args.route(), &Vec::<Upsert>::new())?;
+    let counts: Upserted = client.post(&args.route(&[]), &Vec::<Upsert>::new())?;
     answer(&counts, json, |it| {
         format!("Renamed for {} people.", it.updated)
     })

@@ -270,7 +270,9 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
             );
         }
     }
-    let counts = edit(client, &args.id, args.naming, &args.answers, |person| {
+    let fields = Vec::from_iter(args.field.iter().map(|it| it.0.clone()));
+    let route = args.answers.route(&fields);
+    let counts = edit(client, &args.id, args.naming, &route, |person| {
         if let Some(id) = args.new_id {
             person.id = id;
         }
@@ -296,7 +298,7 @@ fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {
     let Some(id) = args.id else {
         return invite_all(client, args, json);
     };
-    edit(client, &id, args.naming, &Default::default(), |_| ())?;
+    edit(client, &id, args.naming, "people", |_| ())?;
     let (ids, renew) = (vec![id], args.renew);
     let [invited]: [Invited; 1] = client.post("invitations", &Invitations { ids, renew })?;
     if !invited.shares_phone_with.is_empty() {
@@ -318,7 +320,7 @@ fn edit(
     client: &Client,
     id: &str,
     Naming { name, renamed }: Naming,
-    answers: &answers::Args,
+    route: &str,
     change: impl FnOnce(&mut Person),
 ) -> Result<Upserted> {
     ensure!(!id.is_empty(), "an id cannot be empty");
@@ -341,7 +343,7 @@ fn edit(
         version: Some(version),
         renamed,
     };
-    let posted = client.post(&answers.route(), &[upsert]);
+    let posted = client.post(route, &[upsert]);
     Ok(posted.map_err(advise(", with `--renamed same` or `--renamed new`"))?)
 }
 

@@ -14,7 +14,7 @@ use super::movers::Movers;
 use super::others::own_value;
 use super::previews::{Plan, Previews};
 use super::report::{Cause, Counted, CutOff, Missing, Rename, Unforeseen, Update};
-use super::{Error, Report, id_column, quote};
+use super::{Error, Report, Role, id_column, quote};
 
 /// People who are held unpacked at one time.
 pub(super) const SLICE: usize = 4_000;
@@ -66,7 +66,12 @@ pub async fn import(
     list.keep_fields(agent, &earlier).await?;
     list.end_other_ids(agent, some.total, report.people).await?;
     let (list, columns) = (&list, &list.layout.columns);
-    let answers = list.options.answers.clone().unwrap_or_default().0;
+    let fields = list
+        .layout
+        .with_role(Role::Field)
+        .map(|it| &list.layout.field_names[it]);
+    let answers = list.options.answers.clone().unwrap_or_default();
+    let answers = answers.naming(fields).0;
     let mut regrouping = agent.regrouping(answers.clone()).await?;
     regrouping.set_roles(list.roles.clone());
     regrouping.set_headings(&list.layout.field_names);
@@ -292,6 +297,7 @@ impl Comparison<'_> {
         };
         let opts_out = entry.opted_out && !was_out;
         self.report.opted_out += u64::from(was_out || opts_out);
+        let may_release = entry.unread.is_empty() && self.regrouping.may_release();
         let mut after = match same {
             Some(after) => after,
             None => self.list.newcomer(before, entry)?,
@@ -303,6 +309,8 @@ impl Comparison<'_> {
         after.check()?;
         if after == *before && !opts_out && !is_successor {
             self.report.changes.unchanged += 1;
+            self.changes
+                .extend(may_release.then_some(Change::Put(after)));
             return Ok(());
         }
         self.report.changes.updated += 1;

@@ -382,7 +382,7 @@ fn a_renaming_that_cannot_be_made_is_refused_whole() {
     for (answer, cause) in [
         (json!({"group": "B", "renamed_to": "C"}), "nobody"),
         (
-            json!({"field": "Tongue", "renamed_to": "TONGUE"}),
+            json!({"field": "Tongue", "value": "Welsh", "renamed_to": " "}),
             "another name",
         ),
         (

@@ -237,3 +237,59 @@ fn such_a_newcomer_keeps_a_code_that_she_was_given_for_the_first_ballot_meanwhil
     start(&mut bench, alert);
     assert_eq!(bench.texts("new"), ["use rent7"]);
 }
+
+fn confirm_codes(bench: &mut Bench, changes: Vec<Change>) {
+    let answers = json!([{"field": "Code", "take_new": true}]);
+    bench.import(changes, answers).unwrap();
+    (0..10).for_each(|_| bench.round(|_| true));
+}
+
+#[test]
+fn a_lone_newcomer_is_held_if_the_ballot_starts_before_the_next_list() {
+    for changes in [0, 1] {
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), SOON_MS));
+        answer(&mut bench, one(7, "board7"), "keep");
+        bench.enrol("7", "new");
+        (0..changes).for_each(|_| answer(&mut bench, one(7, "third7"), "keep"));
+        let alert = edit(&mut bench, alert, to_all("now {{Code}}"));
+        let missing = bench.alert(alert).missing;
+        bench.restart();
+        start(&mut bench, alert);
+        assert_eq!(bench.texts("0"), ["now rent0"]);
+        assert_eq!((bench.texts("new").len(), missing.len()), (0, 1));
+        confirm_codes(&mut bench, one(7, "rent7"));
+        assert_eq!(bench.texts("new"), ["now rent7"]);
+    }
+}
+
+#[test]
+fn a_held_newcomer_is_released_with_the_code_that_she_has_and_then_keeps_it() {
+    for has_edition in [false, true] {
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), SOON_MS));
+        has_edition.then(|| answer(&mut bench, codes("Code", "board"), "keep"));
+        answer(&mut bench, one(7, "rent7"), "keep");
+        bench.enrol("7", "new");
+        start(&mut bench, alert);
+        assert!(bench.texts("new").is_empty());
+        confirm_codes(&mut bench, one(7, "rent7"));
+        assert_eq!(bench.texts("new"), ["use rent7"]);
+        answer(&mut bench, one(7, "board7"), "keep");
+        bench.sent(merged(correction(alert, "by Friday, {{Code}}")));
+        bench.drain();
+        assert_eq!(bench.phones_with("by Friday, rent7"), 1);
+    }
+}
+
+#[test]
+fn the_next_ballots_list_releases_nobody_when_it_is_repeated() {
+    let mut bench = with_codes();
+    let alert = bench.sent(later(ballot(), SOON_MS));
+    let list = [one(7, "board7"), codes("Code", "board")].concat();
+    answer(&mut bench, list.clone(), "keep");
+    bench.enrol("7", "new");
+    start(&mut bench, alert);
+    confirm_codes(&mut bench, list);
+    assert!(bench.texts("new").is_empty());
+}
