@@ -182,12 +182,12 @@ impl Stored {
     }
 
     /// Another copy of the store may have sent it to all of its recipients, or before its start to all
-    /// of today's `audience` too.
-    pub fn doubt(&mut self, audience: RoaringBitmap) {
+    /// of today's `audience` too, since it may have enrolled those who are not `enrolled` here.
+    pub fn doubt(&mut self, audience: RoaringBitmap, enrolled: &RoaringBitmap) {
         match &mut self.stage {
             Stage::Planned(plan) => {
-                plan.expected |= audience;
-                plan.doubted |= &plan.expected;
+                plan.expected |= &audience & enrolled;
+                plan.doubted |= audience | &plan.expected;
             }
             Stage::Started(delivery) => delivery.unsure = delivery.unsaved.clone(),
         }

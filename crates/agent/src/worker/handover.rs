@@ -105,9 +105,9 @@ impl Worker {
     /// Notes that whoever is in its audience now may have it from the old device.
     fn doubt_audience(&mut self, number: u32, mut alert: Stored) -> Result<(), Error> {
         alert.end = None;
-        let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
+        let audience = self.checker().audience_now(&alert)?;
         let alert = self.outbox.change(&self.store, number, |alert| {
-            alert.doubt(audience);
+            alert.doubt(audience, self.roster.enrolled());
             alert.clone()
         })?;
         self.outbox.doubts.handle_forgotten(number, &alert);

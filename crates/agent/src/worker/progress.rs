@@ -308,9 +308,13 @@ impl Worker {
         if !is_behind && (self.check_reviewed().is_ok() || is_hers_alone) {
             return Ok(alert);
         }
-        let audience = self.checker().audience_now(&alert)? & self.roster.enrolled();
+        let mut audience = self.checker().audience_now(&alert)?;
+        // A store that only took no writes enrolled nobody meanwhile.
+        if self.check_reviewed().is_ok() {
+            audience &= self.roster.enrolled();
+        }
         let alert = self.outbox.change(&self.store, number, |alert| {
-            alert.doubt(audience);
+            alert.doubt(audience, self.roster.enrolled());
             alert.clone()
         })?;
         self.outbox.doubts.handle_forgotten(number, &alert);

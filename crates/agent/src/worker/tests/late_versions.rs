@@ -280,6 +280,32 @@ fn a_device_that_has_its_place_back_sends_nothing_to_a_phone_that_its_successor_
 }
 
 #[test]
+fn someone_whom_only_the_other_device_had_enrolled_gets_the_correction() {
+    use AlertDecision::{Cancel, Send};
+    // A device that has its place back decides at its review, and a successor after the takeover.
+    for decision in [Some(Cancel), Some(Send), None] {
+        let mut it = decision.map_or_else(Story::new, |_| Story::on_old_device());
+        it.bench.put("gus", "Gus", &["North"]);
+        if let Some(decision) = decision {
+            it.sign(&[New], 10).publish().run_at(20);
+            it.sign(&[Old], 80).publish().run_at(90).review(decision);
+        } else {
+            it.sign(&[New], 80).publish().run_at(90);
+            it.bench.worker().cancel(it.alert).unwrap();
+        }
+        it.run_at(91).bench.drain();
+        it.bench.put("newcomer", "Nia", &["North"]);
+        it.bench.enrol("newcomer", "newcomer");
+        it.bench.enrol("gus", "gus");
+        it.bench.sent(correction(it.alert, "Tuesday"));
+        it.run_at(100).bench.drain();
+        assert_eq!(it.bench.texts("gus"), ["Tuesday"], "{decision:?}");
+        assert!(is_marked_by(&it.old_text, &it.bench.phones["gus"].inbox[0]));
+        assert!(it.bench.texts("newcomer").is_empty());
+    }
+}
+
+#[test]
 fn a_device_that_was_never_restored_sends_its_own_alert_once_it_is_listed() {
     let mut it = Story::on_old_device();
     it.sign(&[New], 80).publish().start_afresh();
