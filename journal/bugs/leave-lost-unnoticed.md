@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | A power cut took unsynced writes | A reply and its file's name are synced before the 200 | `a_reply_that_cannot_be_synced_is_refused` |
 | A batch that ended in a zeroed record sent the agent back to the start | Zeroed and repeated marks are skipped | `a_reader_gets_past_records_that_are_zeroed_or_repeated` |
-| The agent was off for over a week | A reply stays for 90 days, unless its room is needed | `replies_outlast_a_torn_write_and_restarts_but_not_ninety_days` |
+| The agent was off for over a week | A reply stays until its room is needed | `replies_outlast_a_torn_write_and_restarts_until_their_room_is_needed` |
 | Three drops lost or discarded it | The phone repeats each code three times | `a_code_is_repeated_three_times_and_relays_cannot_tell_whether_it_was_confirmed` |
 | It was sealed to a key that a restored backup lacks | A repeat goes to the newest key | `a_repeat_waits_for_the_network_and_goes_to_the_key_that_the_organizer_has_by_then` |
 | Choosing to carry codes erased those not yet posted | They wait | `a_code_that_waited_while_she_carried_codes_is_posted_once_she_stops` |
@@ -23,6 +23,6 @@
 - A sync for each post, one at a time. A network's share bounds them at 5,556 a week.
 - Four times the posts, over four months, so drops that are in steady use take a quarter as many codes.
 - Each repeat shows three relays that an address has joined or left someone. An organizer who runs one of them can open an unconfirmed reply or a leave, and so learns that later address.
-- A new agent reads up to 90 days of replies, and still at most 50,000 from a relay.
+- A new agent reads replies of any age, and still at most 50,000 from a relay.
 
 **Not covered.** [leave-outlasted](leave-outlasted.md). Codes that 0.6.0 had finished posting are not repeated.

@@ -1,7 +1,7 @@
 //! The replies that a drop holds: in memory, and in one file for each day.
 //!
 //! A day is 24 hours in which the drop was in use. The wall clock has no say, so neither a wrong one
-//! nor an outage ages a reply that no agent could fetch.
+//! nor an outage ages a reply that no agent could fetch. After [`KEPT_DAYS`] it stays until its room is needed.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
@@ -22,8 +22,6 @@ const RECORD_BYTES: usize = 8 + SEALED_BYTES;
 /// A network may add a reply while the free room is over this many times what it holds. So one gets a
 /// ninth of the drop at most, and the last places go to those that have none.
 const FREE_PER_HELD: usize = 8;
-/// After [`KEPT_DAYS`] a reply stays until its room is needed, or for this many days in all.
-const MOST_DAYS: usize = 90;
 const HOUR: Duration = Duration::from_secs(3600);
 /// The file that says how much of the newest day has passed.
 const HOURS_FILE: &str = "hours";
@@ -120,9 +118,18 @@ impl Shelf {
             self.is_name_synced = false;
             // A day with no reply counts after a restart too.
             _ = self.newest_file();
-            if self.days.len() > 1 + MOST_DAYS {
-                self.erase_oldest();
-            }
+            self.erase_if_empty(1 + KEPT_DAYS as usize);
+        }
+    }
+
+    /// It goes by the file, which may have replies that could not be read.
+    fn erase_if_empty(&mut self, age: usize) {
+        if let Some(day) = self.days.get(age)
+            && let path = self.folder.join(day.number.to_string())
+            && path.metadata().is_ok_and(|it| it.len() == 0)
+        {
+            _ = fs::remove_file(path);
+            self.days.remove(age);
         }
     }
 
@@ -230,7 +237,7 @@ mod tests {
     }
 
     #[test]
-    fn replies_outlast_a_torn_write_and_restarts_but_not_ninety_days() {
+    fn replies_outlast_a_torn_write_and_restarts_until_their_room_is_needed() {
         let folder = folder();
         let mut shelf = open(&folder);
         add(&mut shelf, 1);
@@ -239,12 +246,19 @@ mod tests {
         let marks = [1, 2].map(|count| shelf.after(0, count).mark);
         shelf.write(&[9; 50]).unwrap();
         add(&mut open(&folder), 3);
-        (1..2 * MOST_DAYS).for_each(|_| run(&mut open(&folder), 12));
+        (1..2 * 400).for_each(|_| run(&mut open(&folder), 12));
         let mut shelf = open(&folder);
         assert_eq!(after(&shelf, 0), [1, 2, 3]);
         assert_eq!(marks.map(|it| after(&shelf, it)), [vec![2, 3], vec![3]]);
-        run(&mut shelf, 12);
-        assert_eq!([0, marks[0]].map(|it| after(&shelf, it)), [[2, 3]; 2]);
+        // The week, the two days with replies, and the hours.
+        let files = folder.path().read_dir().unwrap().count();
+        assert_eq!(files, 1 + KEPT_DAYS as usize + 3);
+        for from in 3..=CAPACITY as u32 {
+            assert!(folder.path().join("0").exists());
+            shelf.add([4; SEALED_BYTES], Network(from)).unwrap();
+        }
+        let rest = [2, 3, 4, 4, 4, 4, 4, 4, 4];
+        assert_eq!([0, marks[0]].map(|it| after(&shelf, it)), [rest; 2]);
         assert!(!folder.path().join("0").exists());
     }
 
