@@ -2,11 +2,16 @@
 
 **Found by** reading. An alert starts when this machine's clock and a receipt both say so, and here both are wrong.
 
-**Why uptime does not settle it.** It is the only other witness. An alert is due in a day, and a minute later, by uptime, both clocks say that a day has passed.
-Either they have jumped, or the agent's virtual machine was paused for a day, which uptime does not count. The agent reads the same in both.
-A rule that holds the alert in the first holds it for a day in the second, where it may expire unsent. That would turn a pause of one machine into a lost alert, to guard against a fault of most relays and the agent together. After a restart of the machine there is no uptime to compare at all.
+**Proof that no fix is whole.** An alert is due in a day, and expires an hour later. The agent and the relays are virtual machines.
+
+| History | The right answer |
+| --- | --- |
+| A time server puts every clock a day ahead | Hold it for a day |
+| Every machine is paused for a day, which uptime does not count, and its clock is then set right | Send it now, or it expires unsent |
+
+Every clock, uptime, page number, message and disk is the same in both, on every machine. So no change to the agent, the relays or the protocol gives both answers.
+Asking the organizer fails the second, since a scheduled alert must go unattended. An outside clock only adds one more that can be ahead.
+
+**Checked by a second model.** The first argument paused only the agent, and page numbers tell that apart. This pair holds. No fix was built.
 
 **Test.** `a_scheduled_alert_waits_although_all_clocks_jump_ahead_together`, which is expected to fail.
-
-**Checked by a second model.** Uptime is not the only other witness: a receipt has its page's number, which a jump leaves alone and a day's pause raises by thousands. So those two histories can be told apart.
-The conclusion holds with another pair. If the relays were down for that day too, as when one host is paused or a city loses power, the numbers are as after a jump. Holding the alert then would lose it to an ordinary outage, so no such rule was built.

@@ -25,7 +25,10 @@ It now requires that a device is never shut out late. It may be early only if he
 
 **Cost.** With a slow clock or a stopped shard she cannot withdraw such a revocation. Phones go by the activation when they piece together a revoked organizer's earlier alerts, so one that reads its backlog out of order may miss a long one.
 
-**Open.** If every clock is ahead alike, every shard is going, and the clocks are mended within the revocation's ten seconds and with no repair, it waits. Nothing at signing tells that from true clocks. Backdating every revocation would cure it, at the cost above each time.
+**Open.** If every clock is ahead alike, every shard is going, and the clocks are mended within the revocation's ten seconds and with no repair, it waits.
 By reading, it also waits for a plan that the false time has passed if her clock was ahead too, or on a shard that goes on while another, whose pages named the plan, awaits its repair.
+
+**Tried by a second model.** [Backdating every revocation](../../experiments/undated-revocations) fails both of the administrator's seeded lives, and would bring the cost above with right clocks too.
+No other date can work: the command reads the same whether all clocks are right or all are ahead alike, and must keep her ten seconds only in the first. That proves nothing about relays, which could count those seconds by uptime. They would have to agree on the round, and that was not built.
 
 **Tests.** From `a_revocation_stands_when_clocks_that_were_ahead_are_mended` on in `regressions/administrator/clocks.rs`, and those in `federation/src/change/undated.rs`. `a_revocation_stands_if_every_clock_is_mended_within_its_ten_seconds` is expected to fail.

@@ -10,4 +10,7 @@
 
 **What is left.** A phone of 0.6.0 still makes two codes. So does one that has had no notice since its agent was upgraded.
 
+**Checked by a second model.** The two histories above prove that no agent can be right about a phone of 0.6.0. A newer phone with no notice reads the same pages whether its agent was upgraded or not.
+An agent of 0.6.0 needs the two codes, so the phone must make them in both cases. A joint code beside them would not end it, since a single one can still come first.
+
 **Test.** `a_reply_that_is_accepted_after_her_leave_enrols_no_erased_keys` has a joint code. `a_reply_that_is_accepted_between_her_two_leaves_enrols_no_erased_keys` has two, and is expected to fail.

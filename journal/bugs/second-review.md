@@ -15,6 +15,9 @@ A restored agent with no proxy dials only after its review, which writes off the
 
 **Cost.** Such a confirmation takes up to 5 s longer.
 
-**Still open.** If no relay answers in that time, the second review comes as before. A stamp that is heard later has a mark that is ahead whether its change came before the review or after. A stamp could also carry the time of its change, but a wrong clock could then hide a needed review, so that was not built.
+**Still open.** If no relay answers in that time, the second review comes as before.
+
+**A proof for part of it,** by a second model. The old laptop, offline and between two reboots, cuts a phone off, and links after the review. It does so either before the review, by a fast clock, or after it, by one that is less fast and reads the same.
+Both stores and every stamp are alike, and only the second needs another review. That leaves out a laptop that last linked before the review. A receipt's time in each stamp could show that, but relays' wrong clocks could then hide a needed review, so it was not built.
 
 **Tests.** `a_review_accounts_for_marks_that_are_ahead_if_relays_tell_of_them_before_it_ends`. The old test has a restart between the review and the stamp, and is still expected to fail, as `a_review_with_no_relay_in_reach_accounts_for_earlier_changes_whose_marks_are_ahead`.

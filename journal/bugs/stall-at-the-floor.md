@@ -12,6 +12,7 @@
 
 **Why no claim can end it.** The guarantee has δ = 0, so any run of page sizes that silence can give must be possible with a backlog too. Silence mostly gives the floor.
 That carries 30 columns in 45 s, for all organizers together, and the longest text takes 22. So of two organizers with one each, one saves nothing in that time. Only a higher floor can promise more.
+A second model checked this. No order of her letters helps either: a third of the floor is 10 columns, and giving her an idle organizer's would show relays who is sending. So it is a proof for this floor, and no higher one was built.
 
 | Option, on paper | Why not |
 | --- | --- |

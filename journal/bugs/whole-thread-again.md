@@ -15,6 +15,8 @@ Plain tags will not do, since they tell a member of corrections that went to oth
 
 **Test.** `nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of`, which is expected to fail.
 
+**It has a failed attempt, and no proof.** The agent cannot tell this repeat from a new correction in a repeated thread, which must win. But the patch shows that a phone could.
+
 **A second model** weighed four fixes that keep the format, on paper, and built none.
 
 | Option | Why not |
