@@ -181,6 +181,18 @@ impl Checker<'_> {
         Ok(now)
     }
 
+    /// How many of those whom an alert is for by name have lost their phones.
+    pub fn named_without_phones(&self, alert: &Stored) -> Result<u64, Error> {
+        let named = match &alert.to {
+            Audience::People(_) => alert.recipients(),
+            Audience::Mix(mix) if !mix.people.is_empty() => {
+                &(self.named(&[], &mix.people) & self.audience_now(alert)?)
+            }
+            _ => return Ok(0),
+        };
+        Ok(named.difference_len(self.roster.enrolled()))
+    }
+
     fn mixed(&self, mix: &Mix, left_out: &LeftOut) -> Result<RoaringBitmap, Error> {
         let mut people = self.taken_in(mix) - self.excepted(mix, left_out);
         for Filter { field, values } in &mix.only {

@@ -176,14 +176,9 @@ impl Worker {
             found.recipients().is_empty(),
             self.settings().express_per_minute,
         );
+        let dropped = self.checker().named_without_phones(alert)?;
         let started = self.outbox.change(&self.store, number, |alert| {
-            let planned = std::mem::replace(alert, found);
-            let dropped = match planned.to {
-                crate::Audience::People(_) => {
-                    planned.recipients().difference_len(self.roster.enrolled())
-                }
-                _ => 0,
-            };
+            *alert = found;
             if !is_empty || dropped > 0 {
                 let express = !is_empty && self.dispatch.express.take(alert, per_minute, now_ms);
                 alert.start(now_ms);

@@ -309,3 +309,36 @@ fn texts_that_an_earlier_release_took_for_two_spellings_keep_their_readers() {
     let readers = checker.readers(draft.texts.as_ref(), &people).unwrap();
     assert_eq!([0, 1, 2, 3].map(|it| readers.text_of(it)), [0, 1, 2, 3]);
 }
+
+#[test]
+fn someone_who_is_named_beside_a_group_and_loses_her_phone_counts_as_dropped() {
+    let mut bench = Bench::new(4);
+    bench.put("0", "", &["North"]);
+    bench.put("1", "", &["North"]);
+    let to = Audience::Mix(
+        Mix {
+            groups: strings(&["North"]),
+            people: strings(&["2", "3"]),
+            ..Mix::default()
+        }
+        .into(),
+    );
+    let alert = bench.sent(later(
+        Draft {
+            to,
+            ..to_all("due")
+        },
+        3_600_000,
+    ));
+    bench.worker().cut_off(strings(&["1", "2"]), None).unwrap();
+    crate::worker::clock::SKIPPED_MS.set(3_600_000);
+    let worker = bench.worker();
+    worker.clock.read();
+    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.meet_deadlines().unwrap();
+    let status = bench.alert(alert);
+    assert_eq!(
+        (status.state, status.recipients, status.dropped),
+        (State::Queued, 2, 1)
+    );
+}
