@@ -195,6 +195,22 @@ fn a_block_that_begins_while_the_shard_waits_for_a_false_time_hides_no_earlier_a
     assert!(is_shown_after(&steps, false, 9));
 }
 
+/// Its pages have the same dates as those of the outage over midnight below.
+#[test]
+fn nor_does_it_if_that_time_is_only_half_an_hour_ahead() {
+    let evening = [Stop(60 * 24 - 110), Read, Read];
+    let wait = [
+        Skew(30),
+        Stop(0),
+        Alert,
+        Skew(-30),
+        Stop(12),
+        Block,
+        Stop(18),
+    ];
+    assert!(is_shown_after(&[&evening[..], &wait].concat(), false, 9));
+}
+
 #[test]
 fn a_block_that_begins_in_an_outage_holds() {
     let steps = [Stop(5), Block, Stop(5), Alert];

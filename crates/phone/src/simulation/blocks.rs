@@ -2,6 +2,7 @@
 
 use lantern_protocol::Hash;
 
+use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
 use super::{Trial, skewed};
 use crate::clock::Moment;
@@ -139,4 +140,48 @@ fn a_fast_clock_behind_a_cache_does_not_put_a_block_off() {
             assert_eq!(shown, right, "{ahead_ms} {words}");
         }
     }
+}
+
+/// She blocks after the first alert, and then reads through a cache that lags by so much. With
+/// `was_ahead_ms`, that was her clock's error, and the phone is restarted just before it reads.
+fn shown_behind_cache(was_ahead_ms: Option<i64>, ahead_ms: i64, lag_ms: u64) -> [bool; 3] {
+    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
+    let mut trial = Trial::new(&world, 0);
+    let cache = world.local.directory.replicas(SHARD)[0];
+    (trial.reads, trial.link.cache, trial.phone_ahead_ms) = (Reads::Poll, Some(cache), ahead_ms);
+    trial.periods.push(FaultPeriod {
+        relay: cache,
+        during: 0..u64::MAX,
+        fault: Fault::Late { ms: lag_ms },
+    });
+    let true_ms = world.pages[40].saved_ms;
+    let now = was_ahead_ms.map_or(skewed(true_ms, ahead_ms), |ms| Moment {
+        uptime_ms: world.pages[80].saved_ms,
+        ..before_restart(true_ms, ms)
+    });
+    trial.state.set_blocked(ORGANIZER, true, now).unwrap();
+    trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
+    assert!(trial.state.next_page().unwrap().0 > 60);
+    alerts.map(|it| trial.shown_ids().contains(&it))
+}
+
+#[test]
+fn behind_a_cache_a_clock_that_became_fast_at_a_restart_hides_no_earlier_alert() {
+    assert!(shown_behind_cache(Some(0), 40_000, 0)[0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: block-behind-cache")]
+fn behind_a_cache_a_block_by_a_fast_clock_outlasts_a_restart() {
+    let shown = |ahead_ms| shown_behind_cache(Some(ahead_ms), ahead_ms, 0);
+    assert_eq!(shown(0), [true, false, false]);
+    assert!(!shown(40_000)[1], "open bug: block-behind-cache");
+}
+
+#[test]
+#[should_panic(expected = "open bug: block-behind-cache")]
+fn behind_a_cache_that_lags_an_alert_from_before_a_block_is_shown() {
+    assert_eq!(shown_behind_cache(None, 0, 0), [true, false, false]);
+    let [is_shown, ..] = shown_behind_cache(None, 0, 40_000);
+    assert!(is_shown, "open bug: block-behind-cache");
 }
