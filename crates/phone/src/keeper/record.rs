@@ -18,6 +18,7 @@ use crate::report::Choices;
 /// What lasts for one run and is never stored.
 #[derive(Default)]
 pub(super) struct Run {
+    pub is_on: bool,
     /// The newest pages, while the cursor is far behind them. They come again in order.
     pub preview: Preview,
     /// For quiet hours.

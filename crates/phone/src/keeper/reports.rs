@@ -36,7 +36,7 @@ impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
         self.count_run();
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
-        self.run.heard = now;
+        (self.run.is_on, self.run.heard) = (true, now);
         self.member.forget_ahead();
         // One who joined at the light pace is asked about a later whole one anyway.
         let joined = self.directories.at_time(self.record.created.wall_ms);

@@ -154,13 +154,21 @@ impl State {
             return 0;
         }
         let (_, gap_ms) = self.gap_after_ms(reached_ms);
-        let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.record.pause_ms);
+        let allowed_ms = (gap_ms + CURRENT_WITHIN_MS).saturating_add(self.pause_ms());
         let age_ms = unmoved_ms.max(self.time_ms(now).saturating_sub(reached_ms));
         let promised_ms = self.promised_for_ms(reached_ms, now).unwrap_or(u64::MAX);
         allowed_ms
             .saturating_sub(age_ms)
             .min(promised_ms)
             .min(self.decided_for_ms(now))
+    }
+
+    /// How long the phone goes between reads on purpose. With no run, no next read is coming.
+    fn pause_ms(&self) -> u64 {
+        match self.run.is_on || self.run_status.is_some() {
+            true => self.record.pause_ms,
+            false => 0,
+        }
     }
 
     /// The plan stands in only where the page is not at hand.
@@ -198,7 +206,7 @@ impl State {
         );
         let (soonest_ms, latest_ms) = self.gap_after_ms(page_ms);
         let late_ms = offer_ms + (soonest_ms + PROMISED_MS).max(latest_ms + PAGE_COMES_WITHIN_MS);
-        (self.record.pause_ms <= SHORT_PAUSE_MS).then(|| late_ms.saturating_sub(now_ms))
+        (self.pause_ms() <= SHORT_PAUSE_MS).then(|| late_ms.saturating_sub(now_ms))
     }
 
     /// What earlier runs warned of, and still holds.

@@ -282,3 +282,31 @@ fn under_a_budget_a_phone_is_cut_off_once_the_soonest_next_page_may_be_late() {
     assert!(!is_cut_off(world.pages[12].saved_ms + 3000));
     assert!(is_cut_off(world.pages[10].saved_ms + 10_500));
 }
+
+#[test]
+fn dozing_excuses_old_pages_only_while_the_run_lasts() {
+    let mut world = World::new(1, |_| {});
+    world.publish(1);
+    let (now, later) = (at(world.now_ms()), at(world.now_ms() + 20_000));
+    let every = std::time::Duration::from_secs(3600);
+    for is_killed in [false, true] {
+        let folder = stored_phone(&world);
+        let is_cut_off = || Store::open(folder.path()).unwrap().1.status(later).cut_off;
+        let (mut store, mut state) = Store::open(folder.path()).unwrap();
+        let lock = store.lock_for_run().unwrap();
+        state.begin_run(Reads::Doze { every }, now);
+        let report = Report::Pages(vec![verified(&world, &world.pages[0].bytes)]);
+        state.apply(report, now, &mut Vec::new()).unwrap();
+        state.checkpoint();
+        store.update(&mut state, true, |_| Ok(())).unwrap();
+        lock.publish(state.own_run_status().unwrap());
+        assert!(!state.status(later).cut_off && !is_cut_off());
+        if !is_killed {
+            state.end_run();
+            store.update(&mut state, true, |_| Ok(())).unwrap();
+            assert!(state.status(later).cut_off);
+        }
+        drop(lock);
+        assert!(is_cut_off());
+    }
+}

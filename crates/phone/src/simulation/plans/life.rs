@@ -147,10 +147,17 @@ impl Life {
             let (world, phone) = (&mut self.world, self.phone.as_mut().unwrap());
             phone.first_held = world.first_kept_at(world.now_ms());
             let version = world.in_force().version;
-            phone.read_on(world, 70);
+            let from_ms = world.now_ms();
+            world.publish(70);
+            phone.run(world, from_ms..world.now_ms(), 0);
+            let is_settled =
+                version == world.in_force().version && phone.status(world).pace.question.is_none();
+            // A dozing phone is current only while its run lasts.
+            if !is_settled || phone.reads.dozes_for().is_none() {
+                phone.state.end_run();
+            }
             assert_claims_no_more_than_it_has(world, phone);
-            let is_calm = version == world.in_force().version;
-            if !self.answer() && is_calm {
+            if !self.answer() && is_settled {
                 break;
             }
         }
