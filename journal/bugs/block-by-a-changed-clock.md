@@ -8,3 +8,5 @@
 Doubting every reboot picks the other error, and far more often: in the app each opening is one, and `a_phone_that_is_behind_skips_just_what_was_sent_during_the_block` forbids it.
 
 **Test.** `a_clock_that_was_a_little_slow_in_the_boot_in_which_she_blocked_loses_no_earlier_alert`, expected to fail.
+
+**Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.

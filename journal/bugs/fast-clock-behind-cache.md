@@ -16,3 +16,5 @@ The second has late alerts, and `a_cache_that_lags_makes_a_phone_neither_current
 | Have replicas sign a random number of hers, through the cache | It would work. But it is a new request that no cache can collapse, and that costs relays a signature for any stranger |
 
 **Test.** `a_fast_clock_does_not_cut_a_phone_off_behind_a_cache` is expected to fail.
+
+**Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.

@@ -23,3 +23,5 @@ If her traffic is not to depend on k, every phone must receive as much as the on
 Whole reads, and the whole pace, which is the default, show neither.
 
 **Test.** `relays_cannot_tell_whether_she_follows_a_third_organizer`, an expected failure.
+
+**A second reading,** by another model and with no code: the bound of k columns holds. A fix needs padding for all, so it is a redesign.

@@ -16,3 +16,5 @@
 **What is left.** A leave of over 11 enrolments takes a second code. A phone that has had no notice since its agent was upgraded from 0.6.0 makes one for each.
 
 **Test.** `a_leave_posts_as_a_join_does`. Two tests of what is left are expected to fail: `a_leave_of_twelve_enrolments_posts_as_a_join_does` and `a_leave_posts_as_a_join_does_if_her_only_notices_came_from_release_0_6_0`.
+
+**A second reading,** by another model and with no code: what is left needs a larger post or a delayed code, and delay has lost leaves. That is a cost, and no proof.

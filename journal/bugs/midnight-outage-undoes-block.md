@@ -9,3 +9,5 @@
 **Why it stays.** Trusting the date loses a wanted alert in the other case, which `a_block_that_begins_while_the_shard_waits_for_a_false_time_hides_no_earlier_alert` forbids. Pages would have to show which it was. That has not been tried.
 
 **Test.** `a_block_that_begins_in_an_outage_over_midnight_holds` is expected to fail.
+
+**Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.

@@ -1,6 +1,6 @@
 # Replicas that lack a page hide the one that has it
 
-**Open.** Time ran out, and no fix was tried.
+**Open.**
 
 **Found by** a model testing the light pace.
 
@@ -11,3 +11,5 @@
 A change there would not be enough. The replica with the old disk gives its word, so some phones never dial the third. The test does not cover that part.
 
 **Test.** `a_team_that_lacks_the_pages_does_not_hide_the_replica_that_has_them`, which is expected to fail.
+
+**Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.

@@ -17,3 +17,5 @@
 | Read all that relays hold | Shows nothing, but by default relays keep pages for ever |
 
 **Tests.** `a_phone_that_posted_before_a_reboot_begins_where_she_joined_whatever_its_slip_and_clock`, and `a_new_phones_first_page_does_not_follow_the_day_of_her_slip`, expected to fail.
+
+**A second reading,** by another model and with no code: the argument holds, but is no proof. Reading all that relays hold would close the leak, at a cost in data.

@@ -6,7 +6,7 @@
 
 **Cause.** An honest front may queue a scan for 8 s, so each front gets 8.3 s.
 
-**Why it is open.** We worked through two ways, and built neither.
+**Why it is open.** We worked through two ways, and built the first.
 
 | Way | Why not |
 | --- | --- |
@@ -14,3 +14,5 @@
 | After one miss, ask two fronts at once | A dawdler can win with one quick page and then stall, so both must bring the whole backlog. It can also stall as a partner, and only one team of fifteen has neither liar |
 
 **Test.** `nor_do_two_in_turn`, an expected failure.
+
+**Attempt.** [One patch](../../experiments/phone-rules/README.md) passes that test, and was not shown to be safe. So there is neither a failed attempt nor a proof.
