@@ -1,9 +1,23 @@
-# A shard skips rounds on links that are nearly full (open)
+# A shard skipped rounds on links that were nearly full
 
 **Found by** a model testing [the locks](../locks.md) on real processes.
 
-**How it shows.** Four relays ran with `--round-ms 500 --pace 200`, whose columns take about 650 kbit/s. Each inbound link was suddenly held to 900. Three runs made 15 pages in 60 rounds, 12 in 40 and 26 in 40. Two runs of a build from before the locks made a page in every round. Nothing was lost.
+**How it showed.** Four relays ran with `--round-ms 500 --pace 200`, and each inbound link was suddenly held to a little over what they took. Up to three rounds in four had no page. Nothing was lost.
 
-Both builds keep up at 1,000 kbit/s, and neither does at 700. A link that was eased down to 900 lost no round.
+**Cause.** A replica whose page had no certificate after 400 ms asked every peer for it, and each that had it sent the whole page. But the signatures were only queued behind the next round.
+The copies then delayed later signatures, which brought more copies, until heartbeats were late and leaders fell. Release 0.6.0 does this too. Locks add a trip and 4% to the bytes, so it began sooner.
 
-**Cause.** Not traced. The runs were few, and the machine was busy. It has no test, and no fix was tried.
+**Fix.** A replica waits up to 2 s while a majority's signatures may still come unasked: from sound peers with fast disks that have been in touch since before the commit, and do not yet report the page.
+
+| Pages in 30 s, which is 60 rounds, with `tc tbf` queues of 50, 300 and 2,000 ms | 800 kbit/s | 840 kbit/s |
+| --- | --- | --- |
+| 0.6.0, whose followers take 730 kbit/s | 59, 16, 29 | |
+| With locks, which take 760 | 47, 33, 40 | 59, 19, 35 |
+| Now | 58 or more | 59 or more |
+
+**A wrong first version** also waited on slow disks, where three replicas then fell behind, and in shards without locks. Two other tests of three failed with it, one by meeting [lost-majority](lost-majority.md).
+Shards of three are now unchanged. They keep up on simulated links that are 90% full, and were not tried on real ones.
+
+**Cost.** If a link breaks briefly and loses a word that the page needs, that page can wait 2 s in place of 0.4. A replica that is catching up still gets a copy from each peer.
+
+**Test.** `links_that_are_nearly_full_lose_no_round`, which failed first among four, five and six.

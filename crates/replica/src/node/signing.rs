@@ -14,12 +14,14 @@ use crate::chain::{Chain, Committed};
 use crate::lock::Pledges;
 use crate::membership::relay_id;
 use crate::message::{Body, FETCH_PAGES, WitnessRequest};
-use crate::recovery::Trust;
+use crate::recovery::{Report, Trust};
 use crate::steps::{Speaker, Steps};
 use crate::store::Image;
 
 /// What takes longer than this is asked for again, and of the witnesses too.
 const ANSWER_WAIT_MS: u64 = 400;
+/// Signatures that seem only to be queued get this long. Asking brings whole pages, which a full link has no room for.
+const QUEUED_WAIT_MS: u64 = 2_000;
 
 pub(super) struct Signing {
     certifier: Certifier,
@@ -221,13 +223,17 @@ impl Signing {
         let overdue = Vec::from_iter(overdue.take(FETCH_PAGES));
         if !overdue.is_empty() && now_ms >= self.ask_again_ms {
             self.ask_again_ms = now_ms + ANSWER_WAIT_MS + group.transfer_ms();
+            let mut lacking = Vec::new();
             for it in (self.certifier.waiting_mut()).filter(|it| overdue.contains(&it.number())) {
                 it.is_short = true;
                 ask_witnesses(group, it, outbox);
+                lacking.extend((!seems_queued(group, it)).then_some(it.number()));
             }
-            let fetch = Body::Fetch(overdue);
-            former.iter().for_each(|it| outbox.send(*it, fetch.clone()));
-            outbox.broadcast(group, &fetch);
+            if !lacking.is_empty() {
+                let fetch = Body::Fetch(lacking);
+                former.iter().for_each(|it| outbox.send(*it, fetch.clone()));
+                outbox.broadcast(group, &fetch);
+            }
         }
     }
 
@@ -247,6 +253,27 @@ impl Signing {
     pub fn awaits_pledge(&self) -> bool {
         self.awaits_disk
     }
+}
+
+/// Whether a majority's signatures may yet come unasked. Links keep their order, so a peer's come before
+/// its report that it has the page. Without locks they are sent sooner, and seldom behind the next round.
+fn seems_queued(group: &Group, page: &Candidate) -> bool {
+    let gate = &group.gate;
+    let may_come = |id: &&RelayId| {
+        let is_at_work = |it: &Report| {
+            it.trust == Trust::Sound
+                && it.sync_ms < ANSWER_WAIT_MS
+                && it.pages_archived <= page.number()
+        };
+        **id == group.setup.me
+            || page.signatures_of(**id).is_some()
+            || gate.report_of(**id).is_some_and(is_at_work)
+                && gate.met_ms.get(id).is_some_and(|it| *it < page.since_ms)
+    };
+    let signers = page.directory.replicas(group.setup.shard).iter();
+    page.agreement.has_locks()
+        && group.now.steady_ms - page.since_ms < QUEUED_WAIT_MS
+        && signers.filter(may_come).count() >= page.directory.settings.majority()
 }
 
 /// A witness takes the request for a confirmation.

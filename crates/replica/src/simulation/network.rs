@@ -1,13 +1,14 @@
 //! Links of 30 to 80 ms a round trip that can lose, repeat, delay, hold back and cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use lantern_fake_network::Flights;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::message::{Body, Envelope};
+use crate::log::Entry;
+use crate::message::{Body, Envelope, RaftMessage};
 
 #[derive(Clone)]
 pub struct Packet {
@@ -54,6 +55,9 @@ pub struct Network {
     pub drops_replaced: bool,
     /// Makes every message take exactly this long.
     pub trip_ms: Option<u64>,
+    /// Each round in a message fills its receiver's link for this long, and all else queues behind it.
+    pub round_takes_ms: u64,
+    filled_until_ms: BTreeMap<usize, u64>,
     in_flight: Flights<Packet>,
 }
 
@@ -81,6 +85,7 @@ impl Network {
         if self.cut.contains(&(packet.from, packet.to)) || rng.random_bool(self.trouble) {
             return;
         }
+        let at_ms = self.queue(&packet, at_ms);
         for _ in 0..=u8::from(rng.random_bool(self.trouble)) {
             let longest_ms = if rng.random_bool(self.trouble) {
                 6_000
@@ -95,6 +100,24 @@ impl Network {
                         .unwrap_or_else(|| rng.random_range(15..=longest_ms)),
             );
         }
+    }
+
+    /// Returns when the packet has passed its receiver's link.
+    fn queue(&mut self, packet: &Packet, at_ms: u64) -> u64 {
+        if self.round_takes_ms == 0 {
+            return at_ms;
+        }
+        let rounds = match Envelope::decode(&packet.bytes).map(|it| it.body) {
+            Some(Body::Pages(copies)) => copies.len(),
+            Some(Body::Raft {
+                message: RaftMessage::Append { entries, .. },
+                ..
+            }) => entries.iter().filter_map(Entry::proposal).count(),
+            _ => 0,
+        };
+        let until_ms = self.filled_until_ms.entry(packet.to).or_default();
+        *until_ms = at_ms.max(*until_ms) + rounds as u64 * self.round_takes_ms;
+        *until_ms
     }
 
     pub fn deliver_at(&mut self, packet: Packet, at_ms: u64) {
