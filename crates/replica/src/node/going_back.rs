@@ -2,10 +2,11 @@
 //!
 //! A leader that could do so on its own word would stay before a revocation for as long as it liked.
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{RelayId, Round};
 
 use super::group::Group;
 use super::proof::Proof;
+use super::timing::MAX_UNCOMMITTED;
 use crate::log::Entry;
 
 /// Whether our own clock says that the last round has not come. If the entry comes after that time, another
@@ -38,4 +39,35 @@ pub(super) fn has_come_back_after(
         .filter(|it| *it > page)
         .inspect(|it| proof.want(*it, leader));
     is_proved
+}
+
+/// Whether a certified page shows that clocks were ahead, and this is that page, an earlier one, or one of the
+/// few that were then under way. The shard can go back only once they are committed.
+///
+/// The proof is not renewed until its time has come, or each page of a liar's would bear out the next.
+pub(super) fn ends_false_time(
+    group: &Group,
+    proof: &mut Proof,
+    leader: RelayId,
+    (page, round): (u64, Round),
+) -> bool {
+    let settings = group.setup.settings();
+    let is_false = |round| settings.may_go_back(round, settings.round_at(group.credible_ms()));
+    let shown = [proof.false_time, proof.number().zip(proof.round())];
+    proof.false_time = shown.into_iter().flatten().find(|it| is_false(it.1));
+    let Some((number, last)) = proof.false_time else {
+        let report = group.gate.report_of(leader);
+        let claimed = report.filter(|it| it.certified_round.is_some_and(is_false));
+        if let Some(newest) = claimed.and_then(|it| it.pages_archived.checked_sub(1)) {
+            proof.want(newest, leader);
+        }
+        return false;
+    };
+    is_false(round)
+        && page <= number + MAX_UNCOMMITTED
+        && !group.is_ahead(
+            round,
+            2,
+            settings.round_start_ms(last) + group.page_gap_ms(),
+        )
 }

@@ -23,6 +23,8 @@ pub(super) struct Proof {
     /// The rounds that the leader has shown a quorum's backing for.
     pub locked: Vec<Hash>,
     pub wants_locks: bool,
+    /// The number and round of the first certified page from the future that a leader has shown.
+    pub false_time: Option<(u64, Round)>,
 }
 
 /// The part of a [`Chain`] that its last page shows.

@@ -89,6 +89,7 @@ impl Screen {
                 has_come(group, it.round)
                     || index <= commit
                         && going_back::has_come_back_after(group, &mut self.proof, from, page)
+                    || going_back::ends_false_time(group, &mut self.proof, from, (page, it.round))
             });
             page += u64::from(index > held_until && entry.proposal().is_some());
             let timely = entry.proposal().is_none_or(|proposal| {
@@ -168,7 +169,11 @@ impl Screen {
         let plausible = may_succeed(group, own, snapshot)
             && snapshot.applied.term >= own.applied.term
             && snapshot.first_page <= may_prune_before
-            && snapshot.last_round.is_none_or(|it| has_come(group, it))
+            && snapshot.last_round.is_none_or(|it| {
+                let last = (snapshot.next_page.saturating_sub(1), it);
+                has_come(group, it)
+                    || going_back::ends_false_time(group, &mut self.proof, leader, last)
+            })
             && may_follow(group, &own.membership, &snapshot.membership);
         // A retention shorter than the log may have pruned the proof.
         let unprovable = kept <= 2 * group.max_logged_rounds();

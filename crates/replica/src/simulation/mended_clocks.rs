@@ -59,7 +59,6 @@ fn a_replica_that_missed_the_false_time_catches_up_when_the_shard_needs_it() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: replica-missed-false-time")]
 fn it_does_although_the_shard_has_yet_to_go_back() {
     for count in 3..=6 {
         let mut world = running_among(count as u8, 1);
@@ -72,12 +71,11 @@ fn it_does_although_the_shard_has_yet_to_go_back() {
         (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
         world.checker.may_go_back = true;
         world.start(count - 1);
-        stuck_by("replica-missed-false-time", world.publish(8, 60_000));
+        world.publish(8, 60_000).unwrap();
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: replica-missed-false-time")]
 fn a_shard_goes_back_although_a_power_cut_left_a_false_round_on_few_disks() {
     for (count, after_ms) in (2..=6).flat_map(|it| (0..50).map(move |ms| (it, 10 * ms))) {
         let mut world = running_among(count as u8, 1);
@@ -92,8 +90,27 @@ fn a_shard_goes_back_although_a_power_cut_left_a_false_round_on_few_disks() {
         (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
         (world.checker.may_go_back, world.proposing) = (true, true);
         world.start_all();
-        stuck_by("replica-missed-false-time", world.publish(6, 60_000));
+        world.publish(6, 60_000).unwrap();
     }
+}
+
+/// No certified page shows the other replica that clocks were ahead.
+#[test]
+#[should_panic(expected = "open bug: replica-missed-false-time")]
+fn a_shard_goes_on_although_that_round_was_the_first_of_the_false_time() {
+    let mut world = running_among(2, 1);
+    (world.settled_error_ms, world.proposing) = (3_600_000, false);
+    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 3_600_000);
+    world.run_for(1_000).unwrap();
+    world.network.isolate(&[0], 2);
+    world.propose_now(0).unwrap();
+    world.run_for(20).unwrap();
+    (0..2).for_each(|it| world.cut_power(it));
+    (world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
+    (world.checker.may_go_back, world.proposing) = (true, true);
+    world.network.heal();
+    world.start_all();
+    stuck_by("replica-missed-false-time", world.publish(6, 60_000));
 }
 
 #[test]

@@ -425,7 +425,7 @@ fn run(replicas: u8, seed: u64, bug: Bug) -> Outcome {
     let played = planted::with(&[Flaw::KeepsIdleLeader], || cunning.play(amid));
     BUG.set(None);
     let mut outcome = played.and_then(|()| cunning.go_on());
-    // Liar or none, a replica that missed a round while the clocks were ahead takes it only when its time has come.
+    // Liar or none, a replica that missed a round while the clocks were ahead may take it only when its time has come.
     if amid == Amid::MendedClocks && matches!(outcome, Err(Violation::Stuck(_))) {
         cunning.set_clocks(AHEAD_MS);
         outcome = cunning.go_on();
