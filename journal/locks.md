@@ -99,4 +99,14 @@ That liar plays amid cuts, crashes and reboots, and in turn amid new voters, los
 | 6 | 1,000 | 0 | 2, both [swap-stopped-by-a-liar](bugs/swap-stopped-by-a-liar.md) |
 | 5, in reach of their witnesses | 500, before that change | 0 | Not required. An earlier build left a replica or all stuck in 52 of 400 |
 
+With no liar, `simulation/forgotten_words.rs` takes the disk of a replica that has backed, locked or signed a page. The page stands in all 64 seeds.
+A second reader also let the liar take only such disks, with `experiments/forgotten-words` and `WORD=1 AMID=2`. In 100 seeds, six had no failure. Four stalled three times, and once had honest signatures on rival pages. In 3 of 400, both rivals had enough for the liar to certify them. Those are the two faults above.
+
+| Test that locks changed | Now |
+| --- | --- |
+| Followers that were each told another page stalled for 30 s | That stall was the bug. They must certify nothing for 30 s while the liar leads |
+| Pairs without witnesses certified nothing for 10 s | They now replace the liar sooner. They must certify nothing until then, or for 10 s if it is kept |
+| One page in two terms was certified in 400 ms | Neither term has a quorum, so it needs an election. That takes 1.6 and 5.8 s, with no later round |
+| `trap` | It runs on the sound network that it had, and on one that loses locks |
+
 On real processes, a leader with the patch in `experiments/lying-leader` split four and six replicas for 3 s and was killed. Alerts were saved 3 s later. That lie is a plain split, so it shows only that tails work outside the simulation.

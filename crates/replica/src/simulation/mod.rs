@@ -11,6 +11,7 @@ mod durability;
 mod even;
 mod faults;
 mod forgotten_swaps;
+mod forgotten_words;
 mod full_links;
 mod late_deaths;
 mod liar;

@@ -15,13 +15,14 @@ use crate::simulation::checker::Violation;
 use crate::simulation::liveness::stuck_by;
 use crate::simulation::network::Word;
 use crate::simulation::scenarios::Outcome;
+use crate::simulation::world::ROUND_MS;
 use crate::simulation::{assert_each_passes, seeds};
 use crate::store::Pages;
 
 impl Liar {
     /// The pages of the next number for which it has heard enough signatures to add its own and
     /// show a certificate. No honest replica need ever have seen that.
-    fn certifiable(&self) -> usize {
+    pub(super) fn certifiable(&self) -> usize {
         let (world, number) = (&self.world, self.chain.next_page);
         let is_certifiable = |(version, head): &&(u32, Hash)| {
             let directory = world.directories.version(*version).unwrap();
@@ -324,8 +325,11 @@ fn followers_that_were_told_one_page_in_different_terms_go_on() {
         }
         liar.hold_for(400)?;
         assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
+        // Neither term has a quorum, so the page needs an election, but no later round.
+        assert_eq!(liar.world.checker.pages(), liar.chain.next_page);
+        liar.world.publish(1, 8_000)?;
         liar.world.proposing = true;
-        liar.world.publish(9, 20_000)?;
+        liar.world.publish(8, 20_000)?;
         let next = liar.world.machines[1].disk.get(liar.chain.next_page);
         assert_eq!(next.unwrap().round, page.round);
         Ok(())
@@ -333,14 +337,19 @@ fn followers_that_were_told_one_page_in_different_terms_go_on() {
 }
 
 impl Liar {
+    /// One on a sound network, and one on a network that loses locks, by which a victim shows the others its quorum.
+    fn trappers(replicas: u8) -> [Self; 2] {
+        let mut hider = Self::among(replicas, 1);
+        hider.world.network.unheard = (1..replicas.into()).map(|it| (it, Word::Lock)).collect();
+        [Self::among(replicas, 1), hider]
+    }
+
     /// Lets `victim` alone hear a quorum, and then outvotes the page at the followers after it.
     fn trap(&mut self, victim: usize) -> Outcome {
         let replicas = self.world.listed().len();
         let quorum = victim..victim + replicas / 2;
         self.learn_of_restarts();
         self.confirms_to = Some(victim);
-        // Or the victim's lock would show them the quorum too.
-        self.world.network.unheard = (1..replicas).map(|it| (it, Word::Lock)).collect();
         (quorum.end..replicas).try_for_each(|other| self.branch_unsigned(&[other]))?;
         self.branch_unsigned(&Vec::from_iter(quorum))?;
         self.audience = (victim + 1..replicas).collect();
@@ -371,21 +380,23 @@ impl Liar {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn followers_go_on_after_three_of_them_have_each_alone_heard_a_quorum() {
-    let mut liar = Liar::among(6, 1);
-    (1..4).try_for_each(|victim| liar.trap(victim)).unwrap();
-    liar.leave();
+    for mut liar in Liar::trappers(6) {
+        (1..4).try_for_each(|victim| liar.trap(victim)).unwrap();
+        liar.leave();
+    }
 }
 
 /// Without the liar, every page needs the victim.
 #[test]
 fn three_of_four_go_on_after_one_of_them_alone_has_heard_a_quorum() {
-    let mut liar = Liar::among(4, 1);
-    liar.trap(1).unwrap();
-    liar.learn_of_restarts();
-    liar.audience = vec![2, 3];
-    // With the shortest log, the victim cannot lead and send them its page.
-    (0..2).for_each(|_| liar.commit(Command::Nothing).unwrap());
-    liar.leave();
+    for mut liar in Liar::trappers(4) {
+        liar.trap(1).unwrap();
+        liar.learn_of_restarts();
+        liar.audience = vec![2, 3];
+        // With the shortest log, the victim cannot lead and send them its page.
+        (0..2).for_each(|_| liar.commit(Command::Nothing).unwrap());
+        liar.leave();
+    }
 }
 
 #[test]
@@ -507,4 +518,38 @@ fn followers_go_on_after_they_were_told_of_a_swaps_end_in_different_terms() {
     liar.hold_for(3_000).unwrap();
     liar.world.proposing = true;
     stuck_by("swap-stopped-by-a-liar", liar.world.publish(1, 120_000));
+}
+
+#[test]
+fn a_liar_adds_only_four_pages_to_those_of_clocks_that_were_ahead() -> Outcome {
+    const AHEAD_MS: u64 = 3_600_000;
+    let mut liar = Liar::among(4, 1);
+    liar.world.settled_error_ms = 2 * AHEAD_MS as i64;
+    (liar.world.machines.iter_mut()).for_each(|it| it.clock_error_ms = AHEAD_MS as i64);
+    liar.publish(1, 1)?;
+    liar.world.publish(1, 600)?;
+    let (pages, last) = (
+        liar.world.checker.pages(),
+        liar.chain_of(1).last_round.unwrap(),
+    );
+    (liar.world.machines.iter_mut()).for_each(|it| it.clock_error_ms = 0);
+    (1..4).for_each(|index| liar.world.cut_power(index));
+    liar.world.start_all();
+    liar.world.run_for(3_400)?;
+    liar.learn_of_restarts();
+    for later in 1..20 {
+        liar.report = liar.world.machines[1].node.as_ref().unwrap().report();
+        let (report, wants_reply) = (liar.report.clone(), false);
+        liar.send(Body::Report {
+            report,
+            wants_reply,
+        })?;
+        liar.publish(
+            last.0 + later / 2 + 1 - liar.world.clock_of(0).wall_ms / ROUND_MS,
+            1,
+        )?;
+        liar.hold_for(400)?;
+    }
+    assert_eq!(liar.world.checker.pages(), pages + 4);
+    Ok(())
 }

@@ -128,6 +128,20 @@ impl Liar {
         self.hold_for(UNREPLACED_MS)
     }
 
+    fn is_replaced(&self) -> bool {
+        let mut followers = 1..self.world.listed().len();
+        followers.any(|it| self.chain_of(it).applied.term > self.report.term)
+    }
+
+    /// Requires that no page is certified before another leader has committed an entry.
+    fn hold_with_no_page(&mut self, duration_ms: u64) -> Outcome {
+        for _ in 0..duration_ms / 200 {
+            self.hold_for(200)?;
+            assert!(self.is_replaced() || self.world.checker.pages() == self.chain.next_page);
+        }
+        Ok(())
+    }
+
     pub fn repair(mut self) -> Outcome {
         self.world.repair(self.chain.next_page, 0);
         self.world.settle()
@@ -172,13 +186,19 @@ fn the_witnesses_stop_a_fork_between_pairs_that_cannot_hear_each_other() -> Outc
 
 #[test]
 fn without_witnesses_pairs_that_hear_each_other_certify_neither_while_the_liar_leads() -> Outcome {
-    let mut liar = Liar::new();
-    liar.cut(&[1, 2, 3, 4], &[5, 6, 7, 8, 9]);
-    planted::with(&[Flaw::KeepsIdleLeader], || liar.tell_both_pairs())?;
-    assert_eq!(liar.world.checker.pages(), liar.chain.next_page);
-    liar.world.proposing = true;
-    liar.world.publish(8, 20_000)?;
-    liar.repair()
+    for flaws in [&[][..], &[Flaw::KeepsIdleLeader]] {
+        let mut liar = Liar::new();
+        liar.cut(&[1, 2, 3, 4], &[5, 6, 7, 8, 9]);
+        planted::with(flaws, || {
+            liar.split_into_pairs()?;
+            liar.hold_with_no_page(LONG_MS - UNREPLACED_MS)
+        })?;
+        assert_eq!(liar.is_replaced(), flaws.is_empty());
+        liar.world.proposing = true;
+        liar.world.publish(8, 20_000)?;
+        liar.repair()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -210,7 +230,7 @@ fn a_pair_that_hears_only_the_liar_signs_a_fork_and_a_repair_ends_it() -> Outcom
 fn followers_that_were_each_told_another_page_say_so_and_can_be_repaired() -> Outcome {
     let mut liar = Liar::new();
     (1..5).try_for_each(|follower| liar.branch(&[follower]))?;
-    liar.hold_for(UNREPLACED_MS)?;
+    planted::with(&[Flaw::KeepsIdleLeader], || liar.hold_for(30_000))?;
     let world = &liar.world;
     assert_eq!(world.checker.pages(), liar.chain.next_page);
     assert!((1..5).all(|index| world.status(index).unwrap().dissenters.len() == 3));
@@ -318,6 +338,8 @@ fn followers_that_were_each_told_another_page_go_on_by_themselves() {
     (1..5).for_each(|follower| liar.branch(&[follower]).unwrap());
     liar.world.proposing = true;
     liar.world.publish(1, 120_000).unwrap();
+    liar.world.run_for(30_000).unwrap();
+    assert!(liar.certifiable() <= 1);
 }
 
 /// Each side hears the same as when the leader is honest and the other side is dead, and must then give its final word.
