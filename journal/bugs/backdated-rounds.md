@@ -20,3 +20,5 @@ These were only weighed:
 | The revocation names each shard's last page | The best left. It needs a field in the directory and a mark in every client, and does nothing for an offline revocation |
 
 **Tests.** Seven expected failures, one for each case, so that a fix for one will show.
+
+**A second reader's verdict.** The replicas have no fix left: a liar that keeps back its own signature has a certificate, and needs nothing more of them. Naming each shard's last page in the revocation is left to try, for revocations that are signed online. It changes the directory and every client.

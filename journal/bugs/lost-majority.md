@@ -40,3 +40,7 @@ The receipt is certified, so a stolen laptop cannot stop a shard with it. `fed r
 **Wrong first versions.** A field in the report would have kept 0.6.0's replicas from hearing upgraded ones, so it is a message that they drop. The survivor's time was first that of its archive, which can trail its log. An agent first waited for a page to be missed, and a tester's quick restore beat it.
 
 **Still open** with no such agent: a survivor that was only cut off, and copies of all disks from one moment. Each has a twin that lacks nothing and must go on, with the same disks and messages. An agent keeps the receipt only in memory, and followers and phones show none.
+
+**A third reader's verdict.** Fixes are left to try. The twins show only that replicas cannot tell the cases apart, and the docs do not promise that a majority of lost disks goes on without a repair.
+Finishing the survivor's log and then waiting is still untried, and so is keeping the agent's receipt on its disk.
+One heartbeat also ends a survivor's absence, before it has caught up. A simulated run forked that way.

@@ -10,3 +10,6 @@ Both halves can be made to. Whichever then gave way might void a saved page, and
 **Tried.** Five now go on if the halves hear each other before they have pledged. One that has pledged, and knows that it has not signed, gives way to a certificate.
 
 **Tests.** The two expected failures in `simulation/liar/forks.rs`.
+
+**A second reader's verdict.** The argument holds where both halves have signed, which needs one of them cut off from the witnesses too. Both tests leave the witnesses in reach, so one half has only confirmed, and the argument does not cover them.
+That half might give way to a rival that has the witnesses' word and a follower's signature. This is untried. It would take back a confirmation on which another may have signed, so it needs its own proof of safety.

@@ -11,6 +11,14 @@
 That guard stays, since the relay may have deleted its copy.
 
 **Tried.** Two related stalls are fixed: a swap before any page names the successors, and a swap's end that only some were told of.
-These were left for lack of time. Ignoring such a replica's log in the survey is unsafe, since an honest newcomer that has not heard of its vote may hold a saved page. A change of voters should take effect only once locks have decided it.
+`experiments/swap-exceptions` has a rule for each of these:
+
+| Rule | Result |
+| --- | --- |
+| The survey ignores a newcomer that does not know of its vote, unless its log has a page that no archive has, and so may have saved | The first test passes. On paper the liar need only put a page in that log |
+| A follower may undo a swap's end if two peers report the same voters and a commit at odds with its own | The second test still stalls |
+
+With both, 150 random schedules that change the voters of four, and 150 of six, had no fork and one stall. They were not kept, since they loosen two guards and do not end the bug.
+A change of voters should take effect only once locks have decided it. That is untried.
 
 **Tests.** The two expected failures in `simulation/liar/even.rs`.

@@ -16,3 +16,5 @@ They could shorten the loss but not rule it out, as they may all be silent too. 
 
 **Narrowed.** Agents now [show their newest receipts](lost-majority.md#witnesses). With one running, the three wait for c and nothing is lost: `it_makes_a_rollback_and_a_wiped_disk_wait_for_the_silent_replica_that_has_the_page`.
 The expected failures have no agent. If every replica answers and none looks lost, the gate opens at once, and so can come before the receipt.
+
+**A third reader's verdict.** The replicas have no fix left, since each twin is a run in which they must go on. Agents could narrow it further, by keeping the receipt on disk and sending again when its page is replaced. That is untried, and could not save the page.
