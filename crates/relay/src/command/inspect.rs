@@ -2,14 +2,14 @@
 
 use std::process::ExitCode;
 
-use anstream::{eprintln, println};
+use anstream::println;
 use anyhow::Context;
 use futures_util::future::join_all;
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{RelayEntry, Shard};
 use tokio::runtime::Runtime;
 
-use super::probe::{self, Issuers};
+use super::probe;
 use crate::operate::Vitals;
 use crate::{Error, Home};
 
@@ -66,18 +66,13 @@ pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Resul
             me.public_address
         )
     })?;
-    if let Some(url) = web_address {
-        match Runtime::new()?.block_on(probe::as_a_browser(&url)) {
-            Ok(Issuers::Known) => {}
-            Ok(Issuers::Any) => eprintln!(
-                "This machine does not know who issued the certificate at {url:?}. \
-                 Check that a browser accepts it."
-            ),
-            Err(error) => status.problems.push(format!(
-                "browsers are turned away at {url:?} ({error:#}); if nginx serves it, see that it runs, \
-                 that its certificate is valid, and that its limits are raised as relay.conf says"
-            )),
-        }
+    if let Some(url) = web_address
+        && let Err(error) = Runtime::new()?.block_on(probe::as_a_browser(&url))
+    {
+        status.problems.push(format!(
+            "browsers are turned away at {url:?} ({error:#}); if nginx serves it, see that it runs, \
+             that its certificate is valid, and that its limits are raised as relay.conf says"
+        ));
     }
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);

@@ -1,6 +1,5 @@
 //! `lantern relay`: the volunteer's commands.
 
-mod any_issuer;
 mod inspect;
 mod probe;
 

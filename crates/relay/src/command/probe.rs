@@ -15,9 +15,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{self, CertificateError, ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 
-use super::any_issuer::AnyIssuer;
 use crate::operate::Status;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,27 +38,13 @@ pub async fn has_pages(relay: &RelayEntry, bucket: Bucket) -> bool {
     matches!(answer, Ok(Ok((Head { next: 1.. }, _))))
 }
 
-/// Whose certificates are taken.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Issuers {
-    Known,
-    Any,
-}
-
 /// Asks as a browser would, through whatever web server stands in front of the relay.
-/// Returns whose certificates it had to take.
-pub async fn as_a_browser(web_address: &str) -> Result<Issuers> {
+pub async fn as_a_browser(web_address: &str) -> Result<()> {
     let url = format!("{web_address}/v1/status").parse()?;
-    let visit = |issuers| tokio::time::timeout(TIMEOUT, browse(&url, issuers));
-    match visit(Issuers::Known).await? {
-        Err(error) if error.downcast_ref().is_some_and(is_only_untrusted) => {
-            visit(Issuers::Any).await?.map(|()| Issuers::Any)
-        }
-        outcome => outcome.map(|()| Issuers::Known),
-    }
+    tokio::time::timeout(TIMEOUT, browse(url)).await?
 }
 
-async fn browse(url: &Uri, issuers: Issuers) -> Result<()> {
+async fn browse(url: Uri) -> Result<()> {
     let authority = url.authority().context("it has no host")?;
     let (host, is_plain) = (
         authority.host().trim_matches(['[', ']']),
@@ -72,15 +57,16 @@ async fn browse(url: &Uri, issuers: Issuers) -> Result<()> {
     let answer = match is_plain {
         true => get::<Status>(socket, authority.as_str(), url.path()).await,
         false => {
-            let stream = web_connector(issuers).connect(host.to_owned().try_into()?, socket);
+            let stream = web_connector().connect(host.to_owned().try_into()?, socket);
             get(stream.await?, authority.as_str(), url.path()).await
         }
     };
     answer.map(drop)
 }
 
-fn web_connector(issuers: Issuers) -> TlsConnector {
-    let mut roots = RootCertStore::empty();
+/// Trusts Mozilla's authorities, as browsers do, and the machine's.
+fn web_connector() -> TlsConnector {
+    let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let mut config =
         ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
@@ -89,23 +75,7 @@ fn web_connector(issuers: Issuers) -> TlsConnector {
             .with_root_certificates(roots)
             .with_no_client_auth();
     config.alpn_protocols = vec![b"http/1.1".into()];
-    if issuers == Issuers::Any {
-        let verifier = AnyIssuer(config.crypto_provider().signature_verification_algorithms);
-        config
-            .dangerous()
-            .set_certificate_verifier(Arc::new(verifier));
-    }
     Arc::new(config).into()
-}
-
-/// Browsers may trust an authority that this machine does not.
-fn is_only_untrusted(error: &std::io::Error) -> bool {
-    use CertificateError::{Other, UnknownIssuer};
-    let error = error.get_ref().and_then(|it| it.downcast_ref());
-    matches!(
-        error,
-        Some(rustls::Error::InvalidCertificate(UnknownIssuer | Other(_)))
-    )
 }
 
 async fn ask<T: DeserializeOwned>(relay: &RelayEntry, path: &str) -> Result<(T, Duration)> {

@@ -10,6 +10,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore};
 
 use super::said;
 use crate::federation_world::World;
+use crate::support::command;
 
 const HOST: &str = "localhost";
 
@@ -27,6 +28,12 @@ fn shows_expired(address: &str, trusted: &Certificate) -> bool {
     let mut browser = ClientConnection::new(config.into(), HOST.try_into().unwrap()).unwrap();
     let handshake = TcpStream::connect(address).and_then(|mut it| browser.complete_io(&mut it));
     handshake.is_err_and(|it| it.to_string().contains("certificate expired"))
+}
+
+/// On a machine that takes `chain.pem` for an authority.
+fn trusting_status(world: &World, relay: u16) -> String {
+    let mut status = command(&world.root, &format!("relay --dir r{relay} status"));
+    said(&status.env("SSL_CERT_FILE", "chain.pem").output().unwrap())
 }
 
 #[test]
@@ -100,11 +107,14 @@ fn a_status_says_that_a_full_web_server_turns_browsers_away() {
     world.wait_for("the problem", || {
         status(0).contains("PROBLEM: browsers are turned away")
     });
-    assert!(!status(1).contains("browsers"), "{}", status(1));
+    world.wait_for("the unknown issuer", || status(1).contains("UnknownIssuer"));
+    assert!(!world.run("relay --dir r1 status").status.success());
+    let trusting = trusting_status(&world, 1);
+    assert!(!trusting.contains("browsers"), "{trusting}");
 }
 
 #[test]
-fn a_status_checks_the_name_in_a_certificate_of_an_unknown_issuer() {
+fn a_status_refuses_a_certificate_for_another_name_whoever_issued_it() {
     let mut world = World::founded_with(2, "--buckets 1");
     let made = rcgen::generate_simple_self_signed(["other.test".into()]).unwrap();
     fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
@@ -119,6 +129,8 @@ fn a_status_checks_the_name_in_a_certificate_of_an_unknown_issuer() {
     world.ok(&format!("fed set --web-address 0=https://{address} --in 3"));
     world.ok("fed publish");
     world.wait_for("the problem", || {
-        said(&world.run("relay --dir r0 status")).contains("not valid for name")
+        said(&world.run("relay --dir r0 status")).contains("PROBLEM: browsers are turned away")
     });
+    let trusting = trusting_status(&world, 0);
+    assert!(trusting.contains("not valid for name"), "{trusting}");
 }
