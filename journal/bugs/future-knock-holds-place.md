@@ -6,8 +6,8 @@
 
 **Cause.** `Doorsteps::take` gave the place to the latest date, however far ahead.
 
-**Fix.** A date over 10 s ahead of the front's clock ranks below all others. It still gets a free place, so a wrong clock alone shuts nobody out.
+**Fix.** A partner has two places: one for its latest date, and one for the last knock that the front heard for the first time. The front's clock plays no part. A first fix ranked dates over 10 s ahead last, which let a recording outrank a partner whose clock was still fast.
 
-**Cost.** While a partner's clock is that far ahead of the front's, a recorded knock outranks its true ones, and it waits with the phones. So it does for the 10 s before a recorded date comes.
+**What is left.** A front remembers 4,096 knocks of each partner, until it restarts. So after a partner's clock is set back, each recording that the front does not remember can end one dial, and more than 4,096 can be used in turn without end.
 
-**Test.** `nor_does_one_from_when_the_partners_clock_was_fast`.
+**Tests.** `nor_does_one_from_when_the_partners_clock_was_fast` and `nor_does_any_whatever_its_clock_has_done_since`.

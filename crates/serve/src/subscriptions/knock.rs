@@ -2,9 +2,10 @@
 //!
 //! Its knock is the server name in its first TLS message, so the front can let it past the phones before
 //! spending a handshake. Anyone on the path can copy that. So a knock is dated, and gives way to a later
-//! one. The request has a second signature, which only that front sees.
+//! or a new one. The request has a second signature, which only that front sees.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 
 use lantern_front::{Replica, fellow_replicas};
 use lantern_protocol::{RelayEntry, RelayId, Signature};
@@ -19,15 +20,24 @@ pub(super) struct Proof {
     piece_bytes: usize,
 }
 
-/// Each partner's one place for a dial that is no link yet, with the date of the knock that has it.
+/// Each partner's places for dials that are no links yet.
 #[derive(Default)]
-pub(super) struct Doorsteps(HashMap<RelayId, (u64, oneshot::Sender<()>)>);
+pub(super) struct Doorsteps(HashMap<RelayId, Places>);
 
-/// It is free again once this is dropped. It resolves when a later knock has taken the place.
+#[derive(Default)]
+struct Places {
+    /// For the knock with the latest date, which is the true one unless its clock has been set back.
+    latest: Option<(u64, Arc<oneshot::Sender<()>>)>,
+    /// For the last knock that was heard for the first time, whatever its date. One can have both.
+    unheard: Option<Arc<oneshot::Sender<()>>>,
+    /// Most recent first.
+    heard_dates_ms: VecDeque<u64>,
+}
+
+/// It is free again once this is dropped. It resolves when another knock has taken the place.
 pub(crate) type Doorstep = oneshot::Receiver<()>;
 
-/// A knock that is dated further ahead of the front's clock ranks below all that are not.
-const MOST_AHEAD_MS: u64 = 10_000;
+const REMEMBERED_KNOCKS: usize = 4096;
 
 const KNOCK: Proof = Proof {
     purpose: "knock at this front",
@@ -52,21 +62,26 @@ pub(super) fn answer(desk: &Desk, server_name: &str) -> Option<Doorstep> {
     let (date_ms, proof) = server_name.strip_suffix(KNOCK_SUFFIX)?.split_once('.')?;
     let date_ms: u64 = date_ms.parse().ok()?;
     let partner = KNOCK.check(desk, proof, &date_ms.to_be_bytes())?;
-    let now_ms = desk.moment().now().unix_ms;
-    desk.doorsteps.lock().take(partner, date_ms, now_ms)
+    desk.doorsteps.lock().take(partner, date_ms)
 }
 
 impl Doorsteps {
-    fn take(&mut self, partner: RelayId, date_ms: u64, now_ms: u64) -> Option<Doorstep> {
-        let rank = |ms: u64| (ms <= now_ms + MOST_AHEAD_MS, ms);
-        let holder = self.0.get(&partner).filter(|(_, it)| !it.is_closed());
-        holder
-            .is_none_or(|(ms, _)| rank(*ms) < rank(date_ms))
-            .then(|| {
-                let (holder, doorstep) = oneshot::channel();
-                self.0.insert(partner, (date_ms, holder));
-                doorstep
-            })
+    fn take(&mut self, partner: RelayId, date_ms: u64) -> Option<Doorstep> {
+        let places = self.0.entry(partner).or_default();
+        let (holder, doorstep) = oneshot::channel();
+        let holder = Arc::new(holder);
+        let is_latest =
+            (places.latest.as_ref()).is_none_or(|(ms, it)| it.is_closed() || *ms < date_ms);
+        if is_latest {
+            places.latest = Some((date_ms, holder.clone()));
+        }
+        let is_new = !places.heard_dates_ms.contains(&date_ms);
+        if is_new {
+            places.heard_dates_ms.truncate(REMEMBERED_KNOCKS - 1);
+            places.heard_dates_ms.push_front(date_ms);
+            places.unheard = Some(holder);
+        }
+        (is_latest || is_new).then_some(doorstep)
     }
 }
 
@@ -96,12 +111,12 @@ impl Proof {
 fn a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it() {
     use oneshot::error::TryRecvError::{Closed, Empty};
     let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
-    let mut copy = doorsteps.take(partner, 1000, 2000).unwrap();
-    let mut fresh = doorsteps.take(partner, 2000, 2000).unwrap();
+    let mut copy = doorsteps.take(partner, 1000).unwrap();
+    let mut fresh = doorsteps.take(partner, 2000).unwrap();
     assert!(
         [1000, 2000]
             .iter()
-            .all(|ms| doorsteps.take(partner, *ms, 2000).is_none())
+            .all(|ms| doorsteps.take(partner, *ms).is_none())
     );
     assert_eq!(
         (copy.try_recv(), fresh.try_recv()),
@@ -109,7 +124,7 @@ fn a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it() {
     );
     drop(fresh);
     assert!(
-        doorsteps.take(partner, 500, 2000).is_some(),
+        doorsteps.take(partner, 500).is_some(),
         "its clock was set back"
     );
 }
@@ -117,10 +132,23 @@ fn a_recorded_knock_neither_keeps_a_partners_place_nor_takes_it() {
 #[test]
 fn nor_does_one_from_when_the_partners_clock_was_fast() {
     let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
-    let _copy = doorsteps.take(partner, 3_600_000, 1000).unwrap();
-    let still_fast = doorsteps.take(partner, 3_601_000, 2000);
+    let _copy = doorsteps.take(partner, 3_600_000).unwrap();
+    let still_fast = doorsteps.take(partner, 3_601_000);
     assert!(still_fast.is_some());
-    let mended = doorsteps.take(partner, 3000, 3000);
+    let mended = doorsteps.take(partner, 3000);
     assert!(mended.is_some());
-    assert!(doorsteps.take(partner, 3_600_000, 3000).is_none());
+    assert!(doorsteps.take(partner, 3_600_000).is_none());
+}
+
+#[test]
+fn nor_does_any_whatever_its_clock_has_done_since() {
+    let clocks_ms = [0, 3_600_000, 3_605_000, 3_660_000, 7_200_000];
+    for clock_ms in clocks_ms {
+        let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
+        let _copies = clocks_ms.map(|ms| doorsteps.take(partner, ms));
+        let mut fresh = doorsteps.take(partner, clock_ms + 500).unwrap();
+        let _again = clocks_ms.map(|ms| doorsteps.take(partner, ms));
+        let _of_fresh = doorsteps.take(partner, clock_ms + 500);
+        assert_eq!(fresh.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    }
 }
