@@ -125,7 +125,7 @@ pub fn leaky(options: &Options, folder: &Path) -> Result<Record> {
     compare(
         &options,
         folder,
-        &[PAIRINGS[0], PAIRINGS[5]],
+        &[PAIRINGS[0], PAIRINGS[1], PAIRINGS[5]],
         40,
         Setting::Leaky,
     )
