@@ -102,3 +102,17 @@ fn trial(seed: u64, (setting, attack): (Setting, Attack), life: Life) -> Result<
     );
     shared.borrow_mut().finish()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "open bug: lying-fronts-hold-back-alert")]
+    fn a_phone_gets_her_alerts_although_three_replicas_alter_answers() {
+        if let Err(error) = run(12, Setting::Three) {
+            assert!(error.to_string().contains("the phone showed"), "{error}");
+            panic!("open bug: lying-fronts-hold-back-alert: {error}");
+        }
+    }
+}
