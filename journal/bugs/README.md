@@ -4,26 +4,47 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## Imports and the roster
 
+- ["Already enrolled" for a code that enrolled nobody](agent-already-enrolled-is-not.md)
+- [A used slip enrolled the phone that answered second](agent-later-answer-wins.md)
+- [`--renamed new` was ignored under an unchanged name](agent-new-tenant-keeps-old-phone.md)
+- [A refused renewal had withdrawn 200 slips](agent-refused-renewal-kills-slips.md)
+- [A later answer was enrolled while the relays with hers were down](answer-behind-dead-relays.md)
 - [Answering a question about one column of groups or names changed another](answer-demotes-its-fellow.md)
+- [A blank under Subscribed, among "x" or "yes", counted as consent](blank-subscribed-is-consent.md)
 - [A column that was skipped in one list was skipped in another](borrowed-skip.md)
 - [N52: tags in brackets became wrong groups](bracketed-tags.md)
+- [Notes right under the list became people](console-people-note-without-gap.md)
 - [N25: copies of the id, the name and the groups drifted](copies-drift.md)
 - [N29: Cut off left a stolen phone's invitation alive](cut-off-keeps-invitation.md)
 - [Ditto marks in three columns lost a row](dittos-in-three-columns.md)
+- [A reply from before she left undid her opt-out](earlier-reply-undoes-leave.md)
 - [An empty column of groups became a field unasked](empty-fellow-demoted.md)
+- [A leave by an ended enrolment opts out a housemate](ended-leave-opts-out-housemate.md)
 - [N51: an error cell took someone out of a group](error-in-repeat.md)
+- [A field or a value could not be renamed to another spelling](field-cannot-be-respelled.md)
 - [After a partial import, `{{Group}}` showed a member the organizer's label](group-after-partial-import.md)
+- [A group cannot be renamed to another spelling of its name](group-cannot-be-respelled.md)
 - [A member number that was typed by hand became a flat](hand-added-gets-flat.md)
 - [N46: a heading that came twice was misread](heading-twice.md)
 - [N45: repeated headings in another order put values in the wrong fields](headings-reordered.md)
 - [N43: text that a merge hides was read](hidden-under-merge.md)
 - [N24: a new household inherited the phone](household-renamed.md)
+- [An id typed in another case adds a second person](id-in-another-case-is-added.md)
 - [N26: respelt ids paired the wrong two people](ids-paired-wrongly.md)
 - [N22: an import forgot the roles that she chose](import-forgets-roles.md)
 - [K7: a failed allocation in an import ended the agent](import-out-of-memory.md)
 - [Five small faults of importing and printing](import-small-misreadings.md)
+- [A junk row that is like a member's in every cell is imported (open)](junk-like-a-member.md)
+- [A reply that had waited was posted after she left](kept-reply-outlives-leave.md)
+- [A last member with no phone stopped a clean import](last-member-is-doubted.md)
 - [N50: a leave code was rejected beside its reply code, or after a cut-off](leave-code-rejected.md)
+- [Leaving by a replaced enrolment left nothing](leave-for-one-person-leaves-nothing.md)
+- [A leave could be lost, and nobody was told](leave-lost-unnoticed.md)
+- [A leave can still be lost if every copy is (open)](leave-outlasted.md)
+- [A leave posts several codes at once (open)](leave-posts-in-a-burst.md)
 - [One list of people gave a phone to a newcomer](list-names-id-twice.md)
+- [Leaving a dead enrolment voided her new invitation](member-app-leave-voids-new-invitation.md)
+- [A mover stayed in her old block](mover-stays-in-old-block.md)
 - [The next tenant got the last one's phone under "Name (Block 2)"](name-and-block.md)
 - [N23: under "Name" and "Surname" a new tenant inherited the phone](name-and-surname.md)
 - [A new id for nobody added someone](new-id-for-nobody.md)
@@ -35,104 +56,98 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N49: an opt-out went to the wrong id, or was lost with a change of id](opt-out-spelling.md)
 - [N47: `--opt-out` ignored yes under a heading that ends in "status"](opt-out-status.md)
 - [Ordinary lists were refused, or asked needless questions](ordinary-lists-refused.md)
+- [Lin An passed for Li Nan](other-name-same-letters.md)
 - [N44: everyone above a later row of headings was dropped](people-above-headings.md)
 - [Stray quotation marks swallowed rows](quote-swallows-rows.md)
+- [The last saved column lay in the future](record-repair-leaves-future-status.md)
+- [A dismissed answer was enrolled by its next copy](repeat-enrols-dismissed.md)
+- [The next copy of a waiting answer enrolled its phone](repeat-enrols-waiting.md)
+- [A phone's repeats of a code could be used up, or silenced](repeats-of-codes.md)
+- [A reply that is accepted between two leaves enrols erased keys (open)](reply-between-leaves.md)
+- [`GET /review` answered any login](review-answers-any-login.md)
 - [One small list changed what every other list meant](roles-cross-lists.md)
+- [A row landed on someone who was added by hand](row-lands-on-typed-number.md)
 - [Last month's command stopped at this month's list](same-command-stops.md)
 - [A sheet's own `ID` beside `Member no` was taken for the roster's ids](second-id-column.md)
+- [A second list of movers left them in their old group](second-movers-stay.md)
 - [N53: one of two sheets was taken without a word](second-sheet.md)
 - [N21, N14: an alert saw half of a list of people, or waited for ever on one](send-in-mid-import.md)
 - [N41: a row with an unquoted comma was imported out of line](shifted-row.md)
+- [A reboot before the first run shows the day of her slip (open in part)](slip-date-shows-after-reboot.md)
+- [Ending a spare enrolment opted her out](spare-leave-opts-out.md)
+- [The fallback on whole pages counted data that never came](stopgap-overcounts.md)
+- [With no team, a light reader waited for replicas that were silent](stopgap-waits-for-silent.md)
 - [The next tenant got the last one's phone under a heading with "Street"](street-in-heading.md)
-- [A valid address was refused, and a refusal gave a false reason](valid-cell-refused.md)
-- [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
-- ["Already enrolled" for a code that enrolled nobody](agent-already-enrolled-is-not.md)
-- [A used slip enrolled the phone that answered second](agent-later-answer-wins.md)
-- [`--renamed new` was ignored under an unchanged name](agent-new-tenant-keeps-old-phone.md)
-- [A refused renewal had withdrawn 200 slips](agent-refused-renewal-kills-slips.md)
-- [Notes right under the list became people](console-people-note-without-gap.md)
-- [A group cannot be renamed to another spelling of its name](group-cannot-be-respelled.md)
-- [An id typed in another case adds a second person](id-in-another-case-is-added.md)
-- [A reply that had waited was posted after she left](kept-reply-outlives-leave.md)
-- [A leave could be lost, and nobody was told](leave-lost-unnoticed.md)
-- [A leave can still be lost if every copy is (open)](leave-outlasted.md)
-- [Leaving a dead enrolment voided her new invitation](member-app-leave-voids-new-invitation.md)
-- [The last saved column lay in the future](record-repair-leaves-future-status.md)
-- [A dismissed answer was enrolled by its next copy](repeat-enrols-dismissed.md)
-- [`GET /review` answered any login](review-answers-any-login.md)
-- [A row landed on someone who was added by hand](row-lands-on-typed-number.md)
+- [Three silent relays stop all enrolment from the drop (open)](three-silent-relays-stop-joins.md)
+- [People whose box under Subscribed was not ticked went on getting alerts](unticked-subscribed-is-sent-to.md)
 - [Refusing text messages opted a member out of alerts](user-action-network-sms-opts-out.md)
 - [A column that she chose as a field opted a member out](user-field-column-opts-out.md)
 - [The row that lost kept its group](user-repeats-last-keeps-both-groups.md)
 - [The same import command erased groups made by hand](user-same-import-erases-own-groups.md)
 - [A new tenant with the same first name kept the old tenant's phone](user-two-surnames-keep-old-phone.md)
 - [Spaces and leading zeros changed who got an alert](user-values-keep-spaces-and-zeros.md)
-- [A last member with no phone stopped a clean import](last-member-is-doubted.md)
-- [A mover stayed in her old block](mover-stays-in-old-block.md)
-- [Lin An passed for Li Nan](other-name-same-letters.md)
-- [A reply from before she left undid her opt-out](earlier-reply-undoes-leave.md)
-- [A later answer was enrolled while the relays with hers were down](answer-behind-dead-relays.md)
-- [A leave by an ended enrolment opts out a housemate](ended-leave-opts-out-housemate.md)
-- [A junk row that is like a member's in every cell is imported (open)](junk-like-a-member.md)
-- [Leaving by a replaced enrolment left nothing](leave-for-one-person-leaves-nothing.md)
-- [A leave posts several codes at once (open)](leave-posts-in-a-burst.md)
-- [The next copy of a waiting answer enrolled its phone](repeat-enrols-waiting.md)
-- [A phone's repeats of a code could be used up, or silenced](repeats-of-codes.md)
-- [A reply that is accepted between two leaves enrols erased keys (open)](reply-between-leaves.md)
-- [A second list of movers left them in their old group](second-movers-stay.md)
-- [A reboot before the first run shows the day of her slip (open in part)](slip-date-shows-after-reboot.md)
-- [Ending a spare enrolment opted her out](spare-leave-opts-out.md)
-- [With no team, a light reader waited for replicas that were silent](stopgap-waits-for-silent.md)
+- [A valid address was refused, and a refusal gave a false reason](valid-cell-refused.md)
 - [Deleting her correction took a housemate's text](wrong-answer-loses-text.md)
-- [The fallback on whole pages counted data that never came](stopgap-overcounts.md)
-- [Three silent relays stop all enrolment from the drop (open)](three-silent-relays-stop-joins.md)
-- [People whose box under Subscribed was not ticked went on getting alerts](unticked-subscribed-is-sent-to.md)
+- [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
 
 ## Corrections, edits and scheduled alerts
 
-- [N32: correcting a cancelled correction missed most who had the wrong text](cancelled-correction.md)
-- [Words for one person went to other people, after a colleague's change](change-follows-replacement.md)
-- [N36: a correction kept an expiry that she had cleared](cleared-expiry.md)
-- [N35: a correction that went in the original's place read as one of a missing alert](correction-in-place.md)
-- [N31: a correction of a replaced scheduled alert left the wrong text unmarked](correction-loses-thread.md)
-- [N33: someone who was shown an alert, cut off and enrolled again got no correction](correction-skips-reenrolled.md)
-- [A correction went beyond the audience of the version that it corrected](correction-widens.md)
-- [A colleague's edit just before hers counted as seen](edit-just-before.md)
-- [An edit let in the people of a left-out group that was partly renamed](edit-lets-heirs-in.md)
-- [An edit to an empty list of people kept the old audience](edit-to-nobody.md)
-- [A new group can be taken for one that a scheduled alert leaves out](false-heir.md)
-- [N38: on a full disk an alert was listed as cancelled, and went after a restart](full-disk-cancel.md)
-- [K1: after a full disk and a crash, a correction missed people who had the original](full-disk-correction.md)
-- [A late edit became a correction for a colleague's wider audience](late-edit-takes-audience.md)
-- [N19: an alert to a list read back as its first three people](list-reads-back-short.md)
-- [N30: an outdated correction went out after the last one](outdated-correction.md)
-- [No warning came when a scheduled alert's group was renamed for all but one](partly-renamed-group.md)
-- [K4: a left-out group that was renamed let its new members in](renamed-exclusion.md)
-- [N56: a renamed language value sent the main text with no warning](renamed-language.md)
-- [A clean stop erased who may have a cancelled alert](stop-forgets-may-have.md)
-- [Corrections after restoring a backup from an unwritable disk](unnoted-correction.md)
-- [N34: a correction, cancel or edit replaced a colleague's version unseen](unseen-version.md)
 - [An alert that the owner had freed was held again](adopted-alert-held-again.md)
 - [`confirm` let a changed merged text through](agent-confirm-misses-merged-text.md)
 - [`dropped` counted someone who had a newer correction](agent-dropped-counts-corrected.md)
 - [A scheduled alert lost its merged field, and reached nobody](agent-merge-field-taken-unasked.md)
 - [A field's old name worked in a filter, and not in a text](agent-old-field-name-in-merge.md)
+- [A cancelled ballot's correction had the next code](cancelled-ballot-takes-next-code.md)
+- [N32: correcting a cancelled correction missed most who had the wrong text](cancelled-correction.md)
+- [Words for one person went to other people, after a colleague's change](change-follows-replacement.md)
+- [N36: a correction kept an expiry that she had cleared](cleared-expiry.md)
 - [Moving a scheduled correction made its old text the last word](clients-edit-outranks-newer-correction.md)
 - [Cancelling one expired alert hid that another had expired](clients-expired-warning-vanishes.md)
 - [A full outbox refused the correction of a saved alert](clients-full-outbox-refuses-correction.md)
 - [`recipients_of` a scheduled alert reached someone who had been taken out](clients-recipients-of-stale-audience.md)
 - [`send --wait` succeeded although someone was dropped](clients-wait-succeeds-with-dropped.md)
+- [A correction for others took a scheduled alert from someone between phones](correction-drops-phoneless.md)
+- [N35: a correction that went in the original's place read as one of a missing alert](correction-in-place.md)
+- [N31: a correction of a replaced scheduled alert left the wrong text unmarked](correction-loses-thread.md)
+- [N33: someone who was shown an alert, cut off and enrolled again got no correction](correction-skips-reenrolled.md)
+- [A correction went beyond the audience of the version that it corrected](correction-widens.md)
+- [A deleted correction from 0.6.0 can be shown again](deleted-correction-returns.md)
 - [Open: a scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
+- [An edit of the text dropped merging and urgency](edit-drops-merge-and-urgency.md)
+- [A colleague's edit just before hers counted as seen](edit-just-before.md)
+- [An edit let in the people of a left-out group that was partly renamed](edit-lets-heirs-in.md)
+- [An edit to an empty list of people kept the old audience](edit-to-nobody.md)
+- [A new group can be taken for one that a scheduled alert leaves out](false-heir.md)
+- [A follow-up went to other people than the first alert](follow-up-goes-astray.md)
+- [N38: on a full disk an alert was listed as cancelled, and went after a restart](full-disk-cancel.md)
+- [K1: after a full disk and a crash, a correction missed people who had the original](full-disk-correction.md)
 - [A removed deputy's alert went out as the organizer's](guards-removed-deputy-still-sends.md)
+- ["Keep" froze a field that had not changed](keep-freezes-unchanged-field.md)
 - [Eight ways to the next ballot's code, despite "keep"](kept-values-have-holes.md)
 - [A repeated key got the id of a later edit](key-after-edit.md)
+- [A keyed correction could not be repeated](keyed-correction-retry-refused.md)
+- [A late edit became a correction for a colleague's wider audience](late-edit-takes-audience.md)
+- [N19: an alert to a list read back as its first three people](list-reads-back-short.md)
+- [Someone who was named beside a group was dropped uncounted](named-beside-group-not-dropped.md)
+- [Someone got neither of two corrections](neither-correction.md)
+- [A lone newcomer got the next ballot's code, and a held one could not be given his own](newcomer-before-the-list.md)
+- [A newcomer blocked every edit of a kept ballot](newcomer-blocks-edit.md)
 - [Open: a correction that is written offline is dated by a wrong clock](offline-correction-wrong-clock.md)
 - [After a restore, a repeated correction passed for the last word](old-correction-again.md)
+- [A scheduled correction outranked one that was written after it](older-correction-outranks-newer.md)
 - [An hour without its leading zero is refused](one-digit-hour-refused.md)
+- [N30: an outdated correction went out after the last one](outdated-correction.md)
+- [No warning came when a scheduled alert's group was renamed for all but one](partly-renamed-group.md)
 - [Mending a value sent her alert behind all later ones](record-edit-sends-alert-to-back.md)
-- [A time in seconds sends an alert at once](send-time-in-seconds.md)
-- [A text that starts with a minus is refused](text-with-a-minus-refused.md)
+- [K4: a left-out group that was renamed let its new members in](renamed-exclusion.md)
+- [N56: a renamed language value sent the main text with no warning](renamed-language.md)
 - [A repair sent a saved alert again with today's values](repair-remerges-saved.md)
+- [A time in seconds sends an alert at once](send-time-in-seconds.md)
+- [A clean stop erased who may have a cancelled alert](stop-forgets-may-have.md)
+- [The advice for a second text that starts with a dash sent "--"](text-for-advice-sends-dashes.md)
+- [A text that starts with a minus is refused](text-with-a-minus-refused.md)
+- [Corrections after restoring a backup from an unwritable disk](unnoted-correction.md)
+- [N34: a correction, cancel or edit replaced a colleague's version unseen](unseen-version.md)
 - [`confirm` let a changed date through](user-confirm-misses-changed-text.md)
 - [An edit of the text dropped the expiry](user-edit-drops-expiry.md)
 - [A repeated key got 409 after an erasure](user-erased-key-is-an-error.md)
@@ -141,16 +156,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An import blanked a scheduled alert's field](user-scheduled-merge-field-taken-away.md)
 - ["Yes" at the question sent nothing](user-yes-sends-nothing.md)
 - [Open: a whole thread is handed in again after a restore](whole-thread-again.md)
-- [A cancelled ballot's correction had the next code](cancelled-ballot-takes-next-code.md)
-- [A deleted correction from 0.6.0 can be shown again](deleted-correction-returns.md)
-- [An edit of the text dropped merging and urgency](edit-drops-merge-and-urgency.md)
-- [A follow-up went to other people than the first alert](follow-up-goes-astray.md)
-- ["Keep" froze a field that had not changed](keep-freezes-unchanged-field.md)
-- [A keyed correction could not be repeated](keyed-correction-retry-refused.md)
-- [A newcomer blocked every edit of a kept ballot](newcomer-blocks-edit.md)
-- [A correction for others took a scheduled alert from someone between phones](correction-drops-phoneless.md)
-- [Someone got neither of two corrections](neither-correction.md)
-- [A scheduled correction outranked one that was written after it](older-correction-outranks-newer.md)
 
 ## The console
 
@@ -185,16 +190,26 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## The agent: sending
 
+- [A long queue's expiry held up urgent alerts](crowd-expiry-stalls-agent.md)
 - [N72: alerts that had ended held up later ones](dead-places.md)
 - [N73: while people were edited, no long alert was saved](edits-starve-alerts.md)
 - [N86, second part: on a rota an estimate left out her earlier alerts](estimate-ignores-queue.md)
+- [A lying leader could hide a run that then counted as saved](fakes-without-receipts.md)
+- [After a crash, a new phone got an alert that was saved for the old one](guards-new-phone-gets-earlier-alert.md)
 - [N67: idle connections stopped the agent](idle-connections.md)
+- [In a city, a lone alert is not saved within 10 s (open)](lone-alert-waits-its-turn.md)
+- [An agent that was often away for minutes never called a long alert saved](long-gaps-repeat.md)
 - [N85: on a rota a long text was sent again and again](long-text-feeds-on-itself.md)
 - [N85, second part: on a rota with long cycles, a long text went out about twice](long-text-goes-twice.md)
 - [N76: with over 16 fields in use, statuses and alerts waited or spun](many-fields.md)
+- [An agent refused a leader that had once lost her offers](mended-leader-refused.md)
 - [N74: a merged alert with a long field crawled](merged-long-field.md)
+- [An agent that missed a receipt in each run never called its alert saved](missed-receipts.md)
+- [An agent did not take its new key if there was a revocation before or after](new-key-never-taken.md)
 - [N77: one request hung the agent, or took it to 1.7 GiB](one-request-hangs.md)
 - [Opt-outs start an alert again in their channel](opt-outs-restart-a-channel.md)
+- [A long alert never arrived from an agent that kept being paused](pauses-restart-long-alert.md)
+- [A pruned receipt held up later ones](pruned-receipt-blocks-recall.md)
 - [K35: a member's wait tells her that others were sent an alert (a limit)](recipients-learn.md)
 - [After a short sleep the status said that the relays refuse her offers](refused-after-sleep.md)
 - [Removing people during a mailing hung the agent](removal-in-mailing.md)
@@ -209,28 +224,20 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N83: on a rota the status passed for minutes while a shard was dead](rota-stall-unreported.md)
 - [N84: on a rota one late offer halved her lanes for good](rota-thin-link.md)
 - [N75: scheduled alerts passed the outbox's bound](scheduled-past-bound.md)
+- [An agent saved nobody for four minutes, with lists that phones could read (open)](shown-lists-saved-late.md)
 - [K10: alerts that were shown and never called saved](shown-never-saved.md)
-- [A lying leader could hide a run that then counted as saved](fakes-without-receipts.md)
+- [Open: an agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
 - [K20: with a committee, alerts are tried seldom after a long outage (closed)](slow-after-outage.md)
 - [K25: a backlog took far longer than its bytes need](slow-backlog.md)
+- [An agent reads a whole mailing before it sends (open)](slow-start-in-a-mailing.md)
+- [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [After a sleep, a healthy rota was called stalled until her next turn](stalled-after-waking.md)
 - [K32: an agent whose disk stalled missed offers](stalled-disk.md)
 - [After an outage, a healthy rota was called stalled until her next turn](stalled-while-waiting.md)
 - [With a committee, a starved agent misses tries (closed)](starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](starved-agent.md)
-- [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
-- [A long queue's expiry held up urgent alerts](crowd-expiry-stalls-agent.md)
-- [After a crash, a new phone got an alert that was saved for the old one](guards-new-phone-gets-earlier-alert.md)
-- [An agent refused a leader that had once lost her offers](mended-leader-refused.md)
-- [An agent that missed a receipt in each run never called its alert saved](missed-receipts.md)
-- [A long alert never arrived from an agent that kept being paused](pauses-restart-long-alert.md)
-- [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
-- [An agent did not take its new key if there was a revocation before or after](new-key-never-taken.md)
 - [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
-- [An agent that was often away for minutes never called a long alert saved](long-gaps-repeat.md)
-- [An agent reads a whole mailing before it sends (open)](slow-start-in-a-mailing.md)
-- [A pruned receipt held up later ones](pruned-receipt-blocks-recall.md)
-- [Open: an agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
+- [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
 
 ## The agent: its store and clock
 
@@ -264,15 +271,20 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## Backups, restores and handovers
 
-- [A backup said "log in first" when a deputy was removed](backup-says-log-in.md)
+- [A member whom a handover forgot still said "enrolled"](agent-handover-forgets-unnoticed.md)
+- [A reply was taken before relays had told of a rollback](agent-rollback-takes-reply-before-review.md)
 - [An alert waits while a backup copies the store](backup-holds-alerts.md)
 - [N70: a crash left a hidden backup that nothing erased](backup-left-behind.md)
 - [A running agent makes no backup while its disk is full or read-only](backup-needs-room.md)
 - [N16: an agent that started with no network made no backups](backup-offline.md)
+- [A backup said "log in first" when a deputy was removed](backup-says-log-in.md)
+- [A restore was confirmed before cut-offs were repeated](console-people-restore-steps-order.md)
 - [K2 and K3: a folder that was put back went unnoticed, or dialled round its proxy](copied-folder.md)
 - [A folder from before a change of passphrase was put back unnoticed](copy-from-before-new-key.md)
 - [A successor's correction went as a plain alert after the old device had come back](correction-before-old-device-returns.md)
+- [A whole disk goes back, and no relay had heard of the change (open)](disk-snapshot.md)
 - [A successor's edit made her agent forget that the old device sends the alert](edit-before-takeover.md)
+- [Someone whom only another copy had enrolled got no correction](enrolled-elsewhere-uncorrected.md)
 - [N17: a backup that failed counted as made](failed-backup-counts.md)
 - [Correcting an alert that waited after a handover went to today's group](handover-correct-uncancelled.md)
 - [After a handover, a correction was refused because nobody got the alert](handover-correction.md)
@@ -285,14 +297,19 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A late preview hid why an alert was refused](late-preview.md)
 - [More faults when a handover's versions are published late](late-publishing-in-a-handover.md)
 - [A store that could be mended was told to restore a backup](mendable-says-restore.md)
+- [A missing backup folder gave "os error 2"](missing-backup-folder.md)
 - [On a new device, a restore's alerts went on one lane](new-device-one-lane.md)
 - [An old device that gets its place back sends what the successor cancelled](old-device-returns.md)
 - [A replacement agent with no backup takes its own alerts for inherited ones](own-alerts-wait.md)
 - [K3, again: a copy that lacked only the proxy dialled relays directly](proxy-not-witnessed.md)
 - [A laptop that was replaced answered `enrolled`](replaced-laptop-enrols.md)
 - [N96: a laptop that was off when it was replaced never learnt of it](replaced-while-off.md)
+- [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
 - [K33: a restore understated the budget that was spent](restore-forgets-spending.md)
 - [After a restore, a correction missed someone who was entered before the review](restore-group-grew.md)
+- [A forgotten phone that missed the mark said "enrolled"](restore-mark-pruned.md)
+- [A device that has its place back sends to phones that its successor cut off](returned-device-forgets-cut-offs.md)
+- [A device that had its place back told no phone](returned-device-tells-nobody.md)
 - [Colleagues who waited for the review locked its owner out](review-locks-owner-out.md)
 - [After a lost write, the review spoke of a backup that did not exist](review-of-no-backup.md)
 - [After a fast clock, a restore asked for two reviews (partly fixed)](second-review.md)
@@ -301,79 +318,94 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
 - [An unrelated change to the directory held a successor's scheduled alert](void-plan-holds-alerts.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](withdrawn-handover.md)
-- [A member whom a handover forgot still said "enrolled"](agent-handover-forgets-unnoticed.md)
-- [A reply was taken before relays had told of a rollback](agent-rollback-takes-reply-before-review.md)
-- [A restore was confirmed before cut-offs were repeated](console-people-restore-steps-order.md)
-- [A whole disk goes back, and no relay had heard of the change (open)](disk-snapshot.md)
-- [A missing backup folder gave "os error 2"](missing-backup-folder.md)
-- [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
-- [A forgotten phone that missed the mark said "enrolled"](restore-mark-pruned.md)
-- [A device that has its place back sends to phones that its successor cut off](returned-device-forgets-cut-offs.md)
-- [A device that had its place back told no phone](returned-device-tells-nobody.md)
 
 ## Phones: reading and showing alerts
 
+- [The app cannot join an organizer whose listing has yet to take effect](app-cannot-join-new-organizer.md)
+- [A backlog can undo a block that was lifted](backlog-undoes-block.md)
+- [Behind a cache, a block can begin at the wrong time (open)](block-behind-cache.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](block-by-page.md)
-- [N37: a correction was silenced and its original announced](correction-silenced.md)
-- [A phone guessed by name which enrolments were one person's](enrolments-joined-by-name.md)
-- [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](false-no-longer-enrolled.md)
-- [A returning phone said that a correction's original was missing, and then showed it](false-original-missing.md)
-- [Two people of one name on one phone counted as one reader](namesakes-share-corrections.md)
-- [With two tabs, the app could lose hold of a notification](notification-forgotten.md)
-- [New: a repair left a phone past the log's end, or on a dead branch](phone-after-repair.md)
-- [New: a phone that was away while its shard moved kept asking the old replica](phone-away-after-move.md)
-- [N102: a returning phone said `REVOKED` of a listed organizer](phone-false-revoked.md)
-- [After N61: one stall in a long backlog left a running phone cut off](phone-held-up.md)
-- [K21, K26 and K29: a phone shows an alert late](phone-late.md)
-- [N10: a longer retention cut off phones that had been away](phone-longer-retention.md)
-- [N39, N40: a phone that was cut off said "enrolled"](phone-misses-notice.md)
-- [N105: the whole read after `WAITING` reported pages twice](phone-pages-twice.md)
-- [After N102 and N1: a revocation went unsaid, or unheeded out of order](phone-revocations.md)
-- [New: on a shared phone, someone who was never accepted got no warning](phone-shared-silent.md)
-- [After K12 and N110: a slow proxy kept a restarted phone from its alerts](phone-slow-proxy.md)
-- [N100: behind a stale cache a phone said "Up to date"](phone-stale-cache.md)
-- [N103: `member update` did nothing for a running phone](phone-update-while-running.md)
-- [Phones did not ask dropped relays for the directory that drops them](phones-miss-directory.md)
-- [N106: the Python reader refused every log after a change of keys](reader-rotated-key.md)
-- [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](reenrolled-correction.md)
-- [A running phone never said UNREADABLE](run-never-says-unreadable.md)
-- [Short runs behind a cache never read their backlog](short-runs.md)
-- [A phone hid warnings and joined threads although its tokens said otherwise](tokens-overruled.md)
+- [A block hid an earlier alert that false clocks had dated ahead](block-hides-alert-from-the-future.md)
+- [Unticking "I will carry my codes" did not post her leave](carried-leave-stays-unposted.md)
 - [The app stops on a disk that is really full](clients-app-full-disk-stops.md)
 - [The Python reader takes only a bare invitation](clients-reader-refuses-link.md)
 - [Under a budget, CUT OFF came late](core-budget-cut-off-late.md)
 - [A run that got every page late never ended](core-slow-syncs-no-verdict.md)
+- [N37: a correction was silenced and its original announced](correction-silenced.md)
 - [After an outage every phone asked four replicas directly](crowd-direct-after-outage.md)
+- [A front that answered just in time held a backlog for 25 s](dawdling-front.md)
+- [Three dead dials kept a subscriber from dialling](dead-queues-block-dials.md)
+- [With every follower and two replicas dead, a phone in twenty was late](dead-replicas.md)
 - [Later alerts waited behind pages that she had not agreed to](declined-backlog.md)
+- [A phone guessed by name which enrolments were one person's](enrolments-joined-by-name.md)
+- [Erasing everything lost a leave that was still to be posted](erase-loses-leave.md)
+- [A phone that had enrolled again said NO LONGER ENROLLED once her name changed](false-no-longer-enrolled.md)
+- [A returning phone said that a correction's original was missing, and then showed it](false-original-missing.md)
+- [A false claim of pruning made a phone skip the oldest kept page](false-pruning-skips-a-page.md)
 - [A first join agreed to light reads without always saying so](first-join-agrees-unsaid.md)
+- [A returning phone called a new alert expired, after clocks had been ahead](fresh-alert-called-expired.md)
 - [Beside a frozen tab, a notification can stay for good](frozen-tab-strands-notification.md)
 - [A join showed that it was for a new organizer](guards-join-shows-new-organizer.md)
+- [Replicas that restarted in quick waves made a subscriber late](hasty-waves.md)
+- [A phone that was killed forgot the spare data that it had spent](kills-refill-spare-data.md)
+- [One lagging relay passed for a full network](lagging-relay.md)
 - [A light backlog waited for a restored relay to copy it](light-backlog-waits-for-copy.md)
 - [A light reader needed a majority that each hold the page](light-needs-four-holders.md)
+- [A repair back across a change of pace cut light readers off](light-reader-misses-repair.md)
 - [A first run showed a light reader's address to three replicas](light-reader-shows-address.md)
+- [A light reader with no team waits once her spare data is used (open)](light-spare-data-runs-out.md)
 - [A long alert had too early a date](long-alert-dated-early.md)
 - [A phone that lost a row forgot `--by-hand`](lost-row-forgets-by-hand.md)
+- [With three lying fronts, a phone can show no alert](lying-fronts-hold-back-alert.md)
+- [Many cut links between replicas made a subscriber late](many-cut-links.md)
 - [A block lost earlier alerts, and an unblock brought blocked ones back](member-app-block-loses-earlier.md)
 - [Deleting her alert erased her housemate's](member-app-delete-takes-housemates.md)
 - [Anyone's join ended her block](member-app-join-lifts-block.md)
 - ["You have left" after she had joined again](member-app-left-after-rejoining.md)
 - [Once he had left, his alerts read as hers](member-app-names-vanish.md)
+- [After an outage over midnight, a blocked alert is shown (open)](midnight-outage-undoes-block.md)
+- [Two people of one name on one phone counted as one reader](namesakes-share-corrections.md)
+- [A newcomer who is added alone gets the next ballot's code](newcomer-alone-gets-next-value.md)
+- [Touching a notification showed the app's server that she had one](notification-fetches-worker.md)
+- [With two tabs, the app could lose hold of a notification](notification-forgotten.md)
+- [An alert with a false date is judged by her word from when the phone went off](old-block-judges-future-alert.md)
+- [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
+- [Touching an old notification can show the app's server that she had one (open)](old-notification-fetches-worker.md)
 - [A restore forgot a phone from before 0.6.0 unnoticed](old-phones-have-no-mark-key.md)
+- [Her answer was taken for terms that she had not been shown](open-question-changes-unasked.md)
 - [A notice kept her word while its terms got weaker](operator-fewer-colluders-unasked.md)
 - [A new phone began after its first alert](operator-late-publish-new-phone-skips.md)
 - [A phone would not believe that pages were pruned](operator-late-publish-strands-phone.md)
 - [Pages of a pace that was withdrawn late could not be read](operator-late-withdrawal.md)
 - [A withdrawn plan stopped a phone](operator-withdrawn-interval-stops-phone.md)
 - [Small faults in People and imports](people-small-faults.md)
+- [New: a repair left a phone past the log's end, or on a dead branch](phone-after-repair.md)
+- [New: a phone that was away while its shard moved kept asking the old replica](phone-away-after-move.md)
 - [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
 - [Behind a cache, light pages were never read, and nothing said why](phone-cache-stops-at-light-pace.md)
+- [N102: a returning phone said `REVOKED` of a listed organizer](phone-false-revoked.md)
+- [After N61: one stall in a long backlog left a running phone cut off](phone-held-up.md)
+- [A phone kept a version that was never published](phone-keeps-set-aside-version.md)
+- [K21, K26 and K29: a phone shows an alert late](phone-late.md)
 - [`--reads light` stuck after a crash](phone-light-flag-stuck-after-crash.md)
+- [N10: a longer retention cut off phones that had been away](phone-longer-retention.md)
+- [N39, N40: a phone that was cut off said "enrolled"](phone-misses-notice.md)
 - [A light reader whose replicas had all changed waited 13.5 s](phone-moved-shard-late.md)
+- [N105: the whole read after `WAITING` reported pages twice](phone-pages-twice.md)
 - [A plan for later hid weaker terms](phone-plan-hides-weaker-terms.md)
+- [After N102 and N1: a revocation went unsaid, or unheeded out of order](phone-revocations.md)
+- [New: on a shared phone, someone who was never accepted got no warning](phone-shared-silent.md)
 - [Short runs on a thin link never moved a light reader's cursor](phone-short-runs-stand-still.md)
+- [After K12 and N110: a slow proxy kept a restarted phone from its alerts](phone-slow-proxy.md)
+- [N100: behind a stale cache a phone said "Up to date"](phone-stale-cache.md)
 - [A backlog that began at an earlier pace never came](phone-stuck-behind-light-pages.md)
 - [An undecided phone shared among two relays](phone-undecided-shares-anyway.md)
+- [N103: `member update` did nothing for a running phone](phone-update-while-running.md)
+- [Phones did not ask dropped relays for the directory that drops them](phones-miss-directory.md)
+- [Phones heard late of a repair that a shard had long waited for](phones-miss-repair.md)
+- [N106: the Python reader refused every log after a change of keys](reader-rotated-key.md)
 - [A phone waited for a page that its feed had dropped](record-whole-reader-stalls-on-return.md)
+- [After enrolling again, a correction said `[ORIGINAL MISSING]` beside its unmarked original](reenrolled-correction.md)
 - [Alerts were open to online translation](reports-alerts-offered-for-translation.md)
 - [Retries go down connections that her router has forgotten](reports-dead-pooled-connections.md)
 - [Notifications stop unseen when the service worker is removed](reports-notifications-die-unseen.md)
@@ -384,46 +416,25 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A tab that she had left kept the app's lock](reports-tab-left-keeps-lock.md)
 - [The command line refuses a link with a tracking parameter](reports-tracked-link-on-command-line.md)
 - [Files with fixed dates hid an upgrade](reports-upgrade-with-fixed-dates.md)
+- [A running phone never said UNREADABLE](run-never-says-unreadable.md)
 - [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 - [The phone dropped the second of two versions with one id](same-id-twice.md)
-- [A phone kept a version that was never published](phone-keeps-set-aside-version.md)
-- [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
-- [The app cannot join an organizer whose listing has yet to take effect](app-cannot-join-new-organizer.md)
-- [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
-- [A backlog can undo a block that was lifted](backlog-undoes-block.md)
-- [A block hid an earlier alert that false clocks had dated ahead](block-hides-alert-from-the-future.md)
-- [A front that answered just in time held a backlog for 25 s](dawdling-front.md)
-- [Three dead dials kept a subscriber from dialling](dead-queues-block-dials.md)
-- [A false claim of pruning made a phone skip the oldest kept page](false-pruning-skips-a-page.md)
-- [A returning phone called a new alert expired, after clocks had been ahead](fresh-alert-called-expired.md)
-- [Replicas that restarted in quick waves made a subscriber late](hasty-waves.md)
-- [A phone that was killed forgot the spare data that it had spent](kills-refill-spare-data.md)
-- [One lagging relay passed for a full network](lagging-relay.md)
-- [A repair back across a change of pace cut light readers off](light-reader-misses-repair.md)
-- [A light reader with no team waits once her spare data is used (open)](light-spare-data-runs-out.md)
-- [Many cut links between replicas made a subscriber late](many-cut-links.md)
-- [A newcomer who is added alone gets the next ballot's code](newcomer-alone-gets-next-value.md)
-- [An alert with a false date is judged by her word from when the phone went off](old-block-judges-future-alert.md)
-- [Her answer was taken for terms that she had not been shown](open-question-changes-unasked.md)
-- [Phones heard late of a repair that a shard had long waited for](phones-miss-repair.md)
 - [A phone whose change of keys was set aside needs the true folder (open in part)](set-aside-keys-need-folder.md)
-- [Four small faults in what an organizer is told](small-faults-of-reports.md)
-- [Two faulty replicas made a subscriber late](two-faulty-partners.md)
-- [A housemate's enrolment hid one that waited](waiting-housemate-counts-as-well.md)
-- [Unticking "I will carry my codes" did not post her leave](carried-leave-stays-unposted.md)
-- [With every follower and two replicas dead, a phone in twenty was late](dead-replicas.md)
-- [Erasing everything lost a leave that was still to be posted](erase-loses-leave.md)
-- [After an outage over midnight, a blocked alert is shown (open)](midnight-outage-undoes-block.md)
-- [Touching a notification showed the app's server that she had one](notification-fetches-worker.md)
-- [Touching an old notification can show the app's server that she had one (open)](old-notification-fetches-worker.md)
 - [A federation of one cooperative could not grow to three](shared-pair-cannot-grow.md)
+- [Short runs behind a cache never read their backlog](short-runs.md)
 - [A phone says CUT OFF while its shard is only slow (open)](slow-shard-says-cut-off.md)
 - [A change to slower pages made phones say CUT OFF](slower-pace-cuts-off.md)
+- [Four small faults in what an organizer is told](small-faults-of-reports.md)
 - [`fed status` was well while the app was cut off](status-well-while-app-cut-off.md)
+- [A dozing phone stayed healthy after its run had stopped](stopped-dozer-says-healthy.md)
+- [A phone hid warnings and joined threads although its tokens said otherwise](tokens-overruled.md)
 - [Two fronts that dawdle in turn make an old backlog late (open)](two-dawdlers.md)
+- [Two faulty replicas made a subscriber late](two-faulty-partners.md)
 - [Open: after a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
 - [A block that could not be dated held wanted alerts back](undated-block-holds-alerts.md)
-- [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
+- [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
+- [A housemate's enrolment hid one that waited](waiting-housemate-counts-as-well.md)
+- [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
 
 ## Phones: clocks
 
@@ -558,11 +569,11 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Closing a version cut phones off from pages of the future](closed-future-pages-strand-phones.md)
 - [Open: a leader that drops one organizer's columns is not replaced](leader-drops-an-organizer.md)
 - [Open: a liar stops three replicas, or five that it also cuts apart](odd-shard-stopped-by-a-liar.md)
-- [Open: a replica that missed clocks that were ahead cannot help its shard go back](replica-missed-false-time.md)
+- [Open in part: a replica that missed clocks that were ahead cannot help its shard go back](replica-missed-false-time.md)
 - [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
 - [Open: a lie about a change of voters can stop a shard](swap-stopped-by-a-liar.md)
 - [A test's lying leader withheld nothing from its followers](hoarding-leader-hoarded-nothing.md)
-- [A shard skips rounds on links that are nearly full (open)](nearly-full-links-lose-rounds.md)
+- [A shard skipped rounds on links that were nearly full](nearly-full-links-lose-rounds.md)
 
 ## Replication: replacing and adding relays
 
@@ -646,7 +657,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A stopped shard's replicas said that they were healthy](stopped-shard-is-healthy.md)
 - [A relay that had no connections left said that it was healthy](tops-full-relay-is-healthy.md)
 - [A newcomer's disk of any size passed its preflight](tops-newcomer-disk-says-room.md)
-- [A self-signed certificate for another name passed the relay's status](untrusted-certificate-is-healthy.md)
+- [A self-signed certificate passed the relay's status](untrusted-certificate-is-healthy.md)
 
 ## Upgrades
 
@@ -678,6 +689,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [`lantern check` fails promise 5 when a backlog meets a budget's floor](check-stops-waiting.md)
 - [`collusion` told an alert from silence by the relays' counters](counters-read-late.md)
 - [`lantern check --minutes 60 collusion` watched for 30 minutes](half-an-hour-of-twins.md)
+- [`control-leaky` could never be caught under promise 6](leaky-control-always-missed.md)
 - [T2 and T3: the city's tests had an easy crowd, and limits were raised after they failed](lenient-city.md)
 - [T1 and T5: the judge excused more than the brief does](lenient-judge.md)
 - [T6: tests that had lost some of their strength](lenient-tests.md)

@@ -7,3 +7,7 @@
 
 **Cause.** Not established. A failed check counts against a team, and not against its front (`Doubts::plan`).
 So the phone may spend its 15 free tries on lying fronts with other partners, and then wait between tries.
+
+It is more common than in 0.6.0, and the change that made it so was not found. A trial lasts six pages, so it is not known whether the alert comes later.
+
+**Test.** `a_phone_gets_her_alerts_although_three_replicas_alter_answers` is expected to fail.

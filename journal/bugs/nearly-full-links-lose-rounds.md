@@ -13,7 +13,7 @@ The copies then delayed later signatures, which brought more copies, until heart
 | --- | --- | --- |
 | 0.6.0, whose followers take 730 kbit/s | 59, 16, 29 | |
 | With locks, which take 760 | 47, 33, 40 | 59, 19, 35 |
-| Now | 58 or more | 59 or more |
+| Now | 57 or more | 57 or more |
 
 **A wrong first version** also waited on slow disks, where three replicas then fell behind, and in shards without locks. Two other tests of three failed with it, one by meeting [lost-majority](lost-majority.md).
 Shards of three are now unchanged. They keep up on simulated links that are 90% full, and were not tried on real ones.
