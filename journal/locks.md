@@ -110,3 +110,14 @@ A second reader also let the liar take only such disks, with `experiments/forgot
 | `trap` | It runs on the sound network that it had, and on one that loses locks |
 
 On real processes, a leader with the patch in `experiments/lying-leader` split four and six replicas for 3 s and was killed. Alerts were saved 3 s later. That lie is a plain split, so it shows only that tails work outside the simulation.
+
+## Running the simulation
+
+```sh
+cargo test-all -p lantern-replica                                        # 64 seeds and the scripted cases
+LANTERN_SIM_SEEDS=0..1000 cargo test-all -p lantern-replica end_healthy  # crash schedules
+LANTERN_SIM_SEEDS=0..1000 cargo test-all -p lantern-replica liar::
+LANTERN_SIM_SEEDS=7..8 LANTERN_SIM_TRACE=1 cargo test-all -p lantern-replica schedules_of_six -- --nocapture
+```
+
+A checker judges all that replicas say and serve. Other tests switch a defence off, and require the checker to see the harm.
