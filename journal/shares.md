@@ -47,3 +47,9 @@ A small organizer's text, proof and first record take about 155 of a column's 19
 So nearly all 300 need two turns, and the large ones 180 columns more. That is 780 columns at 10.5 a second, or 74 s. With runs that were 26 bytes shorter the model still gave 68 s, and with columns of 84 bytes 64 s.
 
 By the same sizes, a bucket needs 144 kB for eight languages (774 texts), and 218 kB for everyone. Two minutes carry 246 kB, and the rest of their waits is turns that others do not need.
+
+## From the manual
+
+Links between replicas need TCP's BBR. Without it, 1% of lost packets holds a link to about a tenth of what a city needs. Each partner sends each front one batch of answers for every page.
+
+A reader asks for the time because, if it doubts its clock, it cannot tell a front that lags from one that is current.
