@@ -33,3 +33,7 @@ Three cases were not obvious at first:
 
 A fetch from each of 48 relays every 45 s is 92,000 requests a day, or about 45 MB at 500 bytes each. A handshake for each would be several times that, so the period stays under a relay's idle limit.
 The mesh links would be cheaper still, but a flood would then share them with offers.
+
+## Why an answer waits
+
+Drops have no order among them, so another phone's answer to the same slip may be in one that has not been read. Two unread drops hold nothing up, since they cannot hide all three copies of a reply.
