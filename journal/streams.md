@@ -144,3 +144,7 @@ A model wrote this argument, and another reviewed it against the code. No crypto
 
 **A liar costs a phone bounded work.** For each column of the default width, a phone keeps at most 7 names for each of its keys, and goes back for at most 15, with 4 proofs each. Only the organizer, or a holder of one of her cohorts' keys, can cause more than chance does.
 A false record in every cell of 4 columns a page makes a phone store 0.4 MB, and in 28 columns 2.9 MB. That goes 128 pages after she stops.
+
+## A starting agent's first turn
+
+A turn that comes before the outbox is read goes unused or carries cover. To hold the offer back would show relays that the agent has something to send.
