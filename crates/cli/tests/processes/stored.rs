@@ -484,6 +484,18 @@ fn an_organizer_carries_on_from_a_backup_by_0_6_0() {
 }
 
 #[test]
+fn a_federation_that_crashed_on_0_7_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.7.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_7_0() {
+    let stores = Stores::of("0.7.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
 fn an_older_phone_opens_whole_although_a_bad_sector_makes_one_copy_seem_huge() {
     let stores = Stores::of("0.4.0");
     let alerts = || Phone::open(&stores.path("current")).unwrap().inbox().len();
