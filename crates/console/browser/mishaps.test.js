@@ -71,6 +71,9 @@ scene("what comes into the form after the press is not sent", async () => {
     await page.getByRole("button", { name: /^Open: .*You owe 900/ }).click();
   });
   await see("What you changed afterwards has not gone");
+  // Her next keystroke must not clear it.
+  await page.getByLabel("Message").dispatchEvent("input");
+  await page.locator("#send-notice", { hasText: "It went as it was" }).waitFor();
   assert.deepEqual(["We meet on Saturday.", "We meet on Sun", "You owe 900."].map(copies), [1, 0, 0]);
   await page.getByRole("button", { name: /^Open: .*We meet on/ }).click();
   assert.equal(await message().inputValue(), "We meet on Sun");

@@ -221,7 +221,7 @@ export async function offerChoices() {
 
 act($("button", "clear-expiry"), () => {
   expiresAt.value = "";
-  announceChange();
+  expiresAt.dispatchEvent(new Event("input", { bubbles: true }));
 });
 // A long roster takes seconds to search, and meanwhile the last match must not stay chosen.
 find.addEventListener("input", () => {

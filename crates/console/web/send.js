@@ -19,6 +19,9 @@ const notice = $("div", "send-notice");
 let shown;
 /** The drafts that she has changed since she pressed Send. @type {Set<Written>} */
 const changed = new Set();
+const went = new Text(
+  "It went as it was when you pressed Send; see Sent. What you changed afterwards has not gone.",
+);
 
 const showPreview = coalesced(form, async () => {
   const written = drafts.active();
@@ -246,6 +249,7 @@ async function agreed(written, { typed, read, values }) {
 
 /** @param {Written} written */
 async function send(written) {
+  went.remove();
   const pressed = atPress();
   if (await isTaken(written)) return;
   const foreseen = await agreed(written, pressed);
@@ -266,9 +270,9 @@ async function send(written) {
   });
   if (changed.has(written)) {
     await drafts.forgetTry(written);
-    throw new Error(
-      "It went as it was when you pressed Send; see Sent. What you changed afterwards has not gone.",
-    );
+    // An error would be cleared by her next keystroke.
+    notice.replaceChildren(went);
+    return notice.scrollIntoView({ block: "nearest" });
   }
   finish(written, repeat);
 }
