@@ -197,6 +197,7 @@ What was tried, what failed and why. Entries tell of their own day, so the [manu
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [Fitting an hour of twins on one machine](hour-of-twins.md)
 - [The last check of 0.6.0](checking-0.6.0.md)
+- [Checking 0.7.0](checking-0.7.0.md)
 - [Release 0.6.0 against its targets](targets-0.6.0.md)
 - [Checking an altered relay from outside](checking-an-altered-relay.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes-of-0.6.0.md)

@@ -159,34 +159,35 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 
 ## The console
 
-- ["Yes, use mine" sent her correction only to the group that a colleague had corrected](console-correction-narrowed.md)
-- [N108: small faults of the console](console-statuses.md)
-- [Saving a person took her out of a group whose name has quotes](edit-splits-group.md)
-- [N57: a false "Your earlier try did go out"](false-earlier-try.md)
-- [K23: a local guesser kept the organizer out of the console](guessing-locks-her-out.md)
-- [A console draft could go to the new holder of an id](new-holder-gets-draft.md)
-- [N55: "Someone new" dropped a group that she had just typed](newcomer-loses-group.md)
-- ["Cut it off", asked of an old shared phone, cut off a member's new one](old-phone-question.md)
-- [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](reload-loses-key.md)
-- [N59: a removed login's open requests went on](removed-login.md)
-- [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](stale-person.md)
-- [The console asked whom a correction was for, and hid the choices](stuck-correction-draft.md)
-- [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
+- [An answer about one person removed another](answer-saves-other-person.md)
 - [A cancelled alert's warning stays on a new text](cancelled-warning-stays.md)
+- [After a restore, the console could not correct an alert for an audience of its own](console-cannot-correct-after-restore.md)
+- ["Yes, use mine" sent her correction only to the group that a colleague had corrected](console-correction-narrowed.md)
 - [Answering a preview's question hid a colleague's changes](console-people-answer-hides-colleague.md)
 - [The open list did not show who had joined](console-people-list-stays-stale.md)
 - [Settings said "locked" after an unlock](console-people-settings-says-locked.md)
 - [Those who had the wrong text were corrected last](console-send-corrected-before-any-holder.md)
 - [A person's form took a scheduled alert's field away](console-send-merged-field-unwatched.md)
 - [A renamed column left a scheduled alert with the old values](console-send-renamed-column-stale.md)
+- [N108: small faults of the console](console-statuses.md)
 - [A named person who was cut off blocks an edit](cut-off-person-blocks-edit.md)
+- [Saving a person took her out of a group whose name has quotes](edit-splits-group.md)
+- [N57: a false "Your earlier try did go out"](false-earlier-try.md)
 - [Typing in the Group menu selects nothing](group-menu-ignores-typing.md)
+- [K23: a local guesser kept the organizer out of the console](guessing-locks-her-out.md)
 - [After a lost answer, the console does not say that the alert may have gone](lost-answer-says-nothing.md)
+- [A console draft could go to the new holder of an id](new-holder-gets-draft.md)
+- [N55: "Someone new" dropped a group that she had just typed](newcomer-loses-group.md)
+- ["Cut it off", asked of an old shared phone, cut off a member's new one](old-phone-question.md)
 - [A preview calls people who opted out "not yet enrolled"](opted-out-called-unenrolled.md)
+- [K6: off loopback a reload lost the draft's key, and any reload lost the refusals](reload-loses-key.md)
+- [N59: a removed login's open requests went on](removed-login.md)
 - [A second conflict shows no error](second-conflict-unsaid.md)
-- [An answer about one person removed another](answer-saves-other-person.md)
-- [After a restore, the console could not correct an alert for an audience of its own](console-cannot-correct-after-restore.md)
 - [The console sent one draft's text to another's audience](send-takes-other-draft.md)
+- [N28: Cut off, Withdraw and Remove acted on a phone or a person that she had not seen](stale-person.md)
+- [The console asked whom a correction was for, and hid the choices](stuck-correction-draft.md)
+- [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
+- [Typing on after Send hid that the alert had gone](went-notice-is-wiped.md)
 
 ## The agent: sending
 
