@@ -1,0 +1,126 @@
+//! Answering questions from a prepared part.
+
+use std::ops::Range;
+
+use aligned_vec::AVec;
+
+use crate::error::Error;
+use crate::modular::zeros;
+use crate::prepare::prepare;
+use crate::processor::Processor;
+use crate::products::{BAND, EXACT_TERMS, Panel, Sums};
+use crate::public::PublicHalves;
+use crate::question::Question;
+use crate::shape::Shape;
+use crate::table::Part;
+
+/// The questions that take a panel of the matrix in turn, while it and their sums are in the cache.
+const BATCH: usize = 480;
+
+/// One part of a table, ready for any question of its bucket and layout. Threads can share it.
+pub struct Prepared {
+    shape: Shape,
+    seed: [u8; 32],
+    processor: Processor,
+    part_bytes: usize,
+    shared: Vec<u8>,
+    /// For each block and band, a row for each input.
+    matrix: AVec<i32>,
+}
+
+/// The answers to some questions. They are whole once each part of the table has added its bytes, in order.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Answers {
+    pub shared: Vec<u8>,
+    /// One for each question.
+    pub own: Vec<Vec<u8>>,
+}
+
+impl Answers {
+    pub fn new(questions: usize) -> Self {
+        Self {
+            shared: Vec::new(),
+            own: vec![Vec::new(); questions],
+        }
+    }
+
+    /// Each part's matrix is used as it is made, so it never leaves the cache.
+    pub(crate) fn of<'a>(
+        (public, processor): (&PublicHalves, Processor),
+        parts: impl Iterator<Item = Part<'a>>,
+        questions: &[&Question],
+    ) -> Result<Self, Error> {
+        check(&public.seed, questions)?;
+        let mut answers = Self::new(questions.len());
+        for part in parts {
+            let mut sums = Sums::new((public.shape, processor), part.bytes, questions);
+            let shared = prepare((public, processor), &part, &mut |it| sums.add(it));
+            answers.shared.extend(shared);
+            sums.finish(&mut answers.own);
+        }
+        Ok(answers)
+    }
+}
+
+fn check(seed: &[u8; 32], questions: &[&Question]) -> Result<(), Error> {
+    let fits = questions.iter().all(|it| it.seed == *seed);
+    fits.then_some(()).ok_or(Error::OtherLayout)
+}
+
+impl Prepared {
+    pub(crate) fn of((public, processor): (&PublicHalves, Processor), part: &Part) -> Self {
+        let shape = public.shape;
+        let bands = shape.bands(part.bytes);
+        let mut matrix = zeros(shape.blocks() * bands * shape.inputs() * BAND);
+        let mut keep = |it: Panel| {
+            let first = (it.block * bands + it.band) * shape.inputs() + it.first_input;
+            matrix.as_chunks_mut().0[first..][..it.factors.len()].copy_from_slice(it.factors);
+        };
+        Self {
+            shared: prepare((public, processor), part, &mut keep),
+            shape,
+            seed: public.seed,
+            processor,
+            part_bytes: part.bytes,
+            matrix,
+        }
+    }
+
+    /// Adds this part's bytes to `answers`, which must have been made for so many questions.
+    /// Each question costs less in a call with many.
+    pub fn answer(&self, questions: &[&Question], answers: &mut Answers) -> Result<(), Error> {
+        assert_eq!(questions.len(), answers.own.len());
+        check(&self.seed, questions)?;
+        answers.shared.extend(&self.shared);
+        let (shape, bands) = (self.shape, self.shape.bands(self.part_bytes));
+        let runs = [0..shape.channels, shape.padded_channels()..shape.inputs()];
+        let cut = |run: Range<usize>| {
+            let firsts = run.clone().step_by(EXACT_TERMS);
+            firsts.map(move |first| first..run.end.min(first + EXACT_TERMS))
+        };
+        let panels = Vec::from_iter(runs.into_iter().flat_map(cut));
+        for (questions, own) in questions.chunks(BATCH).zip(answers.own.chunks_mut(BATCH)) {
+            let mut sums = Sums::new((shape, self.processor), self.part_bytes, questions);
+            let blocks = self.matrix.as_chunks().0.chunks(bands * shape.inputs());
+            for (block, rows) in blocks.enumerate() {
+                for inputs in &panels {
+                    for (band, rows) in rows.chunks(shape.inputs()).enumerate() {
+                        sums.add(Panel {
+                            block,
+                            band,
+                            first_input: inputs.start,
+                            factors: &rows[inputs.clone()],
+                        });
+                    }
+                }
+            }
+            sums.finish(own);
+        }
+        Ok(())
+    }
+
+    /// What it takes of a relay's memory.
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.shared.len() + size_of_val(&*self.matrix)
+    }
+}
