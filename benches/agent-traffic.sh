@@ -7,7 +7,7 @@
 #
 #     benches/agent-traffic.sh LANTERN [OPTION OF `replay prepare`]...
 #
-# Give `--pace-for light` for the light pace.
+# Give `--pace-for whole` for the whole pace.
 #
 # SECONDS_TO_RUN   How long it counts.
 set -euo pipefail

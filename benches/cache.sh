@@ -12,7 +12,7 @@ phones=${2:-100}
 scratch=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$scratch"' EXIT
 
-TMPDIR=$scratch "$lantern" demo >"$scratch/demo.log" &
+TMPDIR=$scratch "$lantern" demo --pace-for whole >"$scratch/demo.log" &
 until grep -q "stays up" "$scratch/demo.log"; do kill -0 $!; sleep 1; done
 demo=$(echo "$scratch"/lantern-demo-*)
 

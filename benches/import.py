@@ -7,10 +7,6 @@ overruns. No relay is needed.
 """
 
 import os
-import re
-import resource
-import socket
-import subprocess
 import sys
 import tempfile
 import time
@@ -19,26 +15,12 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, repeat
 from pathlib import Path
 
-CAP_BYTES = 1 << 30
-CAP_SECONDS = 180
+from organizer import Organizer, peak_mib, rows
+
 PEOPLE = 600_000
 MIB = 1 << 20
 RELATIONSHIP = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
 Parts = dict[str, Iterable[str]]
-
-
-def rows() -> Iterator[list[str]]:
-    yield ["Member ID", "Name", "Address", "Phone", "Email", "Groups"]
-    for n in range(1, PEOPLE + 1):
-        name = ["Inés Muñoz", "ليلى حداد", "Chen Wei"][n % 3]
-        yield [
-            f"{n:07}",
-            f"{name} {n}",
-            f"{n // 40} Alder Street flat {n % 40}",
-            f"+1 555 {n:07}",
-            f"member{n}@example.org",
-            f"District {n % 300}",
-        ]
 
 
 def inside(tag: str, pieces: Iterable[str]) -> Iterator[str]:
@@ -83,11 +65,12 @@ def wide_rows() -> Iterator[str]:
 
 
 CASES: dict[str, Callable[[], Iterable[str] | Parts]] = {
-    "list-csv": lambda: (",".join(row) + "\n" for row in rows()),
+    "list-csv": lambda: (",".join(row) + "\n" for row in rows(PEOPLE)),
     "list-xlsx": lambda: xlsx(
-        (f"<si><t>{cell}</t></si>" for row in rows() for cell in row), shared_rows(PEOPLE + 1, 6)
+        (f"<si><t>{cell}</t></si>" for row in rows(PEOPLE) for cell in row),
+        shared_rows(PEOPLE + 1, 6),
     ),
-    "list-ods": lambda: ods(map(ods_row, rows())),
+    "list-ods": lambda: ods(map(ods_row, rows(PEOPLE))),
     "most-cells": wide_rows,
     # Random text keeps a workbook from shrinking so much that its size alone gives it away.
     "huge-cell": lambda: (
@@ -120,50 +103,19 @@ def write(path: Path, content: Iterable[str] | Parts) -> None:
 
 
 def measure(lantern: Path, folder: Path, case: str) -> bool:
-    def run(line: str) -> subprocess.CompletedProcess[str]:
-        command = [str(lantern), *line.split()]
-        return subprocess.run(
-            command, cwd=folder, capture_output=True, text=True, timeout=CAP_SECONDS, check=False
-        )
-
     write(folder / "list", CASES[case]())
-    # Ports that are held and never listened on, so that the agent's calls reach nobody.
-    ports = [socket.socket() for _ in range(4)]
-    for port in ports:
-        port.bind(("127.0.0.1", 0))
-    addresses = [f"127.0.0.1:{port.getsockname()[1]}" for port in ports]
-    relay = "relay init --dir {0} --cooperative {0} --mesh-address {1} --public-address {2}"
-    for line in [
-        "fed init",
-        "org init --name Tenants --roster 100",
-        relay.format("one", *addresses[:2]),
-        relay.format("two", *addresses[2:]),
-        "fed found --name Test one/request.json two/request.json lantern-org/request.json",
-        "org join federation/directories",
-    ]:
-        done = run(line)
-        assert done.returncode == 0, done.stderr
-    command = [str(lantern), "org", "run", "--listen", "127.0.0.1:0"]
-    quiet = subprocess.DEVNULL
-    with subprocess.Popen(command, cwd=folder, stdout=quiet, stderr=quiet) as agent:
-        try:
-            resource.prlimit(agent.pid, resource.RLIMIT_DATA, (CAP_BYTES, CAP_BYTES))
-            while run("org groups").returncode != 0 and agent.poll() is None:
-                time.sleep(0.2)
-            start = time.monotonic()
-            done = run("org import list")
-            seconds = time.monotonic() - start
-            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.pid}/status").read_text())
-            memory = f"{int(peak[1]) >> 10} MiB" if peak else "DIED"
-            answer = (done.stdout + done.stderr).strip().splitlines()[-1]
-            print(f"{case:16} {memory:>8} {seconds:5.1f} s  {answer[:100]}", flush=True)
-            return peak is not None
-        finally:
-            agent.kill()
+    organizer = Organizer(lantern, folder)
+    with organizer.agent() as pid:
+        start = time.monotonic()
+        done = organizer.run("org import list")
+        seconds, peak = time.monotonic() - start, peak_mib(pid)
+        memory = f"{peak} MiB" if peak else "DIED"
+        answer = (done.stdout + done.stderr).strip().splitlines()[-1]
+        print(f"{case:16} {memory:>8} {seconds:5.1f} s  {answer[:100]}", flush=True)
+        return peak is not None
 
 
 def main() -> None:
-    os.environ["LANTERN_PASSPHRASE"] = "a passphrase for measuring"
     survived = []
     for case in sys.argv[2:] or CASES:
         with tempfile.TemporaryDirectory() as folder:

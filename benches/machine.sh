@@ -5,7 +5,8 @@
 #
 # LOAD is a workload with its stage in LOAD/stage, as `HOSTS=... benches/targets.sh` leaves it. START is in Unix seconds.
 # Machines count from 0: first one for each relay, then those for agents, and then those for phones.
-# RECORDS gets the logs, the records for `lantern replay merge`, and a relay's metrics for every 2 s.
+# RECORDS gets the logs, the records for `lantern replay merge`, each machine's usage for benches/phases.py,
+# and a relay's metrics for every 2 s.
 # A relay plays the workload's `silence`, `kill` and `restart` faults on itself.
 #
 # DEVICE   The network device, on which a relay shapes its uplink and falls silent. It needs root and iproute2,
@@ -36,9 +37,13 @@ fail() {
 json() { python3 -c "import json, sys; it = json.load(sys.stdin); print($1)"; }
 listed() { tail -n +2 "$load/stage/directories/1.directory" | json "$1"; }
 
+# note_usage ROLE [ADMIN]
+note_usage() { exec "$(dirname "$0")/usage.py" "$start" "$duration" "$@" >"$records/$index.usage"; }
+
 # play ROLE MACHINE MACHINES PLAYERS PLAYERS_IN_A_PROCESS
 play() {
     local each=$((($4 - 1) / ($3 * $5) + 1)) parts=() part status=0
+    note_usage "$1" &
     cp -R "$load/stage/stage.json" "$load/stage/directories" "$scratch"
     for part in $(seq "$2" "$3" $((each * $3 - 1))); do
         "$lantern" replay "$1" "$load" --stage "$scratch" --part "$part/$((each * $3))" --start "$start" \
@@ -92,6 +97,7 @@ for fault in map(json.loads, sys.stdin):
     "$lantern" relay found --dir "$scratch/relay" >/dev/null
     start_relay
     note_metrics >"$records/relay-$index.metrics" &
+    note_usage relays "$admin" &
     while read -r at fault; do
         sleep_until "${at:-0}"
         case $fault in

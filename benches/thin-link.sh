@@ -40,7 +40,7 @@ for who in "${!cases[@]}"; do
     done
 done
 
-found_relays "$lantern" "$scratch" --pace-for light
+found_relays "$lantern" "$scratch"
 
 # lose WHO CONDITION: drops the packets that meet it, as they arrive at either end of her link.
 lose() {

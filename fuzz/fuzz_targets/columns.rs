@@ -28,6 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, &[u8])| {
         urgent: false,
         notice: None,
         standing: None,
+        passing: Default::default(),
         outranks: Vec::from_iter(0..u16::from(copies / 32)),
         revision: None,
         sent_ms: 0,

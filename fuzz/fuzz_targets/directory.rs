@@ -46,7 +46,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let edited = serde_json::from_slice::<Directory>(&json).ok();
     if let Some(directory) = edited.and_then(|edited| edited.sign(&FEDERATION.federation).ok()) {
         for shard in directory.settings.all_shards() {
-            assert!(!directory.candidates(shard, Round(u64::MAX)).is_empty());
             directory.next_round(shard, directory.offer_time_ms(shard, Round(u64::MAX)));
         }
     }

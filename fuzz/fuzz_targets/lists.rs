@@ -34,6 +34,7 @@ fn write(
         urgent: false,
         notice: None,
         standing: None,
+        passing: Default::default(),
         outranks: Vec::new(),
         revision: None,
         sent_ms: 0,

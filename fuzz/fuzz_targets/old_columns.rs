@@ -9,7 +9,7 @@ use serde_json::Value;
 
 static RECORDING: LazyLock<Value> = LazyLock::new(|| {
     serde_json::from_str(include_str!(
-        "../../crates/notification/recorded-scans.json"
+        "../../crates/notification/old-vectors/recorded-scans.json"
     ))
     .unwrap()
 });

@@ -1,5 +1,5 @@
 //! A real phone on six real replicas, while the first that it dials alters its replies at will.
-//! The phone must pass every true page and no other.
+//! The phone must pass every true page and no other, whether it reads lightly or encrypted.
 #![no_main]
 
 use std::cell::RefCell;
@@ -12,15 +12,19 @@ use lantern_fronts::{Archive, Phone, Simulation};
 use lantern_fuzz::{Splice, splice};
 use lantern_notification::MemberKey;
 use lantern_phone::{
-    Connection, Event, Member, Network, Piece, Pool, Reads, Request, SimulatedPhone, Trouble,
+    Choice, Connection, Event, Member, Network, Piece, Pool, Reads, Request, SimulatedPhone,
+    Trouble,
 };
 use lantern_protocol::{Bucket, Directories, PageNumber, RelayEntry, page};
+use lantern_serve::Source;
 use lantern_subscription::KEY_LIFE_MS;
 use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
 const STEP_MS: u64 = 250;
 const BACKLOG: u64 = 50;
+/// A page of fewer is read whole, since it is smaller than an encrypted answer.
+const ENCRYPTED_CHANNELS: u16 = 12;
 
 struct Shard {
     replicas: Simulation,
@@ -66,6 +70,18 @@ impl Connection for Wire {
                 let head = format!(r#"{{"first":0,"next":{}}}"#, shard.replicas.archive.end());
                 self.pieces.extend([Piece::Bytes(head.into()), Piece::End]);
             }
+            // For an answer whose voucher is wrong, or that is audited.
+            Request::Get(path) if let Some((_, query)) = path.split_once("pages?from=") => {
+                let (from, count) = query.split_once("&count=").unwrap();
+                let pages = (from.parse().unwrap()..).take(count.parse().unwrap());
+                let archive = &*shard.replicas.archive;
+                let pages = pages.map(|it| archive.read(Bucket(0), PageNumber(it)));
+                (self.pieces).extend(
+                    pages
+                        .map(|it| Piece::Bytes(it.unwrap()))
+                        .chain([Piece::End]),
+                );
+            }
             _ => self
                 .pieces
                 .extend([Piece::Refused(Trouble::Status(404)), Piece::End]),
@@ -101,13 +117,13 @@ fn time_ms(replicas: &mut Simulation) -> u64 {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|edits: Vec<Option<Splice>>| {
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Option<Splice>>)| {
+    let (is_encrypted, edits) = input;
     (edits.iter().flatten()).for_each(|edit| _ = page::named_version(&edit.2));
-    let archive = Arc::new(Archive::new(
-        &["relay.invalid:2"; 6].map(String::from),
-        1,
-        3,
-    ));
+    let channels = if is_encrypted { ENCRYPTED_CHANNELS } else { 3 };
+    let mut archive = Archive::new(&["relay.invalid:2"; 6].map(String::from), 1, channels);
+    archive.signs = is_encrypted;
+    let archive = Arc::new(archive);
     (0..BACKLOG).for_each(|_| _ = archive.grow());
     let mut replicas = Simulation::new(archive.clone(), 100);
     let (directory, began_ms) = (&archive.local.directory, time_ms(&mut replicas));
@@ -120,6 +136,9 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Option<Splice>>| {
         Pool::shared(),
         began_ms,
     );
+    if is_encrypted {
+        phone.agree(Choice::EncryptedReads).unwrap();
+    }
     let shard = Rc::new(RefCell::new(Shard {
         replicas,
         liar: None,

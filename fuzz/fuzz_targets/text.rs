@@ -4,15 +4,14 @@
 #[path = "../../crates/notification/src/text/mod.rs"]
 mod text;
 
-use lantern_protocol::RecordFormat;
-
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((coding, bytes)) = data.split_first() else {
         return;
     };
     if let Some(plain) = text::decompress(coding % 5, bytes) {
-        let format = [RecordFormat::Short, RecordFormat::Bundled][plain.len() % 2];
-        let (coding, coded) = text::compress(&plain, format);
+        let part = [text::Part::Fields, text::Part::Text, text::Part::Marked][plain.len() % 3];
+        let (coding, coded) = text::compress(&plain, part);
+        let coding = text::unmarked(coding).unwrap_or(coding);
         assert_eq!(text::decompress(coding, &coded), Some(plain));
     }
 });

@@ -11,9 +11,11 @@ from pathlib import Path
 
 from . import Invalid, member
 from .directory import Directory
+from .encrypted import EncryptedSubscriber
 from .enrolment import Pair, accept
 from .pages import Page
 from .pull import pull
+from .subscription import Subscriber
 
 
 def readable(page: Page, pair: Pair) -> member.Readable:
@@ -34,7 +36,7 @@ def join(state: Path, invitation: str) -> None:
     print(reply)
 
 
-def read(state: Path, directory_file: Path, is_light: bool) -> None:
+def read(state: Path, directory_file: Path, kind: type[Subscriber] | None) -> None:
     saved = json.loads(state.read_text())
     pair, _ = accept(saved["invitation"], *map(bytes.fromhex, saved["secrets"]))
     directory = Directory(directory_file.read_bytes(), pair.federation)
@@ -42,7 +44,7 @@ def read(state: Path, directory_file: Path, is_light: bool) -> None:
     channel = partial(Directory.channel, organizer=pair.organizer, member=pair.member)
     for relay_id, relay in directory.replicas(bucket).items():
         try:
-            log = pull(relay_id, directory, bucket, channel if is_light else None)
+            log = pull(relay_id, directory, bucket, channel if kind else None, kind or Subscriber)
         except (Invalid, OSError, HTTPException, ValueError, KeyError, TypeError) as error:
             print(f"{relay.address!r}: {error}", file=sys.stderr)
             continue
@@ -58,15 +60,17 @@ def main() -> None:
     action = parser.add_mutually_exclusive_group(required=True)
     action.add_argument("--join", metavar="INVITATION", help="create it, and print the reply")
     action.add_argument("--read", metavar="DIRECTORY_FILE", type=Path, help="print the alerts")
-    parser.add_argument(
-        "--light",
-        action="store_true",
-        help="at the light pace, subscribe, which trusts a majority of replicas not to collude",
-    )
+    way = parser.add_mutually_exclusive_group()
+    for flag, kind, trust in [
+        ("--light", Subscriber, "a majority of replicas not to collude"),
+        ("--encrypted", EncryptedSubscriber, "one of two replicas not to withhold an alert"),
+    ]:
+        text = f"at the light pace, subscribe in a way that trusts {trust}"
+        way.add_argument(flag, dest="kind", action="store_const", const=kind, help=text)
     arguments = parser.parse_args()
     try:
         if arguments.read:
-            read(arguments.state, arguments.read, arguments.light)
+            read(arguments.state, arguments.read, arguments.kind)
         else:
             join(arguments.state, arguments.join)
     except (Invalid, OSError, ValueError) as error:

@@ -32,6 +32,14 @@ def take(body: Fields, signers: int, replicas: dict[int, Relay], head: bytes) ->
             verify(key, PURPOSE, head, signature)
 
 
+def verify_alone(data: bytes, replicas: dict[int, Relay], head: bytes) -> None:
+    """Outside a page, only its length tells a certificate's form."""
+    signers = len(data) // 66 if len(data) % 66 == 0 else max(len(data) - 32, 0) // 34 + AGGREGATED
+    take(body := Fields(data), signers, replicas, head)
+    if body.rest:
+        raise Invalid("the certificate is malformed")
+
+
 def verify_aggregate(signed: list[tuple[bytes, bytes]], message: bytes) -> None:
     pairs = b"".join(key + signature[:32] for key, signature in signed)
     times = sodium.crypto_scalarmult_ed25519_noclamp

@@ -5,9 +5,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import takewhile
 
-from . import Invalid, bundles, columns, format_1, format_2, streams, text
-from .columns import Column
+from . import Invalid, streams, text
 from .enrolment import DAY_MS, Era, Pair
+from .old import bundles, columns, format_1, format_2
+from .old.columns import Column
 from .primitives import h
 
 LOOKBACK_PAGES = 128

@@ -39,11 +39,15 @@ def get(connection: HTTPSConnection, path: str) -> bytes:
 
 
 def pull(
-    relay_id: int, known: Directory, bucket: int, channel: Callable[[Directory], int | None] | None
+    relay_id: int,
+    known: Directory,
+    bucket: int,
+    channel: Callable[[Directory], int | None] | None,
+    kind: type[Subscriber] = Subscriber,
 ) -> list[pages.Page]:
     """The bucket's log, verified, from a relay that has the version `known`.
 
-    With `channel`, pages of the light pace have only that column, which comes by subscription.
+    With `channel`, pages of the light pace have only that column, from that kind of subscription.
     """
     relay = known.relays[relay_id]
     connection, federation = connect(relay), known.federation
@@ -63,7 +67,7 @@ def pull(
             if (guesses := guesses + 1) > len(log) + 2 * len(versions):
                 raise Invalid("the front withholds pages")
             with connect(relay).sock as front:
-                subscriber = Subscriber((relay_id, front), versions, bucket, channel)
+                subscriber = kind((relay_id, front), versions, bucket, channel)
                 expected = subscriber.extend(log, expected, head["next"])
             continue
         # A light reader stops short of the first round that may have a layout.

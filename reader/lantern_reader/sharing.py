@@ -27,6 +27,12 @@ def multiply(weight: int, other: bytes) -> bytes:
     return product.to_bytes(8, "little")
 
 
+def seal(plain: bytes, key_message: bytes, terms: bytes) -> bytes:
+    key = key_message[-32:]
+    sealed = SUITE.encrypt(plain, X25519PublicKey.from_public_bytes(key), key_message + terms)
+    return key[:4] + sealed[:32] + (len(sealed) - 32).to_bytes(4) + sealed[32:]
+
+
 class Sharing:
     """For one channel of the layout of `directory`, or for none. Unused slots are random."""
 
@@ -41,12 +47,6 @@ class Sharing:
         question = (placed[0] ^ placed[1]).to_bytes(8 * count, "little") + bits
         others = (expand(b"lantern share\0" + seed, len(question)) for seed in self.seeds[1:])
         self.shares = [self.seeds[0] + reduce(xor, others, question), *self.seeds[1:]]
-
-    def seal(self, share: int, key_message: bytes, terms: bytes) -> bytes:
-        key = key_message[-32:]
-        public = X25519PublicKey.from_public_bytes(key)
-        sealed = SUITE.encrypt(self.shares[share], public, key_message + terms)
-        return key[:4] + sealed[:32] + (len(sealed) - 32).to_bytes(4) + sealed[32:]
 
     def open(self, head: bytes, number: int, body: Fields) -> bytes:
         """Takes an answer off the front of `body`, and returns the first slot's column."""

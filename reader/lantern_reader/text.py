@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from importlib.resources import files
 from itertools import accumulate
+from typing import Any
 
 from . import Invalid
 from .primitives import Fields
@@ -23,6 +24,7 @@ WORDS = files(__package__).joinpath("words.txt").read_bytes()
 FIRST_PLACEHOLDER = 0xF5
 NOTICES = [None, "enrolled", "removed", "replaced", "renewed"]
 KINDS = ("vote", "eviction", "safety")
+MARKED_CODINGS = {5: 0, 6: 2, 7: 4}
 
 Context = bytes | int
 Contexts = Callable[[bytes], list[Context]]
@@ -54,6 +56,8 @@ class Alert:
     expires_ms: int | None
     corrects: str | None
     text: str
+    # "marked" with its other texts, or "passed_on" with the writer, whom nothing proves.
+    passing: dict[str, Any] | None
 
 
 def parse(message: bytes, padded_values: bytes, record_format: int) -> Alert:
@@ -78,16 +82,36 @@ def parse(message: bytes, padded_values: bytes, record_format: int) -> Alert:
         sent_ms, revision = fields.number(6), fields.number(6) if more & 64 else None
         expires_ms = fields.number(6) if flags & 4 else None
         corrects = fields.take(8).hex() if flags & 8 else None
-    text = decode(flags >> 4 & 7, bytes(fields.rest))
+    passing: dict[str, Any] | None = None
+    if len(outranks) >= 3 and outranks[0] == int(alert_id[:4], 16):
+        (_, writer, number), outranks = outranks[:3], outranks[3:]
+        passing = {"passed_on": {"writer": writer, "serial": number}}
+    coding = flags >> 4 & 7
+    text = decode(MARKED_CODINGS.get(coding, coding), bytes(fields.rest))
+    if coding in MARKED_CODINGS and (passing or notice or padded_values):
+        raise Invalid("this kind of message cannot be marked")
     if padded_values:
         text = merge(text, Fields(padded_values.lstrip(b"\0")))
     if len(text) > MAX_TEXT:
         raise Invalid("the text is too long")
     try:
-        rest = alert_id, sent_ms, revision, expires_ms, corrects, text.decode()
+        if coding in MARKED_CODINGS:
+            text, *others = text.split(b"\xff")
+            passing = {"marked": languages(others)}
+        rest = alert_id, sent_ms, revision, expires_ms, corrects, text.decode(), passing
     except UnicodeDecodeError as error:
         raise Invalid("the text is malformed") from error
     return Alert(KINDS[kind], bool(flags >> 7), NOTICES[notice], standing, outranks, *rest)
+
+
+def languages(parts: list[bytes]) -> dict[str, Any]:
+    if parts and (len(parts) < 3 or len(parts) % 2 == 0):
+        raise Invalid("a language lacks its text")
+    variants = [
+        {"values": [it.decode() for it in values.split(b"\xfe")], "text": text.decode()}
+        for values, text in zip(parts[1::2], parts[2::2], strict=True)
+    ]
+    return {"field": b"".join(parts[:1]).decode(), "variants": variants}
 
 
 def merge(template: bytes, coded: Fields) -> bytes:

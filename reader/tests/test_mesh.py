@@ -14,6 +14,7 @@ import pytest
 
 from lantern_reader import Invalid, pages, pull
 from lantern_reader.directory import Directory, Relay
+from lantern_reader.encrypted import VOUCHED, EncryptedSubscriber
 from lantern_reader.primitives import Fields
 from lantern_reader.subscription import RUN, Subscriber
 
@@ -70,6 +71,7 @@ def test_it_enrols_and_reads_exactly_its_own_alerts(demo: Path, tmp_path: Path) 
         shown = [(it["notice"], it["text"]) for it in map(json.loads, lines)]
     assert len(shown) == len(expected) and set(shown) == expected
     assert reader("--read", demo / "directories/1.directory").splitlines() == lines
+    assert reader("--encrypted", "--read", demo / "directories/1.directory").splitlines() == lines
 
 
 def test_it_refuses_an_altered_answer(demo: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -89,6 +91,33 @@ def test_it_refuses_an_altered_answer(demo: Path, monkeypatch: pytest.MonkeyPatc
     monkeypatch.setattr(Subscriber, "receive", altered)
     with pytest.raises(Invalid, match="fails its check"):
         pull.pull(front, directory, 0, lambda _: 0)
+
+
+def test_it_reads_any_channel_encrypted_and_refuses_a_change_to_any_part_of_the_answer(
+    demo: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def altered(subscriber: Subscriber) -> tuple[int, Fields]:
+        kind, body = receive(subscriber)
+        data = bytearray(body.rest)
+        if kind == VOUCHED:
+            certificate = 49 + 28 * data[48] + 4
+            voucher = certificate + int.from_bytes(data[certificate - 4 : certificate])
+            data[[57, certificate + 9, voucher, voucher + 20, -1][part]] ^= 1
+        return kind, Fields(bytes(data))
+
+    directory, receive = founded(demo), Subscriber.receive
+    if directory.layout is None:
+        pytest.skip("the whole pace has no subscriptions")
+    front, last = next(iter(directory.replicas(0))), directory.settings["pace"] - 1
+    log = pull.pull(front, directory, 0, lambda _: last, EncryptedSubscriber)
+    whole = pull.pull(front, directory, 0, None)[: len(log)]
+    assert log and [(it.head, it.columns) for it in log] == [
+        (it.head, {last: it.columns[last]}) for it in whole
+    ]
+    monkeypatch.setattr(Subscriber, "receive", altered)
+    for part in range(5):
+        with pytest.raises(Invalid, match="signature" if part < 2 else "fails its check"):
+            pull.pull(front, directory, 0, lambda _: last, EncryptedSubscriber)
 
 
 def test_it_refuses_an_altered_page_and_another_relay(demo: Path) -> None:

@@ -8,14 +8,15 @@ from typing import Any
 
 import pytest
 
-from lantern_reader import bundles, member
+from lantern_reader import member, text
 from lantern_reader.enrolment import Era, accept, seal
+from lantern_reader.old import bundles
 
 FOLDER = Path(__file__).parents[2] / "crates/notification"
 FILES = {
-    1: "vectors-format-1.json",
-    2: "vectors.json",
-    3: "vectors-format-3.json",
+    1: "old-vectors/format-1.json",
+    2: "old-vectors/format-2.json",
+    3: "old-vectors/format-3.json",
     4: "vectors-format-4.json",
 }
 
@@ -39,7 +40,17 @@ class Example:
 
     def shown(self) -> list[dict[str, Any]]:
         alerts = member.alerts(self.pair, list(map(self.page, self.pages)))
-        return sorted(map(asdict, alerts), key=itemgetter("id"))
+        return sorted(map(as_in_vectors, alerts), key=itemgetter("id"))
+
+
+def as_in_vectors(alert: text.Alert) -> dict[str, Any]:
+    return {name: it for name, it in asdict(alert).items() if name != "passing" or it}
+
+
+def test_marked_and_passed_on_alerts_match() -> None:
+    for vector in json.loads((FOLDER / "vectors-passing.json").read_text()):
+        alert = text.parse(bytes.fromhex(vector["message"]), b"", 4)
+        assert as_in_vectors(alert) == vector["shown"]
 
 
 def test_the_keys_of_eras_match() -> None:

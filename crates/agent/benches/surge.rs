@@ -226,16 +226,10 @@ fn person(id: usize, street: &str) -> Person {
     }
 }
 
-/// It answers only if it is asked.
 fn move_everyone(client: &Client, people: usize) -> Result<()> {
-    let keep = serde_urlencoded::to_string([("answers", r#"[{"keep":true}]"#)])?;
-    let mut route = "people".to_owned();
     for first in (0..people).step_by(BATCH) {
         let moved = Vec::from_iter((first..people.min(first + BATCH)).map(|it| person(it, "Mill")));
-        if client.post::<Value>(&route, &moved).is_err() {
-            route = format!("people?{keep}");
-            client.post::<Value>(&route, &moved)?;
-        }
+        client.post::<Value>("people", &moved)?;
     }
     Ok(())
 }

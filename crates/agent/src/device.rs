@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::cohorts::Cohort;
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::profile::Profile;
 use crate::roster;
 use crate::store::keyholders::Keyholders;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::store::{Store, row};
 
 #[derive(Serialize, Deserialize)]
 struct DeviceSeed(Zeroizing<[u8; 32]>);
@@ -26,24 +26,16 @@ struct FormerKeys(Vec<ReplyKey>);
 /// Each is tried on every reply in every drop.
 const FORMER_KEYS: usize = 3;
 
-impl Row for FormerKeys {
-    const TABLE: Table = Table::FormerKeys;
-}
-
-impl Row for DeviceSeed {
-    const TABLE: Table = Table::Keys;
-}
-
-impl Row for DirectoryFile {
-    const TABLE: Table = Table::Directories;
-}
+row!(FormerKeys, FormerKeys);
+row!(DeviceSeed, Keys);
+row!(DirectoryFile, Directories);
 
 /// Until it says otherwise, phones follow the first entry that `key` had.
 pub(crate) fn profile(
     store: &Store,
     directories: &Directories,
     key: &PublicKey,
-) -> Result<Profile, Error> {
+) -> Result<Profile> {
     let mut profile = Profile::load(store)?;
     let first = directories.iter().find_map(|it| it.organizer_with_key(key));
     profile.organizer = profile.organizer.or(first.map(|entry| entry.id));
@@ -51,10 +43,10 @@ pub(crate) fn profile(
 }
 
 /// The keys to which a member may have sealed a code.
-pub(crate) fn reply_keys(store: &Store, present: &SigningKey) -> Result<Vec<ReplyKey>, Error> {
+pub(crate) fn reply_keys(store: &Store, present: &SigningKey) -> Result<Vec<ReplyKey>> {
     let mut keys = vec![ReplyKey::of(present)];
     keys.extend(store.keyholders()?.next_devices().map(|it| reply_key(&it)));
-    keys.extend(former_keys(store)?.0);
+    keys.extend(store.sound_or_default::<FormerKeys>(0)?.0);
     Ok(keys)
 }
 
@@ -62,19 +54,15 @@ fn reply_key(identity: &Identity) -> ReplyKey {
     ReplyKey::of(&SigningKey::from_bytes(identity.seed()))
 }
 
-fn former_keys(store: &Store) -> Result<FormerKeys, Error> {
-    Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
-}
-
-pub(crate) fn replace_identity(store: &Store, new: &Identity) -> Result<(), Error> {
-    let mut former = former_keys(store)?;
+pub(crate) fn replace_identity(store: &Store, new: &Identity) -> Result<()> {
+    let mut former = store.sound_or_default::<FormerKeys>(0)?;
     former.0.insert(0, reply_key(&identity(store)?));
     former.0.truncate(FORMER_KEYS);
     store.put(0, &former)?;
     save_identity(store, new)
 }
 
-pub(crate) fn save_identity(store: &Store, identity: &Identity) -> Result<(), Error> {
+pub(crate) fn save_identity(store: &Store, identity: &Identity) -> Result<()> {
     if let Some(mut holders) = store.stored_keyholders()? {
         holders.handle_new_device(identity);
         store.put(0, &holders)?;
@@ -97,7 +85,7 @@ pub(crate) fn successor(
 }
 
 /// The key to start with, which is its [`successor`] if it has one.
-pub(crate) fn take_identity(store: &Store, directories: &Directories) -> Result<Identity, Error> {
+pub(crate) fn take_identity(store: &Store, directories: &Directories) -> Result<Identity> {
     let old = identity(store)?;
     let Some(new) = successor(&store.keyholders()?, directories, &old.public_key()) else {
         return Ok(old);
@@ -112,11 +100,11 @@ pub(crate) fn take_identity(store: &Store, directories: &Directories) -> Result<
     Ok(new)
 }
 
-pub(crate) fn identity(store: &Store) -> Result<Identity, Error> {
+pub(crate) fn identity(store: &Store) -> Result<Identity> {
     Ok(Identity::from_seed(&store.get::<DeviceSeed>(0)?.0))
 }
 
-pub(crate) fn save_directories(store: &Store, directories: &Directories) -> Result<(), Error> {
+pub(crate) fn save_directories(store: &Store, directories: &Directories) -> Result<()> {
     save_directories_from(store, directories, u32::MAX)
 }
 
@@ -125,14 +113,14 @@ pub(crate) fn save_directories_from(
     store: &Store,
     directories: &Directories,
     first: u32,
-) -> Result<(), Error> {
+) -> Result<()> {
     let saved = store.next_number::<DirectoryFile>()?.min(first);
     let mut new = (1..).zip(directories.stored()).filter(|it| it.0 >= saved);
     let save = |(version, stored)| store.put(version, &DirectoryFile(stored));
     store.transaction(|| new.try_for_each(save))
 }
 
-pub(crate) fn directories(store: &Store) -> Result<Directories, Error> {
+pub(crate) fn directories(store: &Store) -> Result<Directories> {
     const DAMAGED: Error = Error::Damaged("a directory");
     let files = store.all::<DirectoryFile>()?;
     if !store.damaged::<DirectoryFile>().is_empty() {

@@ -9,8 +9,9 @@ use lantern_link::dial::Proxy;
 use lantern_protocol::OrganizerId;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use crate::error::{Error, Result};
+use crate::store::{Store, row};
+use crate::tokens::Pass;
 
 /// What the organizer chooses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,12 +73,10 @@ impl Credential {
     }
 }
 
-impl Row for Profile {
-    const TABLE: Table = Table::Profile;
-}
+row!(Profile, Profile);
 
 impl Profile {
-    pub fn load(store: &Store) -> Result<Self, Error> {
+    pub fn load(store: &Store) -> Result<Self> {
         Ok(store.find(0)?.unwrap_or_default())
     }
 
@@ -88,7 +87,7 @@ impl Profile {
     }
 
     /// Takes effect only once it is on disk.
-    pub fn change(&mut self, store: &Store, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
+    pub fn change(&mut self, store: &Store, change: impl FnOnce(&mut Self)) -> Result<()> {
         let mut changed = self.clone();
         change(&mut changed);
         store.put(0, &changed)?;
@@ -98,7 +97,7 @@ impl Profile {
 }
 
 impl Route {
-    pub(crate) fn proxy(&self) -> Result<Option<Proxy>, Error> {
+    pub(crate) fn proxy(&self) -> Result<Option<Proxy>> {
         let proxy = self.0.as_deref().map(Proxy::from_str).transpose();
         proxy.map_err(|error| Error::Invalid(error.to_string()))
     }
@@ -107,29 +106,38 @@ impl Route {
 impl FromStr for Route {
     type Err = Error;
 
-    fn from_str(text: &str) -> Result<Self, Error> {
+    fn from_str(text: &str) -> Result<Self> {
         let route = Self((text != "none").then(|| text.into()));
         route.proxy().map(|_| route)
     }
 }
 
-/// Someone who has given a right passphrase. The default is the holder of the agent's own.
+/// Someone who has given a right passphrase, or a script's secret. The default is the holder of the agent's own.
 #[derive(Clone, Default)]
 pub struct Login {
     pub(crate) credential: Option<Credential>,
+    pub(crate) script: Option<Pass>,
     /// It lasts while this is held, and until that time.
     session: Option<(Weak<()>, SystemTime)>,
 }
 
 impl Login {
     pub fn name(&self) -> Option<&str> {
-        self.credential.as_ref().map(|it| it.name.as_str())
+        let writer = self.script.as_ref().map(|it| it.writer.as_str());
+        writer.or(self.credential.as_ref().map(|it| it.name.as_str()))
     }
 
     pub(crate) fn new(credential: Option<Credential>) -> Self {
         Self {
             credential,
-            session: None,
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn of_script(pass: Pass) -> Self {
+        Self {
+            script: Some(pass),
+            ..Self::default()
         }
     }
 

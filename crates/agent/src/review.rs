@@ -25,12 +25,13 @@ pub(crate) const CHECK: [&str; 5] = [
 ];
 
 /// What an agent refuses until it has been reviewed.
-pub(crate) const AFTERWARDS: [&str; 3] = [
+pub(crate) const AFTERWARDS: [&str; 4] = [
     "Invite again anyone whose enrolment is missing, and the owners of the phones that you cut off.",
     "Write again any alert, edit or correction that is missing. A sent alert that is missing can \
      no longer be corrected, so send a new one.",
     "Name your deputies again. If you removed one, and this device has had no new key since, run \
      `lantern org new-key`.",
+    "Renew the token of each script that you still use, and give the script its new secret.",
 ];
 
 pub(crate) const NO_PROXY: &str = "No proxy is stored, so once you confirm, relays see this \
@@ -46,6 +47,9 @@ pub struct Review {
     /// The first of the alerts that were open.
     pub alerts: Vec<AlertStatus>,
     pub alerts_total: u64,
+    /// The edits and corrections that were written offline before the machine restarted. Nothing can tell
+    /// whether another copy's came later. To send one makes it the last word, so `other_alerts` cannot.
+    pub undated: Vec<AlertId>,
     /// The first of those whose invitations were unanswered.
     pub invitations: Vec<Identified>,
     pub invitations_total: u64,

@@ -89,6 +89,17 @@ pub fn signers() -> &'static ThreadPool {
     &POOL
 }
 
+#[cfg(feature = "simulation")]
+thread_local!(pub static SIMULATED_UPTIME_MS: std::cell::Cell<Option<u64>> = const { std::cell::Cell::new(None) });
+
+/// `Some` on a thread that steps simulated agents. All their work stays on it.
+pub fn simulated_uptime_ms() -> Option<u64> {
+    #[cfg(feature = "simulation")]
+    return SIMULATED_UPTIME_MS.get();
+    #[cfg(not(feature = "simulation"))]
+    None
+}
+
 /// Puts the calling thread below the main one, whatever niceness the process was started with.
 /// On Linux, each thread has its own.
 fn lower_priority() {

@@ -3,7 +3,18 @@
 import assert from "node:assert/strict";
 import { after } from "node:test";
 import { startFederation, TIMEOUT_MS, until } from "./federation.js";
-import { confirm, enrol, inspect, newPhone, notified, press, startBrowser, status, step } from "./member.js";
+import {
+  confirm,
+  enrol,
+  inspect,
+  newPhone,
+  notified,
+  press,
+  startBrowser,
+  status,
+  step,
+  visitAdvanced,
+} from "./member.js";
 
 /** So many of the demo's pages must lack her column. */
 const PATIENCE_MS = 150_000;
@@ -18,12 +29,13 @@ const [member, organizer] = [await open(), await open()];
 step("a member reads that it is off, and only someone who asked is notified", async () => {
   await enrol(member, federation.link, federation.org);
   await enrol(organizer, await federation.org("invite", "herself"), federation.org);
+  await visitAdvanced(organizer);
   await press(organizer, /^Warn me if off/);
   await confirm(organizer, "Warn me if off");
   await organizer.getByRole("button", { name: "Stop warning me" }).waitFor();
   process.kill(agent, "SIGSTOP");
   await member
-    .locator("#status", { hasText: /Up to date.*has been off since/ })
+    .locator("#standing.warn #status", { hasText: /^\s*An organizer's computer is off.*has been off since/ })
     .waitFor({ timeout: 2 * PATIENCE_MS + TIMEOUT_MS });
   await until("her warning", async () => (await notified(organizer)).includes("has been off since"));
   await status(organizer, "Nothing goes out");

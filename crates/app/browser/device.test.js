@@ -3,7 +3,18 @@
 import assert from "node:assert/strict";
 import { after } from "node:test";
 import { startFederation, until } from "./federation.js";
-import { card, enrol, newPhone, notified, press, startBrowser, status, step, workerOf } from "./member.js";
+import {
+  card,
+  enrol,
+  newPhone,
+  notified,
+  press,
+  startBrowser,
+  status,
+  step,
+  visit,
+  workerOf,
+} from "./member.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -26,6 +37,7 @@ async function reopen() {
 
 /** Returns once the keeper has stored all that it had to. */
 async function save() {
+  await visit(page, "settings");
   await page.getByLabel("Vote").click();
   await press(page, "Save");
   await page.locator("#saved", { hasText: "Saved" }).waitFor();
@@ -67,7 +79,7 @@ step("an inbox that reaches a tab late takes back no newer notification", async 
   await page.evaluate(async () => {
     const tabs = new BroadcastChannel("lantern /");
     const { data } = await new Promise((resolve) => tabs.addEventListener("message", resolve));
-    tabs.postMessage({ is: "inbox", inbox: [], from: data.from });
+    tabs.postMessage({ is: "inbox", inbox: [], blocked: [], from: data.from });
   });
   await card(page, "The next").waitFor({ state: "detached" });
   await send("A later one.");
@@ -154,6 +166,7 @@ step("opened on a full disk, it shows alerts and stores them later", async () =>
   const origin = new URL(app).origin;
   await browserSide.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
   // For half a minute, the browser goes by the room that it last saw.
+  await visit(page, "settings");
   await until("a write to fail", async () => {
     await press(page, "Save");
     return (await page.locator("#status").innerText()).includes("cannot store");

@@ -17,6 +17,7 @@ import {
   status,
   step,
   texts,
+  visit,
   workerOf,
 } from "./member.js";
 
@@ -118,7 +119,7 @@ step("a dead relay costs no alert", async () => {
 
 step("relays that alter pages get nothing shown, and she is told that she is cut off", async () => {
   allBecome("lying");
-  await status(page, "Cut off");
+  await status(page, "Cannot check for alerts");
   await send("The true one.");
   const lies = () => fronts.reduce((sum, it) => sum + it.counts.lies, 0);
   const before = lies();
@@ -141,7 +142,7 @@ step(
     page = await phone.newPage();
     await page.goto(app);
     await card(page, "The true one").waitFor();
-    await status(page, "Cut off");
+    await status(page, "Cannot check for alerts");
     allBecome("sound");
     await phone.setOffline(false);
     await status(page, "Up to date");
@@ -169,8 +170,10 @@ step("two tabs share one reader and one store, and the second carries on alone",
   await second.goto(app);
   await send("To both tabs.");
   await Promise.all([page, second].map((it) => card(it, "To both tabs").waitFor()));
+  await visit(second, "settings");
   await second.getByLabel("Vote").check();
   await press(second, "Save");
+  await visit(second, "inbox");
   await until("the first tab's form", () => page.getByLabel("Vote").isChecked());
   assert.equal(
     [page, second].flatMap((it) => it.workers()).filter((it) => it.url().endsWith("reader.js")).length,
@@ -191,7 +194,9 @@ step("a tab takes over from a frozen one, which can then store nothing", async (
     BroadcastChannel.prototype.postMessage = () => {}; 0`);
   page = await phone.newPage();
   await page.goto(app);
+  await visit(page, "settings");
   await page.getByLabel("Safety").check();
+  await visit(page, "inbox");
   await send("After the takeover.");
   await until("its write to be refused", () =>
     keeper.evaluate("ends.some((it) => it?.includes('another tab'))"),

@@ -11,6 +11,8 @@ import { promisify } from "node:util";
 export const PASSPHRASE = "lantern demo passphrase";
 /** A file whose name ends in `-light` runs another's tests at that pace. */
 export const PACE = process.env.PACE ?? "whole";
+/** What a member who opens the advanced choices picks at the light pace. */
+export const READS = process.env.READS ?? "light";
 export const TIMEOUT_MS = 90_000;
 export const REPOSITORY = resolve(import.meta.dirname, "../../..");
 const LANTERN = process.env.LANTERN ?? join(REPOSITORY, "target/debug/lantern");
@@ -77,6 +79,12 @@ export async function startFederation(variables = {}) {
     async setWebAddresses(addresses, ...more) {
       const flags = addresses.flatMap((it, index) => ["--web-address", `${relays[index].id}=${it}`]);
       await lantern("fed", "set", ...flags, ...more, "--in", "3", "--dir", ".");
+      await publish();
+    },
+    /** Adds an organizer with so many channels that a page is larger than an encrypted answer. */
+    async grow() {
+      await lantern("org", "init", "--dir", "large", "--name", "Large", "--roster", "5000");
+      await lantern("fed", "add-organizer", "large/request.json", "--in", "3", "--yes", "--dir", ".");
       await publish();
     },
     /** The id of the agent's process. */

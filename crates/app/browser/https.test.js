@@ -2,17 +2,19 @@
 // that ships, and then relays that show a certificate themselves.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after } from "node:test";
+import { connect } from "node:tls";
 import { PACE, until } from "./federation.js";
 import { card, enrol, newPhone, status, step } from "./member.js";
-import { edit, listEdit, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
+import { certificate, edit, listEdit, startNginx, startWithCertificate, stopNginx } from "./nginx.js";
 
 const { browser, federation, stop } = await startWithCertificate();
 after(stop);
 const { org, lantern, relays } = federation;
 const phone = await newPhone(browser);
 let page = await phone.newPage();
-let app = "";
+let [app, front] = ["", ""];
 
 /** @param {string} id @param {string} app */
 const linkTo = (id, app) =>
@@ -22,8 +24,7 @@ const linkTo = (id, app) =>
   }).then(String);
 
 step("she joins and reads through nginx, although its copy of the directory is old", async () => {
-  const [ours, front] = await startNginx(relays);
-  app = ours;
+  [app, front] = await startNginx(relays);
   await federation.setWebAddresses(
     relays.map((it) => `${front}/${it.id}`),
     "--app-address",
@@ -41,6 +42,23 @@ step("she joins and reads through nginx, although its copy of the directory is o
   await source;
   await federation.send("you", "Through nginx.");
   await card(page, "Through nginx").waitFor();
+});
+
+step("nginx gives her nothing to show at her next visit", async () => {
+  for (const address of [app, front])
+    for (const maxVersion of /** @type {const} */ (["TLSv1.2", "TLSv1.3"])) {
+      const socket = connect({
+        host: "127.0.0.1",
+        port: Number(new URL(address).port),
+        ca: certificate,
+        maxVersion,
+      });
+      let sessions = 0;
+      socket.on("session", () => sessions++);
+      socket.resume().write("GET / HTTP/1.0\r\n\r\n");
+      await once(socket, "close");
+      assert.equal(sessions, 0, `${address} with ${maxVersion}`);
+    }
 });
 
 step("`lantern member join` takes the same kind of link, with nothing else", async () => {

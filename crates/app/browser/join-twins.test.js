@@ -18,8 +18,12 @@ const { lantern } = federation;
 const stored = [];
 
 /** What the keeper's worker asks of anyone for a join. The reader's has no invitation to go by.
- * @param {(typeof stored)[number]} storageState @param {string} organizer */
-async function requestsOf(storageState, organizer) {
+ *
+ * It asks for the versions of the directory after its own, and the reader brings those too. So twins
+ * are alike only if their readers have got equally far.
+ * @param {(typeof stored)[number]} storageState @param {string} organizer
+ * @param {"held back" | "caught up" | "racing"} reader as the invitation is opened */
+async function requestsOf(storageState, organizer, reader) {
   const printed = await until("an invitation", () =>
     lantern("org", "invite", crypto.randomUUID(), "--dir", organizer).catch(() => ""),
   );
@@ -31,6 +35,14 @@ async function requestsOf(storageState, organizer) {
   });
   const [page, asked] = [await twin.newPage(), /** @type {string[]} */ ([])];
   page.on("console", (it) => it.text().startsWith("asks") && asked.push(it.text()));
+  if (reader === "held back") await twin.route("**/v1/**", (route) => route.abort());
+  if (reader === "caught up") {
+    await page.goto(new URL(".", federation.link).href);
+    await page.evaluate(`new Promise((done) => {
+      self.tabs = new BroadcastChannel("lantern /");
+      tabs.onmessage = ({ data }) => data.view?.phone.status.directory_version === 2 && done();
+    })`);
+  }
   await page.goto(String(printed.match(/http\S+/)));
   await press(page, /^Join( as someone else)?$/);
   await see(page, "Almost there");
@@ -54,13 +66,16 @@ step("an organizer is added while the browser is closed", async () => {
 });
 
 step("both ask the same, and nothing of a relay", async () => {
-  const asked = await requestsOf(stored[1], "new");
-  assert.deepEqual(asked, await requestsOf(stored[1], "organizer"));
-  assert.match(asked.join(), /directories/);
-  assert.doesNotMatch(asked.join(), /\/v1\//);
+  const next = ["asks ./directories/3.changes", "asks ./directories/3.directory"];
+  for (const organizer of ["new", "organizer"]) {
+    const behind = await requestsOf(stored[1], organizer, "held back");
+    assert.deepEqual(behind, ["asks core_bg.wasm", "asks ./directories/2.changes", ...next], organizer);
+    const level = await requestsOf(stored[1], organizer, "caught up");
+    assert.deepEqual(level, ["asks core_bg.wasm", ...next], organizer);
+  }
 });
 
 step("those who carry their codes ask nobody", async () => {
   for (const organizer of ["new", "organizer"])
-    assert.deepEqual(await requestsOf(stored[0], organizer), ["asks core_bg.wasm"]);
+    assert.deepEqual(await requestsOf(stored[0], organizer, "racing"), ["asks core_bg.wasm"]);
 });

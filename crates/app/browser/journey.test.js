@@ -20,6 +20,7 @@ import {
   status,
   step,
   texts,
+  visit,
 } from "./member.js";
 
 const browser = await startBrowser();
@@ -79,10 +80,12 @@ step("a browser that has not joined shows no inbox, and refuses a broken link", 
 step("she joins from the link by keyboard, and is enrolled with no code carried back", async () => {
   await page.goto(link);
   await page.locator("h2:focus", { hasText: "Get alerts from" }).waitFor();
-  await see(page, PACE === "light" ? /If \d of those act together/ : /Download everything: about \d/);
+  await see(
+    page,
+    PACE === "light" ? /if both cheat, they can keep one from you/ : /uses about \d.* even with no alerts/,
+  );
   await inspect(page, "offer");
   await page.keyboard.press("Tab");
-  if (PACE === "light") await page.keyboard.press("Tab");
   const agent = await federation.agent();
   process.kill(agent, "SIGSTOP");
   try {
@@ -92,14 +95,22 @@ step("she joins from the link by keyboard, and is enrolled with no code carried 
     const reply = await replyCode(page);
     await page.reload();
     assert.equal(await replyCode(page), reply);
-    await status(page, "Not yet enrolled");
+    await page.locator("#standing.wait", { hasText: /Joining….*once they have added this phone/ }).waitFor();
     await see(page, "gets it within about a minute");
+    assert.doesNotMatch(await page.locator("main").innerText(), /may not reach|lantern:/);
     await inspect(page, "reply");
+    await page.locator("#replies summary").click();
+    await phone.grantPermissions(["notifications", "clipboard-read", "clipboard-write"]);
+    await press(page, /^Copy/);
+    await see(page, "Copied");
+    assert.equal(await page.evaluate(() => navigator.clipboard.readText()), reply);
   } finally {
     process.kill(agent, "SIGCONT");
   }
   await status(page, "Up to date");
+  await visit(page, "organizers");
   await see(page, "Inés Muñoz");
+  await visit(page, "inbox");
 });
 
 step("an alert and then its correction are shown and notified", async () => {
@@ -148,22 +159,24 @@ step("quiet hours go by her time zone, and let an urgent alert through", async (
       timeZone: "Asia/Kolkata",
       timeStyle: "short",
     });
+  await visit(page, "settings");
   await page.getByLabel("From", { exact: true }).fill(inHours(-1));
   await press(page, "Save");
   await see(page, "Quiet hours need two different times");
   await page.getByLabel("Until").fill(inHours(1));
   await press(page, "Save");
   await see(page, "Saved");
+  await see(page, /Data used: about 0\.[1-9]|Data used: about [1-9]/);
+  await visit(page, "inbox");
   await send("7", "This can wait.");
   await card(page, "This can wait").waitFor();
   await send("7", "This cannot wait.", "--urgent");
   await until("the urgent one", () => isNotified("This cannot wait"));
   assert.equal(await isNotified("This can wait"), false);
-  await see(page, /Data used: about 0\.[1-9]|Data used: about [1-9]/);
 });
 
 step("a deleted alert takes its notification along, and a reload brings neither back", async () => {
-  await card(page, "This cannot wait").getByRole("button").click();
+  await card(page, "This cannot wait").getByRole("button", { name: "Delete" }).click();
   await inspect(page, "confirm");
   await confirm(page, "Delete");
   await card(page, "This cannot wait").waitFor({ state: "detached" });
@@ -174,22 +187,24 @@ step("a deleted alert takes its notification along, and a reload brings neither 
   assert.deepEqual(await texts(page), kept);
 });
 
-step("a blocked organizer's alert is skipped", async () => {
+step("a blocked organizer's alert is kept apart", async () => {
+  await visit(page, "organizers");
   await press(page, /^Block: /);
+  await confirm(page, "Block");
   await status(page, "You have blocked or left every organizer");
-  const readsPast = (/** @type {number} */ ms) =>
-    until(
-      "later pages",
-      async () => Date.parse((await page.locator("#as-of time").getAttribute("datetime")) ?? "") > ms,
-    );
-  await readsPast(Date.now() + 1000);
+  await visit(page, "inbox");
   await send("7", "Sent while blocked.");
-  await readsPast(Date.now());
+  await page.getByText("Blocked alerts (1)").click();
+  await see(page, "Sent while blocked.");
+  await inspect(page, "blocked");
+  await visit(page, "organizers");
   await press(page, /^Unblock: /);
   await status(page, "Up to date");
+  await visit(page, "inbox");
   await send("7", "Sent afterwards.");
   await card(page, "Sent afterwards").waitFor();
   assert.equal(await card(page, "Sent while blocked").count(), 0);
+  assert.doesNotMatch(await notified(page), /Sent while blocked/);
 });
 
 step("a second person on the phone is asked who she is, and alerts then say whom they are for", async () => {
@@ -205,12 +220,14 @@ step("a second person on the phone is asked who she is, and alerts then say whom
 step("she is told of an ended enrolment unless she says that it was hers, and can opt out", async () => {
   await org("remove", "8");
   await status(page, "no longer enrolled here");
+  await visit(page, "organizers");
   await press(page, /^Who is this.*Inés/);
   await inspect(page, "identify");
   await confirm(page, "The same person as");
   await status(page, "Up to date");
   await page.reload();
   await status(page, "Up to date");
+  await visit(page, "organizers");
   await inspect(page, "one-person");
   await press(page, /^Who is this.*Inés/);
   await confirm(page, "Someone else");
@@ -224,6 +241,7 @@ step("she is told of an ended enrolment unless she says that it was hers, and ca
   assert.match(await org("people", "--opted-out"), /Inés/);
   await status(page, "No longer enrolled");
   await inspect(page, "left");
+  await visit(page, "inbox");
 });
 
 step("an alert is marked once it has expired", () =>
@@ -231,6 +249,7 @@ step("an alert is marked once it has expired", () =>
 );
 
 step("erasing leaves nothing, and nothing was ever asked of anyone but the federation", async () => {
+  await visit(page, "settings");
   await press(page, "Erase everything");
   await confirm(page, "Erase everything");
   await status(page, "This browser gets no alerts");

@@ -2,7 +2,18 @@
 
 import { after } from "node:test";
 import { startFederation, until } from "./federation.js";
-import { confirm, enrol, newPhone, press, see, startBrowser, step, workerOf } from "./member.js";
+import {
+  confirm,
+  enrol,
+  newPhone,
+  press,
+  see,
+  startBrowser,
+  step,
+  visit,
+  visitAdvanced,
+  workerOf,
+} from "./member.js";
 
 const browser = await startBrowser();
 const federation = await startFederation();
@@ -11,10 +22,13 @@ const { org } = federation;
 
 /** @param {import("playwright-core").Page} page */
 async function leaveAndErase(page) {
+  await visitAdvanced(page);
   // A view that was on its way can tick it again for a moment, which `uncheck` takes for a failure.
   await page.locator("#by-hand").click();
-  await page.locator("#leave-0-all").click();
+  await visit(page, "organizers");
+  await press(page, /^Leave: /);
   await confirm(page, "Leave");
+  await visit(page, "settings");
   await press(page, "Erase everything");
   await confirm(page, "Erase everything");
 }

@@ -6,16 +6,20 @@ import { delimiter, join } from "node:path";
 import { test } from "node:test";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { TIMEOUT_MS, until } from "./federation.js";
+import { PACE, READS, TIMEOUT_MS, until } from "./federation.js";
 
 /** @import {Browser, BrowserContextOptions, Page} from "playwright-core" */
 
 /** @param {string[]} args */
-export function startBrowser(...args) {
+export const startBrowser = (...args) => startBrowserWith({}, ...args);
+
+/** @param {Record<string, string>} variables @param {string[]} args */
+export function startBrowserWith(variables, ...args) {
   const onPath = process.env.PATH?.split(delimiter).map((folder) => join(folder, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath?.find((path) => existsSync(path));
   if (!executablePath) throw new Error("put chromium on PATH, or name it in CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-quic", "--disable-gpu", ...args] });
+  const env = { ...process.env, ...variables };
+  return chromium.launch({ executablePath, env, args: ["--disable-quic", "--disable-gpu", ...args] });
 }
 
 /** Script errors and breaches of the content policy, in any tab. @type {string[]} */
@@ -68,12 +72,28 @@ export const notified = (page) =>
 export const workerOf = (page, name) =>
   until(name, () => page.workers().find((it) => it.url().endsWith(name)));
 /** @param {Page} page */
-export const replyCode = (page) => page.locator("#reply-list code").innerText();
+export const replyCode = async (page) => String(await page.locator("#reply-list code").textContent());
+/** @param {Page} page @param {"inbox" | "organizers" | "settings"} screen */
+export const visit = (page, screen) => page.locator(`#to-${screen}`).click();
+
+/** @param {Page} page */
+export async function visitAdvanced(page) {
+  await visit(page, "settings");
+  if (!(await page.locator("#by-hand").isVisible())) await page.locator("#advanced summary").click();
+}
+
+/** On an offer. It leaves the advanced choices open. @param {Page} page */
+export async function chooseToCarry(page) {
+  await page.locator("#offer summary").click();
+  await page.locator("#offer").getByLabel("I will carry my codes").check();
+  if (PACE === "light" && READS === "light")
+    await page.locator("#offer").getByLabel("Download little").check();
+}
 
 /** @param {Page} page @param {string} link @param {(...args: string[]) => Promise<string>} org */
 export async function enrol(page, link, org) {
   await page.goto(link);
-  await page.locator("#offer").getByLabel("I will carry my codes").check();
+  await chooseToCarry(page);
   await press(page, "Join");
   await org("accept", await replyCode(page));
   await status(page, "Up to date");

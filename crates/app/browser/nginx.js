@@ -63,7 +63,10 @@ async function tryNginx(relays, { events = "", site = "" }) {
     relay.replace(location, () => locations.join("\n")),
   ];
   const main = `daemon off; master_process off; pid nginx.pid; events { ${events} }`;
-  writeFileSync(join(folder, "nginx.conf"), `${main} http { ${[...scratch, ...sites].join("\n")} }`);
+  writeFileSync(
+    join(folder, "nginx.conf"),
+    `${main} http { ssl_protocols TLSv1.2 TLSv1.3; ${[...scratch, ...sites].join("\n")} }`,
+  );
   const program = existsSync("/usr/sbin/nginx") ? "/usr/sbin/nginx" : "nginx";
   await Promise.all(servers.map((it) => once(it.close(), "close")));
   const started = spawn(program, ["-e", "stderr", "-p", folder, "-c", "nginx.conf"], {

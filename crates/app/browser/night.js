@@ -5,7 +5,7 @@ import { connect, createServer } from "node:net";
 import { Transform } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { chromium } from "playwright-core";
-import { status } from "./member.js";
+import { chooseToCarry, status } from "./member.js";
 
 const [PORT, RELAYS] = [Number(process.env.PORT), 6];
 const [BYTES_A_MS, ROUND_TRIP_MS] = [1250, 50];
@@ -43,7 +43,7 @@ const page = await phone.newPage();
 if (task === "join") {
   for (const link of rest) {
     await page.goto(link);
-    await page.locator("#offer").getByLabel("I will carry my codes").check();
+    await chooseToCarry(page);
     await page.getByRole("button", { name: /^Join/ }).first().click();
     await page.locator("#offer").waitFor({ state: "hidden" });
   }

@@ -8,6 +8,7 @@ import { startFederation, until } from "./federation.js";
 import { listFronts, startFront } from "./fronts.js";
 import {
   card,
+  chooseToCarry,
   confirm,
   enrol,
   inspect,
@@ -20,6 +21,8 @@ import {
   status,
   step,
   texts,
+  visit,
+  visitAdvanced,
 } from "./member.js";
 
 const browser = await startBrowser();
@@ -35,6 +38,9 @@ const shares = () => fronts.flatMap((it) => it.frames).length;
 /** @param {string} name */
 const answer = (name) => page.locator("#question").getByRole("button", { name }).click();
 
+/** Even encrypted reads then take over twice the data of four columns a second, so she must be asked. */
+const COSTLY = ["light", "--retention-days", "1", "--page-seconds", "1"];
+
 /** @param {string[]} flags */
 async function announce(...flags) {
   await lantern("fed", "set", "--pace-for", ...flags, "--yes", "--dir", ".");
@@ -44,9 +50,11 @@ async function announce(...flags) {
 step("she is asked during the notice, with what it trusts and costs, and alerts still come", async () => {
   await listFronts(fronts, federation.setWebAddresses);
   await enrol(page, federation.link, org);
-  await announce("light", "--retention-days", "1");
-  await see(page, /Of the federation's \d+ relays, \d+ serve you. If \d+ of those act together/);
-  await see(page, /Download everything: about [\d.,]+ MB a day/);
+  await lantern("fed", "set", "--pace", "4", "--in", "3", "--yes", "--dir", ".");
+  await federation.grow();
+  await announce(...COSTLY);
+  await see(page, /Of its \d+ servers, \d+ bring you alerts. If \d+ of those act together/);
+  await see(page, /Download everything: Lantern uses about [\d.,]+ MB of data a day/);
   await until("the question", async () => (await notified(page)).includes("needs your answer"));
   await send("During the notice.");
   await card(page, "During the notice").waitFor();
@@ -60,7 +68,7 @@ step("once the change has begun she is told that she is undecided, and sends no 
   );
   await lantern("fed", "withdraw", String(planned), "--in", "3", "--yes", "--dir", ".");
   await lantern("fed", "publish", "--yes", "--dir", ".");
-  await announce("light", "--retention-days", "1", "--in", "5");
+  await announce(...COSTLY, "--in", "5");
   await status(page, "No alerts until you answer");
   await send("While she was undecided.");
   await press(page, "Español");
@@ -74,10 +82,12 @@ step("once the change has begun she is told that she is undecided, and sends no 
 step("someone who joins and chooses whole reads sends none either", async () => {
   const other = await (await newPhone(browser)).newPage();
   await other.goto(await org("invite", "wary"));
-  assert.ok(await other.getByLabel("Download little").isChecked());
+  await see(other, "if both cheat, they can keep one from you");
+  await chooseToCarry(other);
+  assert.ok(await other.getByLabel("Download privately").isChecked());
   await other.getByLabel("Download everything").check();
+  assert.match(await other.locator("#offer-terms").innerText(), /none of its servers can learn/);
   await inspect(other, "light-offer");
-  await other.locator("#offer").getByLabel("I will carry my codes").check();
   await press(other, "Join");
   await org("accept", await replyCode(other));
   await federation.send("wary", "Read whole.");
@@ -93,15 +103,24 @@ step("her answer brings what waited, and she can change it", async () => {
   await status(page, "Up to date");
   await until("the question to go", async () => !(await notified(page)).includes("needs your answer"));
   assert.ok(shares() > 0);
+  // Her next answers are for less data than the whole pace takes.
+  await announce("light", "--page-seconds", "4", "--in", "3");
+  await federation.publish();
+  await send("At a slower pace.");
+  await card(page, "At a slower pace").waitFor();
+  await visitAdvanced(page);
   await press(page, /^Download everything/);
   await confirm(page, "Download everything");
   await until("her subscriptions to end", () => fronts.every((it) => it.counts.sockets === 0));
   const before = shares();
+  await visit(page, "inbox");
   await send("By whole reads.");
   await card(page, "By whole reads").waitFor();
   assert.equal(shares(), before);
+  await visitAdvanced(page);
   await press(page, /^Download little/);
   await confirm(page, "Download little");
+  await visit(page, "inbox");
   await until("a subscription", () => shares() > before);
 });
 
@@ -115,6 +134,7 @@ step("the way back needs her word too, and nothing is lost or doubled", async ()
   assert.deepEqual(await texts(page), [
     "Back at the whole pace.",
     "By whole reads.",
+    "At a slower pace.",
     "While she was undecided.",
     "During the notice.",
   ]);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after } from "node:test";
 import { PACE, startFederation, until } from "./federation.js";
 import { listFronts, startFront } from "./fronts.js";
-import { card, confirm, enrol, newPhone, press, startBrowser, status, step, texts } from "./member.js";
+import { card, confirm, enrol, newPhone, press, startBrowser, status, step, texts, visit } from "./member.js";
 
 /** @import {BrowserContext, Page} from "playwright-core" */
 
@@ -52,6 +52,7 @@ step("her twin is a copy that has left the organizer", async () => {
     storageState: await alerted.storageState({ indexedDB: true }),
   });
   const page = await open(quiet);
+  await visit(page, "organizers");
   await press(page, /^Leave: /);
   await confirm(page, "Leave");
   await status(page, "You have blocked or left every organizer");
@@ -69,7 +70,7 @@ step("twins that are closed just after an alert begin again at the same page", a
     await federation.send("you", `Alert ${++sent}. ${"It is long. ".repeat(50)}`, "--urgent");
     await card(alerted, `Alert ${sent}.`).waitFor();
     for (const front of fronts) front.become("dead");
-    await Promise.all([alerted, quiet].map((it) => status(it, "Cut off")));
+    await Promise.all([alerted, quiet].map((it) => status(it, "Cannot check for alerts")));
     assert.deepEqual(await texts(quiet), []);
     const isLevel = (await asOf(alerted)) === (await asOf(quiet));
     await Promise.all([alerted.close(), quiet.close()]);

@@ -11,6 +11,7 @@ pub fn fault(error: Error) -> JsError {
         Error::OtherFederation => "otherFederation",
         Error::UnknownOrganizer(_) => "unknownOrganizer",
         Error::WhoIsIt => "whoIsIt",
+        Error::SpentInvitation => "spentInvitation",
         Error::NoDirectory => "noDirectory",
         Error::BadQuietHours => "badQuietHours",
         Error::Damaged => "storeDamaged",

@@ -64,7 +64,7 @@ pub struct Joining {
 enum Change {
     Block {
         organizer: OrganizerId,
-        enrolment: Option<u32>,
+        enrolment: u32,
         blocked: bool,
     },
     Watch {
@@ -79,7 +79,7 @@ enum Change {
     },
     Leave {
         organizer: OrganizerId,
-        enrolment: Option<u32>,
+        enrolment: u32,
     },
     Identify {
         organizer: OrganizerId,
@@ -88,6 +88,9 @@ enum Change {
         same_as: u32,
     },
     Delete {
+        ids: Vec<EntryId>,
+    },
+    Read {
         ids: Vec<EntryId>,
     },
     Prefer {
@@ -221,6 +224,11 @@ impl Keeper {
     pub fn consider(&self, text: &str) -> Result<Joining, JsError> {
         let invitation: Invitation = text.parse().map_err(Error::Invitation).map_err(fault)?;
         let directories = self.phone.as_ref().map(|it| it.directories().clone());
+        (self
+            .phone
+            .iter()
+            .try_for_each(|it| it.check_unspent(&invitation)))
+        .map_err(fault)?;
         let federation = invitation.federation();
         let lookup = match &directories {
             None => Lookup::new(federation, None, |it| it.web_address.is_some()),
@@ -323,6 +331,10 @@ impl Keeper {
             }
             Change::Agree { choice } => phone.agree(choice),
             Change::Delete { ids } => phone.delete(&ids).map(drop),
+            Change::Read { ids } => {
+                phone.mark_read(&ids);
+                Ok(())
+            }
             Change::Prefer {
                 muted,
                 quiet_hours,
@@ -359,8 +371,18 @@ impl Keeper {
     }
 
     pub fn inbox(&self) -> String {
-        let inbox = self.phone.as_ref().map(KeeperHalf::inbox);
-        json!(inbox.unwrap_or_default()).to_string()
+        let inbox = self.phone.as_ref().map(|phone| {
+            let listed = phone.inbox().into_iter().map(|entry| {
+                let unread = !phone.is_read(&entry.alert);
+                let mut entry = json!(entry);
+                entry["unread"] = unread.into();
+                entry
+            });
+            Vec::from_iter(listed)
+        });
+        let blocked = self.phone.as_ref().map(KeeperHalf::blocked_alerts);
+        json!({ "inbox": inbox.unwrap_or_default(), "blocked": blocked.unwrap_or_default() })
+            .to_string()
     }
 }
 
@@ -434,6 +456,7 @@ fn news(event: Event) -> Option<Value> {
             json!({ "is": "computer", "id": organizer, "organizer": organizer_name, "offSinceMs": off_since_ms })
         }
         Event::PaceQuestion(pace) => json!({ "is": "paceQuestion", "pace": pace }),
+        Event::PaceNotice(pace) => json!({ "is": "paceNotice", "pace": pace }),
         Event::TooOld => json!({ "is": "tooOld" }),
         Event::CutOff => json!({ "is": "cutOff" }),
         Event::Current => json!({ "is": "current" }),

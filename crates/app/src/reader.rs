@@ -84,6 +84,9 @@ impl Network for Dialler {
     }
 }
 
+/// A relay takes no longer WebSocket message, and a question is longer.
+const MESSAGE_BYTES: usize = 16_000;
+
 impl Connection for Fetching {
     fn send(&mut self, request: Request<'_>) {
         match request {
@@ -91,7 +94,9 @@ impl Connection for Fetching {
             Request::Subscription(bucket) => {
                 self.0.open(&format!("/v1/buckets/{bucket}/subscription"))
             }
-            Request::Frames(bytes) => self.0.send(bytes.into()),
+            Request::Frames(bytes) => {
+                (bytes.chunks(MESSAGE_BYTES)).for_each(|it| self.0.send(it.into()))
+            }
             _ => unreachable!("a browser only gets and subscribes"),
         }
     }

@@ -2,6 +2,8 @@
 
 import { words, wordsFor } from "./words.js";
 
+const TOAST_MS = 4000;
+
 /** @template {keyof HTMLElementTagNameMap} T @param {T} tag @param {string} id */
 export const $ = (tag, id) =>
   /** @type {HTMLElementTagNameMap[T]} */ (document.querySelector(`${tag}#${id}`));
@@ -33,7 +35,9 @@ export function fill(parent, children) {
     if (child === next) next = child.nextElementSibling;
     else parent.insertBefore(child, next);
   if (focused && !focused.isConnected)
-    (document.getElementById(focused.id) ?? parent.closest("section")?.querySelector("h2"))?.focus();
+    (document.getElementById(focused.id) ?? parent.closest("section")?.querySelector("h2"))?.focus({
+      preventScroll: true,
+    });
 }
 
 /** @param {Element} place @param {unknown} [problem] */
@@ -65,11 +69,30 @@ export function act(element, work) {
 
 /** `id` must name all that `work` acts on, since `fill` keeps a button that looks the same.
  * @param {string} id @param {string} label @param {string} subject for screen readers @param {() => unknown} work */
-export const button = (id, label, subject, work) =>
-  act(make("button", { id, type: "button", ariaLabel: `${label}: ${subject}` }, label), work);
+export const button = (id, label, subject, work, className = "") =>
+  act(make("button", { id, className, type: "button", ariaLabel: `${label}: ${subject}` }, label), work);
 
 /** @param {string} text */
 export const announce = (text) => $("p", "announcer").replaceChildren(text);
+
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let toastEnd;
+
+/** Says for a moment that something was done. @param {string} text */
+export function toast(text) {
+  $("p", "toast").replaceChildren(text);
+  clearTimeout(toastEnd);
+  toastEnd = setTimeout(() => $("p", "toast").replaceChildren(), TOAST_MS);
+}
+
+/** What few need. It stays open if she has opened it. @param {string} id @param {Element[]} children */
+export const advanced = (id, ...children) =>
+  make(
+    "details",
+    { id, open: document.getElementById(id)?.hasAttribute("open") ?? false },
+    make("summary", {}, words.advanced),
+    make("div", { className: "stack" }, ...children),
+  );
 
 /** Resolves to the index of her answer, or to nothing if she goes back.
  * @param {string} title @param {string} text @param {string[]} answers @returns {Promise<number | undefined>} */
@@ -91,3 +114,15 @@ export function choice(title, text, answers) {
 
 /** @param {string} title @param {string} text @param {string} yes */
 export const confirmed = async (title, text, yes) => (await choice(title, text, [yes])) === 0;
+
+// News may move a button between her press and its release. That still counts, unless she has moved away.
+document.addEventListener("pointerdown", ({ target, pointerId }) => {
+  const pressed = target instanceof Element && target.closest("button");
+  if (!pressed) return;
+  const { left, right, top, bottom } = pressed.getBoundingClientRect();
+  pressed.setPointerCapture(pointerId);
+  pressed.onpointermove = ({ x, y }) => {
+    if (x < left || x > right || y < top || y > bottom) pressed.releasePointerCapture(pointerId);
+  };
+  pressed.onlostpointercapture = () => Object.assign(pressed, { onpointermove: null });
+});

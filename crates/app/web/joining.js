@@ -2,7 +2,8 @@
 
 import { ask } from "./connection.js";
 import { $, act, complain, make } from "./dom.js";
-import { choicesAt, terms, when } from "./pace.js";
+import { choicesAt, namedTerms, terms, when } from "./pace.js";
+import { goTo } from "./screens.js";
 import { askToPersist } from "./settings.js";
 import { own, personOf, words } from "./words.js";
 
@@ -22,6 +23,8 @@ async function consider(text) {
   /** @type {typeof invitation} */
   const asked = { text };
   invitation = asked;
+  $("details", "offer-advanced").open = false;
+  goTo("inbox");
   showOffer();
   try {
     asked.offer = /** @type {Offer} */ (await ask({ do: "consider", text }));
@@ -47,23 +50,33 @@ async function join(text, sameAs) {
   $("h2", $("section", "replies").hidden ? "inbox-title" : "replies-title").focus();
 }
 
+/** @param {Offer | undefined} offer */
+const pacesOf = (offer) => [offer?.pace.now, offer?.pace.next, offer?.pace.earlier].flatMap((it) => it ?? []);
+
 /** What joining is her word for. A question that is open stays so unless she answers it here.
- * @param {NonNullable<typeof invitation>} asked @param {Pace | null | undefined} pace */
-function reading(asked, pace) {
+ * @param {NonNullable<typeof invitation>} asked */
+function showTerms({ offer, choice: picked }) {
+  const lines = pacesOf(offer).flatMap((pace) => {
+    const choice = (pace.light && picked) || pace.choice;
+    return choice
+      ? [when(pace) + terms(pace, choice)]
+      : choicesAt(pace).map((it) => when(pace) + namedTerms(pace, it));
+  });
+  $("div", "offer-terms").replaceChildren(...lines.map((it) => make("p", { className: "hint" }, it)));
+}
+
+/** One choice holds for every light pace, so only the first has it. @param {NonNullable<typeof invitation>} asked */
+function reading(asked) {
+  const pace = pacesOf(asked.offer).find((it) => it.light);
   if (!pace) return [];
-  const title = when(pace);
-  // One choice holds for every light pace, so only the first has it.
-  const { now, next, earlier } = asked.offer?.pace ?? {};
-  if (pace !== [now, next, earlier].find((it) => it?.light))
-    return choicesAt(pace).map((it) => make("p", {}, title + terms(pace, it)));
   /** @param {Choice} choice */
   const option = (choice) => {
     const checked = choice === (asked.choice ?? pace.choice);
-    const onchange = () => Object.assign(asked, { choice });
+    const onchange = () => showTerms(Object.assign(asked, { choice }));
     const input = make("input", { type: "radio", name: "reading", checked, onchange });
-    return make("label", { className: "tick" }, input, make("span", {}, terms(pace, choice)));
+    return make("label", { className: "tick" }, input, make("span", {}, namedTerms(pace, choice)));
   };
-  const legend = make("legend", {}, title || words.readingTitle);
+  const legend = make("legend", {}, when(pace) || words.readingTitle);
   return [make("fieldset", { className: "stack" }, legend, ...choicesAt(pace).map(option))];
 }
 
@@ -80,23 +93,26 @@ export function showOffer() {
   if (offer && !("Notification" in window)) lines.push(words.cannotNotify);
   const candidates = offer?.candidates ?? [];
   // No answer stands out, since either wrong one misleads.
-  const people = candidates.map((it) => answer(words.joinAs(personOf(it)), () => join(text, it.number), ""));
+  const people = candidates.map((it) =>
+    answer((it.person ? words.joinAs : words.joinAsUnnamed)(personOf(it)), () => join(text, it.number), ""),
+  );
   const joins =
     people.length > 0
       ? [...people, answer(words.joinAsOther, () => join(text, 0), "")]
       : [answer(words.join, () => join(text))];
   $("div", "offer-text").replaceChildren(
     ...lines.map((it) => make("p", {}, it)),
-    ...reading(invitation, offer?.pace.now),
-    ...reading(invitation, offer?.pace.next),
-    ...reading(invitation, offer?.pace.earlier),
+    make("div", { id: "offer-terms", className: "stack" }),
     make("p", {}, candidates.length > 0 && words.whoIsIt),
     ...(offer?.blockers ?? []).map((it) => make("p", {}, words.joiningUnblocks(personOf(it)))),
   );
+  showTerms(invitation);
   const byHand = make("input", { type: "checkbox", checked: invitation.byHand ?? offer?.byHand });
   byHand.onchange = () => Object.assign(invitation ?? {}, { byHand: byHand.checked });
   const way = make("label", { className: "tick" }, byHand, make("span", {}, words.byHand));
-  $("div", "offer-way").replaceChildren(...(offer ? [way] : []));
+  const why = make("p", { className: "hint" }, words.byHandText);
+  $("div", "offer-way").replaceChildren(...(offer ? [...reading(invitation), way, why] : []));
+  $("details", "offer-advanced").hidden = !offer;
   complain(section, problem);
   $("div", "offer-answers").replaceChildren(
     ...(offer ? joins : []),

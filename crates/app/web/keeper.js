@@ -156,10 +156,10 @@ class Run {
     if (isChanged || nowMs > told.inboxMs + INBOX_REVIEW_MS) {
       const inbox = this.keeper.inbox();
       if (inbox !== told.inbox) {
-        /** @type {Alert[]} */
-        const alerts = JSON.parse(inbox);
-        tell({ is: "inbox", inbox: alerts });
-        tellOwn({ is: "standing", alerts: alerts.filter((it) => !it.corrected_by) });
+        /** @type {Folders} */
+        const folders = JSON.parse(inbox);
+        tell({ is: "inbox", ...folders });
+        tellOwn({ is: "standing", alerts: folders.inbox.filter((it) => it.unread && !it.corrected_by) });
       }
       Object.assign(told, { inbox, inboxMs: nowMs });
     }

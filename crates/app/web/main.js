@@ -2,11 +2,12 @@
 
 import { connect, NAME, script } from "./connection.js";
 import { $, act } from "./dom.js";
-import { showInbox } from "./inbox.js";
+import { showInbox, showPressing } from "./inbox.js";
 import { considerLink, isJoining, showOffer } from "./joining.js";
 import * as notices from "./notices.js";
-import { showOrganizers } from "./organizers.js";
+import { forgetHidden, showOrganizers } from "./organizers.js";
 import { showPace } from "./pace.js";
+import { showScreens } from "./screens.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
 import { switchLanguage, translatePage, words } from "./words.js";
@@ -26,14 +27,19 @@ function show() {
   notices.showPermission(Boolean(phone));
   $("div", "standing").hidden = isJoining() && !phone && !hadPhone && !failure;
   for (const id of ["inbox", "organizers"]) $("section", id).hidden = !phone || !hasInbox;
+  showScreens(Boolean(phone));
   $("form", "settings").hidden = !phone;
-  $("form", "paste").hidden = !view || isJoining();
+  $("section", "advanced").hidden = !phone;
+  $("form", "paste").hidden = !view || (isJoining() && !phone);
   $("section", "device").hidden = !phone && !view?.unusable;
   if (!phone) $("section", "replies").hidden = true;
   showPace(phone?.status.pace);
-  if (!view || !phone) return;
-  showOrganizers(phone);
-  showSettings(phone.preferences, view.usage);
+  if (view && phone) {
+    for (const id of ["settings-shared", "device-shared"]) $("p", id).hidden = !phone.status.shared;
+    showOrganizers(phone);
+    showSettings(phone.preferences, view.usage);
+  }
+  showPressing();
 }
 
 /** @param {FromKeeper | ToOwnTab} message */
@@ -55,7 +61,7 @@ function hear(message) {
   } else if (message.is === "inbox") {
     // If it cannot be drawn, the status must not say "up to date".
     hasInbox = false;
-    showInbox(message.inbox);
+    showInbox(message);
     hasInbox = true;
     notices.announceNew(message.inbox);
   } else if (message.is === "standing") {
@@ -65,6 +71,7 @@ function hear(message) {
     if (failure && hadPhone) notices.tellOfStop();
   } else if (message.is === "erased") {
     localStorage.removeItem(HAD_PHONE);
+    forgetHidden();
     [hadPhone, view] = [false, undefined];
     Promise.resolve(notices.withdrawAll()).then(() => location.replace(location.pathname));
   }
@@ -82,6 +89,7 @@ addEventListener("hashchange", () => view && considerLink());
 // A view goes stale without a word.
 setInterval(show, 1000);
 document.addEventListener("visibilitychange", show);
+addEventListener("screen", show);
 if (navigator.locks && "WebAssembly" in window) {
   connect(hear, notices.raise);
   if (navigator.serviceWorker)

@@ -1,7 +1,7 @@
 // Notifications. None has an icon, since fetching one would show the network that an alert had come.
 
+import { credit, original, recipient, titleOf } from "./alert.js";
 import { $, act, announce } from "./dom.js";
-import { marks, original, recipient } from "./inbox.js";
 import { change } from "./pace.js";
 import { askToPersist } from "./settings.js";
 import { own, personOf, time, words } from "./words.js";
@@ -88,16 +88,11 @@ const withdraw = (isStale) =>
     for (const it of await registration.getNotifications()) if (isStale(it.tag)) it.close();
   });
 
-/** @param {Alert} alert */
-function titleOf(alert) {
-  return [...marks(alert), words[alert.kind], own(alert.organizer_name)].join(" · ");
-}
-
 /** @param {News} news */
 function raiseOne(news) {
   if (news.is === "alert" && !news.alert.corrected_by) {
     const { alert } = news;
-    const body = [recipient(alert), original(alert), alert.text].filter(Boolean).join("\n");
+    const body = [recipient(alert), credit(alert), original(alert), alert.text].filter(Boolean).join("\n");
     notify(titleOf(alert), { body, tag: tagOf(alert), requireInteraction: alert.urgent && !alert.expired });
   } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
     const body = words.ended(own(news.organizer), personOf(news.enrolment));
@@ -154,7 +149,7 @@ export function announceNew(inbox) {
   known = new Set(inbox.map(tagOf));
 }
 
-/** Takes back the notifications of deleted and corrected alerts. Only the tab that raises them does, since
+/** Takes back the notifications of deleted, corrected and read alerts. Only the tab that raises them does, since
  * another's inbox may be older than they are. @param {Alert[]} standing */
 export function withdrawAllBut(standing) {
   const tags = new Set(standing.map(tagOf));

@@ -1,15 +1,23 @@
 // Her organizers, and the codes that are on their way to them.
 
-import { ask } from "./connection.js";
-import { $, announce, button, choice, complain, confirmed, fill, make } from "./dom.js";
+import { ask, NAME } from "./connection.js";
+import { $, advanced, button, choice, complain, confirmed, fill, make, toast } from "./dom.js";
 import { computer, warnings } from "./status.js";
 import { own, personOf, words } from "./words.js";
+
+/** @type {Phone} */
+let shown;
+
+/** The leave codes whose cards she has put away. */
+const HIDDEN = `${NAME} hidden`;
+const hidden = () => localStorage.getItem(HIDDEN)?.split(" ") ?? [];
+export const forgetHidden = () => localStorage.removeItem(HIDDEN);
 
 /** @param {string} code @param {string} subject */
 function handOver(code, subject) {
   const copy = async () => {
     await navigator.clipboard.writeText(code);
-    announce(words.copied);
+    toast(words.copied);
   };
   // She may close the sheet without choosing.
   const share = () => navigator.share({ text: code }).catch(() => {});
@@ -24,41 +32,64 @@ function handOver(code, subject) {
   ];
 }
 
-/** How far a code has got. `plea` asks her to carry it, and `advice` is for when it is posted.
+/** @param {string} code @param {Phone["postings"]} postings */
+const stateOf = (code, postings) => postings.find((it) => it.code === code)?.state;
+
+/** How far a code has got. It is in plain sight only if she must carry it, which `plea` asks.
  * @param {string} code @param {string} name @param {[string, string]} lines @param {Phone["postings"]} postings */
 function wayBack(code, name, [plea, advice], postings) {
-  const state = postings.find((it) => it.code === code)?.state;
-  const texts = {
-    waiting: words.posting(own(name)),
-    posted: `${words.posted(own(name))} ${advice}`,
-    refused: `${words.notPosted} ${plea}`,
-  };
-  return [make("p", {}, state ? texts[state] : plea), ...handOver(code, own(name))];
+  const [state, shown] = [stateOf(code, postings), handOver(code, own(name))];
+  if (!state || state === "refused") return [make("p", {}, state && `${words.notPosted} `, plea), ...shown];
+  return [
+    make("p", {}, (state === "posted" ? words.posted : words.posting)(own(name))),
+    make("p", { className: "hint" }, state === "posted" && advice),
+    advanced(`code-${code}`, make("p", {}, words.codeIfAsked), ...shown),
+  ];
 }
 
-/** @param {Organizer} organizer @param {Enrolment} [only] */
-function leaveButton({ id, name }, only) {
-  const whose = only ? `${own(name)}, ${personOf(only)}` : own(name);
+/** Not while the code is on its way, since she may yet have to carry it.
+ * @param {string} code @param {string} name @param {Phone} phone */
+function hideButton(code, name, phone) {
+  const state = stateOf(code, phone.postings);
+  async function hide() {
+    if (state !== "posted" && !(await confirmed(words.hideTitle, words.hideText, words.hide))) return;
+    localStorage.setItem(HIDDEN, [...hidden(), code].join(" "));
+    showOrganizers(shown);
+  }
+  const its = button(`hide-${state}-${code}`, words.hide, own(name), hide);
+  return make("div", { className: "row" }, state !== "waiting" && its);
+}
+
+/** Block and Leave. Each acts for this person alone, and on a shared phone says so.
+ * @param {Organizer} organizer @param {Enrolment} hers @param {boolean} isShared */
+function personalButtons({ id, name }, hers, isShared) {
+  const [organizer, person, enrolment] = [own(name), personOf(hers), hers.number];
+  /** @param {string} act @param {string} label @param {() => unknown} work */
+  const named = (act, label, work) =>
+    isShared
+      ? Object.assign(button(`${act}-${id}-${enrolment}`, label, `${person}, ${organizer}`, work), {
+          textContent: `${label}: ${person}`,
+        })
+      : button(`${act}-${id}-${enrolment}`, label, organizer, work);
+  const others = isShared ? ` ${words.othersStay}` : "";
+  const blockTitle = isShared ? words.blockTitleFor(organizer, person) : words.blockTitle(organizer);
+  const block = async () =>
+    (hers.blocked || (await confirmed(blockTitle, words.blockText + others, words.block))) &&
+    ask({ do: "block", organizer: id, enrolment, blocked: !hers.blocked });
+  const leaveTitle = isShared ? words.leaveTitleFor(organizer, person) : words.leaveTitle(organizer);
   const leave = async () =>
-    (await confirmed(words.leaveTitle(whose), words.leaveText, words.leave)) &&
-    ask({ do: "leave", organizer: id, enrolment: only?.number });
-  return button(`leave-${id}-${only?.number ?? "all"}`, words.leave, whose, leave);
-}
-
-/** @param {Organizer} organizer @param {Enrolment} [only] */
-function blockButton({ id, name, standing }, only) {
-  const whose = only ? `${own(name)}, ${personOf(only)}` : own(name);
-  const blocked = !(only ? only.blocked : standing === "blocked");
-  const block = () => ask({ do: "block", organizer: id, enrolment: only?.number, blocked });
-  return button(`block-${id}-${only?.number ?? "all"}`, blocked ? words.block : words.unblock, whose, block);
+    (await confirmed(leaveTitle, words.leaveText + others, words.leave)) &&
+    ask({ do: "leave", organizer: id, enrolment });
+  return [
+    named("block", hers.blocked ? words.unblock : words.block, block),
+    named("leave", words.leave, leave),
+  ];
 }
 
 /** Lets her change her answer to "Whom is this invitation for?".
  * @param {Organizer} organizer @param {Enrolment} enrolment */
-function identifyButton({ id, enrolments }, enrolment) {
-  const others = enrolments.filter((it) => it !== enrolment);
-  // Each person by her latest enrolment.
-  const people = [...new Map(others.map((it) => [it.same_as ?? it.number, it])).values()];
+function identifyButton({ id, people: all }, enrolment) {
+  const people = all.filter((it) => it !== enrolment);
   async function identify() {
     const answers = [...people.map((it) => words.sameAs(personOf(it))), words.someoneElse];
     const index = await choice(words.identifyTitle(personOf(enrolment)), words.identifyText, answers);
@@ -74,53 +105,73 @@ function identifyButton({ id, enrolments }, enrolment) {
   return button(encodeURIComponent(name.join("-")), words.identify, personOf(enrolment), identify);
 }
 
-/** @param {Organizer} organizer @param {Phone["postings"]} postings */
-function card(organizer, postings) {
-  const { id, name, standing, superseded, left, watched } = organizer;
-  const enrolments = organizer.enrolments.filter((it) => !superseded.includes(it.number));
+/** @param {Organizer} organizer @param {boolean} isShared */
+function watchRow({ id, name, watched }, isShared) {
+  const text = isShared ? `${words.watchText} ${words.watchForEveryone}` : words.watchText;
   const watch = async () =>
-    (watched || (await confirmed(words.watchTitle(own(name)), words.watchText, words.watch))) &&
+    (watched || (await confirmed(words.watchTitle(own(name)), text, words.watch))) &&
     ask({ do: "watch", organizer: id, watched: !watched });
+  const its = button(`watch-${id}`, watched ? words.unwatch : words.watch, own(name), watch);
+  return make("li", { className: "row apart" }, make("b", {}, own(name)), its);
+}
+
+/** @param {Organizer} organizer @param {Phone} phone */
+function card(organizer, phone) {
+  const [{ name, people }, isShared] = [organizer, phone.status.shared];
+  const left = organizer.left.filter((it) => !hidden().includes(it.code));
+  if (people.length + left.length === 0) return [];
   /** @param {Enrolment} it */
   const person = (it) =>
     make(
       "div",
       { className: "stack" },
-      make("p", {}, `${personOf(it)}: ${words.states[it.state]}`),
-      it.blocked && standing !== "blocked" && make("p", {}, words.blocked),
-      ...organizer.enrolments
+      make(
+        "p",
+        {},
+        `${it.person || isShared || people.length > 1 ? personOf(it) : words.you}: ${words.states[it.state]}`,
+      ),
+      it.blocked && make("p", {}, words.blocked),
+      ...people
         .filter((other) => other.number === it.same_as)
         .map((first) => make("p", { className: "hint" }, words.sameAs(personOf(first)))),
       make(
         "div",
         { className: "row" },
-        organizer.enrolments.length > 1 && identifyButton(organizer, it),
-        enrolments.length > 1 && blockButton(organizer, it),
-        enrolments.length > 1 && leaveButton(organizer, it),
+        (isShared || people.length > 1) && organizer.enrolments.length > 1 && identifyButton(organizer, it),
+        ...personalButtons(organizer, it, isShared || people.length > 1),
       ),
     );
+  /** @param {Organizer["left"][number]} it */
+  const hasLeft = ({ person, enrolment }) =>
+    person || isShared ? `${personOf({ person, number: enrolment })}: ${words.left}` : words.left;
+  /** @param {string} code */
+  const leavers = (code) =>
+    [...new Set(left.filter((it) => it.code === code).map(hasLeft))].map((it) => make("p", {}, it));
   return make(
     "li",
     { className: "card stack" },
     make("h3", {}, own(name)),
-    standing === "blocked" && make("p", {}, words.blocked),
     ...[...warnings(organizer), ...computer(organizer)].map((it) => make("p", {}, it)),
-    ...enrolments.map(person),
-    ...left.flatMap(({ person, code }, nth) => [
-      make("p", {}, person ? `${own(person)}: ${words.left}` : words.left),
-      ...(code === left[nth + 1]?.code
-        ? []
-        : wayBack(code, name, [words.giveLeave, words.leavePosted], postings)),
+    ...people.map(person),
+    ...[...new Set(left.map((it) => it.code))].flatMap((code) => [
+      ...leavers(code),
+      ...wayBack(code, name, [words.giveLeave, ""], phone.postings),
+      hideButton(code, name, phone),
     ]),
-    standing !== "left" &&
-      make(
-        "div",
-        { className: "row" },
-        enrolments.length <= 1 && blockButton(organizer),
-        leaveButton(organizer),
-        standing !== "blocked" &&
-          button(`watch-${id}`, watched ? words.unwatch : words.watch, own(name), watch),
-      ),
+  );
+}
+
+/** A reply that has yet to be accepted. Leaving one that she does not need only puts it aside.
+ * @param {Organizer} organizer @param {Enrolment} hers @param {Phone} phone */
+function replyCard({ id, name, people }, hers, { replies, postings, status }) {
+  const putAside = () => ask({ do: "leave", organizer: id, enrolment: hers.number });
+  return make(
+    "li",
+    { className: "card stack" },
+    status.shared && make("p", {}, words.for(personOf(hers))),
+    ...wayBack(replies[hers.number], name, [words.giveReply(own(name)), words.replyPosted], postings),
+    people.every((it) => it.number !== hers.number) &&
+      make("div", { className: "row" }, button(`spare-${hers.number}`, words.putAside, own(name), putAside)),
   );
 }
 
@@ -128,23 +179,23 @@ const byHand = $("input", "by-hand");
 byHand.onchange = () => ask({ do: "carry", by_hand: byHand.checked }).catch((it) => complain(byHand, it));
 
 /** @param {Phone} phone */
-export function showOrganizers({ status: { organizers }, replies, postings, by_hand }) {
-  byHand.checked = by_hand;
+export function showOrganizers(phone) {
+  shown = phone;
+  const { status, replies } = phone;
+  byHand.checked = phone.by_hand;
   fill(
     $("ul", "organizer-list"),
-    organizers.map((it) => card(it, postings)),
+    status.organizers.flatMap((it) => card(it, phone)),
   );
-  /** @param {string} name @param {string} code */
-  const reply = (name, code) =>
-    make(
-      "li",
-      { className: "card stack" },
-      ...wayBack(code, name, [words.giveReply(own(name)), words.replyPosted], postings),
-    );
-  const due = organizers.flatMap(({ name, enrolments, superseded }) =>
-    enrolments
-      .filter((it) => replies[it.number] && !superseded.includes(it.number))
-      .map((it) => reply(name, replies[it.number])),
+  const followed = status.organizers.filter((it) => !["left", "blocked"].includes(it.standing));
+  fill(
+    $("ul", "watch-list"),
+    followed.map((it) => watchRow(it, status.shared)),
+  );
+  const due = status.organizers.flatMap((organizer) =>
+    organizer.enrolments
+      .filter((it) => replies[it.number] && !organizer.superseded.includes(it.number))
+      .map((it) => replyCard(organizer, it, phone)),
   );
   fill($("ul", "reply-list"), due);
   $("section", "replies").hidden = due.length === 0;

@@ -1,17 +1,25 @@
 // What each way of reading trusts and costs, and her word for one.
 
 import { ask } from "./connection.js";
-import { $, announce, button, confirmed, fill, make } from "./dom.js";
+import { $, button, confirmed, fill, make, toast } from "./dom.js";
 import { megabytes, time, words } from "./words.js";
 
 /** @param {Pace} pace @returns {Choice[]} */
-export const choicesAt = (pace) => (pace.light ? ["light_reads", "whole_reads"] : ["whole_pace"]);
+export function choicesAt({ light, encrypted }) {
+  if (!light) return ["whole_pace"];
+  return encrypted ? ["encrypted_reads", "light_reads", "whole_reads"] : ["light_reads", "whole_reads"];
+}
 
 /** @param {Pace} pace @param {Choice} choice */
-export function terms({ light, whole_bytes_a_day }, choice) {
+export function terms({ light, encrypted, whole_bytes_a_day }, choice) {
+  if (encrypted && choice === "encrypted_reads")
+    return words.encryptedTerms(megabytes(encrypted.bytes_a_day));
   if (!light || choice !== "light_reads") return words.wholeTerms(megabytes(whole_bytes_a_day));
   return words.lightTerms(megabytes(light.bytes_a_day), light.colluders, light.replicas, light.relays);
 }
+
+/** For where she picks one. @param {Pace} pace @param {Choice} choice */
+export const namedTerms = (pace, choice) => `${words.choices[choice]}: ${terms(pace, choice)}`;
 
 /** @param {Pace} pace */
 export function change(pace) {
@@ -28,7 +36,7 @@ export function when(pace) {
 /** @param {Choice} choice */
 async function agree(choice) {
   await ask({ do: "agree", choice });
-  announce(words.saved);
+  toast(words.saved);
 }
 
 /** @param {string[]} lines */
@@ -39,7 +47,7 @@ function showQuestion(pace) {
   $("section", "question").hidden = !pace;
   if (!pace) return;
   const choices = choicesAt(pace);
-  fill($("div", "question-text"), paragraphs([change(pace), ...choices.map((it) => terms(pace, it))]));
+  fill($("div", "question-text"), paragraphs([change(pace), ...choices.map((it) => namedTerms(pace, it))]));
   /** @param {Choice} choice */
   const answer = (choice) =>
     button(`answer-${choice}`, words.choices[choice], words.paceQuestion, async () => {
@@ -47,6 +55,19 @@ function showQuestion(pace) {
       $("h2", "inbox-title").focus();
     });
   fill($("div", "question-answers"), choices.map(answer));
+}
+
+/** The phone has chosen for her, and no alert waits. @param {Pace | null | undefined} pace */
+function showNotice(pace) {
+  const choice = pace?.choice;
+  $("section", "notice").hidden = !choice;
+  if (!pace || !choice) return;
+  const text = when(pace) + terms(pace, choice);
+  const accept = button(encodeURIComponent(`accept-${text}`), words.ok, words.paceNotice, async () => {
+    await agree(choice);
+    $("h2", "inbox-title").focus();
+  });
+  fill($("div", "notice-text"), [...paragraphs([text, words.paceNoticeText]), accept]);
 }
 
 /** @param {Pace | null | undefined} pace
@@ -59,9 +80,9 @@ function agreed(pace, answered) {
     const work = async () => (await confirmed(words.readingTitle, text, label)) && agree(choice);
     return button(encodeURIComponent(`change-${pace.from_ms}-${text}`), label, words.readingTitle, work);
   };
-  const others = choicesAt(pace).filter((it) => it !== pace.choice);
+  const others = choicesAt((pace.light && answered) || pace).filter((it) => it !== pace.choice);
   return [
-    make("p", {}, when(pace) + terms(pace, pace.choice)),
+    make("p", {}, when(pace) + namedTerms(pace, pace.choice)),
     make("div", { className: "row" }, ...others.map(other)),
   ];
 }
@@ -69,8 +90,9 @@ function agreed(pace, answered) {
 /** @param {PaceStatus | undefined} status */
 export function showPace(status) {
   showQuestion(status?.question);
+  showNotice(status?.question ? null : status?.notice);
   const paces = [status?.now, status?.next, status?.earlier];
-  const answered = [status?.question, ...paces].find((it) => it?.light);
+  const answered = [status?.question, status?.notice, ...paces].find((it) => it?.light);
   const parts = paces.flatMap((it) => agreed(it, answered));
   fill($("div", "reading"), parts);
 }

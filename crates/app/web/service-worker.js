@@ -36,5 +36,6 @@ worker.addEventListener("notificationclick", (event) => {
   event.notification.close();
   const tabs = worker.clients.matchAll({ type: "window", includeUncontrolled: true });
   const own = tabs.then((all) => all.find((it) => it.url.startsWith(scope)));
+  own.then((tab) => tab?.postMessage("inbox"));
   event.waitUntil(own.then((tab) => tab?.focus() ?? worker.clients.openWindow(scope)));
 });

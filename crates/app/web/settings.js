@@ -48,7 +48,8 @@ act($("button", "quiet-off"), () => {
   return save();
 });
 act($("button", "erase"), async () => {
-  if (!(await confirmed(words.eraseTitle, words.eraseText, words.erase))) return;
+  const title = $("p", "device-shared").hidden ? words.eraseTitle : words.eraseSharedTitle;
+  if (!(await confirmed(title, words.eraseText, words.erase))) return;
   await ask({ do: "erase" }).catch(async (error) => {
     if (error.message !== "leaveUnsent") throw error;
     if (await confirmed(words.leaveUnsent, words.leaveUnsentText, words.erase))

@@ -1,12 +1,13 @@
 // Whether silence means calm, in plain words.
 
 import { $, fill, make } from "./dom.js";
-import { own, personOf, time, words, wordsFor } from "./words.js";
+import { own, personOf, recentTime, time, words, wordsFor } from "./words.js";
 
 /** A view that is older says nothing of now: the device has slept, or the keeper has stopped. */
 const FRESH_MS = 4000;
 
-/** @typedef {{tone: "good" | "warn" | "bad", lines: string[]}} Standing */
+/** Only "good" says that alerts can reach her, and "wait" is for what passes by itself.
+ * @typedef {{tone: "good" | "wait" | "warn" | "bad", lines: string[]}} Standing */
 
 /** Why an organizer's alerts do not reach everyone on this phone, unless the member chose that.
  * @param {Organizer} organizer */
@@ -20,7 +21,7 @@ export function warnings({ name, standing, enrolments, superseded }) {
   );
   return [
     ...(standing === "active" ? [] : [(standing === "waiting" ? words.waiting : words.inDoubt)(own(name))]),
-    ...ended.map((it) => words.oneUnenrolled(own(name), personOf(it))),
+    ...new Set(ended.map((it) => words.oneUnenrolled(own(name), personOf(it)))),
   ];
 }
 
@@ -28,38 +29,65 @@ export function warnings({ name, standing, enrolments, superseded }) {
 export const computer = ({ name, off_since_ms, watched }) =>
   off_since_ms === null ? [] : [(watched ? words.watchedOff : words.off)(own(name), time(off_since_ms))];
 
+/** @param {Organizer} organizer @param {boolean} isShared */
+const blocks = ({ name, people }, isShared) =>
+  people
+    .filter((it) => it.blocked)
+    .map((it) => (isShared ? words.hasBlocked(own(name), personOf(it)) : words.youBlocked(own(name))));
+
+/** The names of those who want alerts and may get none. @param {Organizer[]} organizers */
+function unreached(organizers) {
+  const people = organizers.flatMap((it) => it.people).filter((it) => !it.blocked && it.state !== "enrolled");
+  return [...new Set(people.map(personOf))].join(", ");
+}
+
 /** @param {Phone} phone @param {View} view @returns {Standing} */
-function ofPhone({ status, has_verdict }, { atMs, cannotStore }) {
+function ofPhone({ status, has_verdict, postings }, { atMs, cannotStore }) {
+  const { organizers, shared } = status;
   const isFresh = Math.abs(Date.now() - atMs) < FRESH_MS;
-  const unreached = status.organizers.flatMap(warnings);
-  const hasNobody = status.organizers.every((it) => ["blocked", "left"].includes(it.standing));
   const faults = [
     cannotStore && words.cannotStore,
     status.forked_pages.length > 0 && words.fork,
     status.overflowed && words.overflowed,
-    ...unreached,
-    ...status.organizers.filter((it) => it.watched).flatMap(computer),
-    hasNobody && words.nobody,
+    organizers.every((it) => ["blocked", "left"].includes(it.standing)) && words.nobody,
   ].flatMap((it) => it || []);
-  const notes = [
-    ...status.organizers.filter((it) => !it.watched).flatMap(computer),
+  const [off, blocked] = [organizers.flatMap(computer), organizers.flatMap((it) => blocks(it, shared))];
+  const details = [
+    ...faults,
+    ...organizers.flatMap(warnings),
+    ...off,
+    ...blocked,
     status.pruned_pages > 0 && words.missed,
     status.damaged && words.damaged,
     status.clock_ahead_ms !== null && words.wrongClock,
   ].flatMap((it) => it || []);
+  const troubled = organizers.filter((it) => !["active", "blocked", "left"].includes(it.standing));
+  const isEveryones =
+    faults.length > 0 || troubled.some((it) => ["removed", "unreadable"].includes(it.standing));
+  const names = unreached(organizers);
   if (status.too_old) return { tone: "bad", lines: [words.tooOld, words.tooOldText] };
   if (status.pace.question?.has_begun) return { tone: "bad", lines: [words.undecided, words.undecidedText] };
+  const isRefused = postings.some((it) => it.state === "refused");
+  const isOnlyWaiting =
+    !isEveryones && !isRefused && off.length === 0 && troubled.every((it) => it.standing === "waiting");
   if (!isFresh || !has_verdict)
-    return { tone: "warn", lines: [words.checking, words.checkingText, ...faults, ...notes] };
-  if (status.cut_off) return { tone: "bad", lines: [words.cutOff, words.cutOffText, ...faults, ...notes] };
-  if (faults.length > 0) return { tone: "warn", lines: [words.notAll, ...faults, ...notes] };
-  return { tone: "good", lines: [words.current, ...notes] };
+    return { tone: isOnlyWaiting ? "wait" : "warn", lines: [words.checking, words.checkingText, ...details] };
+  if (status.cut_off) return { tone: "bad", lines: [words.cutOff, words.cutOffText, ...details] };
+  if (isOnlyWaiting && troubled.length > 0) return { tone: "wait", lines: [words.joining, ...details] };
+  if (isEveryones || troubled.length > 0)
+    return {
+      tone: "warn",
+      lines: [shared && names && !isEveryones ? words.notFor(names) : words.notAll, ...details],
+    };
+  if (off.length > 0) return { tone: "warn", lines: [words.computerOff, ...details] };
+  if (blocked.length > 0) return { tone: "warn", lines: [words.currentButBlocked, ...details] };
+  return { tone: "good", lines: [names ? words.currentButFor(names) : words.current, ...details] };
 }
 
 /** @param {View | undefined} view @param {unknown} failure @param {boolean} hadPhone @returns {Standing} */
 function standing(view, failure, hadPhone) {
   if (failure) return { tone: "bad", lines: [words.stopped, words.stoppedText, String(failure)] };
-  if (!view) return { tone: "warn", lines: [words.starting] };
+  if (!view) return { tone: "wait", lines: [words.starting] };
   if (view.phone) return ofPhone(view.phone, view);
   if (view.unusable) return { tone: "bad", lines: [words.stopped, wordsFor(view.unusable) ?? view.unusable] };
   if (hadPhone) return { tone: "bad", lines: [words.evicted, words.evictedText] };
@@ -76,7 +104,7 @@ export function showStatus(view, failure, hadPhone) {
   );
   const asOfMs = view?.phone?.status.as_of_ms;
   // This changes with every page, so it is outside what a screen reader announces.
-  $("time", "as-of-time").textContent = asOfMs ? words.asOf(time(asOfMs, "medium")) : "";
+  $("time", "as-of-time").textContent = asOfMs ? words.asOf(recentTime(asOfMs)) : "";
   $("time", "as-of-time").dateTime = asOfMs ? new Date(asOfMs).toISOString() : "";
   $("p", "as-of").hidden = !view?.phone;
   document.title = tone === "good" ? "Lantern" : `${lines[0]} · Lantern`;

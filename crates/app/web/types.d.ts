@@ -21,6 +21,20 @@ interface Alert {
   lacks_original: boolean;
   original_may_follow: boolean;
   shared: boolean;
+  /** Equal for all of one person's alerts. */
+  owner: number;
+  /** Whose its organizer says that it is. The phone has no proof of that. */
+  passed_on: { writer: number; writer_name: string | null } | null;
+  /** The others from whom the same alert came. */
+  also_from: { organizer: number; organizer_name: string }[];
+  /** News lacks it. */
+  unread?: boolean;
+}
+
+interface Folders {
+  inbox: Alert[];
+  /** Those that were read during a block. */
+  blocked: Alert[];
 }
 
 interface Enrolment {
@@ -45,14 +59,16 @@ interface Organizer {
     | "unenrolled"
     | "left"
     | "unreadable";
+  /** Each person once. Here `same_as` is another of these. */
+  people: Enrolment[];
   enrolments: Enrolment[];
   superseded: number[];
-  left: { person: string | null; code: string }[];
+  left: { person: string | null; code: string; enrolment: number }[];
   off_since_ms: number | null;
   watched: boolean;
 }
 
-type Choice = "whole_pace" | "light_reads" | "whole_reads";
+type Choice = "whole_pace" | "light_reads" | "encrypted_reads" | "whole_reads";
 
 interface Pace {
   from_ms: number;
@@ -61,12 +77,14 @@ interface Pace {
   choice: Choice | null;
   whole_bytes_a_day: number;
   light: { bytes_a_day: number; colluders: number; replicas: number; relays: number } | null;
+  encrypted: { bytes_a_day: number; reads_whole: boolean } | null;
 }
 
 interface PaceStatus {
   now: Pace;
   next: Pace | null;
   question: Pace | null;
+  notice: Pace | null;
   earlier: Pace | null;
 }
 
@@ -88,6 +106,7 @@ interface Phone {
     overflowed: boolean;
     forked_pages: number[];
     damaged: boolean;
+    shared: boolean;
     organizers: Organizer[];
   };
   has_verdict: boolean;
@@ -128,7 +147,7 @@ type News =
   | { is: "enrolment"; organizer: string; enrolment: Enrolment }
   | { is: "unreachable"; organizer: string }
   | { is: "computer"; id: number; organizer: string; offSinceMs: number | null }
-  | { is: "paceQuestion"; pace: Pace }
+  | { is: "paceQuestion" | "paceNotice"; pace: Pace }
   | { is: "silent" | "tooOld" | "cutOff" | "current" };
 
 type Command =
@@ -140,15 +159,15 @@ type Command =
   | { do: "carry"; by_hand: boolean }
   | { do: "agree"; choice: Choice }
   | { do: "watch"; organizer: number; watched: boolean }
-  | { do: "block"; organizer: number; enrolment?: number; blocked: boolean }
-  | { do: "leave"; organizer: number; enrolment?: number }
+  | { do: "block"; organizer: number; enrolment: number; blocked: boolean }
+  | { do: "leave"; organizer: number; enrolment: number }
   | { do: "identify"; organizer: number; enrolment: number; sameAs: number }
-  | { do: "delete"; ids: { id: string; enrolment: number }[] }
+  | { do: "delete" | "read"; ids: { id: string; enrolment: number }[] }
   | ({ do: "prefer" } & Preferences);
 
 type FromKeeper =
   | { is: "view"; view: View }
-  | { is: "inbox"; inbox: Alert[] }
+  | ({ is: "inbox" } & Folders)
   | { is: "erased" }
   | { is: "alive" }
   | { is: "answer"; id: string; value?: unknown; error?: string };
@@ -165,7 +184,12 @@ type ToReader =
   | { do: "goBack"; run: number; start: Uint8Array }
   | { do: "changeNetwork" };
 
+interface CloseWatcher extends EventTarget {
+  destroy(): void;
+}
+
 interface Window {
+  CloseWatcher?: new () => CloseWatcher;
   trustedTypes?: {
     createPolicy(
       name: string,

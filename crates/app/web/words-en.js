@@ -7,21 +7,28 @@ export const en = {
   /** @type {One} */
   unnamed: (number) => `Member ${number}`,
   goBack: "Go back",
+  you: "You",
+  advanced: "Advanced",
+  advancedHint: "Most people never need these.",
 
   starting: "Starting…",
   current: "Up to date",
+  currentButBlocked: "Up to date, but someone is blocked",
+  /** @type {One} */
+  currentButFor: (people) => `Up to date, except for ${people}`,
   checking: "Checking for alerts…",
   checkingText: "There may be some that have not come yet.",
-  cutOff: "Cut off",
-  cutOffText:
-    "There may be alerts that you have not got. Your connection or the relays may be down. Lantern keeps trying.",
+  joining: "Joining…",
+  cutOff: "Cannot check for alerts",
+  cutOffText: "You may be missing some. Your connection may be down, or Lantern's servers. It keeps trying.",
   tooOld: "Lantern must be updated",
   tooOldText: "No alert can reach you until then. Close all its tabs, and open it again.",
   notAll: "Alerts may not reach you",
   /** @type {One} */
-  asOf: (time) => `All that reached the relays by ${time} is here.`,
-  keepOpen:
-    "Keep Lantern open. When it is closed or the device sleeps it hears nothing, and catches up later.",
+  asOf: (time) => `Last checked: ${time}.`,
+  /** @type {One} */
+  notFor: (people) => `Alerts may not reach ${people}`,
+  keepOpen: "Keep Lantern open: no alert comes while it is closed or your phone sleeps.",
   notJoined: "This browser gets no alerts",
   notJoinedText:
     "Scan the slip from your organizer, or open her link. If you had joined here before, the browser has erased your keys and alerts: ask for a new invitation.",
@@ -33,25 +40,30 @@ export const en = {
   storeDamaged: "What this browser stored is damaged. Erase everything, and ask for a new invitation.",
   storeNewer: "Another version of Lantern wrote what is stored. Close all its tabs, and open it again.",
   cannotStore: "The browser cannot store anything more. Make room on this device.",
-  fork: "The relays have signed two different histories. Tell your organizer.",
+  fork: "Lantern's servers disagree about what was sent. Tell your organizer.",
   overflowed: "More came at once than this device could take. It is reading that again.",
-  missed: "You were away for longer than the relays keep alerts. Ask your organizers what they sent.",
+  missed: "You were away for longer than alerts are kept. Ask your organizers what they sent.",
   damaged: "Part of what was stored was damaged. Ask your organizers about earlier alerts.",
-  wrongClock: "This device's clock is wrong. Lantern goes by the relays' time.",
+  wrongClock: "This device's clock is wrong. Lantern goes by its servers' time.",
+  /** @type {One} */
+  youBlocked: (name) => `You have blocked ${name}.`,
+  /** @type {Two} */
+  hasBlocked: (name, person) => `${person} has blocked ${name}.`,
   nobody: "You have blocked or left every organizer.",
   /** @type {One} */
-  waiting: (name) => `Not yet enrolled: ${name} has not confirmed this phone.`,
+  waiting: (name) => `Alerts from ${name} begin once they have added this phone.`,
   /** @type {One} */
   inDoubt: (name) =>
     `It is not certain that ${name} still sends to this phone. If this lasts, ask for a new invitation.`,
   /** @type {One} */
   unenrolled: (name) => `No longer enrolled: ${name} does not send to this phone. Ask for a new invitation.`,
   /** @type {Two} */
-  oneUnenrolled: (name, person) => `${person}: no longer enrolled here with ${name}.`,
+  oneUnenrolled: (name, person) =>
+    `${person}: no longer enrolled here with ${name}. Coming back takes a new invitation.`,
   /** @type {Two} */
   ended: (name, person) => `${person}: an enrolment with ${name} has ended.`,
   /** @type {One} */
-  revoked: (name) => `The federation no longer lists ${name}, so no alert can come from there.`,
+  revoked: (name) => `${name} can no longer send alerts with Lantern.`,
   /** @type {One} */
   unreadable: (name) => `Wrong clocks erased today's key for ${name}. Ask for a new invitation.`,
   /** @type {Two} */
@@ -64,24 +76,31 @@ export const en = {
   paceQuestion: "Lantern needs your answer",
   /** @type {One} */
   paceChanges: (time) =>
-    `The way that alerts reach you changes on ${time}. From then on, they wait at the relays until you choose.`,
+    `The way that alerts reach you changes on ${time}. From then on, they wait until you choose.`,
   /** @type {One} */
   paceChanged: (time) =>
-    `The way that alerts reach you changed on ${time}. Since then, they wait at the relays until you choose.`,
-  paceEnded: "Some earlier alerts wait at the relays until you choose how to get them.",
+    `The way that alerts reach you changed on ${time}. Since then, they wait until you choose.`,
+  paceEnded: "Some earlier alerts wait until you choose how to get them.",
+  paceNotice: "A change in how you get alerts",
+  paceNoticeText: "You need do nothing. Other ways are in Settings, under Advanced.",
+  ok: "OK",
   forEarlier: "For alerts from before the last change:",
   undecided: "No alerts until you answer",
-  undecidedText: "Choose below. The relays keep alerts only for a limited time.",
+  undecidedText: "Choose below. Alerts wait only for a limited time.",
   readingTitle: "How you get alerts",
   /** @type {One} */
   fromThen: (time) => `From ${time}:`,
   /** @type {(data: string, colluders: number, replicas: number, relays: number) => string} */
   lightTerms: (data, colluders, replicas, relays) =>
-    `Download little: about ${data} a day. Of the federation's ${relays} relays, ${replicas} serve you. If ${colluders} of those act together, they can learn which organizers you follow.`,
+    `Lantern uses about ${data} of data a day. Of its ${relays} servers, ${replicas} bring you alerts. If ${colluders} of those act together, they can learn which organizers you follow.`,
   /** @type {One} */
   wholeTerms: (data) =>
-    `Download everything: about ${data} a day, however quiet the day. No relays can learn which organizers you follow.`,
+    `Lantern uses about ${data} of data a day, even with no alerts. That way none of its servers can learn which organizers you follow.`,
+  /** @type {One} */
+  encryptedTerms: (data) =>
+    `Lantern uses about ${data} of data a day. None of its servers can learn which organizers you follow, even together. Two of them bring you alerts, and if both cheat, they can keep one from you.`,
   choices: {
+    encrypted_reads: "Download privately",
     light_reads: "Download little",
     whole_reads: "Download everything",
     whole_pace: "Download everything",
@@ -95,37 +114,42 @@ export const en = {
   /** @type {One} */
   joinTitle: (name) => `Get alerts from ${name}?`,
   /** @type {One} */
-  joinText: (federation) => `The federation ${federation} lists this organizer.`,
+  joinText: (federation) => `This organizer is part of ${federation}.`,
   join: "Join",
   whoIsIt: "This phone has joined that organizer before. Whom is this invitation for?",
   /** @type {One} */
   joinAs: (person) => `Join as ${person}`,
+  /** @type {One} */
+  joinAsUnnamed: (person) => `Join as the person who joined here before (${person})`,
   /** @type {One} */
   joiningUnblocks: (person) => `${person} has blocked this organizer. Joining as that person ends the block.`,
   joinAsOther: "Join as someone else",
   notNow: "Not now",
   tryAgain: "Try again",
   repliesTitle: "Almost there",
-  byHand:
-    "I will carry my codes to the organizer myself. Otherwise relays see that this phone joined or left someone, though not whom.",
+  byHand: "I will carry my codes to the organizer myself",
+  byHandTitle: "Joining and leaving in person",
+  byHandText:
+    "When you join or leave, Lantern sends the organizer a code. Its servers then see that this phone joined or left someone, though not whom. If you carry the code, they see nothing of it.",
+  codeIfAsked: "You need this code only if the organizer asks for it.",
   /** @type {One} */
-  posting: (name) => `This code is being sent to ${name}. Keep the app open and online.`,
+  posting: (name) => `Telling ${name}. Keep Lantern open and online.`,
   /** @type {One} */
   posted: (name) => `Sent. ${name} gets it within about a minute, if her computer is on.`,
-  leavePosted: "You need this code only if she asks for it, or has not had it in a week.",
-  replyPosted:
-    "If this stays, ask her. She may need to see this code, or the invitation may have been used or withdrawn.",
-  notPosted: "The code could not be sent.",
+  replyPosted: "If this stays for long, ask her. The invitation may have been used or withdrawn.",
+  notPosted: "Lantern could not tell the organizer.",
   /** @type {One} */
-  giveReply: (name) => `Give this reply code to ${name}. Alerts come once it is accepted.`,
+  giveReply: (name) => `Give this code to ${name}. Alerts come once it is accepted.`,
+  putAside: "I do not need this",
   copy: "Copy",
   copied: "Copied",
   share: "Share",
   badCode: "The link or code is incomplete, or is not an invitation. Scan or copy it again.",
   newerCode: "It needs a newer Lantern. Close all its tabs, and open the link again.",
-  otherFederation: "It is for another federation. Open its own link, or use another browser.",
-  unknownOrganizer: "The federation does not list this organizer, or could not be reached.",
-  noDirectory: "Its federation could not be reached from this address. Check your connection and the link.",
+  otherFederation: "It is for another group's Lantern. Open its own link, or use another browser.",
+  unknownOrganizer: "Lantern does not know this organizer, or could not reach its servers.",
+  spentInvitation: "It was used before you left, and works only once. Ask the organizer for a new one.",
+  noDirectory: "Lantern could not check it from this address. Check your connection and the link.",
   notStored: "The browser could not store that. Make room on this device before you close Lantern.",
   interrupted: "Lantern restarted meanwhile. Look whether it was done, and try again if not.",
   /** @type {One} */
@@ -140,9 +164,32 @@ export const en = {
   permit: "Turn on notifications",
 
   alerts: "Alerts",
-  noAlerts: "There are none in your inbox.",
+  noAlerts: "No alerts yet. New ones will show here.",
   /** @type {One} */
   newAlerts: (titles) => `New: ${titles}`,
+  new: "New",
+  /** @type {One} */
+  unreadCount: (count) => `(${count} unread)`,
+  markRead: "Mark as read",
+  markAllRead: "Mark all as read",
+  readAllTitle: "Mark all alerts as read?",
+  /** @type {One} */
+  urgentAmong: (count) => `Urgent alerts that are still unread: ${count}.`,
+  readWhoseTitle: "Mark whose alerts as read?",
+  /** @type {Two} */
+  readAllOf: (person, count) => `Mark all for ${person} (${count})`,
+  seeUrgent: "Read it ›",
+  /** @type {One} */
+  seeUrgentOf: (count) => `${count} urgent unread · Read it ›`,
+  /** @type {One} */
+  showMore: (count) => `Show more (${count} left)`,
+  /** @type {One} */
+  openTitle: (host) => `Open ${host}?`,
+  openText: "This leaves Lantern. That site, and whoever sent the link, may see that you opened it.",
+  open: "Open",
+  /** @type {One} */
+  blockedAlerts: (count) => `Blocked alerts (${count})`,
+  blockedHint: "These came during a block, so you were not notified.",
   eviction: "Eviction",
   safety: "Safety",
   vote: "Vote",
@@ -156,6 +203,15 @@ export const en = {
   correctsAlertOf: (time) => `It corrects the alert of ${time}.`,
   /** @type {One} */
   for: (person) => `For: ${person}.`,
+  passedOn: "Passed on",
+  /** @type {(organizer: string, writer: string) => string} */
+  saysItIsFrom: (organizer, writer) =>
+    `${organizer} says that it is from ${writer}. This phone cannot check that.`,
+  unlistedWriter: "someone whom the federation does not list",
+  /** @type {One} */
+  alsoFrom: (names) => `Also came from ${names}`,
+  /** @type {(organizer: string, time: string) => string} */
+  verifiedPassing: (organizer, time) => `Verified that ${organizer} passed it on · Sent ${time}`,
   /** @type {One} */
   verified: (time) => `Verified · Sent ${time}`,
   /** @type {One} */
@@ -166,10 +222,16 @@ export const en = {
   expiredAt: (time) => `Expired ${time}`,
   delete: "Delete",
   deleteTitle: "Delete this alert?",
+  /** @type {One} */
+  deleteTitleFor: (person) => `Delete this alert for ${person}?`,
   deleteText: "Any that it corrects go with it. They cannot be brought back.",
   deleteAll: "Delete all alerts",
   deleteAllTitle: "Delete all alerts?",
-  deleteAllText: "They cannot be brought back. You stay enrolled.",
+  deleteAllText: "Blocked ones go too. They cannot be brought back. You stay enrolled.",
+  deleteWhoseTitle: "Delete whose alerts?",
+  deleteWhoseText: "All of that person's go, blocked ones too, and cannot be brought back. Nobody else's do.",
+  /** @type {Two} */
+  deleteAllOf: (person, count) => `Delete all for ${person} (${count})`,
 
   organizers: "Organizers",
   states: {
@@ -188,22 +250,38 @@ export const en = {
   sameAs: (person) => `The same person as ${person}`,
   someoneElse: "Someone else",
   block: "Block",
+  /** @type {One} */
+  blockTitle: (name) => `Block ${name}?`,
+  /** @type {Two} */
+  blockTitleFor: (name, person) => `Block ${name} for ${person}?`,
+  blockText:
+    "Until you unblock, these alerts go to Blocked alerts with no notification, even urgent ones. Corrections of alerts in your inbox still come. The organizer cannot tell.",
+  othersStay: "Nothing changes for anyone else on this phone.",
   unblock: "Unblock",
-  blocked: "Blocked. Alerts sent meanwhile are skipped for good, and the organizer cannot tell.",
+  blocked: "Blocked. New alerts go silently to Blocked alerts, and the organizer cannot tell.",
+  watchHeading: "For organizers",
+  watchHint: "Lantern can warn you when an organizer's computer is off, since it can then send nothing.",
   watch: "Warn me if off",
   unwatch: "Stop warning me",
   /** @type {One} */
   watchTitle: (name) => `Be warned when the computer of ${name} is off?`,
   watchText:
-    "This is for the organizer and her colleagues. A relay could fake the warning to see who reacts, so leave it off if nobody may know that you follow her.",
+    "One of Lantern's servers could fake the warning to see who reacts, so leave it off if nobody may know that you follow her.",
+  watchForEveryone: "Everyone on this phone will see the warning.",
   leave: "Leave",
   /** @type {One} */
   leaveTitle: (name) => `Leave ${name}?`,
+  /** @type {Two} */
+  leaveTitleFor: (name, person) => `Leave ${name} for ${person}?`,
   leaveText: "No more of these alerts will come. To come back, you need a new invitation.",
   left: "You have left.",
   giveLeave: "Give the organizer this code to be taken off the list.",
+  hide: "Hide this",
+  hideTitle: "Does the organizer have this code?",
+  hideText: "Until she does, you stay on her list. Once hidden, it cannot be shown again.",
 
   settings: "Settings",
+  settingsForEveryone: "These are for everyone who shares this phone.",
   quietHint: "Quiet and muted alerts go to the inbox without a notification. Urgent ones always notify.",
   quietHours: "Quiet hours",
   from: "From",
@@ -221,13 +299,16 @@ export const en = {
   device: "This device",
   /** @type {(today: string, all: string, since: string) => string} */
   usage: (today, all, since) => `Data used: about ${today} today, and ${all} since ${since}.`,
+  deviceForEveryone: "This phone is shared. How it gets alerts, and erasing everything, affect everyone.",
   evictable:
     "The browser may erase your keys and alerts if it runs short of room, or if you stay away. Installing Lantern from its menu makes that less likely.",
+  eraseHint: "To stop all alerts and remove all that Lantern keeps here:",
   erase: "Erase everything",
   leaveUnsent: "An organizer has not been told that you left",
   leaveUnsentText:
     "Erasing takes the code that tells her. Wait until it has been sent, or copy it and give it to her.",
   eraseTitle: "Erase your keys and alerts?",
+  eraseSharedTitle: "Erase the keys and alerts of everyone on this phone?",
   eraseText:
     "No more alerts will come here, and your organizers will not know. Leave each first to tell her.",
 };

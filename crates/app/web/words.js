@@ -52,9 +52,18 @@ export const own = (name) => `\u2068${name.replace(/[\u202a-\u202e\u2066-\u2069]
  * @param {{person: string | null, number: number}} enrolment */
 export const personOf = ({ person, number }) => (person ? own(person) : words.unnamed(String(number)));
 
-/** @param {number} ms @param {"short" | "medium"} timeStyle */
-export const time = (ms, timeStyle = "short") =>
-  new Date(ms).toLocaleString(locale(), { dateStyle: "medium", timeStyle });
+/** @param {number} ms */
+export const time = (ms) =>
+  new Date(ms).toLocaleString(locale(), { dateStyle: "medium", timeStyle: "short" });
+
+/** With no date, if it is today's. @param {number} ms */
+export function recentTime(ms) {
+  const isToday = new Date(ms).toDateString() === new Date().toDateString();
+  return isToday ? new Date(ms).toLocaleTimeString(locale(), { timeStyle: "short" }) : time(ms);
+}
+
+/** @param {number} count */
+export const amount = (count) => count.toLocaleString(locale());
 
 /** @param {number} bytes */
 export const megabytes = (bytes) =>

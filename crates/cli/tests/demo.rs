@@ -59,13 +59,14 @@ fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 
 #[test]
 fn the_demo_shows_an_alert_takes_another_and_leaves_nothing_after_ctrl_c() {
-    play(&[]);
+    let lines = play(&[]);
+    let questions = lines.iter().filter(|line| line.contains("  ..."));
+    assert!(questions.count() >= 3, "{lines:#?}");
 }
 
 #[test]
-fn so_does_it_at_the_light_pace() {
-    let lines = play(&["--pace-for", "light"]);
-    assert!(lines.iter().any(|line| line.contains("in 4 shares")));
+fn so_does_it_at_the_whole_pace() {
+    play(&["--pace-for", "whole"]);
 }
 
 fn play(options: &[&str]) -> Vec<String> {

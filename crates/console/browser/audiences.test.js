@@ -8,6 +8,7 @@ import {
   demo,
   go,
   inspect,
+  lastPreview,
   logIn,
   org,
   page,
@@ -129,4 +130,16 @@ step("narrowing says which other values it leaves out", async () => {
   await see(/Left out by .*Español/);
   await page.getByRole("button", { name: /^Remove: .*Language/ }).click();
   await page.getByText("Left out by").waitFor({ state: "hidden" });
+});
+
+step("someone who cannot be reached is named first, and the rest still get it", async () => {
+  org("add", "fay", "--name", "Tenant fay");
+  await write("Several", "The lift is out.");
+  await pick("fay", "Include");
+  await see('Not enrolled: "fay".');
+  await lastPreview();
+  await button("Send").click();
+  await answer("Yes, send");
+  await see('It does not reach all that you chose. Not enrolled: "fay".');
+  await reaches("dee", "The lift is out.");
 });

@@ -62,6 +62,8 @@ step("a spreadsheet is mapped, previewed and imported, and its text stays text",
   await chooseList(LIST);
   await see("Choose the id column");
   await page.getByTitle("Nr").selectOption("Id");
+  await see("follows a gap");
+  await page.getByRole("radio", { name: "Keep as people" }).first().check();
   await see("rows 4 and 9 both have the id");
   await page.getByTitle("Building").selectOption("Groups");
   await see("7 people: 4 new, 3 to update, 0 unchanged");

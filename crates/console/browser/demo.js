@@ -16,7 +16,7 @@ const env = { ...process.env, LANTERN_PASSPHRASE: PASSPHRASE };
 const endpointOf = (folder) => JSON.parse(readFileSync(join(folder, "endpoint.json"), "utf8"));
 
 export async function startDemo() {
-  const demo = spawn(LANTERN, ["demo"], { stdio: ["ignore", "pipe", "inherit"] });
+  const demo = spawn(LANTERN, ["demo", "--pace-for", "whole"], { stdio: ["ignore", "pipe", "inherit"] });
   let organizer;
   for await (const line of createInterface(demo.stdout)) {
     organizer = line.match(/org send --dir (\S+)/)?.[1];
@@ -78,6 +78,11 @@ export async function startDemo() {
     /** Runs a phone that has joined, until the demo stops. @param {string} phone */
     run: (phone) =>
       phones.push(spawn(LANTERN, ["member", "run", "--dir", phone], { cwd: root, stdio: "ignore" })),
+    /** Runs another organizer's agent, until the demo stops. @param {string} folder */
+    runAgent(folder) {
+      const args = ["org", "run", "--dir", folder, "--listen", "127.0.0.1:0"];
+      phones.push(spawn(LANTERN, args, { cwd: root, env, stdio: "ignore" }));
+    },
     root,
     /** Restores a backup to a folder of its own, and runs it. @param {string} backup @param {string[]} options */
     async restore(backup, ...options) {

@@ -44,6 +44,10 @@ function shownOn(among, text, ...to) {
   });
 }
 
+/** @param {RegExp} question @param {string} name */
+const choose = (question, name) =>
+  page.getByRole("group", { name: question }).getByRole("radio", { name }).check();
+
 step("the roles that she chose hold at the next import", async () => {
   await logIn();
   await chooseList(`${HEADINGS}\nR1,Ruth Old,Elm,no,\nR2,Ray Stay,Elm,no,\nR3,Olga Out,Oak,no,\n`);
@@ -70,16 +74,56 @@ step("an opt-out holds when a file brings back her earlier id", async () => {
   assert.deepEqual(shownOn(phones, "All meet", "--all"), ["ray"]);
 });
 
-step("a note that begins with a number is a question, and a member below it is a person", async () => {
-  await chooseList(`${NAMED},,,,\nNotes:,,,,\n2027,Rents go up in April,,,\n504,Siti,binti Ali,North,1D\n`);
-  await see("“2027” may be a note or a person");
+step("a note that begins with a number is a question, and so is a member below it", async () => {
+  await chooseList(
+    `${NAMED},,,,\nNotes:,,,,\n2027,Rents go up in April,,,\n,,,,\n504,Siti,binti Ali,North,1D\n`,
+  );
+  await see("“2027, Rents go up in April” is under “Notes:”");
   assert.ok(await button("Import").isDisabled());
   await inspect("doubtful-row");
-  await page.getByLabel("Skip bad rows").check();
+  await choose(/Rents go up/, "Skip: not members");
+  await choose(/Siti/, "Keep as people");
   await finish();
   assert.doesNotMatch(org("people"), /Rents go up/);
   enrol("siti", "504");
   assert.deepEqual(shownOn(["siti"], "North meets", "--group", "North"), ["siti"]);
+});
+
+step("an unknown status is asked about once for each value", async () => {
+  const list = (/** @type {string} */ rows) => `Member number,Name,Status,Case status\n${rows}`;
+  await chooseList(list("601,Ife Ade,blocklisted,Open\n602,Jun Sato,Lapsed,Closed\n603,Kim Oh,enabled,\n"));
+  await see(/What does “.blocklisted.” mean under “.Status.”, in row 2/);
+  await inspect("unknown-status");
+  await choose(/blocklisted/, "Has opted out");
+  await page.getByLabel(/Case status.” is only a detail/).check();
+  await page.getByRole("group", { name: /Closed/ }).waitFor({ state: "hidden" });
+  assert.ok(await button("Import").isDisabled());
+  await choose(/Lapsed/, "Gets alerts");
+  await finish();
+  await chooseList(list("604,Lea Roy,Blocklisted,Open\n605,Max Ek,Lapsed,Won\n"));
+  await see("Opted out, and neither invited nor sent to: 1 person");
+  await finish();
+  for (const id of ["601", "604"]) assert.throws(() => org("invite", id), /opted out/);
+  for (const id of ["602", "603", "605"]) org("invite", id);
+});
+
+step("a rounded code waits for her word, and then replaces nothing", async () => {
+  org("add", "602", "--field", "Ballot=447700912345");
+  await chooseList("Member number,Name,Ballot\n602,Jun Sato,4.47701E+11\n");
+  await see("a spreadsheet has rounded");
+  assert.ok(await button("Import").isDisabled());
+  await page.getByLabel("Skip rounded numbers").check();
+  await finish();
+  assert.match(org("people", "--json", "--search", "Jun Sato"), /447700912345/);
+});
+
+step("a bad row that opts someone out is skipped only by itself", async () => {
+  await chooseList("Member number,Name,Status\n602,Jun Sato,active\n,Kim Oh,unsubscribed\n");
+  await page.getByLabel("Skip bad rows").check();
+  await see("row 3 may opt someone out");
+  assert.ok(await button("Import").isDisabled());
+  await page.getByLabel("Skip row 3, and lose its opt-out").check();
+  await finish();
 });
 
 step("a heading that comes twice waits for her choice", async () => {
@@ -145,7 +189,7 @@ step("so are parts that she names one by one, in answer to a question", async ()
 
 step("a choice for another column does not answer which has the ids", async () => {
   await chooseList("Ref,Name,Email,SMS opt out\n504,Siti binti Ali,siti@example.org,yes\n");
-  await see("may say who has opted out");
+  await see(/What does “.yes.” mean/);
   await assign("SMS opt out", "opt_out");
   await see("whose id is under “Ref”");
   assert.ok(await button("Import").isDisabled());

@@ -41,38 +41,63 @@ scene("a ballot keeps its code when the next ballot's codes are imported", async
   enrol("A1", "Ana Ruiz", "Ballot=RENT-1");
   const alert = schedule("A1", "Rent strike: {{Ballot}}");
   await chooseList("ID,Name,Ballot\nA1,Ana Ruiz,BOARD-1\n");
-  await see("still to go to them");
-  assert.ok(await button("Import").isDisabled());
-  await page.getByRole("radio", { name: "Send it with the old details" }).check();
-  await inspect("import-merged");
   await finishImport();
+  await see("keeps the details that you confirmed");
+  await inspect("import-merged");
   hurry(alert);
   await reaches("A1", "Rent strike: RENT-1");
 });
 
-scene("a column that is renamed in the spreadsheet is asked about, and its new room goes out", async () => {
+scene("a correction has the codes that she confirmed, unless she asks for today's", async () => {
   enrol("B1", "Bo Li", "Room=11");
-  const alert = schedule("B1", "Go to room {{Room}}");
-  await chooseList("ID,Name,Room number\nB1,Bo Li,21\n");
-  await see("This file has a new column");
-  assert.ok(await button("Import").isDisabled());
-  await page.getByRole("radio", { name: "It is renamed" }).check();
-  await page.getByRole("radio", { name: "Send it with the new details" }).check();
-  await finishImport();
-  hurry(alert);
-  await reaches("B1", "Go to room 21");
+  org("send", "--to", "B1", "--merge", "--wait", "Go to room {{Room}}");
+  org("add", "B1", "--field", "Room=21");
+  await go("Sent");
+  await card("Go to room")
+    .getByRole("button", { name: /^Correct/ })
+    .click();
+  await page.locator("#text").fill("Come to room {{Room}}");
+  await see("Come to room 11");
+  await see("have since changed for 1 person");
+  await page.getByLabel("today's details").check();
+  await see("Come to room 21");
+  await inspect("send-new-values");
+  await button("Send").click();
+  await reaches("B1", "Come to room 21");
 });
 
-scene("a form that blanks a merged detail asks first, and the alert still goes", async () => {
+scene("a newcomer is held until she is released", async () => {
+  enrol("F1", "Flo Ray", "Pin=1");
+  org("add", "F1", "--group", "Pins");
+  const alert = JSON.parse(
+    org("send", "--json", "--group", "Pins", "--merge", "--at", "2h", "Pin {{Pin}}"),
+  ).alert;
+  enrol("F2", "Fay Orr", "Pin=2");
+  org("add", "F2", "--group", "Pins");
+  hurry(alert);
+  await reaches("F1", "Pin 1");
+  await go("Sent");
+  const release = card("Pin {{Pin}}").getByRole("button", { name: /^Release/ });
+  await release.click();
+  await question().getByText('"2" on the roster').waitFor();
+  org("add", "F2", "--field", "Pin=9");
+  await answer("Yes, release");
+  await see("nobody was released");
+  org("add", "F2", "--field", "Pin=3");
+  await release.click();
+  await question().getByText('"3" on the roster').waitFor();
+  await answer("Yes, release");
+  await reaches("F2", "Pin 3");
+});
+
+scene("a form that blanks a merged detail says that the alert keeps it", async () => {
   enrol("C1", "Cy Doe", "Court=Room 4");
   const alert = schedule("C1", "Your hearing is in {{Court}}");
   await go("People");
   await button("Edit: Cy Doe").click();
   await page.locator("#person").getByLabel("Court").fill("");
   await button("Save").click();
-  await question().getByRole("radio", { name: "Send it with the old details" }).check();
-  await answer("Continue");
-  await page.locator("#person").waitFor({ state: "hidden" });
+  await see("keeps the details that you confirmed");
   hurry(alert);
   await reaches("C1", "Your hearing is in Room 4");
 });
@@ -102,4 +127,20 @@ scene("an edit that clears the expiry leaves the alert with none", async () => {
   await page.getByRole("button", { name: /^Save/ }).click();
   await saved;
   assert.equal(JSON.parse(org("sent", alert, "--json")).expires_ms, null);
+});
+
+scene("a press on Send counts although the preview moves the button, unless she slides off it", async () => {
+  await write("Everyone", "Pressed.");
+  await see("Goes to");
+  await page.evaluate("self.sends = 0; addEventListener('submit', () => sends++, true)");
+  await button("Send").hover();
+  await page.mouse.down();
+  await page.mouse.move(5, 5, { steps: 3 });
+  await page.mouse.up();
+  assert.equal(await page.evaluate("sends"), 0);
+  await button("Send").hover();
+  await page.mouse.down();
+  await page.evaluate("document.querySelector('#samples').style.height = '100px'");
+  await page.mouse.up();
+  await question().waitFor();
 });

@@ -42,6 +42,7 @@ const search = page.getByLabel("Search", { exact: true });
 step("a search finds words in any order, and says how many there really are", async () => {
   await logIn();
   await chooseList(LIST);
+  await page.getByRole("radio", { name: "Keep as people" }).check();
   await button("Import").click();
   await see("1,105 people");
   await search.fill("Ruiz Ana");

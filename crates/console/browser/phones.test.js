@@ -129,3 +129,27 @@ step("someone new is in a group that is typed for her, though the last tenant wa
   org("send", "--group", "Block A", "For the block.");
   await reaches("newcomer", "For the block.");
 });
+
+step("a leaver is shown as such though another joins at that moment, under any filter", async () => {
+  for (const [filter, id] of [
+    ["", "Z1"],
+    ["enrolled", "Z2"],
+  ]) {
+    const joiner = `${id}-joiner`;
+    for (const it of [id, joiner]) org("add", it, "--name", `Zed ${it}`);
+    org("accept", demo.join(id, org("invite", id)));
+    const codes = [
+      demo.join(joiner, org("invite", joiner)),
+      demo.lantern("member", "leave", "0", "--dir", id),
+    ];
+    await page.reload();
+    await go("People");
+    await page.locator("#people-enrolled").selectOption(filter);
+    const standing = page.getByRole("row").filter({ has: button(`Edit: Zed ${id}`) });
+    await standing.getByText("Enrolled").waitFor();
+    // By the second answer, the screen has done all that the first one began.
+    for (const _ of [1, 2]) await page.waitForResponse(/status$/);
+    org("accept", ...codes);
+    await standing.getByText("Opted out").waitFor();
+  }
+});

@@ -67,7 +67,7 @@ scene("someone whom a colleague has removed since the preview does not come back
   const rows = "A1,Ana Ruiz,Elm,555\nA2,Kim Gone,Elm,556\n";
   await imported(rows);
   for (const id of ["A1", "A2"]) enrol(id);
-  const newcomers = many(230, (at) => `N${at},Newcomer ${"abc"[at % 3].toUpperCase()},Oak,557`);
+  const newcomers = many(230, (at) => `A1${at},Newcomer ${"abc"[at % 3].toUpperCase()},Oak,557`);
   await chooseList(HEADINGS + newcomers + rows);
   await see("230 new");
   org("remove", "A2");
@@ -134,10 +134,14 @@ scene("rows below a gap that are unlike the members are a question", async () =>
   ];
   for (const note of notes) {
     await chooseList(`${HEADINGS}${members},,,\n${note}\nM-04,Late Comer,North,07700 900129\n`);
-    await see("may be a note or a person");
+    await see("Are these members?");
     assert.ok(await button("Import").isDisabled());
-    assert.match(await list("Rows that are not read as people").innerText(), /“(111|06.01.2027)”/);
-    await page.getByLabel("Skip bad rows").check();
+    assert.match(await list("Rows that are not read as people").innerText(), /“(111|06.01.2027),/);
+    // Once she is on the roster, she is no question.
+    const late = page.getByRole("group", { name: /Late Comer/ });
+    if (note === notes[0]) await late.getByRole("radio", { name: "Keep as people" }).check();
+    else assert.equal(await late.count(), 0);
+    await page.getByRole("radio", { name: "Skip: not members" }).first().check();
     await finish();
   }
   assert.doesNotMatch(org("people"), /Fire Brigade|NHS|Maria Vega|2027/);

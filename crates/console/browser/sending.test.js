@@ -161,10 +161,6 @@ step("a detail is typed in for one person, and a text that lacks it is refused o
     await page.keyboard.press("Enter");
     await page.getByTitle("Hearing").fill(value);
     await button("Save").click();
-    if (!value) {
-      await page.getByRole("radio", { name: "Send it with the new details" }).check();
-      await answer("Continue");
-    }
     await see("Saved");
   };
   await setHearing("3 March");
@@ -174,10 +170,13 @@ step("a detail is typed in for one person, and a text that lacks it is refused o
     .getByText(/2 .*bashir.*chen/)
     .waitFor();
   org("send", "--to", "ada", "--merge", "--at", "15s", "Come on {{Hearing}}.");
-  await setHearing("");
+  org("add", "ada", "--field", "Hearing=", "--new-values");
   await go("Sent");
   await card("Come on").getByText("Held for 1 person").waitFor();
   await inspect("held");
   await setHearing("9 March");
+  await go("Sent");
+  await press("Come on", "Release");
+  await answer("Yes, release");
   await reaches("ada", "Come on 9 March.");
 });

@@ -104,6 +104,9 @@ scene("a conflict names everyone in whom two long audiences differ, taken in or 
 scene("Correct starts from a colleague's correction, so her translation stands", async () => {
   await send({ to: { people: ["ada", "chen"] }, text: "Hall at six.", ...inSpanish("Sala a las dos.") });
   await reaches("chen", "Hall at six.");
+  // A phone can show it sooner. Correcting it before it is saved replaces it, and its card loses its button.
+  await go("Sent");
+  await card("a las dos").getByText("Saved for 2 of 2").waitFor();
   await press("a las dos", "Correct", maria);
   await spanish(maria).fill("Sala a las seis.");
   await maria.getByRole("button", { name: "Send", exact: true }).click();

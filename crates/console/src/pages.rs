@@ -37,11 +37,11 @@ pub fn routes() -> Router {
         "text/css": "console.css";
         "image/svg+xml": "icon.svg";
         "text/javascript": "api.js", "audience.js", "decide.js", "departures.js", "deputies.js",
-            "dom.js", "drafts.js", "enrol.js", "import-report.js", "import.js", "joined.js",
-            "main.js",
+            "dom.js", "drafts.js", "enrol.js", "import-doubts.js", "import-report.js", "import.js", "joined.js",
+            "following.js", "mail-merge.js", "main.js",
             "merge.js", "mix.js", "people.js", "person-conflict.js", "person.js", "review.js",
             "send-conflict.js", "send-form.js", "send-preview.js", "send-values.js", "send.js",
-            "sent.js", "settings.js", "status.js", "texts.js", "time.js", "values.js",
+            "sent.js", "settings.js", "status.js", "texts.js", "time.js", "tokens.js", "values.js",
             "versions.js";
     };
     let index = ("/", "text/html", include_str!("../web/index.html"));

@@ -16,16 +16,19 @@
  * @typedef {{field: string, variants: Variant[]}} Texts
  * @typedef {{value: string, people: number}} Tally
  * @typedef {{to?: Audience, kind: string, text: string, merge: boolean, urgent: boolean, key?: string, confirm?: string,
- *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null}} Draft
+ *   send_ms: number | null, expires_ms: number | null, corrects: string | null, texts: Texts | null,
+ *   new_values?: boolean, pass_on?: boolean}} Draft
  * @typedef {Draft & {alert: string, to: Audience, send_ms: number, first_saved_ms: number | null, ended_ms: number | null,
- *   to_uids: Audience, to_hash: string,
+ *   to_uids: Audience, to_hash: string, release_plan: string | null,
  *   saved: number, recipients: number, dropped: number, unsure: boolean, may_have: number,
  *   correction: string | null, uncorrected: number, last_word: string, to_correct: string | null,
  *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
  *   login_removed: boolean, sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
+ *   passes_on: {writer: number} | null,
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
  * @typedef {{federation: string, organizer: {name: string, needs: string} | null, people: number, enrolled: number,
+ *   roster_edits: number,
  *   problems: Trouble[], warnings: Trouble[], needs_review: boolean, sending: "all" | "some" | "none",
  *   backup: {folder: string | null, last_ms: number | null, error: string | null},
  *   outages: {from_ms: number, to_ms: number}[]}} Status
@@ -110,9 +113,13 @@ export const asSeen = ({ uid, version }) => `${uid}@${version}`;
 /** @param {string} id @returns {Promise<Alert | null>} */
 export const findAlert = (id) => find(`alerts/${id}`);
 
-/** Saves an answer as a file, named by today's date and `ending`. @param {string} path @param {string} ending */
-export async function download(path, ending) {
-  saveAs(await (await request(path)).blob(), `lantern-${new Date().toISOString().slice(0, 10)}.${ending}`);
+/** Saves an answer as a file, named by today's date and `ending`.
+ * @param {string} path @param {string} ending @param {RequestInit} [init] */
+export async function download(path, ending, init) {
+  saveAs(
+    await (await request(path, init)).blob(),
+    `lantern-${new Date().toISOString().slice(0, 10)}.${ending}`,
+  );
 }
 
 /** @param {Blob} blob @param {string} name */

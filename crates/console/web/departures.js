@@ -8,9 +8,9 @@ import { time } from "./time.js";
 
 /**
  * @typedef {{group?: string, field?: string, value?: string}} About
- * @typedef {{kind: "lost" | "merged" | "unlisted", about: About, renamed_to: string | null, people: Affected,
+ * @typedef {{kind: "lost" | "unlisted", about: About, renamed_to: string | null, people: Affected,
  *   others: number, candidates: string[], existing: string[], alert: {text: string, send_ms: number}}} Departure
- * @typedef {About & {renamed_to?: string, left?: boolean, keep?: boolean, take_new?: boolean}} Answer
+ * @typedef {About & {renamed_to?: string, left?: boolean, keep?: boolean}} Answer
  * @typedef {{key: string, element: HTMLElement, answer: () => Answer | null}} Question
  */
 
@@ -28,16 +28,9 @@ function inWords({ group, field = "", value }) {
 function wording({ kind, about, renamed_to, people: who, alert }) {
   const called = who.count > who.first.length ? people(who.count) : names(who.first);
   const scheduled = `${excerpt(alert.text)}, which is scheduled for ${time(alert.send_ms)}`;
-  if (kind === "merged") {
-    const example = `${who.count > 1 ? "for example, " : ""}${isolated(who.first[0].reason)}`;
-    return [
-      `This changes ${inWords(about)} for ${called}: ${example}. It is in ${excerpt(alert.text)}, which is still to go to them.`,
-      { keep: "Send it with the old details", take_new: "Send it with the new details" },
-    ];
-  }
   if (kind === "unlisted") {
     return [
-      `This file has a new column, and none for ${inWords(about)}. That is used by ${scheduled}.`,
+      `This file has no column for ${inWords(about)}, but a new one like it. That is used by ${scheduled}.`,
       { keep: "The new column is something else" },
     ];
   }
@@ -54,8 +47,7 @@ export function question(departure) {
   const key = JSON.stringify([kind, about, renamed_to]);
   const rest = others > 0 ? `, for the other ${number(others)} too` : "";
   const [words, answers] = wording(departure);
-  if (renamed_to === null && (kind !== "merged" || candidates.length > 0))
-    answers.renamed = `It is renamed${rest}`;
+  if (renamed_to === null) answers.renamed = `It is renamed${rest}`;
   const choices = radioGroup(key, answers, words);
   const name = make("input", { dir: "auto", value: candidates[0] ?? "" });
   const naming = make("label", { hidden: true }, `New name of ${inWords(about)}`, name);
@@ -82,6 +74,17 @@ export function question(departure) {
   return { key, element: make("div", { className: "stack" }, ...parts), answer };
 }
 
+/** What to say after a change that unsent alerts have not taken, with a space before it.
+ * @param {{differing?: {alerts: number, people: number}}} counts */
+export function differingNote({ differing }) {
+  if (!differing) return "";
+  const which =
+    differing.alerts === 1
+      ? "An alert that is still to go keeps"
+      : `${number(differing.alerts)} alerts that are still to go keep`;
+  return ` ${which} the details that you confirmed. For ${people(differing.people)} those differ from this, or are missing. You can change that under Sent.`;
+}
+
 /** Makes a change to the roster, and asks her what the agent needs to know. Undefined if she goes back.
  * @template T @param {(query: string) => Promise<T>} send @returns {Promise<T | undefined>} */
 export async function withAnswers(send) {
@@ -94,11 +97,10 @@ export async function withAnswers(send) {
       if (!(problem instanceof Problem && problem.body.departures)) throw problem;
       const departures = /** @type {Departure[]} */ (problem.body.departures);
       const questions = departures.map(question);
-      const title = departures[0].kind === "merged" ? "Old details, or new?" : "Left, or renamed?";
       const elements = questions.map((it) => it.element);
       let reminder = "";
       while (!questions.every((it) => it.answer())) {
-        if (!(await confirmed(title, [...elements, reminder], "Continue"))) return;
+        if (!(await confirmed("Left, or renamed?", [...elements, reminder], "Continue"))) return;
         reminder = "Choose an answer to each question.";
       }
       answers.push(...questions.map((it) => it.answer()));

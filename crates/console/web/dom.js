@@ -149,3 +149,15 @@ export function radioGroup(name, choices, ...question) {
     make("div", { className: "choices" }, ...radios),
   );
 }
+
+// News may move a button between her press and its release. That still counts, unless she has moved away.
+document.addEventListener("pointerdown", ({ target, pointerId }) => {
+  const pressed = target instanceof Element && target.closest("button");
+  if (!pressed) return;
+  const { left, right, top, bottom } = pressed.getBoundingClientRect();
+  pressed.setPointerCapture(pointerId);
+  pressed.onpointermove = ({ x, y }) => {
+    if (x < left || x > right || y < top || y > bottom) pressed.releasePointerCapture(pointerId);
+  };
+  pressed.onlostpointercapture = () => Object.assign(pressed, { onpointermove: null });
+});

@@ -106,15 +106,20 @@ export async function inviteOne(listed) {
   await show(await invite("invitations", [now], false));
 }
 
-/** Those whom the list's filter leaves and who have not enrolled, a batch at a time. Nobody is
- * invited until her batch is printed.
- * @param {Record<string, string | boolean>} filter */
-export async function inviteEveryone(filter, from = 0, done = 0) {
+/** Narrows the list's filter to those who can be invited. @param {Record<string, string | boolean>} filter */
+export function stillToJoin(filter) {
   if (filter.enrolled || filter.opted_out)
     throw new Error(
       `Everyone shown has ${filter.enrolled ? "enrolled" : "opted out"}, so there is nobody to invite.`,
     );
-  const query = { ...filter, enrolled: false, opted_out: false, from, limit: BATCH, count: true };
+  return { ...filter, enrolled: false, opted_out: false };
+}
+
+/** Those whom the list's filter leaves and who have not enrolled, a batch at a time. Nobody is
+ * invited until her batch is printed.
+ * @param {Record<string, string | boolean>} filter */
+export async function inviteEveryone(filter, from = 0, done = 0) {
+  const query = { ...stillToJoin(filter), from, limit: BATCH, count: true };
   /** @type {PeoplePage} */
   const page = await get("people", query);
   if (page.people.length === 0) throw new Error("There is nobody left here to invite.");

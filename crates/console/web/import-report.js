@@ -9,15 +9,19 @@ import { act, isolated, make, nameAndId, number, own, people, radioGroup } from 
 /**
  * @typedef {{heading: string, role: string, example: string}} Column
  * @typedef {Named & {differences: {what: string, old: string, new: string}[]}} Update
- * @typedef {{id: string, old_id: string | null, old: string, new: string, decision: string | null}} Rename
+ * @typedef {{id: string, old_id: string | null, old: string, new: string, opted_out: boolean,
+ *   decision: string | null}} Rename
+ * @typedef {{first_row: number, text: string, keep: boolean | null}} Block
+ * @typedef {{column: string, value: string, rows: number, first_row: number, opts_out: boolean | null}} Status
  * @typedef {Named & {enrolled: boolean, cause: keyof typeof CAUSES}} CutOff
  * @typedef {{problem: string | null, sheets: string[], columns: Column[], names: string[], people: number,
  *   repeats: number, skipped: number, skipped_because: string[], groups: Record<string, number>,
- *   sample: Person[], changes: {added: number, updated: number, unchanged: number},
+ *   sample: Person[], changes: {added: number, updated: number, unchanged: number,
+ *   differing?: {alerts: number, people: number}},
  *   unread: Counted<string>, updates: Counted<Update>, renamed: Counted<Rename>, opted_out: number,
  *   added: Counted<Update>, others: Counted<Update>, unforeseen: Counted<Update & {what: string}>,
  *   missing: Counted<Named & {enrolled: boolean}>, removed: number, cut_off: CutOff[],
- *   departures: Departure[], plan: string}} Report
+ *   blocks: Counted<Block>, statuses: Status[], departures: Departure[], plan: string}} Report
  * @typedef {(from: number) => Promise<Report>} Pages the same preview, with its lists from there on
  */
 
@@ -170,8 +174,10 @@ export function describe(report, pages, keepsGroups) {
 }
 
 /** @param {Rename} it */
-function question({ id, old_id, old, new: name }) {
+function question({ id, old_id, old, new: name, opted_out }) {
   const now = isolated(name || "nameless");
+  if (opted_out && old_id !== id && (old_id || old))
+    return `${isolated(old || "Someone")} opted out under ${old_id ? isolated(old_id) : "another id"}, and the file has ${isolated(id)} for ${now}`;
   if (old_id === null) return `Someone opted out under the id ${isolated(id)}, which is now ${now}`;
   if (old_id === id) return `${isolated(id)} was ${isolated(old || "nameless")}, and is now ${now}`;
   return `${isolated(old_id)} was ${isolated(old || "nameless")}, and the file has ${isolated(id)} for ${now}`;

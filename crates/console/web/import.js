@@ -4,8 +4,9 @@
 /** @import {Question} from "./departures.js" */
 import { Problem, request } from "./api.js";
 import { confirmed } from "./decide.js";
-import { question } from "./departures.js";
+import { differingNote, question } from "./departures.js";
 import { $, act, coalesced, complain, make, number, offer, own, people, remark } from "./dom.js";
+import { doubts } from "./import-doubts.js";
 import { describe, describeLosses, describeRenamed, describeStops } from "./import-report.js";
 
 const MAX_FILE_MIB = 128;
@@ -22,6 +23,8 @@ const NAMED_TOGETHER = ["name", "groups"];
 const RESHAPING = ["sheet", "encoding", "separator", "header_row"];
 /** How a problem points to one of the folded options. */
 const OPTION_WORDS = /encoding|separator|header row|repeats|bad rows|id digits|replace groups/;
+/** A problem that the questions about rows and statuses put in their own words. */
+const DOUBT_WORDS = /keep such rows|each such value/;
 const CHANGED =
   "The list was changed while this was open, and nothing was imported. Check the preview again.";
 /** How many more entries of a list she gets at a time. */
@@ -53,6 +56,7 @@ let outdated = "";
 let departures = [];
 const departuresBox = make("div", { className: "stack" });
 decisions.after(departuresBox);
+decisions.before(doubts.element);
 
 function query() {
   const options = [...new FormData(form)].map(([name, value]) =>
@@ -65,8 +69,8 @@ function query() {
     ["since", outdated],
   ];
   const isOption = (/** @type {string[]} */ [name, value]) =>
-    value && !departures.some((it) => it.key === name);
-  return new URLSearchParams([...[...options, ...more].filter(isOption), ...chosen]);
+    value && !departures.some((it) => it.key === name) && !doubts.has(name);
+  return new URLSearchParams([...[...options, ...more].filter(isOption), ...doubts.answers(), ...chosen]);
 }
 
 /** @param {Report} report @param {URLSearchParams} options those that gave it @returns {Pages} */
@@ -165,6 +169,7 @@ const preview = coalesced(form, async () => {
   if (chosen.length === 0) usualNames = report.names;
   const { renamed, missing, problem } = report;
   const pages = pagesOf(report, options);
+  const isInDoubt = doubts.show(report);
   const isUndecided = renamed.first.some((it) => !it.decision) || report.departures.length > 0;
   // The questions stay as they are while she answers them, unless the roster changes under her.
   const all = renamed.count > renamed.first.length ? [] : renamed.first;
@@ -175,7 +180,7 @@ const preview = coalesced(form, async () => {
   showDepartures(report);
   $("label", "import-remove").hidden = missing.count === 0;
   $("span", "import-remove-text").textContent = `Remove the ${people(missing.count)} no longer in the file`;
-  remark(form, (!isUndecided && problem) || caution);
+  remark(form, (!isUndecided && !(isInDoubt && DOUBT_WORDS.test(problem ?? "")) && problem) || caution);
   $("details", "import-options").open ||= OPTION_WORDS.test(problem ?? "");
   if (!problem || isUndecided) result.append(...describe(report, pages, options.has("keep_groups")));
   else result.append(...describeStops(report, pages));
@@ -201,6 +206,7 @@ export function openImport() {
   [chosen, go.disabled, caution, outdated, shownWith] = [[], true, "", "", null];
   changes += 1;
   showColumns([]);
+  doubts.forget();
   forgetDecisions();
   result.replaceChildren();
   complain(form, "");
@@ -222,6 +228,8 @@ form.addEventListener("input", ({ target }) => {
     shownWith = null;
   }
   if (target === file || RESHAPING.includes(target.name)) chosen = [];
+  if (target === file || RESHAPING.includes(target.name)) doubts.forget();
+  else if (mapping.contains(target)) doubts.forget(target.value === "id" ? undefined : target.title);
   if (![remove, decisions, departuresBox].some((it) => it.contains(target))) forgetDecisions();
   if (mapping.contains(target)) {
     const menus = [...mapping.querySelectorAll("select")];
@@ -271,6 +279,6 @@ act(form, async () => {
   const { changes, removed } = report;
   const counts = `${number(changes.added)} new, ${number(changes.updated)} updated, ${number(changes.unchanged)} unchanged`;
   $("p", "people-notice").textContent =
-    `Imported: ${counts}${removed ? `, ${number(removed)} removed` : ""}.`;
+    `Imported: ${counts}${removed ? `, ${number(removed)} removed` : ""}.${differingNote(changes)}`;
   dialog.close();
 });

@@ -4,6 +4,7 @@ import { get, logIn, logOut, session } from "./api.js";
 import { asked, resumeDialogs, suspendDialogs } from "./decide.js";
 import { $, act, complain } from "./dom.js";
 import * as drafts from "./drafts.js";
+import { showFollowing } from "./following.js";
 import { showPeople } from "./people.js";
 import { showReview } from "./review.js";
 import { discardDrafts, dropErased, loadDrafts, showSend } from "./send.js";
@@ -19,6 +20,7 @@ const SCREENS = {
   people: showPeople,
   send: showSend,
   sent: showSent,
+  following: showFollowing,
   settings: showSettings,
   review: showReview,
 };
@@ -123,6 +125,7 @@ function poll() {
   dropErased().catch(() => {});
   drafts.followKey().catch(() => {});
   if (current() === "sent") showSent();
+  if (current() === "following") showFollowing();
   if (current() === "settings") showBackups();
 }
 setInterval(poll, POLL_MS);

@@ -1,7 +1,7 @@
 // The People screen: the list.
 
 /** @import {Group, Listed, PeoplePage, Status} from "./api.js" */
-import { get } from "./api.js";
+import { get, Problem } from "./api.js";
 import {
   $,
   act,
@@ -19,6 +19,7 @@ import {
 import { inviteEveryone, inviteOne, openReplies } from "./enrol.js";
 import { openImport } from "./import.js";
 import { openJoined } from "./joined.js";
+import { openMailMerge } from "./mail-merge.js";
 import { edit } from "./person.js";
 import { addressTo } from "./send.js";
 
@@ -156,14 +157,26 @@ export const showPeople = coalesced(filter, async () => {
   remark(filter, "");
 });
 
+/** @param {unknown} problem */
+function unlessGone(problem) {
+  if (!(problem instanceof Problem && problem.status === 404)) throw problem;
+}
+
 /** Members join and leave by themselves. Rows and buttons stay, since she may be about to press one. */
 const showPhones = coalesced(filter, async () => {
   if (filter.closest("[hidden]")) return;
   await showTotals();
   /** @type {PeoplePage} */
   const page = await get("people", { ...filtered(), limit: asManyAsShown() });
-  for (const it of page.people)
-    document.getElementById(it.uid)?.querySelector(".standing")?.replaceWith(phoneOf(it));
+  const fresh = new Map(page.people.map((it) => [it.uid, it]));
+  for (const shown of [...rows.children]) {
+    // A leaver no longer passes a filter such as "Enrolled".
+    const listed =
+      fresh.get(shown.id) ?? (await get(`people/${encodeURIComponent(shown.id)}`).catch(unlessGone));
+    const removed = () =>
+      make("div", { className: "standing" }, make("span", { className: "tag bad" }, "Removed"));
+    shown.querySelector(".standing")?.replaceWith(listed ? phoneOf(listed) : removed());
+  }
 });
 
 act($("button", "add-person"), () => edit());
@@ -171,10 +184,11 @@ act($("button", "open-import"), openImport);
 act($("button", "open-joined"), openJoined);
 act($("button", "open-replies"), openReplies);
 act($("button", "invite-all"), () => inviteEveryone(filtered()));
+act($("button", "invite-by-mail"), () => openMailMerge(filtered()));
 act(more, () => load(next));
 act(filter, showPeople);
 filter.addEventListener("input", showPeople);
-addEventListener("enrolmentchange", showPhones);
+addEventListener("rosterchange", showPhones);
 document.querySelector('nav a[href="#people"]')?.addEventListener("click", () => {
   if (location.hash === "#people") showPeople();
 });
@@ -182,6 +196,6 @@ document.querySelector('nav a[href="#people"]')?.addEventListener("click", () =>
 for (const kind of ["click", "input"])
   filter.closest("section")?.addEventListener(kind, () => notice.replaceChildren());
 addEventListener("hashchange", () => notice.replaceChildren());
-for (const dialog of ["person", "import", "invitations", "joined", "replies"]) {
+for (const dialog of ["person", "import", "invitations", "mail-merge", "joined", "replies"]) {
   $("dialog", dialog).addEventListener("close", showPeople);
 }

@@ -3,7 +3,7 @@
 /** @import {Listed, Person} from "./api.js" */
 import { asSeen, findPerson, get, Problem, post, sharers } from "./api.js";
 import { asked, confirmed, guardTyped, paragraphs, wholeList } from "./decide.js";
-import { withAnswers } from "./departures.js";
+import { differingNote, withAnswers } from "./departures.js";
 import { $, act, complain, isolated, make, nameAndId, names, own, people } from "./dom.js";
 import { differing, merged } from "./merge.js";
 import { colleaguesChanges, detailsOf, personOf, spelledAs, strayParts } from "./person-conflict.js";
@@ -131,9 +131,11 @@ async function decide(person, newName) {
 
 /** @param {Person} person @param {string} [renamed] @param {string} [called] */
 async function save(person, renamed, called = person.name) {
+  let counts;
   try {
     const change = [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed }];
-    if (!(await withAnswers((query) => post(`people${query}`, change)))) return;
+    counts = await withAnswers((query) => post(`people${query}`, change));
+    if (!counts) return;
   } catch (problem) {
     if (!(problem instanceof Problem) || problem.status !== 409) throw problem;
     if (!problem.people) throw await catchUp(problem, "Not saved", "Check it, and save again.");
@@ -142,7 +144,7 @@ async function save(person, renamed, called = person.name) {
     if (answer) await save(typed(), answer, newName);
     return;
   }
-  done(`Saved ${names([{ ...person, name: called }])}.`);
+  done(`Saved ${names([{ ...person, name: called }])}.${differingNote(counts)}`);
 }
 
 /** Brings a form that was left open up to date, and says why nothing was changed.

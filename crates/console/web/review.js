@@ -12,7 +12,7 @@ import { time } from "./time.js";
 
 /**
  * @typedef {{backup_ms: number | null, redo: string[], afterwards: string[], alerts: Alert[],
- *   alerts_total: number, invitations: Identified[], invitations_total: number}} Review
+ *   alerts_total: number, undated: string[], invitations: Identified[], invitations_total: number}} Review
  */
 
 const ALERT_CHOICES = { send: "Send it", cancel: "Cancel it" };
@@ -21,6 +21,8 @@ const form = $("form", "review-form");
 const PAGE = 2000;
 /** What is left to do after a review, a step to a line. The words are the same for every organizer. */
 const AFTERWARDS = "lantern-after-review";
+const UNDATED =
+  "This was written offline, and another copy of Lantern may have changed the alert before or since. Send it only if it is the last word.";
 let shown = "";
 
 /** @param {string[]} steps */
@@ -47,6 +49,8 @@ async function alertChoice(alert) {
     ...allTexts(alert),
   );
   choice.firstChild?.after(...wholeAudience(alert));
+  if (JSON.parse(shown).undated.includes(alert.alert))
+    choice.firstChild?.after(make("p", { className: "warning" }, UNDATED));
   return choice;
 }
 

@@ -20,6 +20,7 @@ const [find, person, group] = [
   $("select", "send-group"),
 ];
 const [sendAt, expiresAt, urgent] = [$("input", "send-at"), $("input", "expires-at"), $("input", "urgent")];
+const [newValues, passOn] = [$("input", "new-values"), $("input", "pass-on")];
 
 /** The text that she was last in. */
 let typedIn = text;
@@ -58,6 +59,8 @@ export const readForm = () => ({
   texts: texts(),
   kind: radios("kind").value,
   urgent: urgent.checked,
+  newValues: newValues.checked,
+  passOn: passOn.checked,
   isLater: radios("when").value === "later",
   sendAt: timeIn(sendAt),
   expiresAt: timeIn(expiresAt),
@@ -100,7 +103,9 @@ export function message({ purpose, original, seen = original }, typed) {
     text,
     texts,
     merge: all.some(hasBraces) && !isPlain,
+    ...(original && typed.newValues && { new_values: true }),
     urgent,
+    pass_on: typed.passOn,
     send_ms,
     expires_ms,
     corrects: corrects ?? null,
@@ -134,6 +139,7 @@ export function keep() {
   $("fieldset", "audience").hidden =
     purpose === "correct" ? !ownAudience : Boolean(original?.corrects && to === "same");
   $("fieldset", "when").hidden = purpose === "correct";
+  $("label", "new-values-choice").hidden = !(original && (original.merge || text.value.includes("{{")));
   $("label", "to-same").hidden = !original;
   $("div", "to-person").hidden = to !== "person";
   $("label", "to-group").hidden = to !== "group";
@@ -143,14 +149,23 @@ export function keep() {
   $("button", "send").textContent = later ? (purpose === "edit" ? "Save changes" : "Schedule") : "Send";
   urgent.disabled = Boolean(original?.urgent && (purpose === "correct" || original.corrects));
   urgent.checked ||= urgent.disabled;
+  passOn.disabled = Boolean(original?.pass_on && (purpose === "correct" || original.corrects));
+  passOn.checked ||= passOn.disabled;
+  if (passOn.checked) offerPassingOn();
   offerMoments();
   const before = roles(chosen(written.values));
   written.values = Object.fromEntries([...new FormData(form)].map(([name, it]) => [name, String(it)]));
   written.values.urgent = urgent.checked ? "on" : "";
+  if (passOn.checked) written.values.pass_on = "on";
   written.person = person.selectedOptions[0]?.text;
   if (differing(before, roles(chosen(written.values))).length > 0) written.wasFor = undefined;
   if (purpose === "new" && !text.value) Object.assign(written, { caution: undefined, wasFor: undefined });
   drafts.save();
+}
+
+/** Most organizers have no followers, and never see the choice. */
+export function offerPassingOn() {
+  $("label", "pass-on-choice").hidden = false;
 }
 
 function offerMoments() {
@@ -173,6 +188,8 @@ export function fill() {
   offerMoments();
   for (const [name, value] of Object.entries(values)) {
     if (name === "urgent") urgent.checked = Boolean(value);
+    else if (name === "pass_on") passOn.checked = Boolean(value);
+    else if (name === "new_values") newValues.checked = Boolean(value);
     else radios(name).value = value;
   }
   $("details", "send-more").open = Boolean(values.urgent || values.expires_at);

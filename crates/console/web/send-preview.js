@@ -1,11 +1,12 @@
 // What a draft would do, as the agent foresees it: beside the form, and in the question before it goes.
 
-/** @import {Audience, Draft, Named, Tally} from "./api.js" */
+/** @import {Affected, Audience, Draft, Named, Tally} from "./api.js" */
 /** @import {Part} from "./decide.js" */
 /** @import {Written} from "./drafts.js" */
 import { post } from "./api.js";
 import { pagedList, paragraphs, wholeList } from "./decide.js";
 import { $, isolated, make, nameAndId, number, people, remark } from "./dom.js";
+import { offerPassingOn } from "./send-form.js";
 import { labelled } from "./texts.js";
 import { duration, time } from "./time.js";
 import { counted } from "./values.js";
@@ -15,6 +16,8 @@ import { counted } from "./values.js";
  *   estimated_ms: number | null, delayed: number, send_ms: number, in_place: number, repeat: boolean,
  *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected: number,
  *   plan: string, people: Named[], next: number | null, yields: boolean, opted_out: number,
+ *   unreached: {text: string}[], error: string | null, held: Affected | null, differing: Affected | null,
+ *   pass_on: boolean, followers: number, followers_reached: number,
  *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  * @typedef {{written: Written, wanted: Draft, it: Preview}} Foreseen
  */
@@ -67,7 +70,8 @@ export function recipientList(title, { written, wanted, it }) {
 }
 
 /** @param {Preview} it */
-export function timing({ send_ms, estimated_ms, yields, delayed, recipients }) {
+export function timing({ send_ms, estimated_ms, yields, delayed, recipients, error }) {
+  if (error) return `It would be refused: ${error}.`;
   const start = send_ms > Date.now() + SOON_MS ? `Goes on ${time(send_ms)}` : "";
   const unless = yields ? ", unless other alerts of yours go first" : "";
   if (estimated_ms !== null)
@@ -77,6 +81,14 @@ export function timing({ send_ms, estimated_ms, yields, delayed, recipients }) {
   if (delayed < recipients)
     return `It goes to ${people(recipients - delayed)} now. For ${people(delayed)} it will wait.`;
   return `Nothing is going out just now to ${recipients === 1 ? "that person" : "these people"}, so it will wait.`;
+}
+
+/** How many organizers follow her, and whether they will pass this on. @param {Preview} it */
+export function following({ pass_on, followers, followers_reached }) {
+  const follow = followers === 1 ? "1 organizer follows you" : `${number(followers)} organizers follow you`;
+  if (!pass_on) return followers_reached > 0 ? `${follow}. None is asked to pass this on.` : "";
+  if (followers === 0) return "No organizer follows you, so nobody passes this on.";
+  return `${follow}. It goes to ${number(followers_reached)} of them, to pass on to their members.`;
 }
 
 /** A warning if she has changed none of the texts that she began from, or only some. @param {Foreseen} foreseen */
@@ -93,6 +105,10 @@ export function unchanged({ written: { original, begun }, wanted }) {
   return isSome ? `You have not changed the text for ${same.map((it) => it.whom).join("; ")}.` : "";
 }
 
+/** @param {Affected} affected */
+const example = ({ count, first: [{ name, id, reason }] }) =>
+  `${people(count)} (${isolated(name || id)}: ${isolated(reason)})`;
+
 /** Warnings that it misses or reaches people whom she would not expect it to. @param {Foreseen} foreseen */
 export function surprises({ written: { purpose, original, wasFor }, it }) {
   const began = purpose === "correct" ? "When you began, this" : "The alert that you began from";
@@ -103,6 +119,10 @@ export function surprises({ written: { purpose, original, wasFor }, it }) {
   return [
     wasFor !== undefined && wasFor !== it.recipients && `${began} was for ${people(wasFor)}.${why}`,
     it.uncorrected > 0 && `It leaves ${people(it.uncorrected)} with an earlier text, not marked as wrong.`,
+    ...it.unreached.map(({ text }) => text),
+    it.held && `It will be held for ${example(it.held)}. You can release it to them under Sent.`,
+    it.differing &&
+      `It has the details that you first confirmed, which have since changed for ${example(it.differing)}.`,
   ].flatMap((it) => it || []);
 }
 
@@ -148,10 +168,12 @@ export function showFacts(lines) {
 export function showForeseen(foreseen, conflict) {
   const { written, wanted, it } = foreseen;
   showBytes(it.text_bytes);
+  if (it.followers > 0) offerPassingOn();
   showFacts([
     it.texts.length > 0 && stressed(unchanged(foreseen)),
     stressed(conflict),
-    stressed(`Goes to ${people(it.recipients)}.`),
+    stressed(`${it.error ? "It is for" : "Goes to"} ${people(it.recipients)}.`),
+    it.pass_on ? stressed(following(it)) : following(it),
     ...surprises(foreseen).map(stressed),
     it.in_place > 0 && `For ${people(it.in_place)} still due the original, it goes in its place.`,
     it.left_out > 0 && `Leaves out ${people(it.left_out)}, as you chose.`,
@@ -161,7 +183,7 @@ export function showForeseen(foreseen, conflict) {
     it.not_enrolled > it.opted_out &&
       `Leaves out ${people(it.not_enrolled - it.opted_out)} not yet enrolled.`,
     it.opted_out > 0 && `Leaves out ${people(it.opted_out)} who opted out.`,
-    timing(it),
+    it.error ? stressed(timing(it)) : timing(it),
     Boolean(wanted.send_ms && !wanted.corrects && written.values.to !== "person") &&
       "Who gets it is decided when it goes.",
     wanted.expires_ms !== null && `Stops mattering on ${time(wanted.expires_ms)}.`,

@@ -32,6 +32,7 @@ export function valuesOf(purpose, alert) {
     ...(alert.texts && { texts: JSON.stringify(alert.texts) }),
     kind: alert.kind,
     ...(alert.urgent && { urgent: "on" }),
+    ...(alert.pass_on && { pass_on: "on" }),
     ...(Number(alert.expires_ms) > Date.now() && at("expires_at", Number(alert.expires_ms))),
     ...(purpose === "edit" && { when: "later", ...at("send_at", alert.send_ms) }),
   };
@@ -71,7 +72,7 @@ export function content(values) {
   const at = (/** @type {string} */ name) =>
     values[name] && `${values[name]} ${moments(values[name]).length > 1 ? values[`${name}_which`] : ""}`;
   return parts([
-    ...["text", "kind", "urgent"].map((name) => [name, values[name]]),
+    ...["text", "kind", "urgent", "pass_on"].map((name) => [name, values[name]]),
     ["send_at", values.when === "later" ? at("send_at") : ""],
     ["expires_at", at("expires_at")],
     ...(texts?.variants ?? []).map((it) => [VARIANT + JSON.stringify([texts?.field, it.values]), it.text]),
@@ -110,7 +111,7 @@ export function combined(written, theirs, theirMix) {
   if (gains === 0) return undefined;
   return {
     ...values,
-    ...Object.fromEntries(["text", "kind", "urgent"].map((name) => [name, all.get(name) ?? ""])),
+    ...Object.fromEntries(["text", "kind", "urgent", "pass_on"].map((name) => [name, all.get(name) ?? ""])),
     texts: texts ? JSON.stringify(texts) : "",
     when: all.has("send_at") ? "later" : "now",
     ...at("send_at"),

@@ -151,11 +151,15 @@ export async function rewrite(purpose, alert) {
   open((await begunBefore(purpose, alert)) ?? (await begin(purpose, alert)));
 }
 
-/** @param {Written} written @param {boolean} isRepeat */
-function finish(written, isRepeat) {
+/** @param {Written} written @param {Pick<Foreseen["it"], "repeat" | "unreached">} answer */
+function finish(written, { repeat, unreached = [] }) {
   drafts.discard(written);
   restore();
-  $("p", "sent-notice").textContent = isRepeat ? "Lantern had already taken that alert. It goes once." : "";
+  $("p", "sent-notice").textContent = [
+    ...(repeat ? ["Lantern had already taken that alert. It goes once."] : []),
+    ...(unreached.length > 0 ? ["It does not reach all that you chose."] : []),
+    ...unreached.map((it) => it.text),
+  ].join(" ");
   location.hash = "sent";
 }
 
@@ -164,8 +168,9 @@ function finish(written, isRepeat) {
 async function isTaken(written) {
   // Otherwise a change to the audience or the time would be dropped in silence.
   if (!written.tried || written.triedValues !== JSON.stringify(written.values)) return false;
-  if (!(await previews.preview(written, written.tried).catch(() => null))?.repeat) return false;
-  finish(written, true);
+  const it = await previews.preview(written, written.tried).catch(() => null);
+  if (!it?.repeat) return false;
+  finish(written, it);
   return true;
 }
 
@@ -199,10 +204,11 @@ async function agrees(foreseen, warnings) {
   const unchanged = wanted.corrects && previews.unchanged(foreseen);
   if (unchanged && !(await confirmed("Send it as it is?", [unchanged, ...samples()], "Yes, as it is")))
     return false;
-  const isForAll = wanted.to === "everyone" || Object(wanted.to).mix?.everyone;
+  const isForAll = it.pass_on || wanted.to === "everyone" || Object(wanted.to).mix?.everyone;
   if (warnings.length === 0 && !isForAll && it.recipients < previews.LARGE_AUDIENCE) return true;
   const body = [
     ...warnings,
+    previews.following(it),
     ...samples(),
     previews.recipientList("Who gets it", foreseen),
     `${previews.timing(it)} What has gone cannot be taken back.`,
@@ -238,9 +244,11 @@ async function agreed(written, { typed, read, values }) {
     wanted,
     it: await previews.preview(standing.current, wanted),
   };
+  // She is not asked about those whom the preview has already said that it cannot reach.
+  const known = read?.it.unreached.map((it) => it.text) ?? [];
   const warnings = [
     ...(written.caution ? [written.caution] : []),
-    ...previews.surprises(foreseen),
+    ...previews.surprises(foreseen).filter((it) => !known.includes(it)),
     ...(read ? drift(read, foreseen) : []),
   ];
   if (warnings.length > 0) showPreview();
@@ -259,7 +267,7 @@ async function send(written) {
   written.triedValues = JSON.stringify(changed.has(written) ? pressed.values : written.values);
   await drafts.save();
   const { purpose, original } = foreseen.written;
-  const { repeat } = await (purpose === "edit"
+  const answer = await (purpose === "edit"
     ? post(`alerts/${original?.alert}`, written.tried, "PUT")
     : post("alerts", { ...written.tried, new_key: isNew })
   ).catch((problem) => {
@@ -274,7 +282,7 @@ async function send(written) {
     notice.replaceChildren(went);
     return notice.scrollIntoView({ block: "nearest" });
   }
-  finish(written, repeat);
+  finish(written, answer);
 }
 
 act(form, async () => {

@@ -104,6 +104,18 @@ async function renew(alert) {
   notice.textContent = "Renewed. It goes as a new alert would.";
 }
 
+/** @param {Alert} seen */
+async function release(seen) {
+  const { held, release_plan } = (await findAlert(seen.alert)) ?? seen;
+  const how = "They get it with their details as they are today. Check that those are meant for this alert.";
+  const body = [...(await inFull(seen)), held && heldPeople(held), how];
+  if (held && !(await confirmed(`Release it to ${people(held.count)}?`, body, "Yes, release"))) return;
+  /** @type {Alert | null} */
+  const after = held && (await post(`alerts/${seen.alert}/release?confirm=${release_plan}`, []));
+  await showSent();
+  notice.textContent = after?.held ? `It is still held for ${people(after.held.count)}.` : "Released.";
+}
+
 /** @param {Alert} alert */
 async function erase(alert) {
   const text = "Lantern erases it from its files, and it cannot be corrected afterwards. Phones keep it.";
@@ -170,26 +182,32 @@ function missing({ missing, state }) {
   const gone = missing.map(isolated).join(" or ");
   const words =
     state === "scheduled"
-      ? `Some or all of those who had ${gone} no longer do. If that was renamed, edit the alert.`
-      : `When it went, some or all of those who once had ${gone} no longer did.`;
+      ? `Nobody has ${gone}, or some who had that no longer do. If it was misspelt or renamed, edit the alert.`
+      : `When it went, nobody had ${gone}, or some who once had that no longer did.`;
   return make("p", { className: "warning" }, words);
 }
 
 /** @param {NonNullable<Alert["held"]>} held */
-function heldTexts({ count, first }) {
-  const why = `Held for ${people(count)}. It goes by itself once you fill in what is missing, under People.`;
+function heldPeople({ count, first }) {
   const who = first.map((it) => make("li", {}, own(it.name || it.id), ": ", own(it.reason)));
   const rest = count - first.length;
   if (rest > 0)
     who.push(make("li", {}, `…and ${number(rest)} more, who are named here as these are put right.`));
-  return make("div", { className: "warning" }, why, make("ul", {}, ...who));
+  return make("ul", {}, ...who);
+}
+
+/** @param {NonNullable<Alert["held"]>} held */
+function heldTexts(held) {
+  const why = `Held for ${people(held.count)}. Fill in anything that is missing under People, and then press Release.`;
+  return make("div", { className: "warning" }, why, heldPeople(held));
 }
 
 /** @param {Alert} alert */
-function when({ urgent, sent_by, send_ms, first_saved_ms }) {
+function when({ urgent, pass_on, passes_on, sent_by, send_ms, first_saved_ms }) {
   const isLate = first_saved_ms !== null && first_saved_ms - send_ms > LATE_MS;
   const at = isLate ? `Went late, on ${time(first_saved_ms)}; due ${time(send_ms)}` : time(send_ms);
-  return [urgent && "Urgent", sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
+  const passing = passes_on ? "Passed on" : pass_on && "To pass on";
+  return [urgent && "Urgent", passing, sent_by && `By ${isolated(sent_by)}`, at].filter(Boolean).join(" · ");
 }
 
 /** @param {Alert} alert @param {(Alert | null)[]} quoted what it corrects, its next correction, and the next that is saved */
@@ -211,6 +229,7 @@ async function card(alert, quoted) {
   /** @type {[boolean, string, () => unknown][]} */
   const actions = [
     [alert.state === "scheduled", "Edit", () => rewrite("edit", alert)],
+    [alert.merge && alert.held !== null, "Release", () => release(alert)],
     [alert.slowed, "Renew", () => renew(alert)],
     [isCorrectable(alert, quoted[1]), "Correct", () => rewrite("correct", alert)],
     [isOpen(alert), "Cancel", () => cancel(alert)],
@@ -229,7 +248,7 @@ function progress({ state, saved, recipients, may_have, dropped, expires_ms }) {
     state === "scheduled" && `For ${people(recipients)} so far`,
     recipients > 0 && state !== "scheduled" && `Saved for ${number(saved)} of ${number(recipients)}`,
     may_have > 0 && `Up to ${number(may_have)} more may have it`,
-    dropped > 0 && `${people(dropped)} left or lost a phone before it went`,
+    dropped > 0 && `${people(dropped)} had left or had no phone when it went`,
     expires_ms !== null && `Stops mattering on ${time(expires_ms)}`,
   ];
   return parts.filter(Boolean).join(" · ");

@@ -8,6 +8,7 @@ import { $, act, coalesced, isolated, make, number, own, smallButton } from "./d
 import { forgetRefusals } from "./drafts.js";
 import { showStatus } from "./status.js";
 import { DAY_MS, time } from "./time.js";
+import { showTokens } from "./tokens.js";
 
 const ERASED_IN_A_PAGE = 1000;
 const [backups, folder] = [$("form", "backups"), $("input", "backup-folder")];
@@ -74,7 +75,7 @@ export const showSettings = coalesced(backups, async () => {
   offerSetting(days, settings.erase_after_days);
   $("p", "erasing-notice").textContent =
     days.value === days.defaultValue ? "" : "That number is not set yet.";
-  await Promise.all([showBackups(), showLogins()]);
+  await Promise.all([showBackups(), showLogins(), showTokens()]);
 });
 
 addEventListener("deputieschange", () => Promise.all([showStatus(), showSettings()]));

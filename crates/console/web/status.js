@@ -20,11 +20,16 @@ const REMEDIES = {
   backup_stale: ["#settings", "See backups"],
   backup_failed: ["#settings", "See backups"],
   replies: ["#people", "See People"],
+  following: ["#following", "See Following"],
+  to_pass_on: ["#following", "See Following"],
   deputies: ["#settings", "See deputies"],
+  tokens: ["#settings", "See tokens"],
 };
+/** Where any login can act. */
+const FOR_ALL = ["#sent", "#following"];
 const outage = $("div", "outage");
 /** @type {number | undefined} */
-let enrolled;
+let rosterEdits;
 
 /** Leaves unchanged words alone, so that a screen reader says them once.
  * @param {Element} element @param {string} text */
@@ -46,7 +51,7 @@ function list(place, className, troubles) {
     const words = make("p", { className: "grow" }, at_ms ? `${text} ${time(at_ms)}.` : text);
     const element = make("div", { className: `${className} row` }, words);
     const [href, label] = REMEDIES[kind] ?? [];
-    if (href) element.append(make("a", { href, className: href === "#sent" ? "" : "owner" }, label));
+    if (href) element.append(make("a", { href, className: FOR_ALL.includes(href) ? "" : "owner" }, label));
     if (kind === "damage")
       element.append(
         act(make("button", { type: "button", className: "owner" }, "Erase them"), () => eraseDamaged(text)),
@@ -98,6 +103,6 @@ export const showStatus = coalesced(outage, async () => {
   showProblems(status.problems, status.sending);
   list($("div", "warnings"), "warning", status.warnings);
   showOutages(status.outages);
-  if (enrolled !== status.enrolled) dispatchEvent(new Event("enrolmentchange"));
-  enrolled = status.enrolled;
+  if (rosterEdits !== status.roster_edits) dispatchEvent(new Event("rosterchange"));
+  rosterEdits = status.roster_edits;
 });

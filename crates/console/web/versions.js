@@ -44,13 +44,14 @@ export function whoChanged(seen, now) {
 
 /** All that she can set but the audience, in words. @param {Draft} draft @param {boolean} hasTexts */
 function described(draft, hasTexts) {
-  const { send_ms, corrects, expires_ms, kind, urgent, merge } = draft;
+  const { send_ms, corrects, expires_ms, kind, urgent, merge, pass_on } = draft;
   return parts([
     ...labelled(draft).map((it) => [hasTexts ? `Text · ${it.whom}` : "Text", it.text]),
     ["Time", send_ms === null ? (corrects ? "In its place" : "Now") : time(send_ms)],
     ["Stops mattering", expires_ms === null ? "Never" : time(expires_ms)],
     ["About", kind],
     ["Urgent", urgent ? "Yes" : "No"],
+    ["To pass on", pass_on ? "Yes" : "No"],
     ["Personal details", merge ? "Filled in" : "Not filled in"],
   ]);
 }

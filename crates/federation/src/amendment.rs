@@ -34,11 +34,11 @@ impl Amendment {
     pub fn new(survey: &Survey, change: Change, delay_s: Option<u32>) -> Result<Self, Error> {
         let (mut versions, mut outline) = change.draft(survey, delay_s)?;
         if let Change::Set(tuning) = &change {
-            tuning.check_retention(Some(survey.directories.at(outline.from)))?;
+            tuning.check_retention(survey.directories.at(outline.from))?;
         }
-        let old = survey.answers.keys().filter(|it| survey.is_outdated(**it));
-        let old = Vec::from_iter(old.copied());
-        (outline.doubts).extend((!old.is_empty()).then_some(Doubt::OldRelays(old)));
+        if versions.iter().any(|it| it.settings.has_old_records()) {
+            return Err(Error::OldRecords);
+        }
         let start = survey.round().min(versions[0].activation);
         let mut closed = survey.directories.at(start).oldest_named;
         for next in &mut versions {
@@ -178,22 +178,4 @@ fn add(directories: &mut Directories, next: Directory, signer: &Identity) -> Res
     request::check_addresses(&next, &displaced.relays)?;
     directories.add(next.sign(signer)?)?;
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use lantern_protocol::RelayId;
-
-    use super::*;
-
-    #[test]
-    fn a_change_is_a_question_while_a_relay_runs_an_earlier_release() {
-        let mut survey = crate::health::tests::sound_with(6, 5);
-        let step = |survey: &Survey| Amendment::new(survey, Change::Step, Some(10)).unwrap();
-        assert_eq!(step(&survey).doubts, []);
-        for (nth, answer) in survey.answers.values_mut().flatten().enumerate() {
-            answer.report.release = ["0.5.0", "0.6.0"][nth.min(1)].into();
-        }
-        assert_eq!(step(&survey).doubts, [Doubt::OldRelays(vec![RelayId(0)])]);
-    }
 }

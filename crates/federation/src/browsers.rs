@@ -2,7 +2,8 @@
 
 use lantern_protocol::{Directory, RelayEntry, Shard};
 
-use crate::doubt::Doubt;
+use crate::doubt::{Doubt, Remark, ids};
+use crate::network::{self, Network, Site};
 use crate::survey::Survey;
 
 /// The shards with too few replicas that have a web address and of which `works` is true.
@@ -23,19 +24,58 @@ pub fn unserved(directory: &Directory) -> Option<String> {
     })
 }
 
-/// What is wrong now, once the federation has begun to serve browsers.
-pub(crate) fn problem(survey: &Survey) -> Option<String> {
-    let mut relays = survey.directories.iter().flat_map(|it| &it.relays);
-    relays.find(|it| it.web_address.is_some())?;
-    let works = |it: &RelayEntry| {
-        survey
-            .answer(it.id)
-            .is_none_or(|it| !it.report.has_bad_certificate)
-    };
-    let short = cut_off(survey.in_force(), works).len();
-    unserved(survey.in_force()).or((short > 0).then(|| {
-        format!("the app is or will be cut off in {short} of the shards, where too many replicas' web certificates are expired or unreadable")
-    }))
+/// What is wrong now, by visits to the app's site and to the relays that run.
+pub(crate) fn problems(survey: &Survey, network: &dyn Network) -> Vec<String> {
+    let directory = survey.in_force();
+    let first = survey
+        .directories
+        .version(1)
+        .expect("there is always version 1");
+    let running = (directory.relays.iter()).filter(|it| survey.answer(it.id).is_some());
+    let relays = running.filter_map(|it| Some((it.web_address.as_ref()?, Site::Relay(it.id))));
+    let app = directory
+        .app_address
+        .iter()
+        .map(|it| (it, Site::App(first)));
+    let sites = Vec::from_iter(app.chain(relays));
+    let visits = network::at_once(network, &sites, |(url, site)| network.visit(url, *site));
+
+    let (mut problems, mut served) = (Vec::new(), Vec::new());
+    for ((url, site), visit) in sites.into_iter().zip(visits) {
+        match (site, visit) {
+            (Site::App(_), Ok(())) => {}
+            (Site::Relay(id), Ok(())) => served.push(id),
+            (Site::App(_), Err(why)) => problems.push(format!(
+                "the app's site at {url:?} does not work ({why}), so nobody can open an invitation's link"
+            )),
+            (Site::Relay(id), Err(why)) => problems.push(format!(
+                "browsers cannot reach relay {id} at {url:?} ({why})"
+            )),
+        }
+    }
+    // Until some relay has had a web address, the app is still being set up.
+    let mut ever_listed = survey.directories.iter().flat_map(|it| &it.relays);
+    if ever_listed.any(|it| it.web_address.is_some()) {
+        let short = cut_off(directory, |it| served.contains(&it.id));
+        problems.extend(unserved(directory).or((!short.is_empty()).then(|| {
+            format!(
+                "the app is cut off in shards {}, where browsers reach too few replicas",
+                ids(short)
+            )
+        })));
+    }
+    problems
+}
+
+/// Those that `next` adds with no way in for browsers, where they would need one.
+pub(crate) fn newcomers_unserved(before: &Directory, next: &Directory) -> Vec<Remark> {
+    let has_browsers = before.app_address.is_some();
+    let newcomers = next
+        .relays
+        .iter()
+        .filter(|it| before.relay(it.id).is_none());
+    let unserved = newcomers.filter(|it| has_browsers && it.web_address.is_none());
+    unserved.map(|it| Remark::NoWebAddress(it.id)).collect()
 }
 
 pub(crate) fn newly_cut_off(before: &Directory, next: &Directory) -> Option<Doubt> {

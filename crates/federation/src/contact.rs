@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use lantern_protocol::{
-    Directory, LastContact, OrganizerEntry, OrganizerId, Pass, PublicKey, RelayId, Release,
+    Directory, LastContact, OrganizerEntry, OrganizerId, Pass, PublicKey, RelayId, old,
 };
 use serde::Serialize;
 
 use crate::network::{self, Network};
-use crate::survey::{OLDEST_PEER, Survey};
+use crate::survey::Survey;
 
 /// Relays ping each other every 2 s. An agent that runs speaks to some relay eight times a round,
 /// whether or not it is her turn.
@@ -67,18 +67,18 @@ pub fn organizers(
 /// The last that any other relay has heard of this one.
 pub fn relay(survey: &Survey, relay: RelayId) -> Option<LastContact> {
     let heard = survey.answers.iter().filter_map(|(by, answer)| {
-        let mut peers = answer.as_ref().ok()?.report.peers.iter().flatten();
+        let mut peers = answer.as_ref().ok()?.report.peers.iter();
         Some(by_our_clock(survey, *by, peers.find(|it| it.0 == relay)?.1))
     });
     heard.reduce(merge)
 }
 
-/// Whether it answers here, and yet none of the other relays that keep contacts hears it.
+/// Whether it answers here, and yet none of the other relays hears it.
 pub fn is_cut_off(survey: &Survey, id: RelayId) -> bool {
     let mut others = survey.answers.iter().filter(|(other, _)| **other != id);
     let is_linked = |it: LastContact| it.release.is_some() && is_recent(survey, &it);
     survey.in_force().relay(id).is_some()
-        && others.any(|(_, it)| it.as_ref().is_ok_and(|it| it.report.peers.is_some()))
+        && others.any(|(_, it)| it.is_ok())
         && !relay(survey, id).is_some_and(is_linked)
 }
 
@@ -95,16 +95,10 @@ fn problem(
         .began_ms()
         .saturating_sub(QUIET_MS.max(MISSED_TURNS * turn_ms(directory)));
     let offers = contact.last_offer >= Some(directory.settings.round_at(since_ms));
-    let relays = survey
-        .answered()
-        .filter_map(|it| it.report.release.parse::<Release>().ok());
-    let needed = Some(OLDEST_PEER);
     if !is_recent(survey, contact) {
         Some("her agent is off, or cannot reach the relays")
-    } else if contact.release < needed && relays.max() >= needed {
-        Some("her agent's release is too old for the relays")
-    } else if directory.settings.record_format < lantern_protocol::sizing::FORMAT {
-        Some("her agent holds its alerts until you run `lantern fed upgrade`")
+    } else if directory.settings.has_old_records() {
+        Some(old::UPGRADE_STEP)
     } else if are_rounds_held && !offers {
         Some("her agent is linked, but makes no offers; `lantern org status` tells her why")
     } else {
@@ -165,29 +159,12 @@ mod tests {
         let after = |quiet_ms| {
             let contact = LastContact {
                 heard_ms: survey.began_ms() - quiet_ms,
-                release: Some(Release::this()),
+                release: Some(lantern_protocol::Release::this()),
                 last_offer: Some(first.settings.round_at(survey.began_ms() - 25_000)),
             };
             problem(&survey, Some(&contact), true)
         };
         assert_eq!(after(9_000), None);
         assert!(after(11_000).unwrap().contains("is off"));
-    }
-
-    #[test]
-    fn an_older_agent_is_a_problem_only_if_it_cannot_work_with_the_relays() {
-        let is_problem = |replicas, release| {
-            let mut survey = sound_with(6, replicas);
-            (survey.answers.values_mut().flatten())
-                .for_each(|it| it.report.release = "0.6.0".into());
-            let contact = LastContact {
-                heard_ms: survey.began_ms(),
-                release: Some(release),
-                last_offer: None,
-            };
-            problem(&survey, Some(&contact), false).is_some()
-        };
-        assert!(!is_problem(6, Release(0, 6, 0)));
-        assert!(is_problem(5, Release(0, 5, 0)));
     }
 }

@@ -43,8 +43,6 @@ pub enum Doubt {
         shard: Shard,
         missing: Vec<RelayId>,
     },
-    #[error("relays {} run an earlier release, which may refuse this version and all that follow it; upgrade them first", ids(.0))]
-    OldRelays(Vec<RelayId>),
     #[error(
         "shards would go from {} replicas to {}, and the relays that can fail without stopping one from {} to {}",
         .replicas[0], .replicas[1], .failures[0], .failures[1]
@@ -84,8 +82,8 @@ pub enum Doubt {
     )]
     FewerColluders { was: usize, is: usize },
     #[error(
-        "the pace would change with less than a week's notice, and a phone gets no alert from then until \
-         its member has agreed"
+        "the pace would change with less than a week's notice, and a phone that needs more data or trust \
+         for it gets no alert from then until its member has agreed"
     )]
     SuddenPace,
     #[error(
@@ -130,14 +128,14 @@ pub enum Doubt {
 pub enum Remark {
     /// The relay's volunteer may have to restart it at its new addresses.
     RestartRelay(RelayId),
+    /// The federation has an app, which cannot reach this newcomer.
+    NoWebAddress(RelayId),
     /// Its shards have no majority without it, until a rebalance has moved them.
     KeepRunning(RelayId),
     /// The same, but it does not answer, so only a repair can give its place to another.
     RepairWithout(RelayId),
     /// The directory does not say how many phones there are, so the pace was fitted to this many.
     AssumedMembers(u32),
-    /// Lanes were sized for rosters that had to be estimated. Of these, only the least size was known.
-    EstimatedLanes(Vec<OrganizerId>),
     /// An earlier release listed them with no roster size, so their channels follow their lanes.
     EstimatedRosters(Vec<OrganizerId>),
     /// Some phones will stop reading unless their members have answered by then.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use lantern_protocol::founding::RequestError;
 use lantern_protocol::founding::address::AddressError;
 use lantern_protocol::sizing::MIN_COLUMNS;
-use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Shard, committee};
+use lantern_protocol::{DirectoryError, OrganizerId, PublicKey, RelayId, Shard, old};
 
 use crate::doubt::{Doubt, ids};
 use crate::network::Unheard;
@@ -107,16 +107,12 @@ pub enum Error {
     #[error("--page-seconds is a whole number of rounds of {0} s, up to {1} s")]
     PageSeconds(f64, f64),
     #[error(
-        "say how long relays keep pages at the light pace, with --retention-days; a phone that is away \
+        "say how long relays keep pages, with --retention-days; a phone that is away \
          for longer misses alerts, and 0 is for ever"
     )]
     NoRetention,
-    #[error("the light pace needs the current records; first run `lantern fed upgrade`")]
-    UpgradeFirst,
     #[error("the light pace cannot have a budget above zero; it needs --epsilon 0")]
     BudgetAtLight,
-    #[error("{}", committee::RETIRED)]
-    OnACommittee,
     #[error(
         "the light pace needs two shares, and so two cooperatives that stay among each shard's replicas, \
          or one alone would learn which organizers each phone follows; add another's relay, and rebalance"
@@ -138,10 +134,13 @@ pub enum Error {
     PacePlanned(u32),
     #[error("--epsilon is 0, or from 0.001 to 100")]
     Epsilon,
-    #[error("the federation is already upgraded")]
-    Upgraded,
-    #[error("version {0} is planned, and was sized for the old records; withdraw it first")]
-    PlannedBeforeUpgrade(u32),
+    #[error("{}", old::UPGRADE_STEP)]
+    OldRecords,
+    #[error(
+        "version {0} has a record format before 4, which this release only reads; go back to a later \
+         version, or run this command with release 0.7.0"
+    )]
+    BackToOldRecords(u32),
     #[error("there is no such version")]
     NoSuchVersion,
     #[error("version {0} is not planned; `lantern fed show` lists those that are")]

@@ -190,9 +190,13 @@ impl Folder {
     }
 }
 
-/// A copy made with sudo must still be readable by the relay's user.
+/// A copy made with sudo must still be readable by the relay's user. FAT has no modes to set.
 fn make_public(path: &Path) -> io::Result<()> {
-    fs::set_permissions(path, Permissions::from_mode(0o644))
+    use io::ErrorKind::{PermissionDenied, Unsupported};
+    match fs::set_permissions(path, Permissions::from_mode(0o644)) {
+        Err(error) if matches!(error.kind(), PermissionDenied | Unsupported) => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Makes a key in a file that must not exist.

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{
     Directories, Directory, Identity, Keys, OrganizerId, RelayEntry, RelayId, Settings,
-    SignedDirectory, sizing,
+    SignedDirectory, costs, sizing,
 };
 
-use crate::change::Tuning;
+use crate::change::{Reads, Tuning};
 use crate::doubt::Doubt;
 use crate::error::Error;
 use crate::folder::{Folder, new_key};
@@ -24,6 +24,8 @@ const GROWTH: u64 = 8;
 const MAX_DEFAULT_BUCKETS: u64 = 256;
 /// Shards never split, so a small federation starts with enough to spread over 60 relays.
 const LEAST_SHARDS: u16 = 12;
+/// Pages are kept for ever without a question while a relay's disk grows by no more than this.
+const UNASKED_BYTES_A_DAY: f64 = 10e9;
 
 #[derive(clap::Args)]
 pub struct Founding {
@@ -40,6 +42,10 @@ pub struct Founding {
     /// The length of a round. Permanent.
     #[arg(long, value_parser = clap::value_parser!(u32).range(200..=60_000))]
     pub round_ms: Option<u32>,
+    /// The bytes that each channel gets of a page. Wider columns shorten a surge, and cost phones data
+    /// and relays disk and arithmetic. Permanent [default: 204].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(204..=510))]
+    pub column_bytes: Option<u16>,
     /// Make a second key in this file, which can replace the first if that is lost or stolen. Keep
     /// it somewhere else.
     #[arg(long, value_name = "FILE")]
@@ -56,7 +62,7 @@ pub fn found<E: From<Error>>(
 ) -> Result<SignedDirectory, E> {
     let (key, _lock) = (folder.key()?, folder.lock()?);
     let first = draw_up(folder, &key, args)?;
-    args.tuning.check_retention(None)?;
+    args.check_retention(&first)?;
     uplinks::check([(None, &first)])?;
     ask(uplinks::overfull([(None, &first)]).as_slice())?;
     Ok(store(folder, &key, first, args)?)
@@ -95,7 +101,7 @@ fn draw_up(folder: &Folder, key: &Identity, args: &Founding) -> Result<Directory
     let size = |roster| {
         (
             sizing::lanes_among(&settings, roster, members),
-            settings.listed_roster(roster),
+            Some(settings.listed_roster(roster)),
         )
     };
     let organizers = (0..).zip(&organizers);
@@ -131,6 +137,30 @@ fn store(
 }
 
 impl Founding {
+    /// Where she named no pace, takes the light one. If that cannot be had it takes the whole one, and
+    /// returns why.
+    pub fn settle_pace(&mut self, folder: &Folder) -> Option<Error> {
+        let pacing = &mut self.tuning.pacing;
+        let is_her_choice = pacing.is_given();
+        pacing.pace_for.get_or_insert(Reads::Light);
+        if is_her_choice {
+            return None;
+        }
+        let light = preview(folder, self).and_then(|it| uplinks::check([(None, &it)]));
+        let why = light.err()?;
+        self.tuning.pacing.pace_for = Some(Reads::Whole);
+        Some(why)
+    }
+
+    /// Refuses to fill the relays' disks quickly and for ever, unless she has said so.
+    pub fn check_retention(&self, first: &Directory) -> Result<(), Error> {
+        let is_large = costs::disk_bytes_a_day(first, first.settings.pace) > UNASKED_BYTES_A_DAY;
+        match is_large && self.tuning.retention_days.is_none() {
+            true => Err(Error::NoRetention),
+            false => Ok(()),
+        }
+    }
+
     /// How many members the buckets will do for, if that is a limit which she did not choose.
     pub fn room(&self, settings: &Settings) -> Option<u64> {
         let buckets = u64::from(settings.buckets);
@@ -150,6 +180,8 @@ impl Founding {
         settings.replicas = sizing::replicas(cooperatives.len());
         settings.round_ms = self.round_ms.unwrap_or(settings.round_ms);
         settings.members = Some(members);
+        let column_bytes = self.column_bytes.unwrap_or(settings.column_bytes);
+        settings.set_columns(sizing::FORMAT, column_bytes);
         self.tuning.size(&mut settings, relays);
         self.tuning.apply(&mut settings)?;
         Ok(settings)

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use lantern_feed::load;
 use lantern_protocol::founding::placement;
-use lantern_protocol::{Directory, RelayId, Round, Settings, Shard, committee};
+use lantern_protocol::{Directory, RelayId, Round, Settings, Shard};
 use serde::Serialize;
 
 use crate::contact::{self, OrganizerHealth};
@@ -21,7 +21,7 @@ const NO_SUCCESSOR: &str = "its replicas have restarted, and wait for a successo
     or replace it with `lantern fed replace-relay`; failing that, and only if no disk was restored or damaged, \
     run `lantern fed retire-relay` and then `lantern fed rebalance`";
 const NO_DISKS: &str = "most of its replicas have empty or copied disks, so saved pages may be lost; \
-    run `lantern fed repair` with its number";
+    run `lantern fed repair`";
 const NO_VOTERS: &str = "it has no majority without relays that are leaving and do not answer; start \
     them, or if they are gone for good, give their places to others with `lantern fed replace-relay` or \
     `lantern fed rebalance`, and run `lantern fed repair --without ID`";
@@ -91,12 +91,7 @@ impl Health {
         let loads = Vec::from_iter(working.filter_map(|it| survey.answer(it.id)?.report.load));
         Self {
             spare_relays: (!loads.is_empty()).then(|| load::spare_relays(&loads)),
-            problems: Vec::from_iter(
-                survey
-                    .in_force()
-                    .is_on_a_committee()
-                    .then(|| committee::RETIRED.into()),
-            ),
+            problems: Vec::new(),
             organizers: None,
             cannot_send: 0,
             has_old_records: false,
@@ -114,21 +109,19 @@ impl Health {
         let mut health = Self::of(&survey);
         let stale = sync::staleness(&held, &survey.directories);
         health.problems.extend(stale.map(|stale| stale.to_string()));
-        health.problems.extend(browsers::problem(&survey));
+        health.problems.extend(browsers::problems(&survey, network));
         // The folder may be on a disk that cannot be written.
         _ = survey.reached().map(|it| folder.store_reached(&it));
         let are_rounds_held = health.shards.iter().any(|it| it.stopped.is_none());
         let ask = |pass| contact::organizers(&survey, network, &pass, are_rounds_held);
         health.organizers = folder.pass().and_then(ask);
         let directory = survey.in_force();
-        health.has_old_records =
-            directory.settings.record_format < lantern_protocol::sizing::FORMAT;
+        health.has_old_records = directory.settings.has_old_records();
         health.cannot_send = match &health.organizers {
             Some(organizers) => organizers.iter().filter(|it| it.problem.is_some()).count(),
             None => {
                 let linked = survey.answered().map(|it| it.report.agents).max();
-                let is_upgraded = survey.answered().any(|it| it.report.peers.is_some());
-                let linked = linked.filter(|_| !(is_upgraded && health.has_old_records));
+                let linked = linked.filter(|_| !health.has_old_records);
                 (directory.organizers.len()).saturating_sub(linked.unwrap_or(0))
             }
         };
@@ -159,7 +152,7 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
     let report = survey.answer(relay).map(|answer| &answer.report);
     let replicas = report.iter().flat_map(|report| &report.shards);
     let missing_pages = replicas
-        .filter_map(|it| it.missing_pages)
+        .map(|it| it.missing_pages)
         .fold(0, u64::saturating_add);
     let warnings = report.iter().flat_map(|report| &report.problems);
     let heard = contact::relay(survey, relay);
@@ -221,6 +214,12 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
              newer disk, run `lantern fed repair {1}`",
             replica.lost_pages, replica.shard
         ))
+    } else if let Some(replica) = (answer.report.shards.iter()).find(|it| it.forgotten.is_some()) {
+        Some(format!(
+            "an agent has shown it a saved page that shard {0} has lost, and phones that read that page \
+             get no more alerts; run `lantern fed repair {0}`",
+            replica.shard
+        ))
     } else if let Some(shard) = answer.report.forked.first() {
         Some(format!(
             "it has seen two certified histories of shard {shard}, so a replica has lied; run \
@@ -232,12 +231,9 @@ fn problem(survey: &Survey, relay: RelayId) -> Option<String> {
              replace its directories folder with theirs"
         ))
     } else if held < newest {
-        Some(match survey.is_outdated(relay) {
-            true => format!(
-                "it lacks directory version {newest}, and its release may be too old for that; its volunteer must upgrade it"
-            ),
-            false => format!("it lacks directory version {newest}; run `lantern fed publish`"),
-        })
+        Some(format!(
+            "it lacks directory version {newest}; run `lantern fed publish`"
+        ))
     } else {
         let why =
             "it answers here, but no other relay hears it; check its release and its mesh port";
@@ -249,14 +245,7 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     let directory: &Directory = survey.in_force();
     let (replicas, majority) = (directory.replicas(shard), directory.settings.majority());
     let current = |relay: &RelayId| survey.replica(*relay, shard).filter(|it| it.keeps_up());
-    let is_whole = |relay: &RelayId| {
-        current(relay).is_some_and(|it| {
-            let is_swapping_in = !it.outgoing.is_empty() && !it.outgoing.contains(relay);
-            it.voters.contains(relay) && !is_swapping_in && it.missing_pages.unwrap_or(0) == 0
-        })
-    };
     let following: Vec<&ReplicaReport> = replicas.iter().filter_map(current).collect();
-    let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
 
     let mut reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
     let stopped = if following.len() < majority
@@ -273,8 +262,6 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
         Some(NO_VOTERS)
     } else if following.len() < majority {
         Some("no majority of its replicas is current")
-    } else if directory.is_on_a_committee() && !replicas.iter().all(|it| survey.is_outdated(*it)) {
-        Some("it waits for the change to a rota")
     } else if is_ahead(survey, shard, survey.round()) {
         Some(
             "its last pages are from the future; check the relays' clocks, and run `lantern fed repair`",
@@ -282,11 +269,27 @@ pub fn shard_health(survey: &Survey, shard: Shard) -> ShardHealth {
     } else {
         has_stalled(survey, &following).then_some("it makes no pages; see its leader's log")
     };
+    // Without a majority nobody can be current, and those that only wait for the rest are not to blame.
+    let reports = replicas.iter().filter_map(|it| survey.replica(*it, shard));
+    let newest = reports.map(|it| it.next_page).max().unwrap_or(0);
+    let only_waits = |relay: RelayId, it: &ReplicaReport| {
+        let is_level = it.is_sound() && newest - it.next_page <= LEVEL_PAGES;
+        let lacks_majority = stopped.is_some() && following.len() < majority;
+        lacks_majority && is_level && !contact::is_cut_off(survey, relay)
+    };
+    let is_whole = |relay: &RelayId| {
+        survey.replica(*relay, shard).is_some_and(|it| {
+            let is_swapping_in = !it.outgoing.is_empty() && !it.outgoing.contains(relay);
+            let votes = it.voters.contains(relay) && !is_swapping_in;
+            (it.keeps_up() || only_waits(*relay, it)) && votes && it.missing_pages == 0
+        })
+    };
+    let missing = Vec::from_iter(replicas.iter().copied().filter(|relay| !is_whole(relay)));
     let margin = (replicas.len() - missing.len()) as i32 - majority as i32;
     ShardHealth {
         shard,
         leader: following.iter().find_map(|replica| replica.leader),
-        pages: following.iter().map(|it| it.next_page).max().unwrap_or(0),
+        pages: (following.iter().map(|it| it.next_page).max()).unwrap_or(newest),
         missing,
         margin: stopped.map_or(margin.max(0), |_| margin.min(-1)),
         stopped,
@@ -394,11 +397,13 @@ pub(crate) mod tests {
         let mut survey = Survey::offline(Directories::new(first.clone()).unwrap(), now_ms());
         for relay in 0..relays {
             let replica = json!({
-                "shard": 0, "current": true, "next_page": 9, "voters": voters,
+                "shard": 0, "current": true, "next_page": 9, "voters": voters, "missing_pages": 0,
                 "last_round": first.settings.round_at(now_ms()),
             });
             let shards = Vec::from_iter((relay < replicas.into()).then_some(replica));
-            let report = json!({"release": "", "clock_ms": 0, "shards": shards, "problems": []});
+            let heard = json!({"heard_ms": now_ms(), "release": [0, 8, 0]});
+            let peers = Vec::from_iter((0..relays).map(|it| (it, &heard)));
+            let report = json!({"release": "", "peers": peers, "clock_ms": 0, "shards": shards, "problems": []});
             let answer = Answer {
                 report: serde_json::from_value(report).unwrap(),
                 ahead_ms: 0,
@@ -423,7 +428,7 @@ pub(crate) mod tests {
     fn a_replica_that_lacks_old_pages_is_no_margin() {
         let mut survey = sound(6);
         assert_eq!(verdict(&survey), (0, 1));
-        replica(&mut survey, 1).missing_pages = Some(800);
+        replica(&mut survey, 1).missing_pages = 800;
         assert_eq!(verdict(&survey), (1, 0));
         let problem = Health::of(&survey).relays.remove(1).problem;
         assert!(problem.unwrap().contains("lacks 800 pages"));
@@ -447,6 +452,25 @@ pub(crate) mod tests {
         let mut survey = sound(5);
         (survey.answers).extend([3, 4].map(|it| (RelayId(it), Err(Unheard("down".into())))));
         assert_eq!(verdict(&survey), (1, 1));
+    }
+
+    #[test]
+    fn replicas_that_only_wait_for_a_majority_are_not_missing() {
+        let mut survey = sound_with(8, 6);
+        for relay in 0..3 {
+            let report = json!({
+                "shard": 0, "current": false, "next_page": 9, "voters": [0, 1, 2, 3, 4, 5],
+                "missing_pages": 0,
+            });
+            *replica(&mut survey, relay) = serde_json::from_value(report).unwrap();
+            (survey.answers).insert(RelayId(relay + 3), Err(Unheard("down".into())));
+        }
+        let missing = |survey: &Survey| shard_health(survey, Shard(0)).missing;
+        assert_eq!(missing(&survey), [3, 4, 5].map(RelayId));
+        assert_eq!(verdict(&survey), (3, -1));
+        assert_eq!(shard_health(&survey, Shard(0)).pages, 9);
+        replica(&mut survey, 1).next_page = 2;
+        assert_eq!(missing(&survey), [1, 3, 4, 5].map(RelayId));
     }
 
     #[test]
@@ -481,6 +505,7 @@ pub(crate) mod tests {
             for (relay, (role, next_page, voters)) in (0..).zip(all) {
                 let report = json!({
                     "shard": 0, "current": false, "role": role, "next_page": next_page, "voters": voters,
+                    "missing_pages": 0,
                 });
                 *replica(&mut survey, relay) = serde_json::from_value(report).unwrap();
             }

@@ -1,7 +1,7 @@
 //! What a version at the light pace must keep to, whichever command made it.
 
 use lantern_protocol::founding::placement;
-use lantern_protocol::{CHANNEL_MEMBERS, Directory, sizing};
+use lantern_protocol::{CHANNEL_MEMBERS, Directory};
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -17,14 +17,9 @@ pub fn lay_out(directory: &mut Directory, page_rounds: u16) -> Result<(), Error>
 
 /// Refuses settings that cannot go with the light pace.
 pub fn check_settings(directory: &Directory) -> Result<(), Error> {
-    if directory.settings.record_format < sizing::FORMAT {
-        Err(Error::UpgradeFirst)
-    } else if directory.settings.budget.is_some() {
-        Err(Error::BudgetAtLight)
-    } else if directory.is_on_a_committee() {
-        Err(Error::OnACommittee)
-    } else {
-        Ok(())
+    match directory.settings.budget {
+        Some(_) => Err(Error::BudgetAtLight),
+        None => Ok(()),
     }
 }
 

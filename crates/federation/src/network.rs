@@ -14,8 +14,17 @@ pub trait Network: Sync {
     /// This machine's clock.
     fn now_ms(&self) -> u64;
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_>;
+    /// Looks as a browser would for what should be at that address.
+    fn visit(&self, url: &str, site: Site) -> Result<(), Unheard>;
     /// Runs the jobs numbered up to `count`, so that dead relays cost one wait between them.
     fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync));
+}
+
+#[derive(Clone, Copy)]
+pub enum Site<'a> {
+    Relay(RelayId),
+    /// The app, of the federation with this first directory.
+    App(&'a SignedDirectory),
 }
 
 pub trait Connection {
@@ -42,8 +51,7 @@ pub struct Report {
     /// The agents that are linked to it.
     #[serde(default)]
     pub agents: usize,
-    /// Releases up to 0.3.0 keep no contacts.
-    pub peers: Option<Vec<(RelayId, LastContact)>>,
+    pub peers: Vec<(RelayId, LastContact)>,
     /// The relays that it reaches only through another.
     #[serde(default)]
     pub detours: usize,
@@ -53,9 +61,6 @@ pub struct Report {
     /// The shards that it only follows, and of which it has seen two certified histories.
     #[serde(default)]
     pub forked: Vec<Shard>,
-    /// Its certificate for browsers has expired, or cannot be read.
-    #[serde(default)]
-    pub has_bad_certificate: bool,
     pub load: Option<Load>,
     #[serde(default)]
     pub subscriptions: SubscriptionReport,
@@ -87,16 +92,24 @@ pub struct ReplicaReport {
     /// The voters before, until a swap is finished.
     #[serde(default)]
     pub outgoing: Vec<RelayId>,
-    pub missing_pages: Option<u64>,
+    pub missing_pages: u64,
     /// Certified pages that a lone replica's disk has forgotten.
     #[serde(default)]
     pub lost_pages: u64,
     /// Most of the shard's disks were lost.
     #[serde(default)]
     pub awaits_repair: bool,
+    /// An agent has its receipt, and the shard has gone on without it.
+    pub forgotten: Option<SavedPage>,
     pub dispute: Option<Dispute>,
     /// The version that its newest page names.
     pub page_directory: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct SavedPage {
+    pub page: u64,
+    pub round: Round,
 }
 
 /// What a replica says that it committed where others differ, and who sent it that.
@@ -114,7 +127,7 @@ impl ReplicaReport {
     }
 
     pub fn holds_every_page(&self) -> bool {
-        self.current && self.missing_pages.unwrap_or(0) == 0
+        self.current && self.missing_pages == 0
     }
 
     /// Whether it has shown that it holds all that it may have acknowledged.
@@ -129,11 +142,17 @@ pub(crate) fn each<T: Send + Sync>(
     relays: &[RelayEntry],
     ask: impl Fn(&mut dyn Connection) -> T + Sync,
 ) -> Vec<T> {
-    let answers = Vec::from_iter(relays.iter().map(|_| OnceLock::new()));
-    let ask = |index: usize| _ = answers[index].set(ask(&mut *network.dial(&relays[index])));
-    network.at_once(relays.len(), &ask);
-    answers
-        .into_iter()
-        .filter_map(OnceLock::into_inner)
-        .collect()
+    at_once(network, relays, |relay| ask(&mut *network.dial(relay)))
+}
+
+pub(crate) fn at_once<I: Sync, T: Send + Sync>(
+    network: &dyn Network,
+    items: &[I],
+    job: impl Fn(&I) -> T + Sync,
+) -> Vec<T> {
+    let answers = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
+    network.at_once(items.len(), &|index| {
+        _ = answers[index].set(job(&items[index]))
+    });
+    Vec::from_iter(answers.into_iter().filter_map(OnceLock::into_inner))
 }

@@ -10,7 +10,6 @@ use lantern_protocol::{
     Directories, Directory, OrganizerEntry, RelayEntry, RelayId, Round, Settings, sizing,
 };
 
-use crate::committee;
 use crate::error::Error;
 use crate::timeline::Timeline;
 
@@ -135,15 +134,9 @@ fn carry_over<'a>(
     let mut versions = vec![first];
     for step in steps {
         let activation = step[1].activation;
-        let [mut before, mut after] = step.map(|it| it.taking_effect(activation));
+        let [before, mut after] = step.map(|it| it.taking_effect(activation));
         let now = versions[versions.len() - 1].taking_effect(activation);
         let mut next = now.clone();
-        // Nothing goes back to a committee.
-        if !now.is_on_a_committee() || before.is_on_a_committee() && !after.is_on_a_committee() {
-            [&mut next, &mut before, &mut after]
-                .into_iter()
-                .for_each(committee::leave);
-        }
         // Shards that were to shrink for lack of relays need not, once others have come.
         let shrunk = after.settings.replicas;
         if shrunk < before.settings.replicas

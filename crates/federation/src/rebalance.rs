@@ -4,7 +4,7 @@
 //! when the one before is complete, so it can be stopped and run again at any point.
 
 use lantern_protocol::founding::placement;
-use lantern_protocol::{Directory, RelayId, Shard, committee};
+use lantern_protocol::{Directory, RelayId, Shard};
 
 use crate::health::{Health, awaited_successor};
 use crate::survey::Survey;
@@ -66,9 +66,6 @@ fn unfinished(survey: &Survey, delay_s: u32) -> Option<String> {
     let placement = |it: &Directory| (relays(it), it.shards.clone(), it.oldest_named);
     if let Some(planned) = coming.find(|it| placement(it) != placement(directory)) {
         return Some(format!("version {} is not yet in force", planned.version));
-    }
-    if directory.is_on_a_committee() {
-        return Some(committee::RETIRED.into());
     }
     let is_gone = |relay: RelayId| survey.is_gone(relay);
     // A handover to a relay that died before it could vote never ends. The next step takes another.

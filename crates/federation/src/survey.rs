@@ -5,15 +5,13 @@
 use std::collections::BTreeMap;
 
 use lantern_protocol::{
-    Directories, Directory, Hash, RelayEntry, RelayId, Release, Round, Shard, SignedDirectory,
+    Directories, Directory, Hash, RelayEntry, RelayId, Round, Shard, SignedDirectory,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::network::{self, Connection, Network, ReplicaReport, Report, Unheard};
 
-/// Earlier releases can neither link with this one nor read its record format.
-pub(crate) const OLDEST_PEER: Release = Release(0, 6, 0);
 /// Less than this between the clocks is not worth a word.
 const CLOCK_TOLERANCE_MS: u64 = 5000;
 
@@ -101,12 +99,6 @@ impl Survey {
     /// Whether it was asked and did not answer, though others did.
     pub fn is_silent(&self, relay: RelayId) -> bool {
         self.answers.get(&relay).is_some_and(Result::is_err) && self.answered().next().is_some()
-    }
-
-    /// Whether it says that it runs a release before [`OLDEST_PEER`].
-    pub(crate) fn is_outdated(&self, relay: RelayId) -> bool {
-        let release = (self.answer(relay)).and_then(|it| it.report.release.parse::<Release>().ok());
-        release.is_some_and(|it| it < OLDEST_PEER)
     }
 
     /// The newest of the versions that some relay holds. `None` if none was heard.

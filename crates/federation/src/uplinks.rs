@@ -1,6 +1,7 @@
 //! Whether a version's pages fit the relays' uplinks.
 
-use lantern_protocol::{CertifiedPage, Directory, PaceFor, RelayId, Shard, costs};
+use lantern_protocol::{CertifiedPage, Directory, PaceFor, RelayId, Shard};
+use lantern_subscription::encrypted::Cost;
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -53,8 +54,8 @@ fn leading_ms(directory: &Directory, relay: RelayId) -> Option<u64> {
 /// displaces. So a fault that is there already stops no revocation.
 fn fullest<'a>(versions: impl IntoIterator<Item = Pair<'a>>, limit: f64) -> Option<u64> {
     let worse = versions.into_iter().filter_map(|(displaced, next)| {
-        let allowed = displaced.and_then(costs::uplink_filled).unwrap_or(0.0);
-        costs::uplink_filled(next).filter(|it| *it > allowed.max(limit))
+        let allowed = displaced.and_then(Cost::uplink_filled).unwrap_or(0.0);
+        Cost::uplink_filled(next).filter(|it| *it > allowed.max(limit))
     });
     worse.map(|it| (it * 100.0).round() as u64).max()
 }

@@ -29,6 +29,6 @@ pub use dispatcher::{
 pub use follower::Follower;
 pub use load::Load;
 pub use outlook::Outlook;
-pub use queue::{Class, Network};
+pub use queue::{Class, MAX_HANDSHAKES_OUT, Network};
 pub use recent::Recent;
 pub use refusal::{Refusal, Unavailable, within};

@@ -46,17 +46,10 @@ pub struct Load {
     pub phones_kbit: u32,
     /// How long they wait, for a typical network.
     pub lag_ms: u32,
-    /// The link's time that the backlog which it owes would take. Relays before 0.5.0 do not say.
-    #[serde(default, deserialize_with = "or_zero")]
+    /// The link's time that the backlog which it owes would take.
     pub owed_ms: u32,
-    /// What large networks ask beyond what they count for. Relays before 0.7.0 do not say.
-    #[serde(default, deserialize_with = "or_zero")]
+    /// What large networks ask beyond what they count for.
     pub uncounted_kbit: u32,
-}
-
-/// Postcard has no absent fields, only an early end.
-fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
-    Ok(u32::deserialize(from).unwrap_or(0))
 }
 
 impl Load {

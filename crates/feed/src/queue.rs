@@ -46,7 +46,7 @@ const GREEDY_BACKLOG: usize = 5;
 const HANDSHAKE_WORK: u64 = 128;
 /// A processor does fewer handshakes than a link carries. The rest must wait here, where they keep no
 /// request waiting, or else each would be done only after its phone had given up.
-const MAX_HANDSHAKES_OUT: usize = 32;
+pub const MAX_HANDSHAKES_OUT: usize = 32;
 
 /// An item's place in its class.
 #[derive(Clone, Copy)]

@@ -99,12 +99,16 @@ class PhoneTest(unittest.TestCase):
         self.assertEqual((alerts[0].organizer_name, alerts[0].kind), ("Organizer 0", Kind.VOTE))
         phone.set_blocked(alerts[0].organizer, True)
         self.assertEqual(phone.status().organizers[0].standing, Standing.BLOCKED)
+        self.organizer("send", "--to", "pia", "--wait", "Unwanted.")
+        self.receive(phone, Reads.WHOLE(), "Corrected.", "--corrects", f"{alerts[0].id:016x}")
+        blocked = phone.blocked_alerts()
+        self.assertEqual([entry.alert.text for entry in blocked], ["Unwanted."])
 
         preferences = phone.preferences()
         preferences.quiet_hours = "22:00-7:00"
         phone.set_preferences(preferences)
         self.assertEqual(phone.preferences().quiet_hours, "22:00-07:00")
-        self.assertEqual(phone.delete([alerts[0].id]), 1)
+        self.assertEqual(phone.delete([phone.inbox()[0].alert.id]), 2)
         phone.set_blocked(alerts[0].organizer, False)
         self.receive(phone, Reads.WHOLE(), "Sorry.", "--corrects", f"{alerts[0].id:016x}")
         self.assertEqual([entry.lacks_original for entry in phone.inbox()], [True, False])
@@ -123,11 +127,16 @@ class PhoneTest(unittest.TestCase):
         self.assertEqual(phone.status().organizers[0].enrolments[1].same_as, 2)
         phone.identify(alerts[0].organizer, 3, Who.SOMEONE_ELSE())
         self.assertIsNone(phone.status().organizers[0].enrolments[1].same_as)
+        self.assertEqual([it.number for it in phone.status().organizers[0].people], [2, 3])
+        with self.assertRaisesRegex(PhoneError.Refused, "several people"):
+            phone.leave(alerts[0].organizer, None)
+        self.assertEqual(len(phone.leave_for_everyone(alerts[0].organizer)), 2)
 
     def test_a_member_is_told_what_the_light_pace_trusts_and_may_read_whole(self) -> None:
         self.start_demo("light")
         directory = (self.demo / "directories" / "1.directory").read_bytes()
         phone = Phone.create(str(self.scratch / "pia"), [directory])
+        phone.agree(Choice.LIGHT_READS)
         self.organizer("accept", phone.join(self.organizer("invite", "pia")))
         pace = phone.status().pace.now
         self.assertEqual((pace.choice, pace.light.colluders), (Choice.LIGHT_READS, 4))
@@ -142,6 +151,21 @@ class PhoneTest(unittest.TestCase):
         status = phone.status()
         self.assertEqual(status.pace.now.choice, Choice.WHOLE_READS)
         self.assertTrue(status.organizers[0].watched)
+
+    def test_a_member_reads_encrypted_by_default(self) -> None:
+        self.start_demo("light")
+        directory = (self.demo / "directories" / "1.directory").read_bytes()
+        phone = Phone.create(str(self.scratch / "pia"), [directory])
+        self.organizer("accept", phone.join(self.organizer("invite", "pia")))
+        self.receive(phone, Reads.WHOLE(), TEXT)
+        pace = phone.status().pace.now
+        self.assertEqual((pace.choice, pace.encrypted.reads_whole), (Choice.ENCRYPTED_READS, False))
+        self.assertLess(pace.encrypted.bytes_a_day, pace.whole_bytes_a_day)
+        # The demo's own three members have asked too.
+        deadline = time.monotonic() + TIMEOUT_S
+        while len({it.name for it in self.demo.glob("*/questions/*")}) <= 3:
+            self.assertLess(time.monotonic(), deadline, "too few questions were stored")
+            time.sleep(0.1)
 
 
 if __name__ == "__main__":

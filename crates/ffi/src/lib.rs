@@ -83,9 +83,16 @@ impl Phone {
             .identify(OrganizerId(organizer), enrolment, who)?)
     }
 
-    /// Ends one enrolment with the organizer, or all of them. `post` or a run sends the codes.
+    /// Leaves for the person whom that enrolment is for. Without one, it is refused if the organizer has
+    /// several people on this phone. `post` or a run sends the codes.
     pub fn leave(&self, organizer: u32, enrolment: Option<u32>) -> Result<Vec<Left>, PhoneError> {
         let left = self.load()?.leave(OrganizerId(organizer), enrolment)?;
+        Ok(left.into_iter().map(Into::into).collect())
+    }
+
+    /// The same for all of them.
+    pub fn leave_for_everyone(&self, organizer: u32) -> Result<Vec<Left>, PhoneError> {
+        let left = self.load()?.leave_for_everyone(OrganizerId(organizer))?;
         Ok(left.into_iter().map(Into::into).collect())
     }
 
@@ -131,6 +138,8 @@ impl Phone {
         Ok(self.load()?.set_preferences(|set| *set = preferences)?)
     }
 
+    /// While this is set, her alerts go silently to `blocked_alerts`, but for corrections of what is in
+    /// the inbox. It is refused if the organizer has several people on this phone.
     pub fn set_blocked(&self, organizer: u32, blocked: bool) -> Result<(), PhoneError> {
         Ok(self.load()?.set_blocked(OrganizerId(organizer), blocked)?)
     }
@@ -162,6 +171,12 @@ impl Phone {
     /// Every alert, once, newest first.
     pub fn inbox(&self) -> Result<Vec<InboxEntry>, PhoneError> {
         Ok(self.load()?.inbox().into_iter().map(Into::into).collect())
+    }
+
+    /// The alerts that were read during a block, newest first.
+    pub fn blocked_alerts(&self) -> Result<Vec<InboxEntry>, PhoneError> {
+        let entries = self.load()?.blocked_alerts();
+        Ok(entries.into_iter().map(Into::into).collect())
     }
 
     /// Reads the bucket until `control` is stopped. It blocks, so give it a thread.

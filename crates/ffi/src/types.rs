@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lantern_phone::{
-    self as phone, Choice, EnrolmentState, EnrolmentStatus, Kind, Light, LightTerms, Options,
-    OrganizerState as Standing, Pace, PaceStatus, PostingState, Who,
+    self as phone, Choice, EncryptedTerms, EnrolmentState, EnrolmentStatus, Kind, Light,
+    LightTerms, Options, OrganizerState as Standing, Pace, PaceStatus, PostingState, Who,
 };
 
 #[uniffi::remote(Enum)]
@@ -43,6 +43,7 @@ pub struct EnrolmentStatus {
     pub person: Option<String>,
     pub state: EnrolmentState,
     pub same_as: Option<u32>,
+    pub renewal: bool,
     pub may_be: Option<u32>,
     pub blocked: bool,
 }
@@ -58,6 +59,7 @@ pub enum Choice {
     WholePace,
     LightReads,
     WholeReads,
+    EncryptedReads,
 }
 
 #[uniffi::remote(Record)]
@@ -69,6 +71,12 @@ pub struct LightTerms {
 }
 
 #[uniffi::remote(Record)]
+pub struct EncryptedTerms {
+    pub bytes_a_day: u64,
+    pub reads_whole: bool,
+}
+
+#[uniffi::remote(Record)]
 pub struct Pace {
     pub from_ms: u64,
     pub has_begun: bool,
@@ -76,6 +84,7 @@ pub struct Pace {
     pub choice: Option<Choice>,
     pub whole_bytes_a_day: u64,
     pub light: Option<LightTerms>,
+    pub encrypted: Option<EncryptedTerms>,
     pub behind_cache: bool,
 }
 
@@ -84,6 +93,7 @@ pub struct PaceStatus {
     pub now: Pace,
     pub next: Option<Pace>,
     pub question: Option<Pace>,
+    pub notice: Option<Pace>,
     pub earlier: Option<Pace>,
 }
 
@@ -161,6 +171,23 @@ pub struct Alert {
     pub expires_ms: Option<u64>,
     pub corrects: Option<u64>,
     pub text: String,
+    /// Its organizer says that it is another's.
+    pub passed_on: Option<PassedOn>,
+}
+
+/// Whose alert its organizer says that it is. The phone has no proof of that: never show the writer as verified.
+#[derive(uniffi::Record)]
+pub struct PassedOn {
+    pub writer: u32,
+    /// Nothing if the directory did not list her.
+    pub writer_name: Option<String>,
+}
+
+/// Another organizer from whom the same alert came.
+#[derive(uniffi::Record)]
+pub struct AlsoFrom {
+    pub organizer: u32,
+    pub organizer_name: String,
 }
 
 #[derive(uniffi::Record)]
@@ -174,6 +201,10 @@ pub struct InboxEntry {
     pub original_may_follow: bool,
     /// The phone has or had enrolments that may be someone else's, so say whom this is for.
     pub shared: bool,
+    /// Equal for all of one person's entries, from any organizer.
+    pub owner: u32,
+    /// Their copies are not listed, and are deleted with it.
+    pub also_from: Vec<AlsoFrom>,
 }
 
 #[derive(uniffi::Record)]
@@ -181,8 +212,10 @@ pub struct Organizer {
     pub id: u32,
     pub name: String,
     pub standing: Standing,
+    /// Each person once, by the enrolment that says how she stands. Name her by its number to block or leave.
+    pub people: Vec<EnrolmentStatus>,
     pub enrolments: Vec<EnrolmentStatus>,
-    /// The numbers of those that get no alerts, but whose person has another here that does. They need no warning.
+    /// The numbers of those that get no alerts, and need no warning, because another says how their person stands.
     pub superseded: Vec<u32>,
     pub left: Vec<Left>,
     /// Her computer has been off since then. Show it, and raise no notification.
@@ -195,7 +228,7 @@ pub struct Status {
     pub federation: String,
     pub bucket: u16,
     pub as_of_ms: Option<u64>,
-    /// No alert means that none was sent.
+    /// Alerts can come, and no alert means that none was sent.
     pub healthy: bool,
     pub cut_off: bool,
     /// That is because its federation needs a newer release of the app.
@@ -206,6 +239,8 @@ pub struct Status {
     pub pruned_pages: u64,
     pub overflowed: bool,
     pub forked: bool,
+    /// The phone has or had several people, so say whom each act is for.
+    pub shared: bool,
     pub organizers: Vec<Organizer>,
     /// What reading trusts and costs, and any question for the member.
     pub pace: PaceStatus,
@@ -220,8 +255,10 @@ pub enum Event {
         lacks_original: bool,
         original_may_follow: bool,
         shared: bool,
-        /// It is muted, or these are quiet hours: make no sound.
+        /// It is muted, these are quiet hours, or it is a repeat: make no sound.
         silent: bool,
+        /// The phone had the same alert from another organizer.
+        repeat: bool,
     },
     Enrolment {
         organizer: u32,
@@ -270,6 +307,10 @@ pub enum Event {
     PaceQuestion {
         pace: Pace,
     },
+    /// The federation changes to this pace, and the phone has chosen a way to read on. Tell the member.
+    PaceNotice {
+        pace: Pace,
+    },
 }
 
 impl Event {
@@ -286,6 +327,7 @@ impl Event {
                 original_may_follow: entry.original_may_follow,
                 shared: entry.shared,
                 silent,
+                repeat: entry.repeat,
             },
             Enrolment {
                 organizer,
@@ -322,6 +364,7 @@ impl Event {
                 watched,
             },
             PaceQuestion(pace) => Self::PaceQuestion { pace },
+            PaceNotice(pace) => Self::PaceNotice { pace },
             CannotStore { cause } => Self::CannotStore { cause },
             Stored => Self::Stored,
             WrongClock { ahead_ms } => Self::WrongClock { ahead_ms },
@@ -372,6 +415,10 @@ impl From<phone::Alert> for Alert {
             expires_ms: alert.expires_ms,
             corrects: alert.corrects.map(|id| id.0),
             text: alert.text,
+            passed_on: alert.passed_on.map(|it| PassedOn {
+                writer: it.writer.0,
+                writer_name: it.writer_name,
+            }),
         }
     }
 }
@@ -385,6 +432,11 @@ impl From<phone::InboxEntry> for InboxEntry {
             lacks_original: entry.lacks_original,
             original_may_follow: entry.original_may_follow,
             shared: entry.shared,
+            owner: entry.owner,
+            also_from: Vec::from_iter(entry.also_from.into_iter().map(|it| AlsoFrom {
+                organizer: it.organizer.0,
+                organizer_name: it.organizer_name,
+            })),
         }
     }
 }
@@ -425,6 +477,7 @@ impl From<phone::Status> for Status {
             id: it.id.0,
             name: it.name,
             standing: it.state,
+            people: it.people,
             enrolments: it.enrolments,
             superseded: it.superseded,
             off_since_ms: it.off_since_ms,
@@ -445,6 +498,7 @@ impl From<phone::Status> for Status {
             pruned_pages: status.pruned_pages,
             overflowed: status.overflowed,
             forked: !status.forked_pages.is_empty(),
+            shared: status.shared,
             organizers: status.organizers.into_iter().map(organizer).collect(),
         }
     }

@@ -11,7 +11,9 @@ mod front;
 pub mod limits;
 mod partner;
 mod replica;
+mod slots;
 
-pub use front::{Cost, Counts, Front, Output, PhoneId};
-pub use partner::{Done, Job, Lane, Partner, Prepared};
+pub use front::{CallerId, Cost, Counts, Front, Output, PhoneId};
+pub use partner::{Done, Job, Lane, Partner, Prepared, QuestionStore};
 pub use replica::{Now, Replica, fellow_replicas};
+pub use slots::Slots;

@@ -1,13 +1,14 @@
 //! What strangers, and other replicas, can make a relay hold and do. docs/http.md states these.
 
 use lantern_protocol::egress;
+use lantern_subscription::encrypted::{Asked, SLOT_COUNTS};
 use lantern_subscription::frames::{MAX_FETCH_PAGES, Trouble};
 use lantern_subscription::{Sealed, answer_bytes};
 
 use crate::Replica;
 
 /// Subscriptions at one front, unless the relay is told otherwise. A city's relay has 45,000, and
-/// half as many again when two of six replicas are dead.
+/// half as many again when two of six replicas are dead. A question counts for one with each pair of slots.
 pub const SUBSCRIPTIONS: usize = 80_000;
 /// Their long shares' memory, likewise. A share has 4.5 kB in a city, and 21 kB in a country.
 pub const SHARE_MIB: usize = 2048;
@@ -15,6 +16,9 @@ pub const SHARE_MIB: usize = 2048;
 pub const RECENT_PAGES: u64 = 40;
 /// The part of the uplink that subscriptions may take. The rest is for the mesh and handshakes.
 pub const UPLINK_PART: f64 = 0.9;
+/// What a phone may leave unread: this, and so many pages' answers to her questions.
+pub const UNREAD_BYTES: usize = 64 << 10;
+pub(crate) const UNREAD_PAGES: usize = 8;
 /// About what opening a sealed share takes of a processor.
 pub(crate) const OPEN_US: u64 = 40;
 /// For a published page that a following starts with, however fast the uplink is.
@@ -23,7 +27,10 @@ const LEAST_PAGE_US: u64 = 20;
 pub(crate) const FOLLOW_WITHIN: u64 = 16;
 /// A front asks its partners to sign their time no more often.
 pub(crate) const STAMP_EVERY_MS: u64 = 50;
-pub(crate) const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+pub(crate) const FULL_WAIT_MS: u32 = 5000;
+pub(crate) const FULL: Trouble = Trouble::Full {
+    wait_ms: FULL_WAIT_MS,
+};
 
 /// Around a change of layout, each phone has sharings for both. Only one layout has new pages, and so
 /// takes the uplink. So the limits on shares are for each layout, and all together get this many times that.
@@ -72,6 +79,12 @@ pub(crate) fn most_shares(replica: &impl Replica) -> usize {
         .fold(2, usize::max)
 }
 
+/// The replicas that a sharing can do without. So many may lie about being slow.
+pub(crate) fn spare_replicas(replica: &impl Replica) -> usize {
+    let in_force = replica.directories().at_time(replica.now().unix_ms);
+    usize::from(in_force.settings.replicas).saturating_sub(most_shares(replica))
+}
+
 /// What one answer takes of the uplink, in nanoseconds.
 fn answer_ns(replica: &impl Replica) -> u64 {
     let wire_bytes = egress::with_packets(answer_bytes(&replica.directories().latest().settings));
@@ -88,6 +101,25 @@ pub(crate) fn subscriptions(most: usize, replica: &impl Replica) -> usize {
     carried.map_or(most, |carried| {
         most.min((UPLINK_PART * carried as f64) as usize)
     })
+}
+
+/// What the uplink carries for subscriptions between two pages.
+pub(crate) fn page_wire_bytes(replica: &impl Replica) -> usize {
+    let in_force = replica.directories().at_time(replica.now().unix_ms);
+    let bytes = |kbit| UPLINK_PART * kbit as f64 / 8.0 * in_force.settings.page_gap_ms() as f64;
+    replica
+        .uplink_kbit()
+        .map_or(usize::MAX / 100, |it| bytes(it) as usize)
+}
+
+pub(crate) fn uplink_us(bytes: usize, replica: &impl Replica) -> u64 {
+    (replica.uplink_kbit()).map_or(0, |kbit| 8000 * bytes as u64 / kbit.max(1))
+}
+
+/// Questions are taken in no faster than the uplink passes them on to partners.
+pub fn upload_us(bytes: usize, replica: &impl Replica) -> u64 {
+    let assumed = 1000 * u64::from(egress::DEFAULT_UPLINK_MBIT);
+    8000 * bytes as u64 / replica.uplink_kbit().unwrap_or(assumed).max(1)
 }
 
 /// As many as there is memory for.
@@ -114,9 +146,15 @@ pub(crate) fn least_request_us(replica: &impl Replica) -> u64 {
     newest_page_us(replica) / 2
 }
 
-/// No honest request is longer: a long share under the widest layout, and a seed for each partner.
+/// No honest request but an `Ask` is longer: a long share under the widest layout, and a seed for each partner.
 pub fn request_bytes(replica: &impl Replica) -> usize {
     longest_share(replica) + 256 * most_shares(replica)
+}
+
+/// No honest `Ask` is longer: the most slots under any layout so far, and a seed.
+pub fn ask_bytes(replica: &impl Replica) -> usize {
+    let slot_bytes = Asked::most_slot_bytes(replica.directories().most_channels());
+    SLOT_COUNTS[SLOT_COUNTS.len() - 1] * slot_bytes + 256
 }
 
 /// A backlog may be under any earlier layout.

@@ -25,6 +25,10 @@ pub trait Replica {
     fn uplink_kbit(&self) -> Option<u64>;
     /// The memory that its long shares may take.
     fn share_bytes(&self) -> usize;
+    /// The memory that encrypted reads' questions may take. A city's relay has 5 GB of them.
+    fn question_bytes(&self) -> usize {
+        12 << 30
+    }
 }
 
 /// Each version's layout, whose id takes a hash of all its organizers.

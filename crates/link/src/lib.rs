@@ -14,7 +14,7 @@ mod web_certificate;
 
 #[cfg(feature = "async")]
 pub use endpoint::{
-    Acceptor, Dialler, GoBetween, Link, Meter, Receiver, Sender, connect, is_displaced,
+    Acceptor, Dialler, GoBetween, Link, Meter, Receiver, Sender, Waits, connect, is_displaced,
 };
 #[cfg(feature = "async")]
 pub use session::{MAX_FRAME_BYTES, Order, Stats, Traffic, encode};

@@ -34,6 +34,17 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(provider)
 });
 
+/// A client makes a key for several of its groups at each dial, and P-384's takes longer than all the rest.
+static PHONE_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        kx_groups: vec![
+            aws_lc_rs::kx_group::X25519MLKEM768,
+            aws_lc_rs::kx_group::X25519,
+        ],
+        ..CryptoProvider::clone(&PROVIDER)
+    })
+});
+
 /// Links use a suite of their own. QUIC needs the standard one for its first packets, whose key is public.
 static MESH_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
@@ -119,7 +130,7 @@ impl Credentials {
 
 /// For a phone: accepts `server` alone, and shows no key of its own.
 pub fn anonymous_client(server: PublicKey) -> Arc<ClientConfig> {
-    Arc::new(pinned_client(&PROVIDER, server))
+    Arc::new(pinned_client(&PHONE_PROVIDER, server))
 }
 
 fn pinned_client(provider: &Arc<CryptoProvider>, server: PublicKey) -> ClientConfig {

@@ -5,11 +5,11 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
-use lantern_protocol::RecordFormat;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::error::Error;
 use crate::fields;
+use crate::passing::{Credit, Languages, Passing};
 use crate::standing::{Notice, Standing};
 use crate::text::{self, MAX_TEXT_BYTES};
 
@@ -54,6 +54,11 @@ impl AlertId {
     /// What tells it from the other versions.
     pub fn tag(self) -> u16 {
         (self.0 >> STEM_BITS) as u16
+    }
+
+    /// The end of its stem, which the copies that others pass on [carry](Credit::serial).
+    pub fn serial(self) -> u16 {
+        self.0 as u16
     }
 
     /// The id of another version of the same alert.
@@ -121,7 +126,10 @@ pub struct Content {
     /// The earlier alert that this one corrects. In a notice from release 0.5.0 it is a token, which
     /// is the same for all of one person's enrolments on this phone.
     pub corrects: Option<AlertId>,
+    /// In a marked alert, the text for those whom none of its variants is for.
     pub text: String,
+    #[serde(default, skip_serializing_if = "Passing::is_own")]
+    pub passing: Passing,
 }
 
 /// Content that is compressed once, to be shared by the writers of all channels.
@@ -137,6 +145,7 @@ struct Message {
     /// All that comes before the text, but for the number of its coding.
     header: Vec<u8>,
     text: Vec<u8>,
+    part: text::Part,
     coded: OnceLock<Vec<u8>>,
 }
 
@@ -151,6 +160,10 @@ impl Alert {
         text: &[u8],
         field_bytes: usize,
     ) -> Result<Self, Error> {
+        let (text, part) = match &content.passing {
+            Passing::Marked(languages) => (languages.join(text), text::Part::Marked),
+            _ => (text.into(), text::Part::Text),
+        };
         if text.len() > MAX_TEXT_BYTES {
             return Err(Error::TextTooLong(text.len()));
         }
@@ -161,7 +174,8 @@ impl Alert {
             id: content.id,
             message: Arc::new(Message {
                 header,
-                text: text.into(),
+                text,
+                part,
                 coded: Default::default(),
             }),
             field_bytes,
@@ -174,7 +188,7 @@ impl Alert {
 
     pub(crate) fn message(&self) -> &[u8] {
         self.message.coded.get_or_init(|| {
-            let (coding, text) = text::compress(&self.message.text, RecordFormat::Revised);
+            let (coding, text) = text::compress(&self.message.text, self.message.part);
             let mut message = [&self.message.header[..], &text].concat();
             message[0] |= coding << CODING_SHIFT;
             message
@@ -196,8 +210,6 @@ impl fmt::Debug for Alert {
 impl Content {
     /// A revision that ends in this byte may have had another, so it tells no two versions apart.
     pub const UNTAGGED: u8 = 0;
-    /// The kind of a notice whose agent reads joint [leave codes](crate::Leave).
-    pub const READS_JOINT_LEAVES: Kind = Kind::Safety;
 
     /// An alert that is not urgent, never expires and corrects nothing.
     pub fn new(id: AlertId, kind: Kind, sent_ms: u64, text: impl Into<String>) -> Self {
@@ -213,6 +225,7 @@ impl Content {
             expires_ms: None,
             corrects: None,
             text: text.into(),
+            passing: Passing::Own,
         }
     }
 
@@ -228,7 +241,7 @@ impl Content {
     fn short_header(&self) -> Option<Vec<u8>> {
         let is_usual = self.notice.is_none()
             && self.standing.is_none()
-            && self.outranks.is_empty()
+            && self.tags().is_empty()
             && self.corrects.is_none_or(|it| it.stem() == self.id.stem());
         let mut header = is_usual.then(|| vec![self.flags() | self.kind as u8])?;
         header.extend(self.id.0.to_be_bytes());
@@ -245,9 +258,19 @@ impl Content {
         Some(header)
     }
 
-    fn long_header(&self) -> Result<Vec<u8>, Error> {
+    /// Its credit, if it is passed on, and then the versions that it outranks.
+    fn tags(&self) -> Vec<u16> {
+        let credit = match self.passing {
+            Passing::PassedOn(credit) => Some(credit.tags(self.id)),
+            _ => None,
+        };
+        let outranks = (self.outranks.iter().copied()).filter(|it| *it != self.id.tag());
         let most = usize::from(self.standing.is_none()) * MAX_OUTRANKED;
-        let outranks = &self.outranks[..self.outranks.len().min(most)];
+        Vec::from_iter(credit.into_iter().flatten().chain(outranks).take(most))
+    }
+
+    fn long_header(&self) -> Result<Vec<u8>, Error> {
+        let outranks = self.tags();
         let more = u8::from(!outranks.is_empty()) * OUTRANKS
             + u8::from(self.standing.is_some()) * HAS_STANDING
             + u8::from(self.standing.is_some_and(|it| it.mark_key.is_some())) * HAS_MARK_KEY
@@ -287,13 +310,14 @@ impl Content {
         let sent_ms = EPOCH_MS + take(&mut rest, SHORT_TIME_BYTES)?;
         let expires = take_if(flags & EXPIRES, &mut rest, SHORT_TIME_BYTES)?;
         let corrects = take_if(flags & CORRECTS, &mut rest, size_of::<u16>())?;
-        Some(Self {
+        let header = Self {
             urgent: flags & URGENT != 0,
             revision,
             expires_ms: expires.map(|it| EPOCH_MS + it),
             corrects: corrects.map(|tag| id.version(tag as u16)),
-            ..Self::new(id, kind, sent_ms, decode_text(flags, rest, fields)?)
-        })
+            ..Self::new(id, kind, sent_ms, "")
+        };
+        header.with_coded_text(flags, rest, fields)
     }
 
     /// Formats 1 to 3 have only the long header, and may leave out its second byte.
@@ -308,7 +332,7 @@ impl Content {
             0 => None,
             number => Some(*Notice::ALL.get(usize::from(number) - 1)?),
         };
-        let (standing, outranks) = match more & (HAS_STANDING | OUTRANKS) {
+        let (standing, mut outranks) = match more & (HAS_STANDING | OUTRANKS) {
             0 => (None, Vec::new()),
             OUTRANKS => (None, take_tags(&mut rest)?),
             _ => (
@@ -316,28 +340,39 @@ impl Content {
                 Vec::new(),
             ),
         };
-        Some(Self {
+        let id = AlertId(take(&mut rest, ID_BYTES)?);
+        let header = Self {
+            passing: Credit::take(&mut outranks, id).map_or(Passing::Own, Passing::PassedOn),
             kind,
             urgent: flags & URGENT != 0,
             notice,
             standing,
             outranks,
-            id: AlertId(take(&mut rest, ID_BYTES)?),
+            id,
             sent_ms: take(&mut rest, TIME_BYTES)?,
             revision: take_if(more & HAS_REVISION, &mut rest, TIME_BYTES)?,
             expires_ms: take_if(flags & EXPIRES, &mut rest, TIME_BYTES)?,
             corrects: take_if(flags & CORRECTS, &mut rest, ID_BYTES)?.map(AlertId),
-            text: decode_text(flags, rest, fields)?,
-        })
+            text: String::new(),
+        };
+        header.with_coded_text(flags, rest, fields)
     }
-}
 
-fn decode_text(flags: u8, coded: &[u8], fields: Option<&[u8]>) -> Option<String> {
-    let mut text = text::decompress((flags & !URGENT) >> CODING_SHIFT, coded)?;
-    if let Some(fields) = fields {
-        text = fields::fill(&text, fields)?;
+    fn with_coded_text(mut self, flags: u8, coded: &[u8], fields: Option<&[u8]>) -> Option<Self> {
+        let coding = (flags & !URGENT) >> CODING_SHIFT;
+        if let Some(coding) = text::unmarked(coding) {
+            (self.passing.is_own() && self.notice.is_none() && fields.is_none()).then_some(())?;
+            let (text, languages) = Languages::split(&text::decompress(coding, coded)?)?;
+            (self.text, self.passing) = (text, Passing::Marked(languages));
+            return Some(self);
+        }
+        let mut text = text::decompress(coding, coded)?;
+        if let Some(fields) = fields {
+            text = fields::fill(&text, fields)?;
+        }
+        self.text = String::from_utf8(text).ok()?;
+        Some(self)
     }
-    String::from_utf8(text).ok()
 }
 
 fn put(header: &mut Vec<u8>, number: u64, bytes: usize) -> Result<(), Error> {

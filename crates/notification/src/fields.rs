@@ -3,8 +3,6 @@
 //! A placeholder is one of the bytes that UTF-8 never uses. So no text can pass for one, and a
 //! template that is read without fields is no text at all.
 
-use lantern_protocol::RecordFormat;
-
 use crate::text::{self, MAX_TEXT_BYTES};
 
 pub(crate) const FIRST_PLACEHOLDER: u8 = 0xf5;
@@ -24,7 +22,7 @@ impl Fields {
         if joined.len() > MAX_TEXT_BYTES || values.iter().any(|it| it.contains(&SEPARATOR)) {
             return None;
         }
-        let (coding, coded) = text::compress(&joined, RecordFormat::Short);
+        let (coding, coded) = text::compress(&joined, text::Part::Fields);
         Some(Self([&[coding + 1][..], &coded].concat()))
     }
 

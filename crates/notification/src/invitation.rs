@@ -31,6 +31,9 @@ pub struct Invitation {
     person: Option<PersonId>,
     #[serde(skip)]
     device: Option<PublicKey>,
+    /// In no code: whoever answers sets it.
+    #[serde(skip)]
+    is_followers: bool,
 }
 
 /// What the organizer keeps until the reply comes. Deleting it then makes the invitation
@@ -66,6 +69,7 @@ impl InvitationSecret {
             one_time: public_key(&one_time),
             person: None,
             device: None,
+            is_followers: false,
         };
         Self {
             invitation,
@@ -83,16 +87,23 @@ impl InvitationSecret {
     }
 
     pub fn accept(&self, reply: &Reply, device: &SigningKey) -> Result<Pair, Error> {
+        self.accept_any(reply, device).map(|(pair, _)| pair)
+    }
+
+    /// Also says whether the reply is [a follower's](Invitation::as_follower).
+    pub fn accept_any(&self, reply: &Reply, device: &SigningKey) -> Result<(Pair, bool), Error> {
         let shared = [
             agree(&self.one_time, &reply.one_time)?,
             agree(&self.one_time, &reply.member)?,
         ];
-        let (mut pair, expected) = self.invitation.enrol(reply.member, reply.one_time, &shared);
-        if expected != *reply {
-            return Err(Error::WrongReply);
+        for invitation in [self.invitation.clone(), self.invitation.as_follower()] {
+            let (mut pair, expected) = invitation.enrol(reply.member, reply.one_time, &shared);
+            if expected == *reply {
+                pair.bind_as_organizer(device)?;
+                return Ok((pair, invitation.is_followers));
+            }
         }
-        pair.bind_as_organizer(device)?;
-        Ok(pair)
+        Err(Error::WrongReply)
     }
 }
 
@@ -117,6 +128,15 @@ impl Invitation {
     /// The key of the device that printed it, which may be newer than a phone's directory.
     pub fn device(&self) -> Option<PublicKey> {
         self.device
+    }
+
+    /// The same invitation, whose reply will tell the organizer that it is from an agent which passes her alerts on.
+    /// She then sends it her marked alerts as such, in all their languages.
+    pub fn as_follower(&self) -> Self {
+        Self {
+            is_followers: true,
+            ..*self
+        }
     }
 
     /// The terms alone, which are the same in every printing.
@@ -171,11 +191,15 @@ impl Invitation {
             "enrol",
             &[&first.0, &second.0, &member, &one_time, &body(self)],
         ));
+        let label = match self.is_followers {
+            true => "confirm follower",
+            false => "confirm",
+        };
         let reply = Reply {
             invitation_id: self.id(),
             member,
             one_time,
-            confirmation: Secret(hash("confirm", &[&root.0])),
+            confirmation: Secret(hash(label, &[&root.0])),
         };
         let chain = Secret(hash("chain", &[&root.0]));
         (Pair::new(member, self.day, chain), reply)

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::task::{Poll, ready};
 
 use lantern_protocol::CertifiedPage;
+use lantern_subscription::crowding::Notice;
 use lantern_subscription::frames::Reply;
 
 use crate::error::Trouble;
@@ -89,6 +90,10 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
     /// The next frame of a subscription. `None` at its end.
     pub fn reply(&mut self, now_ms: u64) -> Poll<Result<Option<Reply>, Trouble>> {
         self.item(now_ms, read_reply)
+    }
+
+    pub fn take_notice(&mut self) -> Option<Notice> {
+        self.connection.take_notice()
     }
 
     pub fn send_frames(&mut self, frames: &[u8]) {

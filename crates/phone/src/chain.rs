@@ -1,6 +1,7 @@
 //! Certificate and chain checks. A cursor moves only across a verified page that extends it.
 
 mod channels;
+mod encrypted;
 mod page;
 
 use std::ops::RangeInclusive;
@@ -12,6 +13,7 @@ use lantern_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::error::Trouble;
+pub(crate) use encrypted::{Answer, Unread};
 pub use page::VerifiedPage;
 pub(crate) use page::{Followed, WeakPage};
 
@@ -26,10 +28,21 @@ struct Checked<T> {
 }
 
 /// The verified part of a page that places it in its bucket's chain.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Link {
+    #[serde(with = "StoredHeader")]
     pub header: Header,
     pub head: Hash,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Header")]
+struct StoredHeader {
+    bucket: Bucket,
+    number: PageNumber,
+    round: Round,
+    directory: u32,
+    previous: Hash,
 }
 
 /// Every page from the phone's first up to `next` has been verified and chained.

@@ -1,32 +1,35 @@
 //! What the member has agreed to. A phone never starts to trust a majority, or to read many times
-//! more data, without her word.
+//! more data, without her word. Nor does it stop to ask while some way does neither.
 
+mod choice;
 pub(crate) mod release_0_6;
 mod spare;
+mod unasked;
 
 use lantern_protocol::{Directories, Directory, PaceFor, Round, Shard, SignedDirectory};
 use lantern_subscription::ReadingTerms;
 use serde::{Deserialize, Serialize};
 
+pub use choice::Choice;
 pub(crate) use spare::Spent;
+
+/// The cooperatives that an encrypted read takes: one answers, and another vouches.
+pub(crate) const VOUCHING: usize = 2;
 
 /// How a phone gets a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Way {
     Whole,
+    /// By a question that is shared among a majority of the replicas.
     Subscription,
+    /// By a subscription whose question is encrypted.
+    Encrypted,
 }
 
-/// A way of reading that a member can agree to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Choice {
-    /// The only way at the whole pace. It trusts nobody.
-    WholePace,
-    /// Only her own channels at the light pace. A majority of her replicas could learn which they are.
-    LightReads,
-    /// All channels at the light pace. It trusts nobody, and takes far more data.
-    WholeReads,
+impl Way {
+    pub fn is_subscribed(self) -> bool {
+        self != Self::Whole
+    }
 }
 
 /// Her word holds for the terms that she was shown, until the pace changes again.
@@ -49,7 +52,7 @@ struct AtLight {
     way: Way,
     /// It holds for a light pace that began by this round.
     began: Round,
-    /// The fewest colluders and the most data.
+    /// The fewest colluders and the most data. Whatever her way, the data is that of one light subscription.
     terms: ReadingTerms,
     shard: Shard,
     /// The version that was in force as she answered. The pages from before it are only so many, and
@@ -86,9 +89,29 @@ impl Consent {
         spent: Spent::NOTHING,
     };
 
-    /// Joining is her word for what a new phone's status tells her: the pace in force, the next one,
+    /// The same, for one that trusts no relay at any pace.
+    pub fn always_whole() -> Self {
+        let mut consent = Self::ALWAYS;
+        (consent.light.iter_mut()).for_each(|it| it.way = Way::Whole);
+        consent
+    }
+
+    /// A word for every pace that covers light reads of twice so much data, and no other way at the light pace.
+    #[cfg(test)]
+    pub fn up_to(bytes_a_day: u64) -> Self {
+        let mut consent = Self::ALWAYS;
+        (consent.light.iter_mut()).for_each(|it| it.terms.bytes_a_day = bytes_a_day);
+        consent
+    }
+
+    /// Joining is her word for `choice`, at what a new phone's status tells her: the pace in force, the next one,
     /// and light pages from before them.
-    pub fn on_joining(directories: &Directories, shard: Shard, now_ms: u64) -> Self {
+    pub fn on_joining(
+        choice: Choice,
+        directories: &Directories,
+        shard: Shard,
+        now_ms: u64,
+    ) -> Self {
         let in_force = directories.at_time(now_ms);
         let last_light = (directories.current_and_coming(0))
             .rfind(|it| it.version <= in_force.version && it.layout.is_some());
@@ -100,13 +123,19 @@ impl Consent {
                 in_force,
                 shard,
             };
-            consent.with(Choice::LightReads, directories, shown)
+            consent.with(choice, directories, shown)
         })
     }
 
     /// How she reads the pages that name `version`, as far as their pace and their data go. `None` until
     /// she has said. Who may get shares for them is for [`Consent::trusts`].
     pub fn way(self, directories: &Directories, version: &Directory) -> Option<Way> {
+        (self.named_way(directories, version))
+            .or_else(|| self.unasked_way(directories, version, version))
+    }
+
+    /// The same, if her word names it.
+    fn named_way(self, directories: &Directories, version: &Directory) -> Option<Way> {
         let began = || pace_start(directories, version);
         match (version.settings.pace_for, self.light) {
             (PaceFor::Light, None) => None,
@@ -114,10 +143,12 @@ impl Consent {
                 let offered = ReadingTerms::of(version, version, light.shard)?;
                 let is_covered = version.version < light.answered_under
                     || (light.terms.cover(offered.trusting_nobody()) && began() <= light.began);
-                (is_covered && (light.way == Way::Whole || !self.behind_cache)).then_some(light.way)
+                Choice::of(light.way, version).bytes_a_day(version, 1)?;
+                (is_covered && !(light.way.is_subscribed() && self.behind_cache))
+                    .then_some(light.way)
             }
-            (PaceFor::Whole, _) if self.wants_light && !self.forgoes_light => None,
-            (PaceFor::Whole, Some(light)) if light.way == Way::Subscription => {
+            (PaceFor::Whole, _) if self.waits_for_light() => None,
+            (PaceFor::Whole, Some(light)) if light.way.is_subscribed() => {
                 (Some(began()) <= self.whole.max(Some(light.began))).then_some(Way::Whole)
             }
             // It costs her no more than before.
@@ -127,7 +158,8 @@ impl Consent {
 
     /// Whether her question may be shared among the replicas of `holders`, for whichever pages.
     pub fn trusts(self, holders: &Directory) -> bool {
-        self.subscribed().is_some_and(|it| {
+        let sharing = self.light.filter(|it| it.way == Way::Subscription);
+        sharing.is_some_and(|it| {
             it.terms.cover(ReadingTerms {
                 colluders: holders.colluders(it.shard),
                 ..it.terms
@@ -142,8 +174,26 @@ impl Consent {
         version: &Directory,
         in_force: &Directory,
     ) -> Option<Way> {
-        (self.way(directories, version))
-            .filter(|way| *way == Way::Whole || self.trusts(holders(version, in_force)))
+        (self.named_way_among(directories, version, in_force))
+            .or_else(|| self.unasked_way(directories, version, holders(version, in_force)))
+    }
+
+    /// The same, if her word names it.
+    pub fn named_way_among(
+        self,
+        directories: &Directories,
+        version: &Directory,
+        in_force: &Directory,
+    ) -> Option<Way> {
+        let holders = holders(version, in_force);
+        self.named_way(directories, version)
+            .filter(|way| match way {
+                Way::Whole => true,
+                Way::Subscription => self.trusts(holders),
+                Way::Encrypted => self
+                    .light
+                    .is_some_and(|it| holders.colluders(it.shard) >= VOUCHING),
+            })
     }
 
     /// With her answer. A choice for the light pace, where none was shown, changes only her way.
@@ -165,6 +215,7 @@ impl Consent {
         let way = match choice {
             Choice::WholePace => return self,
             Choice::LightReads => Way::Subscription,
+            Choice::EncryptedReads => Way::Encrypted,
             Choice::WholeReads => Way::Whole,
         };
         let began = pace_start(directories, shown.about);
@@ -196,7 +247,7 @@ impl Consent {
         self.behind_cache = false;
         let since_ms = in_force.settings.round_start_ms(in_force.activation);
         for version in directories.current_and_coming(since_ms) {
-            if let Some(agreed) = self.way_among(directories, version, in_force)
+            if let Some(agreed) = self.named_way_among(directories, version, in_force)
                 && let Some(kept) = ReadingTerms::of(version, version, shard)
                 && let Some(earlier) = self.light
             {
@@ -209,12 +260,16 @@ impl Consent {
         }
         match way {
             Way::Subscription => terms,
-            Way::Whole => terms.trusting_nobody(),
+            Way::Whole | Way::Encrypted => terms.trusting_nobody(),
         }
     }
 
+    fn waits_for_light(self) -> bool {
+        self.wants_light && !self.forgoes_light
+    }
+
     fn subscribed(self) -> Option<AtLight> {
-        self.light.filter(|it| it.way == Way::Subscription)
+        self.light.filter(|it| it.way.is_subscribed())
     }
 }
 

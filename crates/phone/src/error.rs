@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lantern_protocol::{DirectoryError, NamingError, OrganizerId, PageError};
 
-use crate::keeper::EntryId;
+use crate::keeper::{EnrolmentStatus, EntryId};
 
 /// A failure that the member or the app must deal with.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +46,13 @@ pub enum Error {
         "this phone has others with that organizer; say whether the invitation is for one of them"
     )]
     WhoIsIt,
+    #[error("this invitation was used before you left; ask the organizer for a new one")]
+    SpentInvitation,
+    #[error(
+        "several people on this phone have joined that organizer; name one as enrolment {}",
+        Vec::from_iter(.0.iter().map(|it| it.number.to_string())).join(" or ")
+    )]
+    ForWhom(Vec<EnrolmentStatus>),
     #[error("this phone has not joined organizer {0}")]
     NotJoined(OrganizerId),
     #[error("organizer {0} has no enrolment {1} on this phone")]

@@ -53,7 +53,7 @@ impl ReportSender {
         // These come once, and the keeper could not go on without them.
         let is_vital = matches!(
             report,
-            Report::Placed(..) | Report::Level | Report::Directory(_)
+            Report::Placed(..) | Report::Level | Report::Directory(_) | Report::ReadAgain(..)
         );
         if matches!(report, Report::WentBack) {
             self.is_dropping = false;

@@ -50,14 +50,14 @@ pub use consent::Choice;
 pub use error::{Error, Trouble};
 pub use halves::{Clocks, KeeperHalf, ReaderHalf, RowChanges};
 pub use keeper::{
-    Alert, EnrolmentState, EnrolmentStatus, EntryId, Event, Fork, InboxEntry, Joined, Left,
-    LightTerms, Member, OrganizerState, OrganizerStatus, Pace, PaceStatus, Preferences, QuietHours,
-    Status, Who, Window,
+    Alert, AlsoFrom, EncryptedTerms, EnrolmentState, EnrolmentStatus, EntryId, Event, Fork,
+    InboxEntry, Joined, Left, LightTerms, Member, OrganizerState, OrganizerStatus, Pace,
+    PaceStatus, PassedOn, Preferences, QuietHours, Status, Who, Window,
 };
-pub use lantern_notification::{AlertId, Kind};
+pub use lantern_notification::{AlertId, Kind, Languages, Variant};
 pub use lookup::{Lookup, Question};
 #[cfg(unix)]
-pub use net::{Client, ClientError, Control, EventLoop, Sockets, Waker};
+pub use net::{Client, ClientError, Control, Courier, EventLoop, LookedUp, Sockets, Waker};
 pub use options::{Light, Options, Reads};
 #[cfg(unix)]
 pub use phone::Phone;

@@ -17,11 +17,11 @@ use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
-    EnrolmentStatus, EntryId, Event, Fork, InboxEntry, Joined, Left, Member, Preferences, Record,
-    State, Status, Who,
+    EnrolmentStatus, EntryId, Event, Fork, Household, InboxEntry, Joined, Left, Member,
+    Preferences, Record, State, Status, Who,
 };
 use crate::lookup::Lookup;
-use crate::net::{Control, Courier, EventLoop, Sockets, look_up, post};
+use crate::net::{Control, Courier, EventLoop, LookedUp, Sockets, look_up, post};
 use crate::options::Options;
 use crate::pool::Pool;
 use crate::postbag::{Attempt, Posting};
@@ -52,7 +52,7 @@ impl Phone {
     /// That is the member's word for the paces in `directories`, so show her [`Status::pace`] before it does.
     pub fn create(folder: &Path, directories: Directories, member: Member) -> Result<Self, Error> {
         let mut state = State::new(directories, member, Record::new(None, Moment::now()));
-        state.doubt_directories();
+        state.record.handed.doubt(&state.directories);
         let store = Some(Store::create(folder, &state)?);
         Ok(Self { state, store })
     }
@@ -91,7 +91,7 @@ impl Phone {
         phone: Option<&Self>,
         invitation: &Invitation,
         app: &str,
-    ) -> Result<Option<Directories>, Error> {
+    ) -> Result<Option<LookedUp>, Error> {
         let control = Control::default();
         control.set_proxy(phone.map_or(Ok(None), |it| proxy(it.preferences()))?);
         let lookup = Lookup::new(
@@ -101,6 +101,15 @@ impl Phone {
         )?;
         let may_ask = !phone.is_some_and(Self::is_by_hand);
         may_ask.then(|| look_up(lookup, app, &control)).transpose()
+    }
+
+    /// Takes the date of a [`Phone::look_up`], unless relays have dated a post. A new phone that reboots before its
+    /// first run then begins there. With no date it begins on the day of her slip, which relays can see.
+    pub fn date_join(&mut self, date_ms: u64) -> Result<(), Error> {
+        self.change(|state| {
+            state.date_join(date_ms, Moment::now());
+            Ok(())
+        })
     }
 
     /// Takes an invitation, and lifts that person's block on its organizer. The reply waits for [`Phone::post`] or a run. If there
@@ -133,10 +142,18 @@ impl Phone {
         self.change(|state| state.identify(organizer, enrolment, who))
     }
 
-    /// Ends one enrolment with the organizer, or all of them, and erases their secrets. The codes
-    /// wait for [`Phone::post`] or a run.
+    /// Leaves for the person whom enrolment `only` is for, and erases her secrets. The codes wait for
+    /// [`Phone::post`] or a run. With `None` it fails with [`Error::ForWhom`] if there are several people.
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        self.change(|state| state.leave(organizer, only))
+        self.change(|state| {
+            Household::of(&state.member, organizer).check_named(only)?;
+            state.leave(organizer, only)
+        })
+    }
+
+    /// The same for all the people on the phone, who then share a code.
+    pub fn leave_for_everyone(&mut self, organizer: OrganizerId) -> Result<Vec<Left>, Error> {
+        self.change(|state| state.leave(organizer, None))
     }
 
     /// Posts the codes that are due, through the phone's proxy, and blocks until relays have answered.
@@ -171,9 +188,13 @@ impl Phone {
         self.state.postbag.is_by_hand()
     }
 
-    /// For everyone on the phone. What the organizer sends meanwhile is skipped for good, and she cannot tell.
+    /// While this is set, the alerts that are read go silently to [`Phone::blocked_alerts`], but for corrections
+    /// of what is in the inbox. The organizer cannot tell. It fails with [`Error::ForWhom`] if there are several people.
     pub fn set_blocked(&mut self, organizer: OrganizerId, blocked: bool) -> Result<(), Error> {
-        self.change(|state| state.set_blocked(organizer, blocked, Moment::now()))
+        self.change(|state| {
+            Household::of(&state.member, organizer).check_named(None)?;
+            state.member.set_blocked(organizer, None, blocked)
+        })
     }
 
     /// The same for one person, whom that enrolment is for.
@@ -183,7 +204,7 @@ impl Phone {
         enrolment: u32,
         blocked: bool,
     ) -> Result<(), Error> {
-        self.change(|it| it.set_blocked_for(organizer, Some(enrolment), blocked, Moment::now()))
+        self.change(|it| it.member.set_blocked(organizer, Some(enrolment), blocked))
     }
 
     /// For the organizer herself or a colleague, whose app should raise [`Event::Computer`] as a warning.
@@ -193,7 +214,7 @@ impl Phone {
 
     /// What reading will trust and cost once she follows that organizer too.
     pub fn pace_with(&self, organizer: OrganizerId) -> crate::PaceStatus {
-        self.state.pace_status(Some(organizer), Moment::now())
+        self.state.paces(Moment::now()).status(Some(organizer))
     }
 
     /// Gives the member's word for a way of reading, at a pace that is in force or announced. A run
@@ -233,6 +254,16 @@ impl Phone {
         self.state.entries(Moment::now())
     }
 
+    /// The alerts that were read during a block, in the same order. They are kept and deleted like the others.
+    pub fn blocked_alerts(&self) -> Vec<InboxEntry> {
+        self.state.blocked_entries(Moment::now())
+    }
+
+    /// The [`InboxEntry::owner`] of the alerts for the person whom that enrolment is or was for.
+    pub fn owner(&self, enrolment: u32) -> Option<u32> {
+        self.state.member.people.owner(enrolment)
+    }
+
     pub fn forks(&self) -> &[Fork] {
         &self.state.forks
     }
@@ -246,7 +277,7 @@ impl Phone {
         control: &Control,
         on_event: impl FnMut(Event),
     ) -> Result<(), Error> {
-        if options.cache.is_some() && self.status().pace.now.choice == Some(Choice::LightReads) {
+        if options.cache.is_some() && self.state.paces(Moment::now()).has_agreed_to_subscribe() {
             return Err(Error::CacheNeedsWholeReads);
         }
         let events = EventLoop::new()?;
@@ -268,6 +299,7 @@ impl Phone {
             (bookmark.get()).for_each(|it| state.announcements.heard(it));
             control.set_proxy(proxy(&state.preferences)?);
             state.consent.behind_cache = options.cache.is_some();
+            bookmark.resume_pages(&mut state.record);
             let start = state.begin_run(options.reads, Moment::now());
             state.set_zone(Zone::SYSTEM);
             Ok(start)
@@ -291,6 +323,7 @@ impl Phone {
             let reader = named("phone reader").spawn_scoped(scope, read)?;
             let keeper = named("phone keeper").spawn_scoped(scope, keep)?;
             listener.listen(control, &bookmark, on_event);
+            bookmark.close_pages();
             keeper.join().unwrap_or_else(|panic| resume_unwind(panic))?;
             Ok::<_, Error>(reader.join().unwrap_or_else(|panic| resume_unwind(panic))?)
         })?;
@@ -310,8 +343,12 @@ impl Phone {
         loop {
             (self.state.pace_question(Moment::now()).into_iter())
                 .for_each(|it| teller.tell(it, true));
-            let is_first = !verdict.is_given();
-            let (event, holds_ms) = verdict.review(&self.state, Moment::now());
+            if teller.was_overruled() {
+                verdict.note_cut_off();
+            }
+            let (is_first, now) = (!verdict.is_given(), Moment::now());
+            let (event, holds_ms) = verdict.review(&self.state, now);
+            teller.vouch(now, holds_ms);
             if let Some(event) = event {
                 if is_first {
                     wait_for_step(control, level_ms.unwrap_or(Verdict::stalls_ms(&self.state)));
@@ -327,27 +364,30 @@ impl Phone {
             let level = batch.iter().find(|it| matches!(it, (Report::Level, _)));
             level_ms = level_ms.or(level.map(|(_, at)| at.uptime_ms));
             heard.strike_from(&mut self.state.announcements);
-            let mut events = self.apply(batch, control, courier)?;
+            let tell = |state: &State, events: &mut Vec<Event>, is_stored| {
+                if let Some((lock, run_status)) = lock.zip(state.own_run_status()) {
+                    lock.publish(run_status);
+                }
+                (events.drain(..)).for_each(|event| teller.tell(event, is_stored));
+            };
+            let on_stored = |state: &State, events: &mut _| tell(state, events, true);
+            let mut events = self.apply(batch, (control, courier), on_stored)?;
             if let Some(start) = self.state.go_back(Moment::now()) {
                 // The reader goes away only after the run is stopped.
                 _ = go_back.send(start);
             }
             events.extend(self.state.storage_event());
-            if let Some((lock, run_status)) = lock.zip(self.state.own_run_status()) {
-                lock.publish(run_status);
-            }
-            let is_stored = self.state.unstored.is_none();
-            (events.into_iter()).for_each(|event| teller.tell(event, is_stored));
+            tell(&self.state, &mut events, self.state.unstored.is_none());
         }
     }
 
     fn apply(
         &mut self,
         batch: Vec<Stamped>,
-        control: &Control,
-        courier: &mut Courier,
+        (control, courier): (&Control, &mut Courier),
+        on_stored: impl FnOnce(&State, &mut Vec<Event>),
     ) -> Result<Vec<Event>, Error> {
-        self.update(true, |state| {
+        let change = |state: &mut State| {
             control.set_proxy(proxy(&state.preferences)?);
             control.offer_directories(&state.directories);
             if let Some(over) = courier.collect() {
@@ -362,7 +402,8 @@ impl Phone {
             }
             state.renew_entries(&mut events, Moment::now());
             Ok(events)
-        })
+        };
+        self.update_then(true, change, on_stored)
     }
 
     fn end_run(&mut self, posted: Vec<Attempt>) -> Result<(), Error> {
@@ -406,10 +447,19 @@ impl Phone {
         running: bool,
         change: impl FnOnce(&mut State) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.update_then(running, change, |_, _| {})
+    }
+
+    fn update_then<T>(
+        &mut self,
+        running: bool,
+        change: impl FnOnce(&mut State) -> Result<T, Error>,
+        on_stored: impl FnOnce(&State, &mut T),
+    ) -> Result<T, Error> {
         let change =
             |state: &mut State| change(state).inspect(|_| state.delete_old_alerts(Moment::now()));
         match &mut self.store {
-            Some(store) => store.update(&mut self.state, running, change),
+            Some(store) => store.update_then(&mut self.state, running, change, on_stored),
             None => change(&mut self.state),
         }
     }

@@ -9,14 +9,17 @@ use std::sync::Arc;
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Hash, PageNumber, Shard, SignedDirectory, Word,
 };
+use lantern_subscription::encrypted::{Basis, Certified, Span};
 use parking_lot::Mutex;
 
-use crate::chain::{VerifiedPage, WeakPage};
+use crate::chain::{Followed, VerifiedPage, WeakPage};
 use crate::error::Trouble;
 
 /// A lying relay could otherwise send the same page under any number of certificates.
 const MAX_CERTIFICATES: usize = 32;
 const MAX_WORDS: usize = 16;
+/// For each bucket: a few pages under each replica's certificate.
+const MAX_SPANS: usize = 32;
 
 /// Verified pages and directories. Clones share them, across threads too.
 #[derive(Clone)]
@@ -28,10 +31,17 @@ struct Known {
     pages: HashMap<(Bucket, PageNumber), (WeakPage, Vec<Certificate>)>,
     /// How many entries were left when the dead ones were last removed.
     swept_pages: usize,
+    /// The same two for the columns that subscribers look back at, by their page's head.
+    columns: HashMap<Hash, WeakPage>,
+    swept_columns: usize,
     /// By the version before, and the answer that led on from it.
     directories: HashMap<(Hash, Vec<u8>), Vec<SignedDirectory>>,
     /// The latest that have passed, each with the directory that it passed against.
     words: HashMap<Shard, VecDeque<(Hash, Word)>>,
+    /// The same for the pages of encrypted answers.
+    spans: HashMap<Bucket, VecDeque<(Hash, Span, Certified)>>,
+    /// By the version that they were made from.
+    bases: HashMap<(Hash, Bucket), Option<Arc<Basis>>>,
 }
 
 impl Pool {
@@ -76,6 +86,25 @@ impl Pool {
         Ok(verified)
     }
 
+    /// What can stand for a page of her own channels, once she has scanned it. Others with a channel in
+    /// common then hold one copy of its column, if they have verified the very same bytes.
+    pub(crate) fn columns(
+        &self,
+        own: &VerifiedPage,
+        followed: impl Iterator<Item = Followed>,
+    ) -> Option<VerifiedPage> {
+        let mut known = self.0.as_ref()?.lock();
+        if known.columns.len() > 2 * known.swept_columns {
+            known.columns.retain(|_, page| page.upgrade().is_some());
+            known.swept_columns = known.columns.len();
+        }
+        let held = known.columns.get(&own.head()).and_then(WeakPage::upgrade);
+        let pooled = held.unwrap_or_else(|| own.for_pooling());
+        known.columns.insert(own.head(), pooled.downgrade());
+        drop(known);
+        own.add_to(&pooled, followed).then_some(pooled)
+    }
+
     /// Whether it verifies.
     pub(crate) fn word(&self, directories: &Directories, shard: Shard, word: &Word) -> bool {
         let Some(known) = &self.0 else {
@@ -93,6 +122,33 @@ impl Pool {
             passed.push_front(checked);
         }
         verifies
+    }
+
+    /// `directory` is the version that it names.
+    pub(crate) fn span(&self, directory: &SignedDirectory, span: &Span) -> Option<Certified> {
+        let Some(known) = &self.0 else {
+            return span.verify(directory);
+        };
+        if let Some(passed) = known.lock().spans.get(&span.bucket)
+            && let Some(it) = (passed.iter()).find(|it| it.1 == *span && it.0 == directory.id())
+        {
+            return Some(it.2.clone());
+        }
+        let pages = span.verify(directory)?;
+        let mut known = known.lock();
+        let passed = known.spans.entry(span.bucket).or_default();
+        passed.truncate(MAX_SPANS - 1);
+        passed.push_front((directory.id(), span.clone(), pages.clone()));
+        Some(pages)
+    }
+
+    pub(crate) fn basis(&self, directory: &SignedDirectory, bucket: Bucket) -> Option<Arc<Basis>> {
+        let new = || Basis::of(directory, bucket).map(Arc::new);
+        let Some(known) = &self.0 else {
+            return new();
+        };
+        let bases = &mut known.lock().bases;
+        (bases.entry((directory.id(), bucket)).or_insert_with(new)).clone()
     }
 
     /// One version or more, from a run of changes or from a whole file.

@@ -5,22 +5,22 @@
 //! For the same reason every code is repeated alike, whether it joins or leaves.
 
 use lantern_notification::{Code, MemberCode};
-use lantern_protocol::reply_drop::{COPIES, Sealed};
+use lantern_protocol::reply_drop::{MOST_DEAD, Sealed, copies};
 use lantern_protocol::{Directories, Identity, OrganizerId, PublicKey, RelayEntry, RelayId};
 use rand::seq::SliceRandom;
 use rand::{CryptoRng, RngExt};
 use serde::{Deserialize, Serialize};
 
-/// The most relays that one attempt asks.
-const ASKED: usize = 8;
-/// After an attempt that no relay answered, while none has the code. Such attempts never run out.
-const OFFLINE_GAP_MS: u64 = 30_000;
-/// After each other attempt that left copies to place.
+/// After an attempt that fell short because relays were silent. Such attempts never run out.
+const SILENCE_GAP_MS: u64 = 30_000;
+/// After each attempt that fell short because relays refused. The last gap repeats.
 const GAPS_MS: [u64; 4] = [60_000, 600_000, 3_600_000, 21_600_000];
 /// Before each repeat, in case the drops or the organizer have lost the code. A wait is drawn from
 /// this to twice this, so that a relay cannot pair a phone's posts by their times.
 const REPEAT_DAYS: [u64; 3] = [3, 12, 48];
 const FIRST_REPEAT: usize = GAPS_MS.len() + 1;
+/// Two of three relays make a code posted. A third copy lets it outlast a lost disk beside a dead relay.
+const LEAST_ASKED: usize = 3;
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ struct Letter {
     /// The key on the slip.
     device: Option<[u8; 32]>,
     holders: Vec<RelayId>,
-    /// The next attempt's place in the schedule. Those that are not needed are skipped.
+    /// The next attempt's place in the schedule. It reaches [`FIRST_REPEAT`] once the code is posted.
     attempts: usize,
     /// When the last attempt was, and the wait for the next. `None` if there is to be none.
     next: Option<(u64, u64)>,
@@ -53,11 +53,11 @@ pub struct Posting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PostingState {
-    /// No relay has answered yet. A running phone keeps trying.
+    /// Too few relays have answered yet. A running phone keeps trying.
     Waiting,
-    /// A relay has said that it holds the code, for at least seven days.
+    /// So many relays hold the code, for at least seven days, that no later answer can pass it.
     Posted,
-    /// The relays that answered would not take it, so it should be carried by hand.
+    /// Too many relays would not take it, so it should be carried by hand.
     Refused,
 }
 
@@ -66,9 +66,11 @@ pub struct Attempt {
     code: MemberCode,
     /// The next is the last. Each is sealed afresh, so that relays cannot match them.
     unasked: Vec<(RelayEntry, Sealed)>,
+    /// So many takers make the code posted.
+    needed: usize,
     wanted: usize,
     takers: Vec<RelayId>,
-    is_answered: bool,
+    silent: usize,
     /// What each of [`REPEAT_DAYS`] counts for in the wait after it.
     day_ms: u64,
     /// The earliest date in a relay's answer.
@@ -92,7 +94,7 @@ impl Attempt {
         let asked = self.unasked.pop().map(|it| it.0.id);
         self.takers.extend(asked.filter(|_| status == 200));
         // These come from a busy relay, or from the web server before a dead one.
-        self.is_answered |= !matches!(status, 0 | 502..=504);
+        self.silent += usize::from(matches!(status, 0 | 502..=504));
     }
 }
 
@@ -127,21 +129,19 @@ impl Postbag {
         let posting = |it: &Letter| Posting {
             organizer: it.organizer,
             code: Code::from(it.code.clone()).to_string(),
-            state: match (it.holders.len(), it.attempts) {
-                (0, 0) => PostingState::Waiting,
-                (0, _) => PostingState::Refused,
-                _ => PostingState::Posted,
-            },
+            state: it.state(),
         };
         self.letters
             .iter()
-            .filter(|it| is_shown(&it.code) && !(self.by_hand && it.holders.is_empty()))
+            .filter(|it| {
+                is_shown(&it.code) && (!self.by_hand || it.state() == PostingState::Posted)
+            })
             .map(posting)
             .collect()
     }
 
     /// The attempts that are due. One that is never finished counts as unanswered.
-    /// A repeat of a code that `is_open` denies is sealed to a key that nobody has.
+    /// A later copy of a code that `is_open` denies is sealed to a key that nobody has.
     pub fn begin(
         &mut self,
         directories: &Directories,
@@ -150,7 +150,12 @@ impl Postbag {
         now_ms: u64,
         rng: &mut impl CryptoRng,
     ) -> Vec<Attempt> {
-        (self.letters.iter_mut()).for_each(|it| it.undo_early_repeat(now_ms, rng));
+        let working = directories.at_time(now_ms).working_relays();
+        let relays = Vec::from_iter(working.filter(|it| is_reachable(it)));
+        for letter in &mut self.letters {
+            letter.undo_early_repeat(now_ms, rng);
+            letter.reopen_if_short(&relays);
+        }
         let is_due = |it: &&mut Letter| {
             !self.by_hand
                 && it
@@ -158,29 +163,33 @@ impl Postbag {
                     .is_some_and(|(last, gap)| now_ms.abs_diff(last) >= gap)
         };
         let begin = |letter: &mut Letter| {
-            letter.next = Some((now_ms, OFFLINE_GAP_MS));
-            let mut relays = Vec::from_iter(directories.at_time(now_ms).working_relays());
+            letter.next = Some((now_ms, SILENCE_GAP_MS));
             let is_repeat = letter.attempts >= FIRST_REPEAT;
             let holders = if is_repeat { &[][..] } else { &letter.holders };
-            relays.retain(|it| is_reachable(it) && !holders.contains(&it.id));
+            let (needed, mut relays) = (missing(&relays, holders), relays.clone());
+            let wanted = needed.max(LEAST_ASKED.saturating_sub(holders.len()));
+            relays.retain(|it| !holders.contains(&it.id));
             relays.shuffle(rng);
             let nobody = Identity::from_seed(&rng.random()).public_key();
-            let is_cover = is_repeat && !is_open(&letter.code);
+            let is_later = is_repeat || !holders.is_empty();
+            let is_cover = is_later && !is_open(&letter.code);
             let hers = letter.key(directories).filter(|_| !is_cover);
             let seal = |it: &RelayEntry| {
                 // Otherwise an organizer whose key takes no seal would silence just her members' repeats.
-                let mut keys = hers.into_iter().chain(is_repeat.then_some(nobody));
+                let mut keys = hers.into_iter().chain(is_later.then_some(nobody));
                 Some((
                     it.clone(),
                     keys.find_map(|it| letter.code.seal(&it, rng).ok())?,
                 ))
             };
-            let unasked = Vec::from_iter(relays.into_iter().take(ASKED).filter_map(seal));
+            let asked = relays.into_iter().take(wanted + MOST_DEAD);
+            let unasked = Vec::from_iter(asked.filter_map(seal));
             Attempt {
                 code: letter.code.clone(),
-                wanted: COPIES.saturating_sub(holders.len()).min(unasked.len()),
+                needed: needed.min(unasked.len()),
+                wanted: wanted.min(unasked.len()),
                 takers: Vec::new(),
-                is_answered: unasked.is_empty(),
+                silent: 0,
                 day_ms: rng.random_range(DAY_MS..2 * DAY_MS),
                 dated_ms: None,
                 unasked,
@@ -194,28 +203,49 @@ impl Postbag {
         let Some(letter) = open.find(|it| it.code == attempt.code) else {
             return;
         };
-        let is_short = attempt.takers.len() < attempt.wanted;
-        letter.holders.extend(attempt.takers);
+        let missing = attempt.needed.saturating_sub(attempt.takers.len());
         let is_repeat = letter.attempts >= FIRST_REPEAT;
-        if !attempt.is_answered && (is_repeat || letter.holders.is_empty()) {
+        // A repeat only adds copies, so one is enough.
+        let is_done = missing == 0 || (is_repeat && !attempt.takers.is_empty());
+        letter.holders.extend(attempt.takers);
+        if !is_done && attempt.silent + attempt.unasked.len() >= missing {
             return;
         }
-        let gap_ms = match GAPS_MS.get(letter.attempts).filter(|_| is_short) {
-            Some(gap_ms) => {
-                letter.attempts += 1;
-                Some(*gap_ms)
-            }
-            None => {
-                letter.attempts = FIRST_REPEAT.max(letter.attempts + 1);
-                let days = REPEAT_DAYS.get(letter.attempts - FIRST_REPEAT);
-                days.map(|days| days * attempt.day_ms)
-            }
+        let gap_ms = if is_done || is_repeat {
+            letter.attempts = FIRST_REPEAT.max(letter.attempts + 1);
+            let days = REPEAT_DAYS.get(letter.attempts - FIRST_REPEAT);
+            days.map(|days| days * attempt.day_ms)
+        } else {
+            letter.attempts = GAPS_MS.len().min(letter.attempts + 1);
+            Some(GAPS_MS[letter.attempts - 1])
         };
         letter.next = gap_ms.map(|gap_ms| (now_ms, gap_ms));
     }
 }
 
+/// How many more of `relays` must take a code.
+fn missing(relays: &[&RelayEntry], holders: &[RelayId]) -> usize {
+    let held = relays.iter().filter(|it| holders.contains(&it.id));
+    copies(relays.len()).saturating_sub(held.count())
+}
+
 impl Letter {
+    fn state(&self) -> PostingState {
+        match self.attempts {
+            0 => PostingState::Waiting,
+            FIRST_REPEAT.. if !self.holders.is_empty() => PostingState::Posted,
+            _ => PostingState::Refused,
+        }
+    }
+
+    /// Until its first repeat a code makes up for holders that are replaced, and for a federation that grows.
+    fn reopen_if_short(&mut self, relays: &[&RelayEntry]) {
+        let is_fresh = self.attempts == FIRST_REPEAT && !self.holders.is_empty();
+        if is_fresh && !relays.is_empty() && missing(relays, &self.holders) > 0 {
+            (self.attempts, self.next) = (0, Some((0, 0)));
+        }
+    }
+
     /// A clock that has gone back by days was fast. A repeat that it brought on does not count.
     fn undo_early_repeat(&mut self, now_ms: u64, rng: &mut impl CryptoRng) {
         let was_fast = self.next.is_some_and(|it| it.0 > now_ms + DAY_MS);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::chain::{Cursor, Followed, VerifiedPage};
 use crate::consent::{Consent, Spent};
 use crate::error::Trouble;
+use crate::reader::audits::Audits;
 use crate::transport::Source;
 
 /// What a run starts from. None of it depends on what the phone has found.
@@ -20,6 +21,7 @@ pub(crate) struct Start {
     pub unconfirmed: Option<u32>,
     pub bucket: Bucket,
     pub choices: Choices,
+    pub audits: Audits,
     pub cursor: Option<Cursor>,
     /// The pages that whole reads fetch again after an upgrade, as far as the cursor has passed them.
     pub unsearched: Option<Range<u64>>,
@@ -100,6 +102,10 @@ pub(crate) enum Report {
     LaterFormat(u8),
     /// Light pages are being read whole, and this is what that has taken.
     Spent(Spent),
+    /// All that the next run must know of them.
+    Audits(Audits),
+    /// An audit has failed, so the pages from this one on, which is of that time, come again.
+    ReadAgain(PageNumber, u64),
     Left(Source, Trouble),
 }
 

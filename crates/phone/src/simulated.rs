@@ -108,6 +108,13 @@ impl SimulatedPhone {
             }
             self.state.apply(report, moment(now_ms), events)?;
         }
+        let scanned = self.state.window.pages.iter_mut().rev();
+        for page in scanned.take_while(|it| it.is_own()) {
+            match (self.pool).columns(page, self.state.member.followed(page.directory())) {
+                Some(pooled) => *page = pooled,
+                None => break,
+            }
+        }
         self.state.announcements.heard_all();
         let (event, holds_ms) = verdict.review(&self.state, moment(now_ms));
         events.extend(event);

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use lantern_protocol::feed::Signal;
 use lantern_protocol::page::{CONTEXT_BYTES, HEADER_BYTES, WITHOUT_CONTEXT};
 use lantern_protocol::{Bucket, CertifiedPage, RelayEntry, RelayId};
+use lantern_subscription::crowding::Notice;
 use lantern_subscription::{frames, wire};
 use serde::Deserialize;
 
@@ -54,6 +55,10 @@ pub trait Connection {
     }
     /// The `Date` of the answer that has begun: the server's clock, rounded down to a second.
     fn date_ms(&self) -> Option<u64> {
+        None
+    }
+    /// The latest that has come, while a subscription waited for its handshake. It is given once.
+    fn take_notice(&mut self) -> Option<Notice> {
         None
     }
     /// Whether it waits for a name or a proxy, which is not the server's fault and has its own limit.

@@ -19,6 +19,11 @@ impl Verdict {
         self.said.is_some()
     }
 
+    /// Another has told the app so.
+    pub fn note_cut_off(&mut self) {
+        self.said = Some(discriminant(&Event::CutOff));
+    }
+
     /// When a run that gets nowhere is cut off, as time since boot.
     pub fn stalls_ms(state: &State) -> u64 {
         state.heard().uptime_ms + CATCH_UP_STALL_MS

@@ -121,7 +121,7 @@ impl Certificate {
     }
 
     /// An aggregated certificate leaves out its zeros.
-    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+    pub fn encode(&self, out: &mut Vec<u8>) {
         let is_aggregated = self.is_aggregated();
         for (place, (relay, signature)) in self.0.iter().enumerate() {
             let halves = if is_aggregated && place > 0 { 1 } else { 2 };
@@ -131,7 +131,7 @@ impl Certificate {
     }
 
     /// Decodes all of `bytes`. Up to 33 signers, the length tells the two forms apart.
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
         let whole = Self::bytes(1, false);
         let each = if bytes.len().is_multiple_of(whole) {
             whole

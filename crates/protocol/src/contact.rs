@@ -14,7 +14,7 @@ const PASS_PURPOSE: &str = "lantern pass to read contacts";
 pub struct LastContact {
     /// By the relay's clock.
     pub heard_ms: u64,
-    /// None until it has said, which releases up to 0.3.0 never do.
+    /// `None` until it has said so on its latest link.
     pub release: Option<Release>,
     /// The newest round for which an agent sent this relay an offer in time.
     pub last_offer: Option<Round>,

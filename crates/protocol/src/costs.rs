@@ -14,7 +14,7 @@ const ROUND_RECORD_BYTES: usize = 64;
 /// What a phone gets with each answer: the frame's header, and what gives her the page's head.
 const ANSWER_FRAME_BYTES: usize = 24;
 /// Few members follow more than two organizers.
-const SUBSCRIPTIONS_PER_PHONE: f64 = 1.08;
+pub const SUBSCRIPTIONS_PER_PHONE: f64 = 1.08;
 
 /// The longest that any organizer's alert waits for the pages that hold it, with none ahead of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +84,8 @@ pub fn phone_bytes_a_day(settings: &Settings) -> f64 {
     }
 }
 
-fn a_day(settings: &Settings, write_bytes: usize) -> f64 {
+/// The TCP payload of one write of that size for each page.
+pub fn a_day(settings: &Settings, write_bytes: usize) -> f64 {
     egress::with_tls(write_bytes) as f64 * pages_per_s(settings) * DAY_S
 }
 

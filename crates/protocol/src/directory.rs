@@ -6,11 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Layout, OrganizerEntry, OrganizerId, PublicKey, RelayEntry, RelayId, Repair, Round,
-    Selection, Settings, Shard, SignedDirectory,
+    Settings, Shard, SignedDirectory,
 };
-
-/// Releases up to 0.4.0 named no selection, and had a committee with so many.
-const COMMITTEE_COOPERATIVES: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
@@ -157,8 +154,6 @@ impl Directory {
             ..self.clone()
         };
         copy.drop_unused();
-        // Left unnamed, it would change with the number of relays.
-        copy.settings.selection = Some(self.selection());
         copy
     }
 
@@ -209,19 +204,6 @@ impl Directory {
     pub fn are_independent(&self, one: RelayId, other: RelayId) -> bool {
         let pair = self.relay(one).zip(self.relay(other));
         pair.is_some_and(|(one, other)| one.cooperative != other.cooperative)
-    }
-
-    /// The selection in force: the one that the settings name, or else the one that their release had.
-    pub fn selection(&self) -> Selection {
-        match self.settings.selection {
-            Some(selection) => selection,
-            None if self.settings.replicas >= 3
-                && self.cooperatives() >= COMMITTEE_COOPERATIVES =>
-            {
-                Selection::Committee
-            }
-            None => Selection::Rota,
-        }
     }
 
     /// How many of an organizer's `listed` lanes can count in one round at the full pace.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Hash, OrganizerId, PaceFor, PublicKey, Selection};
+use crate::{Directory, Hash, OrganizerId, PaceFor, PublicKey};
 
 /// An organizer gets a channel for every so many members that she has in an average bucket.
 pub const CHANNEL_MEMBERS: u32 = 32;
@@ -149,15 +149,13 @@ impl Directory {
             (PaceFor::Whole, None, None) => Ok(()),
             // With no organizer yet, a page has one column that is nobody's.
             (PaceFor::Light, Some(layout), Some(1..))
-                if settings.pace == layout.channels().max(1)
-                    && settings.selection == Some(Selection::Rota)
-                    && settings.budget.is_none() =>
+                if settings.pace == layout.channels().max(1) && settings.budget.is_none() =>
             {
                 Ok(())
             }
             (PaceFor::Whole, ..) => Err("only the light pace has a layout, or rounds with no page"),
             (PaceFor::Light, ..) => Err(
-                "the light pace needs a rota, no budget, the rounds between pages, and a column for each channel",
+                "the light pace needs no budget, the rounds between pages, and a column for each channel",
             ),
         }
     }

@@ -9,10 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{
-    Bucket, Directory, Hash, OrganizerId, Page, RecordFormat, Selection, Settings, Shard,
-    SignedDirectory,
-};
+use crate::{Bucket, Directory, Hash, OrganizerId, Page, Settings, Shard, SignedDirectory};
 
 /// What one organizer gives for one shard and round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +109,7 @@ fn place_bytes(settings: &Settings, shard: Shard) -> usize {
 impl Directory {
     /// Whether its pages are [placed](crate::Places).
     pub fn places_pages(&self) -> bool {
-        self.selection() == Selection::Rota && self.settings.record_format >= RecordFormat::Revised
+        !self.settings.has_old_records()
     }
 }
 
@@ -135,10 +132,13 @@ impl OfferTree {
     pub fn of(pages: &[Page], directory: &SignedDirectory) -> Option<Self> {
         let organizers = directory.organizers.iter();
         let mut hashers = Vec::from_iter(organizers.map(|it| OfferHasher::new(directory, it.id)));
+        let mut owners = BTreeMap::new();
         for page in pages {
             let (places, columns) = (page.places.as_ref()?, Vec::from_iter(page.columns()));
-            for (listed, hers) in directory.owners(places.turn, columns.len()) {
-                for (column, place) in hers.into_iter().zip(0..=u16::MAX) {
+            let owners = (owners.entry((places.turn, columns.len())))
+                .or_insert_with(|| directory.owners(places.turn, columns.len()));
+            for (&listed, hers) in &*owners {
+                for (&column, place) in hers.iter().zip(0..=u16::MAX) {
                     if !places.is_absent(column) {
                         hashers[listed].add(page.header.bucket, place, columns[column]);
                     }

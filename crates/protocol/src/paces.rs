@@ -1,22 +1,16 @@
 //! The roster sizes that a layout is drawn from, and going from one pace to the other.
 
-use std::collections::HashSet;
-
-use crate::{
-    CHANNEL_MEMBERS, Directory, Layout, OrganizerId, PaceFor, Selection, Settings, Shard, sizing,
-};
+use crate::{CHANNEL_MEMBERS, Directory, Layout, OrganizerId, PaceFor, Settings, Shard, sizing};
 
 /// A listed roster is a multiple of this many members for each bucket. It divides [`CHANNEL_MEMBERS`],
 /// so rounding costs no channel, and the figure tells little more than her channels and lanes do.
 const ROSTER_STEP: u32 = 8;
 
 impl Settings {
-    /// A stated roster size, as the directory makes it public. `None` while phones of earlier releases
-    /// must be able to rebuild her entry.
-    pub fn listed_roster(&self, stated: u32) -> Option<u32> {
+    /// A stated roster size, as the directory makes it public.
+    pub fn listed_roster(&self, stated: u32) -> u32 {
         let step = ROSTER_STEP * u32::from(self.buckets);
-        let listed = stated.max(1).div_ceil(step).saturating_mul(step);
-        (self.record_format >= sizing::FORMAT).then_some(listed)
+        stated.max(1).div_ceil(step).saturating_mul(step)
     }
 }
 
@@ -69,7 +63,7 @@ impl Directory {
 
     pub fn set_layout(&mut self, layout: Layout) {
         let settings = &mut self.settings;
-        (settings.pace_for, settings.selection) = (PaceFor::Light, Some(Selection::Rota));
+        settings.pace_for = PaceFor::Light;
         settings.pace = layout.channels().max(1);
         self.layout = Some(layout);
     }
@@ -89,7 +83,10 @@ impl Directory {
 
     /// How many cooperatives must act together to read a subscription in this shard.
     pub fn colluders(&self, shard: Shard) -> usize {
-        let cooperatives = HashSet::<&str>::from_iter(self.cooperatives_holding(shard));
+        let mut cooperatives = Vec::with_capacity(self.replicas(shard).len());
+        cooperatives.extend(self.cooperatives_holding(shard));
+        cooperatives.sort_unstable();
+        cooperatives.dedup();
         cooperatives.len().min(self.settings.majority())
     }
 

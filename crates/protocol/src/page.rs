@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::merkle;
+use crate::old;
 use crate::{
     Bucket, Certificate, CertificateError, Directory, Hash, PageNumber, Places, Round, Settings,
     Shard,
@@ -39,7 +39,7 @@ pub struct Page {
     pub column_bytes: u16,
     /// The columns, back to back.
     pub body: Bytes,
-    /// `None` if a committee chose the page, and before record format 4.
+    /// `None` before record format 4.
     pub places: Option<Places>,
 }
 
@@ -69,22 +69,10 @@ impl Page {
 
     /// The hash that replicas sign and that the next page names.
     pub fn head(&self, directory: &Directory) -> Hash {
-        if let Some(body) = self.body_hash() {
-            return self
-                .header
-                .placed_head(directory, self.columns().len(), &body);
+        match self.body_hash() {
+            Some(body) => (self.header).placed_head(directory, self.columns().len(), &body),
+            None => old::head::of(self, directory),
         }
-        let header = self.header.encode(self.column_bytes, self.columns().len());
-        let root = merkle::root(&self.header.previous, self.columns());
-        let start_bytes = usize::from(directory.settings.digest_bytes.min(self.column_bytes));
-        let starts = Vec::from_iter(self.columns().map(|column| &column[..start_bytes])).concat();
-        Hash::of(&[
-            b"lantern page\0",
-            &directory.federation.0,
-            &header,
-            &root,
-            &starts,
-        ])
     }
 }
 
@@ -129,7 +117,7 @@ impl Header {
     }
 
     /// `None` if the page is not of this version of the directory.
-    fn shard(&self, directory: &Directory) -> Option<Shard> {
+    pub fn shard(&self, directory: &Directory) -> Option<Shard> {
         let fits = self.directory == directory.version && self.round >= directory.activation;
         directory.settings.shard_of(self.bucket).filter(|_| fits)
     }

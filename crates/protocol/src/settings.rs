@@ -44,9 +44,9 @@ pub struct Settings {
     pub budget: Option<Budget>,
     #[serde(default, skip_serializing_if = "RecordFormat::is_long")]
     pub record_format: RecordFormat,
-    /// `None`, which releases up to 0.4.0 wrote, follows the federation's size: see [`crate::Directory::selection`].
+    /// Nothing acts on it. Releases up to 0.5.0 could choose columns in another way than the rota.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub selection: Option<Selection>,
+    pub selection: Option<String>,
     /// The uplink that the pace was fitted to, and that a relay assumes unless it is told its own.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_mbit: Option<u32>,
@@ -117,16 +117,6 @@ impl From<RecordFormat> for u8 {
     }
 }
 
-/// How pages are filled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Selection {
-    /// Releases up to 0.5.0 could have four relays choose the columns. This one then makes no page.
-    Committee,
-    /// Lanes get the page in a fixed public order, which shows nothing of what is sent.
-    Rota,
-}
-
 impl Settings {
     /// Bounds a page, and so what any reader must buffer.
     pub const MAX_PAGE_COLUMN_BYTES: usize = 1 << 20;
@@ -162,6 +152,11 @@ impl Settings {
             (shard * u32::from(self.buckets)).div_ceil(self.shards.into()) as u16
         };
         (first(shard.0)..first(shard.0.saturating_add(1))).map(Bucket)
+    }
+
+    /// Whether its pages can only be read. Agents hold their alerts meanwhile.
+    pub fn has_old_records(&self) -> bool {
+        self.record_format < RecordFormat::Revised
     }
 
     pub fn majority(&self) -> usize {

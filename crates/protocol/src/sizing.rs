@@ -5,9 +5,9 @@
 pub use crate::egress::DEFAULT_UPLINK_MBIT;
 pub use crate::lanes::MIN_COLUMNS;
 pub use crate::settings::digest_bytes_of;
-use crate::{CertifiedPage, RecordFormat, RelayEntry, Selection, Settings, egress};
+use crate::{RecordFormat, RelayEntry, Settings, egress};
 
-/// The record of new federations, and of those that upgrade.
+/// The only record format that this release writes.
 pub const FORMAT: RecordFormat = RecordFormat::Revised;
 /// The senders that a surge is sized for.
 const PEAK_SENDERS: f64 = 300.0;
@@ -23,59 +23,29 @@ const USUAL_LIST: f64 = 0.4;
 /// Of a stream's column, and of one recipient in it.
 const SALT_BYTES: u16 = 9;
 const RECORD_BYTES: u16 = 15;
-
-/// What sizing knows of a record format. A text is taken to be 280 bytes that do not compress.
-struct Costs {
-    /// The width that packs best: see journal/packing.md.
-    column_bytes: u16,
-    /// Bucket bytes for one more recipient of a shared text.
-    recipient_bytes: f64,
-    /// Bucket bytes for one more alert, with the room that it leaves empty in its last column.
-    alert_bytes: f64,
-    /// Column bytes that hold an alert to one person.
-    lone_alert_bytes: u16,
-    /// The pace carries the peak in this time, where the uplinks allow. It is under the peak's two
-    /// minutes, for lost rounds, and short records spend what they save on a shorter wait.
-    peak_ms: f64,
-}
-
-const fn costs(format: RecordFormat) -> Costs {
-    match format {
-        RecordFormat::Long => Costs {
-            column_bytes: 402,
-            recipient_bytes: 41.0,
-            alert_bytes: 540.0,
-            lone_alert_bytes: 402,
-            peak_ms: 102_000.0,
-        },
-        RecordFormat::Short => Costs {
-            column_bytes: 224,
-            recipient_bytes: 25.0,
-            alert_bytes: 420.0,
-            lone_alert_bytes: 402,
-            peak_ms: 75_000.0,
-        },
-        RecordFormat::Bundled | RecordFormat::Revised => Costs {
-            column_bytes: 204,
-            recipient_bytes: 20.0,
-            alert_bytes: 420.0,
-            lone_alert_bytes: 402,
-            peak_ms: 75_000.0,
-        },
-    }
-}
+/// The width that packs best: see journal/packing.md.
+const COLUMN_BYTES: u16 = 204;
+/// Bucket bytes for one more recipient of a shared text.
+const RECIPIENT_BYTES: f64 = 20.0;
+/// Bucket bytes for one more alert, with the room that it leaves empty in its last column. A text is
+/// taken to be 280 bytes that do not compress.
+const ALERT_BYTES: f64 = 420.0;
+/// Column bytes that hold an alert to one person.
+const LONE_ALERT_BYTES: u16 = 402;
+/// The pace carries the peak in this time, where the uplinks allow. It is under the peak's two minutes,
+/// for lost rounds.
+const PEAK_MS: f64 = 75_000.0;
 
 impl Settings {
     /// The default settings for a federation of this many relays, at ε = 0.
     pub fn sized_for(relays: u16, peak: u32) -> Self {
-        let column_bytes = costs(FORMAT).column_bytes;
         let mut settings = Self {
             buckets: 256,
             shards: relays.clamp(1, 256),
             replicas: replicas(relays.into()),
             round_ms: 2000,
-            column_bytes,
-            digest_bytes: digest_bytes_of(FORMAT, column_bytes),
+            column_bytes: COLUMN_BYTES,
+            digest_bytes: digest_bytes_of(FORMAT, COLUMN_BYTES),
             parcel_buckets: None,
             peak,
             pace: 1,
@@ -84,7 +54,7 @@ impl Settings {
             retention_rounds: None,
             budget: None,
             record_format: FORMAT,
-            selection: Some(Selection::Rota),
+            selection: Some("rota".into()),
             uplink_mbit: None,
             members: None,
             page_lag_ms: None,
@@ -101,27 +71,6 @@ impl Settings {
         self.column_bytes = column_bytes;
         self.digest_bytes = digest_bytes_of(format, column_bytes);
     }
-
-    /// Changes to the current records. Pages grow by half a percent at most, unless they had a single column.
-    pub fn shorten_records(&mut self) {
-        let costs = costs(FORMAT);
-        let page_bytes = u32::from(self.pace) * u32::from(self.column_bytes);
-        let most_bytes = CertifiedPage::wire_bytes(self, self.pace) * 201 / 200;
-        let narrowest = costs.lone_alert_bytes.div_ceil(MIN_COLUMNS / 2);
-        let width = (page_bytes / u32::from(MIN_COLUMNS))
-            .clamp(narrowest.into(), costs.column_bytes.into());
-        self.set_columns(FORMAT, width as u16);
-        let fits = |pace: &u16| CertifiedPage::wire_bytes(self, *pace) <= most_bytes;
-        self.pace = (MIN_COLUMNS..u16::MAX)
-            .take_while(fits)
-            .last()
-            .unwrap_or(MIN_COLUMNS);
-    }
-}
-
-/// The width that packs best.
-pub const fn column_bytes(format: RecordFormat) -> u16 {
-    costs(format).column_bytes
 }
 
 /// The replicas of each shard in a federation of this many cooperatives.
@@ -139,7 +88,7 @@ pub fn replicas(cooperatives: usize) -> u8 {
 
 /// The most columns that an alert of 280 bytes to one person takes. A correction of over 273 may take one more.
 pub fn lone_alert_columns(settings: &Settings) -> u16 {
-    (costs(settings.record_format).lone_alert_bytes).div_ceil(settings.column_bytes)
+    LONE_ALERT_BYTES.div_ceil(settings.column_bytes)
 }
 
 /// The most lanes that an organizer is listed with.
@@ -154,9 +103,8 @@ pub fn usable_lanes(settings: &Settings, lanes: u16) -> u16 {
 
 /// Bytes in each bucket that carry `notifications` with 280-byte texts from `alerts` senders.
 pub fn bucket_bytes(settings: &Settings, notifications: f64, alerts: f64) -> f64 {
-    let costs = costs(settings.record_format);
     let recipients = notifications / f64::from(settings.buckets);
-    recipients * costs.recipient_bytes + recipients.min(alerts) * costs.alert_bytes
+    recipients * RECIPIENT_BYTES + recipients.min(alerts) * ALERT_BYTES
 }
 
 /// How long the peak takes at the settings' pace, from many senders and with no audience keys.
@@ -170,7 +118,7 @@ fn peak_columns(settings: &Settings) -> f64 {
 
 /// The pace that the peak needs, whatever the uplinks. Call it again after changing a setting.
 pub fn pace(settings: &Settings) -> u16 {
-    let rounds = costs(settings.record_format).peak_ms / f64::from(settings.round_ms);
+    let rounds = PEAK_MS / f64::from(settings.round_ms);
     ((peak_columns(settings) / rounds).ceil() as u16).max(MIN_COLUMNS)
 }
 
@@ -260,6 +208,7 @@ fn lanes_in_a_round(settings: &Settings, roster: u32, all_rosters: u64) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::CertifiedPage;
 
     fn city(uplink_mbit: u32) -> Settings {
         let mut settings = Settings {
@@ -284,49 +233,6 @@ mod tests {
         assert_eq!(page / 2, 2245);
         assert_eq!(city(10_000).pace, pace(&city(10_000)));
         assert_eq!(city(1).pace, MIN_COLUMNS);
-    }
-
-    #[test]
-    fn short_records_take_no_more_bytes_and_hold_a_lone_alert() {
-        for pace in 2..40 {
-            // No release with long records had six.
-            let mut long = Settings {
-                pace,
-                replicas: 5,
-                ..Settings::sized_for(48, 1)
-            };
-            long.set_columns(RecordFormat::Long, 402);
-            let mut short = long.clone();
-            short.shorten_records();
-            assert_eq!(short.check(), Ok(()));
-            // At these paces, that half a percent saves a whole column.
-            let growth = if (11..=16).contains(&pace) {
-                1.005
-            } else {
-                1.0
-            };
-            assert!(
-                egress::stream_bytes_per_s(&short) <= egress::stream_bytes_per_s(&long) * growth
-            );
-            assert!(short.pace >= MIN_COLUMNS && usable_lanes(&short, 1) <= MIN_COLUMNS / 2);
-        }
-    }
-
-    #[test]
-    fn a_city_of_format_2_upgrades_to_what_a_new_one_has() {
-        let mut new = Settings {
-            replicas: 5,
-            ..city(1000)
-        };
-        new.pace = fitting_pace(&new, 48, pace(&new));
-        let mut old = Settings {
-            pace: 20,
-            ..new.clone()
-        };
-        old.set_columns(RecordFormat::Short, 224);
-        old.shorten_records();
-        assert_eq!(old, new);
-        assert_eq!(old.pace, 22);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::founding::{Request, RequestError, Role};
 use lantern_protocol::{
     Bucket, Changes, Directories, Directory, DirectoryError, DirectoryStore, Identity, OrganizerId,
-    RecordFormat, Round, Selection, Settings, SignedDirectory,
+    RecordFormat, Round, Settings, SignedDirectory,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -198,39 +198,6 @@ fn altered_changes_are_refused_and_relays_take_no_abridged_directory() {
         String::from_utf8_lossy(rebuilt.bytes()).replace("-abridged-directory-1", "-directory-2");
     let outcome = SignedDirectory::parse(relabelled.into());
     assert!(matches!(outcome, Err(DirectoryError::BadSignature)));
-}
-
-fn named(relays: u16, selection: Option<Selection>) -> Result<SignedDirectory, DirectoryError> {
-    let local = found(relays, 1);
-    let mut directory = (*local.directory).clone();
-    directory.settings.selection = selection;
-    directory.sign(&local.federation)
-}
-
-#[test]
-fn a_committee_is_had_by_name_or_from_an_earlier_releases_directory() {
-    for relays in [2, 4, 5, 48] {
-        assert_eq!(found(relays, 1).directory.selection(), Selection::Rota);
-    }
-    let committee = Some(Selection::Committee);
-    assert_eq!(
-        named(5, committee).unwrap().selection(),
-        Selection::Committee
-    );
-    assert_eq!(named(4, None).unwrap().selection(), Selection::Rota);
-    let unnamed = named(5, None).unwrap();
-    assert_eq!(unnamed.selection(), Selection::Committee);
-    assert_eq!(
-        unnamed.successor(Round(10)).selection(),
-        Selection::Committee
-    );
-}
-
-#[test]
-fn an_earlier_releases_rota_stays_one_when_the_federation_grows() {
-    let mut grown = named(4, None).unwrap().successor(Round(10));
-    grown.relays = found(8, 1).directory.relays.clone();
-    assert_eq!(grown.selection(), Selection::Rota);
 }
 
 #[test]

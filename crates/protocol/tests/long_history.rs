@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use lantern_local_federation::founding;
 use lantern_protocol::{
-    Directories, Identity, OrganizerEntry, OrganizerId, Release, Round, Settings, SignedDirectory,
+    Directories, Identity, OrganizerEntry, OrganizerId, Round, Settings, SignedDirectory,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -115,7 +115,7 @@ fn a_run_ends_before_an_altered_line_and_a_damaged_store_is_refused() {
 fn a_relay_passes_on_only_changes_and_the_receiver_checks_the_whole_file() {
     let (history, _) = history(100);
     let mut agent = first_of(&history);
-    let passed = |version| history.to_pass_on(version, Release::this()).unwrap();
+    let passed = |version| history.to_pass_on(version).unwrap();
     assert!(agent.verify_passed(passed(3)).is_err());
     for at in (0..passed(2).len()).step_by(5) {
         let mut altered = passed(2).to_vec();
@@ -133,10 +133,6 @@ fn a_relay_passes_on_only_changes_and_the_receiver_checks_the_whole_file() {
                 (file.clone(), is_new)
             );
         }
-        assert_eq!(
-            history.to_pass_on(version.version, Release(9, 0, 0)),
-            Some(file)
-        );
     }
 }
 

@@ -34,6 +34,10 @@ impl Feed {
         Self { wanted, next }
     }
 
+    pub fn skip_to_newest(&mut self, held: Range<u64>) {
+        self.next = self.next.max(held.end.saturating_sub(1));
+    }
+
     pub fn poll(&mut self, held: Range<u64>) -> Option<Due> {
         let number = (self.next.max(held.start)..held.end).next()?;
         self.next = number + 1;

@@ -92,7 +92,11 @@ impl Gathering {
 
     /// Once the round has ended, its proposal or why it has none. `version` is of the directory that
     /// governs the round, as far as is known now.
-    pub fn advance(&mut self, version: u32, now_ms: u64) -> Option<Result<Output, &'static str>> {
+    pub fn advance(
+        &mut self,
+        version: u32,
+        (now_ms, lag_ms): (u64, u64),
+    ) -> Option<Result<Output, &'static str>> {
         let (offers, missing) = (self.offers.len(), self.awaited.len());
         let is_nearly_full = offers > 0 && missing * STRAGGLER_DIVISOR <= missing + offers;
         self.nearly_full_ms = is_nearly_full.then(|| self.nearly_full_ms.unwrap_or(now_ms));
@@ -104,7 +108,7 @@ impl Gathering {
             // The log would refuse it, and the next round can make it up if that is known now.
             Some(Err("the directory changed"))
         } else {
-            (now_ms >= self.closing_ms()).then(|| Ok(self.proposal()))
+            (now_ms >= self.closing_ms(lag_ms)).then(|| Ok(self.proposal()))
         }
     }
 
@@ -113,8 +117,9 @@ impl Gathering {
     }
 
     /// Stragglers get their time from the other offers' arrival too, or a leader whose clock is ahead
-    /// would leave them out.
-    pub fn closing_ms(&self) -> u64 {
+    /// would leave them out. They get the relay's own `lag_ms` as well, for as long as the round could still
+    /// be published.
+    pub fn closing_ms(&self, lag_ms: u64) -> u64 {
         let schedule = &self.schedule;
         let nearly_ms = self.nearly_full_ms.map(|ms| ms + schedule.eighth_ms);
         // At the light pace an agent who is left out has her next turn in the next page, and one who is
@@ -123,11 +128,12 @@ impl Gathering {
             .half_full_ms
             .filter(|_| self.directory.layout.is_some());
         let half_ms = half_ms.map(|ms| ms + 2 * schedule.eighth_ms);
-        match nearly_ms.into_iter().chain(half_ms).min() {
-            _ if self.awaited.is_empty() => schedule.offer_ms,
+        let usual_ms = match nearly_ms.into_iter().chain(half_ms).min() {
+            _ if self.awaited.is_empty() => return schedule.offer_ms,
             Some(ms) => ms.clamp(schedule.close_ms, schedule.last_close_ms),
             None => schedule.last_close_ms,
-        }
+        };
+        (usual_ms + lag_ms).min(schedule.slow_close_ms)
     }
 
     fn proposal(&self) -> Output {

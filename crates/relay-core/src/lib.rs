@@ -9,6 +9,7 @@
 
 mod feed;
 mod gathering;
+mod lag;
 mod output;
 mod pace;
 mod relay;
@@ -16,6 +17,7 @@ mod rounds;
 mod turns;
 
 pub use feed::{Due, Feed, Wanted};
+pub use lag::LOOK_EVERY_MS;
 pub use output::Output;
 pub use pace::{LEAST_CARRIED_PERCENT, skips};
 pub use relay::{Core, Input};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lantern_budget::{NoiseScale, Sums};
-use lantern_protocol::{PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{PublicKey, RelayId, Round, Shard, Stretch};
 use lantern_replica::Placing;
 use lantern_round::{Refusal, ToAgent};
 
@@ -25,6 +25,8 @@ pub enum Output {
     Draw(NoiseScale),
     /// The budget's sums have changed. They are public, and should outlast a restart.
     Sums(Sums),
+    /// The relay's own has changed. Pass it on to the links and the replicas.
+    Stretch(Stretch),
     /// For the operator: a round that this relay led has ended so long after its offer time.
     Ended {
         shard: Shard,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lantern_budget::Sums;
 use lantern_protocol::sizing::MIN_COLUMNS;
-use lantern_protocol::{Directory, Round, Shard};
+use lantern_protocol::{Directory, Round, Shard, Stretch};
 use lantern_replica::Status;
 
 /// A stranger can make uplinks short, so they skip every second round at most.
@@ -16,6 +16,9 @@ pub(crate) struct Surroundings<'a> {
     pub sums: &'a Sums,
     /// How much of the full pace the federation's uplinks carry.
     pub carried_percent: u8,
+    pub stretch: Stretch,
+    /// All that agents sent up to this long ago has been taken in.
+    pub backlog_ms: u64,
 }
 
 /// What a leader makes of a round's pace.
@@ -29,6 +32,11 @@ pub(crate) struct Pace {
 }
 
 impl Surroundings<'_> {
+    /// How much later than usual an offer may be taken in, through no fault of the agent's.
+    pub fn lag_ms(&self) -> u64 {
+        self.stretch.extra_ms(Stretch::USUAL_LAG_MS) + self.backlog_ms
+    }
+
     pub fn pace(&self, directory: &Directory, shard: Shard, round: Round) -> Pace {
         let (full, budgeted) = (directory.settings.pace, self.sums.pace(directory, round));
         let columns = budgeted.max(MIN_COLUMNS).min(full);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_budget::{Counter, Noise, Outgoing, Recipient, Sums};
-use lantern_protocol::{Directories, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{Directories, PublicKey, RelayId, Round, Shard, Stretch};
 use lantern_replica::Status;
 use lantern_round::{Offer, Refusal, ToAgent};
 use rand::CryptoRng;
 
+use crate::lag::Lag;
 use crate::output::Output;
 use crate::pace::Surroundings;
 use crate::rounds::Rounds;
@@ -22,6 +23,12 @@ pub enum Input {
     /// The percentage of the full pace that the federation's uplinks carry. Under 100, rounds are
     /// skipped, and at most every second one.
     Carried(u8),
+    /// The longest that an input or a timer has waited since the last of these, or that the relay has gone
+    /// without [a look](crate::LOOK_EVERY_MS), and how long the oldest frame from an agent has been waiting.
+    Waits {
+        longest_ms: u64,
+        backlog_ms: u64,
+    },
     AgentLinked(PublicKey),
     AgentUnlinked(PublicKey),
     Offer(PublicKey, Shard, Round, Offer),
@@ -40,6 +47,9 @@ pub struct Core {
     directories: Arc<Directories>,
     replicas: BTreeMap<Shard, Status>,
     carried_percent: u8,
+    lag: Lag,
+    stretch: Stretch,
+    backlog_ms: u64,
     rounds: Rounds,
     counter: Counter,
     /// The round whose start the counter was last told of.
@@ -63,6 +73,9 @@ impl Core {
             directories,
             replicas: BTreeMap::new(),
             carried_percent: 100,
+            lag: Lag::default(),
+            stretch: Stretch::NONE,
+            backlog_ms: 0,
             counter: Counter::new(me, sums.clone(), rng),
             counted: None,
             announced: sums,
@@ -78,10 +91,20 @@ impl Core {
             }
             Input::Replicas(replicas) => self.replicas = replicas,
             Input::Carried(percent) => self.carried_percent = percent,
+            Input::Waits {
+                longest_ms,
+                backlog_ms,
+            } => {
+                self.lag.note(longest_ms, now_ms);
+                self.backlog_ms = backlog_ms;
+                if std::mem::replace(&mut self.stretch, self.lag.stretch()) != self.stretch {
+                    self.outputs.push_back(Output::Stretch(self.stretch));
+                }
+            }
             Input::AgentLinked(agent) => self.rounds.handle_linked(agent, now_ms),
             Input::AgentUnlinked(agent) => self.rounds.handle_unlinked(&agent),
             Input::Offer(agent, shard, round, offer) => {
-                self.rounds.handle_offer(agent, shard, round, offer);
+                (self.rounds).handle_offer(agent, (shard, round), offer, self.stretch);
             }
             Input::AgentBudget(agent, message) => {
                 if let Some(entry) = self.directories.at_time(now_ms).organizer_with_key(&agent) {
@@ -121,8 +144,15 @@ impl Core {
             replicas: &self.replicas,
             sums: self.counter.sums(),
             carried_percent: self.carried_percent,
+            stretch: self.stretch,
+            backlog_ms: self.backlog_ms,
         });
         wake_ms.map_or(next_round_ms, |wake_ms| wake_ms.min(next_round_ms))
+    }
+
+    /// For how much of the last seconds the relay has kept something waiting. Pass it on to the replicas.
+    pub fn behind_percent(&self) -> u8 {
+        self.lag.behind_percent()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -159,8 +189,6 @@ fn explain(cause: lantern_replica::Refusal) -> Refusal {
         Cause::Recovering => Refusal::CatchingUp,
         Cause::DiskFull => Refusal::DiskFull,
         Cause::Overloaded | Cause::Stuck => Refusal::Overloaded,
-        Cause::StaleRound | Cause::FutureRound | Cause::Malformed | Cause::Unattested => {
-            Refusal::Aborted
-        }
+        Cause::StaleRound | Cause::FutureRound | Cause::Malformed => Refusal::Aborted,
     }
 }

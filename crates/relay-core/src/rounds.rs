@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lantern_protocol::{Directories, PublicKey, RelayId, Round, Shard};
+use lantern_protocol::{Directories, PublicKey, RelayId, Round, Shard, Stretch};
+use lantern_replica::Status;
 use lantern_round::{Offer, Refusal, Schedule, ToAgent};
 
 use crate::gathering::Gathering;
@@ -70,10 +71,18 @@ impl Rounds {
         (self.open.values_mut()).for_each(|it| it.stop_awaiting(agent));
     }
 
-    pub fn handle_offer(&mut self, agent: PublicKey, shard: Shard, round: Round, offer: Offer) {
+    pub fn handle_offer(
+        &mut self,
+        agent: PublicKey,
+        (shard, round): (Shard, Round),
+        offer: Offer,
+        stretch: Stretch,
+    ) {
         let outcome = match (self.open.get_mut(&(shard, round)), self.leads.get(&shard)) {
             (Some(gathering), _) => gathering.handle_offer(agent, offer),
             (None, Some(lead)) if lead.failed == Some(round) => Err(Refusal::Aborted),
+            // It may have been held up here, and she would take that for a thin link.
+            (None, _) if stretch > Stretch::NONE => Err(Refusal::Overloaded),
             (None, Some(lead)) if lead.begun >= Some(round) => Err(Refusal::Late),
             (None, _) => Err(Refusal::NotInvited),
         };
@@ -99,7 +108,8 @@ impl Rounds {
         let now_ms = surroundings.now_ms;
         // The clock may have been set back.
         self.started_ms = self.started_ms.min(now_ms);
-        if now_ms > std::mem::replace(&mut self.looked_ms, now_ms) + PAUSE_MS {
+        let pause_ms = PAUSE_MS * surroundings.stretch.factor();
+        if now_ms > std::mem::replace(&mut self.looked_ms, now_ms) + pause_ms {
             self.resumed_ms = now_ms;
         }
         let wary = self.resumed_ms..self.resumed_ms + WARY_MS;
@@ -114,12 +124,13 @@ impl Rounds {
             } else if status.refusal.is_none()
                 && (schedule.start_ms..schedule.last_start_ms).contains(&now_ms)
                 && !wary.contains(&now_ms)
+                && self.has_time(round, status, surroundings)
             {
                 self.begin(shard, round, surroundings);
             }
         }
-        self.advance(now_ms);
-        wakes.extend(self.open.values().map(Gathering::closing_ms));
+        self.advance(now_ms, surroundings.lag_ms());
+        wakes.extend((self.open.values()).map(|it| it.closing_ms(surroundings.lag_ms())));
         wakes.into_iter().filter(|ms| *ms > now_ms).min()
     }
 
@@ -127,11 +138,27 @@ impl Rounds {
         self.outputs.pop_front()
     }
 
+    /// Relays that are short of time first finish what they have, but for the round just before, or the last
+    /// page if that is committed and cannot be lost. A round that is never begun costs nothing, and one
+    /// that is lost costs as much as a page.
+    fn has_time(&self, round: Round, status: &Status, surroundings: &Surroundings) -> bool {
+        let is_recent = |other: Round| other.next() >= round;
+        let page_rounds = self.directories.at(round).settings.page_rounds();
+        let may_overlap = status.logged_round.is_some_and(|logged| {
+            is_recent(logged)
+                || status.last_round == Some(logged) && logged.0 + page_rounds >= round.0
+        });
+        let is_clear = surroundings.backlog_ms <= Stretch::USUAL_LAG_MS
+            && self.open.keys().all(|(_, other)| is_recent(*other));
+        (surroundings.stretch == Stretch::NONE || is_clear)
+            && status.slow_rounds <= may_overlap.into()
+    }
+
     /// Invites the round's agents, unless that is done or the round is to have no page.
     fn begin(&mut self, shard: Shard, round: Round, surroundings: &Surroundings) {
         let (directory, now_ms) = (self.directories.at(round), surroundings.now_ms);
         let lead = self.leads.entry(shard).or_default();
-        if lead.begun == Some(round) || directory.is_on_a_committee() {
+        if lead.begun == Some(round) {
             return;
         }
         let pace = surroundings.pace(directory, shard, round);
@@ -155,9 +182,10 @@ impl Rounds {
         self.open.insert((shard, round), gathering);
     }
 
-    fn advance(&mut self, now_ms: u64) {
+    fn advance(&mut self, now_ms: u64, lag_ms: u64) {
         self.open.retain(|&(shard, round), gathering| {
-            let Some(ending) = gathering.advance(self.directories.at(round).version, now_ms) else {
+            let version = self.directories.at(round).version;
+            let Some(ending) = gathering.advance(version, (now_ms, lag_ms)) else {
                 return true;
             };
             let failure = ending.as_ref().err().copied();

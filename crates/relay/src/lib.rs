@@ -30,6 +30,7 @@ mod room;
 mod rounds;
 mod shards;
 mod versions;
+pub mod visit;
 mod witness;
 
 pub use error::Error;

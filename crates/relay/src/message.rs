@@ -42,6 +42,14 @@ pub enum Call {
 }
 
 impl Call {
+    /// How long it may wait for others to share its packet.
+    pub(crate) fn leeway_ms(&self) -> u64 {
+        match self {
+            Self::Raft { message, .. } => lantern_replica::leeway_ms(message),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn order(&self) -> Order {
         match self {
             Self::Raft { message, .. } if lantern_replica::is_catching_up(message) => Order::Any,
@@ -68,24 +76,4 @@ pub enum Reply {
     Directory(Bytes),
     /// Asks for this version, which a ping has shown the dialler to hold.
     Lacks(u32),
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pong_without_the_backlog_is_read_as_owing_none() {
-        let pong = |owed_ms| Reply::Pong {
-            clock_ms: 7,
-            load: Load {
-                lag_ms: 40,
-                owed_ms,
-                ..Load::default()
-            },
-        };
-        let read = |bytes: &[u8]| postcard::from_bytes::<Reply>(bytes).unwrap();
-        assert_eq!(read(&[0, 7, 0, 0, 0, 40]), pong(0));
-        assert_eq!(read(&[0, 7, 0, 0, 0, 40, 9]), pong(9));
-    }
 }

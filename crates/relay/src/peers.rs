@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lantern_feed::Load;
 use lantern_link::{Sender, encode};
@@ -29,7 +30,10 @@ impl Peers {
     /// Never waits. The frame is lost if the link is down or behind; Raft and rounds allow for that.
     pub fn send(&self, to: RelayId, call: &Call) {
         if let Some(sender) = self.sender(to) {
-            sender.push(call.order(), encode(call));
+            match call.leeway_ms() {
+                0 => sender.push(call.order(), encode(call)),
+                ms => sender.push_within(Duration::from_millis(ms), call.order(), encode(call)),
+            };
         }
     }
 

@@ -19,7 +19,7 @@ use crate::budget::SavedSums;
 use crate::contacts::Contacts;
 use crate::following::{self, Following};
 use crate::mesh::{self, Mesh};
-use crate::operate::{self, Counters, Monitor};
+use crate::operate::{self, Counters, Monitor, Visits};
 use crate::peers::Peers;
 use crate::public::Public;
 use crate::shards::{Keeper, Shards};
@@ -29,6 +29,9 @@ use crate::{Error, Home, home, naps, rounds};
 
 /// Links wait for room, so a flood slows its sender and nothing else.
 const INPUT_QUEUE: usize = 256;
+/// Leaves a thread that serves phones half of what one of the mesh's gets. With less, starved relays make
+/// pages faster than they can serve them: see journal/slow-leaders.md.
+const PHONES_NICENESS: i32 = 3;
 const MOVE_REVIEW: Duration = Duration::from_secs(1);
 
 /// A volunteer's choices. Addresses are needed only where they differ from the directory.
@@ -42,12 +45,16 @@ pub struct Options {
     /// The same for subscriptions as a front, and for the memory that their shares take.
     pub max_subscriptions: Option<usize>,
     pub max_share_mib: Option<usize>,
+    /// What encrypted reads' questions may take of memory, and of the disk.
+    pub max_question_mib: Option<usize>,
     /// What the link to the internet carries, if phones could fill it.
     pub uplink_bits_per_s: Option<u64>,
     /// A folder in memory, for notes that outlive the process but not a reboot.
     pub runtime_dir: Option<PathBuf>,
     pub peer_addresses: BTreeMap<RelayId, String>,
     pub web_certificate: Option<Arc<lantern_link::WebCertificate>>,
+    /// Where the relay connects when it checks its own web address.
+    pub web_via: Option<String>,
 }
 
 impl Options {
@@ -124,14 +131,18 @@ impl Relay {
         limits.subscriptions = options.max_subscriptions.unwrap_or(limits.subscriptions);
         limits.share_mib = options.max_share_mib.unwrap_or(limits.share_mib);
         limits.uplink_bits_per_s = options.uplink_bits_per_s;
-        let server = Arc::new(Server::start(
-            public,
-            &credentials,
-            self.public(&monitor),
-            limits,
-        )?);
+        let source = self.public(&monitor, &options);
+        let server = Arc::new(below_the_mesh(|| {
+            Server::start(public, &credentials, source, limits)
+        })?);
 
         monitor.server.get_or_init(|| Arc::downgrade(&server));
+        let visits = Visits::start(
+            self.entry.id,
+            self.versions.clone(),
+            options.web_via.clone(),
+        )?;
+        monitor.visits.get_or_init(|| visits);
         self.follow(followed, &server)?;
 
         let meter = self.meter(&server);
@@ -141,7 +152,8 @@ impl Relay {
         let mesh = self.mesh(&server, to_rounds);
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(rounds::run(self.rounds(&server), inputs));
+        let links = (acceptor.clone(), dialler.clone());
+        tasks.spawn(rounds::run(self.rounds(&server, links), inputs));
         tasks.spawn(self.sums.clone().keep());
         tasks.spawn(self.contacts.clone().keep_saved());
         tasks.spawn(mesh::listen(
@@ -214,6 +226,8 @@ impl Relay {
             sums: self.sums.clone(),
             following: self.following.clone(),
             server: Default::default(),
+            visits: Default::default(),
+            has_web_via: options.web_via.is_some(),
             contacts: self.contacts.clone(),
             agents: self.counters.agents.clone(),
             log_sizes: Default::default(),
@@ -221,9 +235,11 @@ impl Relay {
         })
     }
 
-    fn public(&self, monitor: &Arc<Monitor>) -> Arc<Public> {
+    fn public(&self, monitor: &Arc<Monitor>, options: &Options) -> Arc<Public> {
         Arc::new(Public {
             drop_folder: self.home.path().join("drop"),
+            question_folder: self.home.path().join("questions"),
+            question_mib: options.max_question_mib,
             me: self.entry.id,
             versions: self.versions.clone(),
             shards: self.shards.clone(),
@@ -244,7 +260,7 @@ impl Relay {
         })
     }
 
-    fn rounds(&self, server: &Arc<Server>) -> rounds::Handles {
+    fn rounds(&self, server: &Arc<Server>, links: (Acceptor, Dialler)) -> rounds::Handles {
         rounds::Handles {
             me: self.entry.id,
             versions: self.versions.clone(),
@@ -253,6 +269,7 @@ impl Relay {
             sums: self.sums.clone(),
             server: server.clone(),
             counters: self.counters.clone(),
+            links,
         }
     }
 
@@ -280,6 +297,19 @@ impl Relay {
             server.upgrade().inspect(|server| server.make_way(bytes));
         })
     }
+}
+
+/// On Linux a nice value belongs to one thread, which hands it on to those that it starts, and anyone may
+/// raise it. So all that `start` sets going gives way to the log and the links when the processor is short.
+fn below_the_mesh<T: Send>(start: impl FnOnce() -> T + Send) -> T {
+    let lowered = || {
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::nice(PHONES_NICENESS);
+        }
+        start()
+    };
+    let started = std::thread::scope(|scope| scope.spawn(lowered).join());
+    started.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn local(listed: &str) -> Result<SocketAddr, Error> {

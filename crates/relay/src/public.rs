@@ -21,6 +21,8 @@ pub struct Public {
     pub shards: Shards,
     pub monitor: Arc<Monitor>,
     pub drop_folder: PathBuf,
+    pub question_folder: PathBuf,
+    pub question_mib: Option<usize>,
 }
 
 impl Public {
@@ -81,6 +83,14 @@ impl Source for Public {
 
     fn drop_folder(&self) -> Option<PathBuf> {
         Some(self.drop_folder.clone())
+    }
+
+    fn question_folder(&self) -> Option<PathBuf> {
+        Some(self.question_folder.clone())
+    }
+
+    fn question_mib(&self) -> Option<usize> {
+        self.question_mib
     }
 
     fn uplink_kbit(&self) -> Option<u64> {

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lantern_budget::Noise;
-use lantern_link::{Order, Sender, encode};
+use lantern_link::{Acceptor, Dialler, Order, Sender, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{PublicKey, RelayId, fresh};
-use lantern_relay_core::{Core, Input, Output};
+use lantern_protocol::{PublicKey, RelayId, Stretch, fresh};
+use lantern_relay_core::{Core, Input, LOOK_EVERY_MS, Output};
 use lantern_replica::{Proposal, Refusal};
 use lantern_round::ToAgent;
 use lantern_serve::Server;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::budget::SavedSums;
 use crate::message::{Call, IN_ORDER};
@@ -23,8 +23,6 @@ use crate::peers::Peers;
 use crate::shards::Shards;
 use crate::versions::Versions;
 
-/// The wall clock can jump, so no sleep is longer than this.
-const LONGEST_SLEEP_MS: u64 = 500;
 /// Inputs handled between two looks at the clock.
 const INPUT_BATCH: usize = 256;
 
@@ -42,6 +40,7 @@ pub struct Handles {
     pub sums: SavedSums,
     pub server: Arc<Server>,
     pub counters: Arc<Counters>,
+    pub links: (Acceptor, Dialler),
 }
 
 struct Driver {
@@ -49,6 +48,8 @@ struct Driver {
     core: Core,
     agents: HashMap<PublicKey, Sender>,
     draws: JoinSet<Noise>,
+    stretch: Stretch,
+    looked: Instant,
 }
 
 pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
@@ -65,6 +66,8 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
         core,
         agents: HashMap::new(),
         draws: JoinSet::new(),
+        stretch: Stretch::NONE,
+        looked: Instant::now(),
     };
     let mut batch = Vec::new();
     loop {
@@ -75,10 +78,10 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
             driver.carry_out(output);
         }
         (driver.handles.counters.agents).set(driver.agents.len() as i64);
-        let sleep_ms = wake_ms.saturating_sub(now_ms()).min(LONGEST_SLEEP_MS);
+        let sleep_ms = wake_ms.saturating_sub(now_ms()).min(LOOK_EVERY_MS);
+        // No replica wakes it: the task would then queue behind every receipt that replicas have woken.
         tokio::select! {
             _ = arrivals.recv_many(&mut batch, INPUT_BATCH) => {}
-            () = driver.handles.shards.changed() => {}
             () = sleep(Duration::from_millis(sleep_ms)) => {}
         }
     }
@@ -86,7 +89,15 @@ pub async fn run(handles: Handles, mut arrivals: mpsc::Receiver<Arrival>) {
 
 impl Driver {
     fn look_around(&mut self) {
-        let held = self.handles.shards.all().into_iter();
+        let waits = self.handles.links.0.take_waits();
+        let away = std::mem::replace(&mut self.looked, Instant::now()).elapsed();
+        self.handle(Input::Waits {
+            longest_ms: waits.longest.max(away).as_millis() as u64,
+            backlog_ms: waits.backlog.as_millis() as u64,
+        });
+        let (held, behind) = (self.handles.shards.all(), self.core.behind_percent());
+        (held.values()).for_each(|it| it.replica.set_slowness(self.stretch, behind));
+        let held = held.into_iter();
         let statuses = held.map(|(shard, it)| (shard, it.replica.status()));
         self.handle(Input::Replicas(statuses.collect()));
         self.handle(Input::Directories(self.handles.versions.get()));
@@ -156,6 +167,20 @@ impl Driver {
                 (self.draws).spawn_blocking(move || scale.draw(&mut fresh::rng()));
             }
             Output::Sums(sums) => handles.sums.set(sums),
+            Output::Stretch(stretch) => {
+                match stretch.factor() {
+                    1 => tracing::info!("the relay has enough processor time again"),
+                    times => {
+                        tracing::warn!(times, "short of processor time; waiting longer for all")
+                    }
+                }
+                self.stretch = stretch;
+                handles.links.0.set_stretch(stretch);
+                handles.links.1.set_stretch(stretch);
+                let behind = self.core.behind_percent();
+                (handles.shards.all().values())
+                    .for_each(|it| it.replica.set_slowness(stretch, behind));
+            }
             Output::Ended {
                 shard,
                 round,

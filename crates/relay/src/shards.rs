@@ -13,7 +13,7 @@ use lantern_replica::{Config, Event, Receipts, Replica, Role, Status, last_repai
 use lantern_round::Refusal;
 use lantern_serve::Server;
 use parking_lot::RwLock;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
@@ -33,7 +33,6 @@ pub struct Shards {
     peers: Peers,
     held: Arc<RwLock<BTreeMap<Shard, Arc<Held>>>>,
     pub witness: Witness,
-    changed: Arc<Notify>,
 }
 
 /// Starts and stops the replicas.
@@ -72,7 +71,6 @@ type Ended = (Shard, Result<(), lantern_replica::Error>);
 struct Router {
     versions: Versions,
     peers: Peers,
-    changed: Arc<Notify>,
     shard: Shard,
     following: Following,
     server: Arc<Server>,
@@ -124,13 +122,7 @@ impl Shards {
             peers,
             held: Arc::default(),
             witness,
-            changed: Arc::default(),
         }
-    }
-
-    /// Returns when a replica's status has changed.
-    pub async fn changed(&self) {
-        self.changed.notified().await;
     }
 
     pub fn get(&self, shard: Shard) -> Option<Arc<Held>> {
@@ -221,7 +213,6 @@ impl Keeper {
                 let router = Router {
                     versions: self.shards.versions.clone(),
                     peers: self.shards.peers.clone(),
-                    changed: self.shards.changed.clone(),
                     shard,
                     following: self.following.clone(),
                     server: self.server.clone(),
@@ -285,7 +276,6 @@ impl Router {
                     let now = trouble(&status).map(|refusal| (refusal, from));
                     std::mem::replace(&mut progress.trouble, now) != now
                 });
-                self.changed.notify_one();
             }
             Event::Removed => drop(self.ended.send((shard, Ok(())))),
             Event::Fatal(error) => drop(self.ended.send((shard, Err(error)))),

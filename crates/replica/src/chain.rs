@@ -57,8 +57,7 @@ pub(crate) struct Chain {
     pub directory: u32,
     /// The version whose repair began this log, or 0.
     pub repaired_by: u32,
-    /// The log came from a release without committees, and none has chosen a page since. It may hold
-    /// rounds without an attestation, which slow replicas have yet to copy.
+    /// The log came from a release up to 0.2.0, which did not store `directory`.
     pub predates_committees: bool,
     /// Only a leader acts on it, and no page depends on it, so a false snapshot can do it no lasting harm.
     pub next_turn: NextTurn,

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{CertifiedReceipt, Directories, Identity, RelayId, Shard, SignedDirectory};
+use lantern_protocol::{
+    CertifiedReceipt, Directories, Identity, RelayId, Shard, SignedDirectory, Stretch,
+};
 use parking_lot::Mutex;
 
 use crate::certified::receipt_stands;
@@ -18,8 +20,9 @@ use crate::chain::Chain;
 use crate::clock::Now;
 use crate::clock_note::ClockNote;
 use crate::error::Error;
+use crate::forgotten::{SavedPage, Unchecked};
 use crate::latest_round::LatestRound;
-use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node, TICK_MS};
+use crate::node::{COMPACT_EVERY, LEADERLESS_MS, Node};
 use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::setup::Setup;
@@ -30,7 +33,7 @@ use crate::store::{Archive, DiskStore, Folder, Image, StoreError};
 /// dropped, so a peer that floods loses only its own.
 const QUEUED_INPUTS: usize = 512;
 const QUEUED_FROM_PEER: usize = 64;
-/// How often the status is checked for its age, and the shard's time is noted.
+/// How often the status is checked for its age, the shard's time is noted, and a shown receipt is checked.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Config {
@@ -74,8 +77,11 @@ struct Shared {
     current_at: Option<Instant>,
     /// Kept out of the queue, which may drop things.
     directories: Directories,
+    stretch: Stretch,
+    behind_percent: u8,
     /// One past the newest page whose receipt an agent has shown.
     shown_end: u64,
+    unchecked: Unchecked,
     queued: BTreeMap<RelayId, usize>,
 }
 
@@ -165,7 +171,10 @@ impl Replica {
             status: node.status(),
             refreshed: started,
             current_at: None,
+            stretch: Stretch::NONE,
+            behind_percent: 0,
             shown_end: 0,
+            unchecked: Unchecked::default(),
             queued: BTreeMap::new(),
             directories,
         }));
@@ -230,16 +239,21 @@ impl Replica {
     }
 
     /// Takes an agent's proof that a page was saved. A replica that is recovering waits for a log that has it.
+    /// If the shard has gone on without it, the status says so.
     pub fn show(&self, certified: &CertifiedReceipt) {
-        let (shared, number) = (self.shared.lock(), certified.receipt.number.0);
-        if shared.status.role != Role::Recovering || number < shared.shown_end {
-            return;
+        let (page, round) = (certified.receipt.number, certified.receipt.round);
+        let saved = SavedPage { page, round };
+        // When a shard stalls, every agent shows the same page. Checking each would prolong the stall.
+        if !self.shared.lock().unchecked.is_proved(saved) {
+            let directories = self.shared.lock().directories.clone();
+            if !receipt_stands(&directories, self.shard, certified) {
+                return;
+            }
         }
-        let directories = shared.directories.clone();
-        drop(shared);
-        if receipt_stands(&directories, self.shard, certified) {
-            let end = &mut self.shared.lock().shown_end;
-            *end = number.saturating_add(1).max(*end);
+        let mut shared = self.shared.lock();
+        shared.unchecked.insert(saved);
+        if shared.status.role == Role::Recovering && shared.status.last_round <= Some(round) {
+            shared.shown_end = page.0.saturating_add(1).max(shared.shown_end);
         }
     }
 
@@ -251,6 +265,12 @@ impl Replica {
     /// A version that [repairs](crate::last_repair) the shard takes effect only in a new replica.
     pub fn set_directories(&self, directories: Directories) {
         self.shared.lock().directories = directories;
+    }
+
+    /// Says how slow the relay is, and for how much of the last seconds it has kept something waiting.
+    pub fn set_slowness(&self, stretch: Stretch, behind_percent: u8) {
+        let mut shared = self.shared.lock();
+        (shared.stretch, shared.behind_percent) = (stretch, behind_percent);
     }
 
     /// It goes stale by itself if the replica stands still.
@@ -344,24 +364,23 @@ impl Worker {
     }
 
     fn run(mut self, outlet: &Outlet<impl FnMut(Event)>) -> std::io::Result<()> {
-        let mut note_due = Instant::now();
-        let tick = Duration::from_millis(TICK_MS);
-        let mut tick_due = Instant::now();
-        let mut directory_version = 0;
+        let mut review_due = Instant::now();
+        let (mut directory_version, mut forgotten) = (0, None);
         while !self.node.is_removed() {
-            let first = match self
-                .queue
-                .recv_timeout(tick_due.saturating_duration_since(Instant::now()))
-            {
+            let wake = self.started + Duration::from_millis(self.node.next_wake_ms());
+            let first = match self.queue.recv_timeout(wake - Instant::now()) {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 received => received.ok(),
             };
+            self.node.handle_wake(now(self.started));
             let shared = self.shared.lock();
             if shared.directories.latest().version != directory_version {
                 directory_version = shared.directories.latest().version;
                 self.node.set_directories(shared.directories.clone());
             }
             self.node.note_saved(shared.shown_end);
+            self.node.set_stretch(shared.stretch);
+            self.node.set_behind(shared.behind_percent);
             drop(shared);
             for input in first
                 .into_iter()
@@ -376,28 +395,30 @@ impl Worker {
                 }
                 handle(&mut self.node, input, now(self.started));
             }
-            // Ticks missed in a pause are not made up: the silence was ours.
-            if Instant::now() >= tick_due {
-                tick_due = Instant::now() + tick;
-                for number in self.archive.take_damaged() {
-                    self.node.repair(number);
-                }
-                self.node.tick(now(self.started));
+            for number in self.archive.take_damaged() {
+                self.node.repair(number);
             }
+            self.node.handle_time(now(self.started));
             (self.node).flush(now(self.started), &mut |event| outlet.emit(event))?;
             let flushed = Instant::now();
             let mut status = self.node.status_at(now(self.started));
             // Pages from before a repair are judged by what was closed at the repair.
             let archived = self.archive.latest_round(self.repaired_by);
             status.latest_round = self.latest_round.with(status.last_round, archived);
+            let is_review_due = Instant::now() >= review_due;
+            if is_review_due && status.keeps_up() {
+                let shown = forgotten.or_else(|| self.shared.lock().unchecked.pop());
+                forgotten = shown.filter(|it| it.is_forgotten_by(&self.archive));
+            }
+            status.forgotten = forgotten;
             outlet.update_status(|shared| {
                 shared.refreshed = Instant::now();
                 shared.current_at = status.keeps_up().then_some(flushed).or(shared.current_at);
                 Some(status)
             });
-            if let Some(note) = self.note.as_ref().filter(|_| Instant::now() >= note_due) {
-                note_due = Instant::now() + REVIEW_PERIOD;
-                note.write(self.node.known_time_ms());
+            if is_review_due {
+                review_due = Instant::now() + REVIEW_PERIOD;
+                (self.note.iter()).for_each(|it| it.write(self.node.known_time_ms()));
             }
         }
         // The relay deletes the folder next, so the disk's threads must have ended.

@@ -1,6 +1,6 @@
 //! How far a replica has come through [`crate::recovery`], and what its peers have reported.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lantern_protocol::RelayId;
 
@@ -15,10 +15,8 @@ pub(crate) struct Gate {
     pub trust: Trust,
     /// As in its reports.
     pub may_have_forgotten: bool,
-    /// It has had no leader since it started.
-    pub was_absent: bool,
-    /// The peers that have said the same.
-    pub absentees: BTreeSet<RelayId>,
+    /// As in its reports.
+    pub began_as_copy: bool,
     /// When the replica started. Unlike `since_ms`, it stays when the gate is passed again.
     pub started_ms: u64,
     pub incarnations: Incarnations,
@@ -52,8 +50,7 @@ impl Gate {
         Self {
             trust,
             may_have_forgotten: !sound,
-            was_absent: true,
-            absentees: BTreeSet::new(),
+            began_as_copy: !trust.looks_intact(),
             started_ms: now.steady_ms,
             incarnations,
             floor: sound.then(Position::default),

@@ -13,14 +13,18 @@ use crate::chain::Chain;
 use crate::lock::Stand;
 use crate::log::Entry;
 use crate::membership::raft_id;
+use crate::node::HEARTBEAT_MS;
 use crate::position::{MAX_COUNTER, Position};
 use crate::recovery::Report;
 use crate::starts::Incarnations;
 use crate::tail::Tail;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// Takes the place of the version in a message with copies of certified pages.
 const COPIES: u8 = 0x20 | VERSION;
+/// The same in the answer to a heartbeat, and in a report that asks for none back.
+const ALIVE: u8 = 0x10 | VERSION;
+const ROUTINE: u8 = 0x30 | VERSION;
 /// Takes the place of the version in a message to a witness.
 const WITNESS_REQUEST: u8 = 0x80 | VERSION;
 /// All of a lone replica's question to another relay: how far has it seen the shard go?
@@ -31,6 +35,8 @@ pub const MAX_MESSAGE_BYTES: usize = lantern_protocol::Settings::MAX_ROUND_BYTES
 pub(crate) const CATCH_UP_BYTES: usize = 256 << 10;
 /// The most pages that one request asks for.
 pub(crate) const FETCH_PAGES: usize = 32;
+/// The time in which all of a relay's shards have made their reports.
+const GATHERING_MS: u64 = 5;
 /// A minority of the largest group.
 const MAX_PASSED_OVER: usize = 3;
 /// More than any shard has.
@@ -82,8 +88,6 @@ pub(crate) enum Body {
     },
     /// Answers a [`RecallRequest`] with each bucket's page.
     Recalled(Vec<Bytes>),
-    /// To a replica whose disk is lost: the sender has had no leader since its process started.
-    Absent,
     /// The sender backs a page in a term, and may have locked it.
     Back(Stand),
     /// Between a leader and a follower whose log is at odds with the leader's.
@@ -166,10 +170,24 @@ pub fn is_catching_up(message: &[u8]) -> bool {
     message.starts_with(&[COPIES])
 }
 
+/// How long a message may wait for others to share its packet. The answer to a heartbeat goes with the
+/// relay's own next heartbeat, and all shards' reports go together.
+pub fn leeway_ms(message: &[u8]) -> u64 {
+    match message.first() {
+        Some(&ALIVE) => HEARTBEAT_MS + GATHERING_MS,
+        Some(&ROUTINE) => GATHERING_MS,
+        _ => 0,
+    }
+}
+
 impl Envelope {
     pub fn encode(&self) -> Bytes {
         let first = match self.body {
             Body::Pages(_) => COPIES,
+            Body::Report {
+                wants_reply: false, ..
+            } => ROUTINE,
+            _ if self.body.is_alive() => ALIVE,
             _ => VERSION,
         };
         let bytes = postcard::to_extend(self, vec![first]);
@@ -177,16 +195,21 @@ impl Envelope {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let body = bytes
-            .strip_prefix(&[VERSION])
-            .or(bytes.strip_prefix(&[COPIES]))
-            .filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
+        let (&(VERSION | COPIES | ALIVE | ROUTINE), body) = bytes.split_first()? else {
+            return None;
+        };
+        (bytes.len() <= MAX_MESSAGE_BYTES).then_some(())?;
         let envelope: Self = postcard::from_bytes(body).ok()?;
         envelope.body.is_well_formed().then_some(envelope)
     }
 }
 
 impl Body {
+    /// Such a message may have [waited](leeway_ms), so it does not show its sender's clock.
+    pub fn is_alive(&self) -> bool {
+        matches!(self, Self::Raft { message, .. } if *message == RaftMessage::Alive)
+    }
+
     /// Raft panics on terms and indexes that its own peers would never send.
     fn is_well_formed(&self) -> bool {
         match self {
@@ -207,8 +230,7 @@ impl Body {
             | Self::Vouch { .. }
             | Self::Signatures { .. }
             | Self::Seen { .. }
-            | Self::Recalled(_)
-            | Self::Absent => true,
+            | Self::Recalled(_) => true,
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{RelayId, Stretch};
 
 use crate::membership::majority;
 
@@ -15,6 +15,8 @@ const MOST_FACTOR: u64 = 8;
 #[derive(Default)]
 pub(crate) struct Patience {
     doublings: u32,
+    /// For slow processors, which are measured and need no failed term to show them.
+    pub stretch: Stretch,
     ticks: u64,
     /// The tick at which each peer last spoke as our leader, or answered us as its.
     heard: BTreeMap<RelayId, u64>,
@@ -44,7 +46,7 @@ impl Patience {
 
     /// By how much the usual waits are stretched.
     pub fn factor(&self) -> u64 {
-        1 << self.doublings
+        self.stretch.factor().max(1 << self.doublings)
     }
 
     /// `silence` is how long the leader, or a leader's majority, has kept us waiting, and `None` with no
@@ -63,13 +65,13 @@ impl Patience {
             // The term in which we start is not ours to judge.
             let pages = self.began.map_or(u64::MAX, |_| pages);
             self.began = Some((term, pages));
-            self.doublings += u32::from(has_failed && self.factor() < MOST_FACTOR);
+            self.doublings += u32::from(has_failed && 1 << self.doublings < MOST_FACTOR);
         }
         self.longest_silence = self.longest_silence.max(silence.unwrap_or(0));
         if silence.is_none() || self.ticks - self.window_start >= window {
             while silence.is_some()
                 && self.doublings > 0
-                && 4 * self.longest_silence < usual * self.factor()
+                && 4 * self.longest_silence < usual << self.doublings
             {
                 self.doublings -= 1;
             }

@@ -1,8 +1,8 @@
 //! One round as a leader hands it to the log, and the shape that it must have.
 
 use bytes::Bytes;
-use lantern_protocol::committee::Attestation;
-use lantern_protocol::{Directory, NextTurn, Places, Round, Selection, Shard, SignedDirectory};
+use lantern_protocol::old::committee::Attestation;
+use lantern_protocol::{Directory, NextTurn, Places, Round, Shard, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,9 +12,9 @@ pub struct Proposal {
     pub directory: u32,
     /// Each bucket's columns, back to back.
     pub columns: Vec<Bytes>,
-    /// `None` on a rota.
+    /// Only in the logs of releases 0.3.0 to 0.5.0.
     pub attestation: Option<Box<Attestation>>,
-    /// `None` with a committee, and in the logs of releases up to 0.5.0.
+    /// `None` only in the logs of releases up to 0.5.0.
     pub placing: Option<Placing>,
 }
 
@@ -42,20 +42,11 @@ impl Proposal {
         self.columns.len() == settings.buckets_of(shard).len()
             && self.columns.iter().all(page_fits)
             && match &self.placing {
-                Some(placing) => self.fits_places(&placing.places, directory),
+                Some(placing) => {
+                    self.attestation.is_none() && self.fits_places(&placing.places, directory)
+                }
                 None => !directory.places_pages(),
             }
-    }
-
-    /// Whether the round was chosen in the way that its directory says.
-    pub(crate) fn is_attested(&self, directory: &Directory, shard: Shard) -> bool {
-        match (directory.selection(), &self.attestation) {
-            (Selection::Rota, attestation) => attestation.is_none(),
-            (Selection::Committee, attestation) => (attestation.as_ref()).is_some_and(|it| {
-                it.verify(directory, shard, self.round, &self.columns)
-                    .is_ok()
-            }),
-        }
     }
 
     /// Where the rota goes on after this round.
@@ -88,8 +79,7 @@ impl Proposal {
             page.len() == columns * column_bytes
                 && absent.all(|it| it.0.iter().all(|byte| *byte == 0))
         };
-        directory.selection() == Selection::Rota
-            && is_in_cycle
+        is_in_cycle
             && *places == Places::new(places.turn, marks())
             && owned.filter(|it| !places.is_absent(*it)).count() == marks().filter(|it| !it).count()
             && self.columns.iter().all(is_marked)

@@ -15,7 +15,7 @@
 
 use std::collections::BTreeMap;
 
-use lantern_protocol::{Hash, RelayId, Round};
+use lantern_protocol::{Hash, RelayId, Round, Stretch};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Membership, majority};
@@ -53,6 +53,8 @@ pub(crate) struct Report {
     pub trust: Trust,
     /// Its disk was in doubt at its start, and it has not passed the gate since. No peer can cause that.
     pub may_have_forgotten: bool,
+    /// Its disk looked lost at its start, and it has had no leader since. It may have passed the gate.
+    pub began_as_copy: bool,
     pub term: u64,
     pub last: Position,
     pub commit: Position,
@@ -78,6 +80,10 @@ pub(crate) struct Report {
     pub passed_over: Vec<RelayId>,
     /// How long its disk takes for a sync.
     pub sync_ms: u64,
+    /// How slow its relay's processor is.
+    pub stretch: Stretch,
+    /// For how much of the last seconds that has kept something waiting.
+    pub behind_percent: u8,
     pub leader: Option<RelayId>,
     /// To whom it is handing over.
     pub successor: Option<RelayId>,
@@ -159,11 +165,12 @@ pub(crate) fn survey(
 /// reach has, or given the shard to others. Going on would use those pages' numbers again unseen, whereas a
 /// repair has agents send again and phones go back.
 ///
-/// A sound voter's log is taken even so, since a repair would void the pages that it has yet to archive.
-/// So are excused ones, unless an archive shows that they lack a page: each saved page is in one.
+/// The caller must count a sound voter as unproven if the others could have saved a page without it.
+/// Excused logs are taken, unless an archive shows that they lack a page: each saved page is in one.
 pub(crate) fn needs_repair(reports: &BTreeMap<RelayId, &Report>) -> bool {
     // A founding or a repair begins a log in term 1, and no leader has that term.
     let has_run = |report: &&Report| report.last.term > 1;
+    let is_copy = |report: &Report| report.began_as_copy || !report.trust.looks_intact();
     let newest = reports.values().max_by_key(|it| it.commit.index);
     // The new voters of a swap need not hold the entry that began it.
     let settled = newest.filter(|it| it.membership.outgoing.is_empty());
@@ -173,8 +180,7 @@ pub(crate) fn needs_repair(reports: &BTreeMap<RelayId, &Report>) -> bool {
         let tally = Tally::of(voters, reports);
         let theirs = || voters.iter().filter_map(|it| reports.get(it).copied());
         // As when a whole federation is copied to new machines. Backups of different ages are not level.
-        let has_moved = tally.lost == voters.len()
-            && theirs().all(|it| has_run(&it))
+        let has_moved = theirs().all(|it| is_copy(it) && has_run(&it))
             && theirs().filter(is_level).count() >= tally.majority;
         let is_excused = theirs().filter(|it| it.trust == Trust::Lost).count() < tally.majority;
         let looks_whole =
@@ -268,6 +274,7 @@ mod tests {
         Report {
             trust,
             may_have_forgotten: trust != Sound,
+            began_as_copy: trust == Lost,
             term: 1,
             last: Position { term: 1, index },
             membership: Membership::founding(1, (0..5).map(RelayId).collect()),
@@ -282,6 +289,8 @@ mod tests {
             passed_over: Vec::new(),
             leading: false,
             sync_ms: 0,
+            stretch: Stretch::NONE,
+            behind_percent: 0,
             leader: None,
             successor: None,
             challenge: 0,

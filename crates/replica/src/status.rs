@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::certified::Certified;
 use crate::error::Error;
+use crate::forgotten::SavedPage;
 
 #[derive(Debug)]
 pub enum Event {
@@ -57,8 +58,6 @@ pub enum Refusal {
     FutureRound,
     #[error("the columns do not fit the shard's settings")]
     Malformed,
-    #[error("the pages were not chosen in the way that the directory says")]
-    Unattested,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,10 +66,12 @@ pub struct Status {
     pub leader: Option<RelayId>,
     /// `None` if this replica leads and may propose.
     pub refusal: Option<Refusal>,
+    /// While the shard is short of processor time, the rounds in the log that have no certificate yet.
+    #[serde(skip)]
+    pub slow_rounds: u64,
     /// Recently in touch with a leader, and holds every page that its peers could give.
     pub current: bool,
     /// It would be current, but has older pages left to look for or fetch.
-    #[serde(default)]
     pub copying: bool,
     /// One past the newest certified page here.
     pub next_page: PageNumber,
@@ -79,11 +80,12 @@ pub struct Status {
     /// Older pages that are absent, damaged or not yet looked for. They come from the peers.
     pub missing_pages: u64,
     /// Pages that a lone replica certified and its disk has forgotten. It waits while there are any.
-    #[serde(default)]
     pub lost_pages: u64,
     /// Most replicas' disks were lost, and perhaps saved pages with them. It waits for the administrator.
-    #[serde(default)]
     pub awaits_repair: bool,
+    /// An agent has its receipt, and the shard has gone on without it.
+    #[serde(default)]
+    pub forgotten: Option<SavedPage>,
     /// Damaged pages that have been replaced since the start.
     pub repaired_pages: u64,
     /// The newest round known to be committed.

@@ -8,7 +8,7 @@ use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Directory, Hash, Layout, OrganizerId, PageNumber, Places,
-    RecordFormat, RelayId, Round, Selection, Settings, Shard,
+    RecordFormat, RelayId, Round, Settings, Shard,
 };
 use lantern_replica::{
     Config, Error, Event, Placing, Proposal, Refusal, Replica, Role, Witness, found,
@@ -38,7 +38,6 @@ impl Group {
             replicas,
             pace: 2,
             round_ms: 200,
-            selection: Some(Selection::Rota),
             ..Settings::sized_for(6, 1_000)
         };
         let addresses = vec![Default::default(); usize::from(replicas) + 1];

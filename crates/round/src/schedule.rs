@@ -17,6 +17,8 @@ pub struct Schedule {
     pub close_ms: u64,
     /// It stops waiting even if many offers are missing.
     pub last_close_ms: u64,
+    /// It does so even if it has yet to take in what has arrived.
+    pub slow_close_ms: u64,
     /// A leader that has stood still gives the round up.
     pub expiry_ms: u64,
     pub eighth_ms: u64,
@@ -39,6 +41,7 @@ impl Schedule {
             offer_ms,
             close_ms: at(1),
             last_close_ms: at(6),
+            slow_close_ms: at(13),
             expiry_ms: at(16),
             eighth_ms: eighth_ms.into(),
         }

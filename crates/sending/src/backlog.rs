@@ -9,6 +9,7 @@ use lantern_notification::{Alert, AlertId, CohortKey, Fields, Pair, Priority, Ro
 
 /// About what is lost between one run and the next, since a run's start and its proof are never split.
 pub const SEAM_BYTES: usize = 15;
+const RECORD_BYTES: usize = 15;
 /// So few members' own records may fit one column with the text. The writer then leaves out their cohorts'.
 const FEW_MEMBERS: usize = 16;
 
@@ -89,6 +90,20 @@ pub(crate) struct Cohorts {
 }
 
 impl Recipients {
+    /// Whether its cohorts' members are few, or their own records take less room than a second copy of the text.
+    pub(crate) fn has_small_cohorts(&self) -> bool {
+        let most = FEW_MEMBERS.max(self.bytes[1] as usize / 2 / RECORD_BYTES);
+        (1..=most).contains(&self.members.len())
+    }
+
+    /// Shows the text to its cohorts' members by their own records, so that it goes once.
+    pub(crate) fn dissolve_cohorts(&mut self) {
+        let more = self.members.len().saturating_sub(self.cohorts.len());
+        self.bytes = [self.bytes[0] + (more * RECORD_BYTES) as u32, 0];
+        self.cohorts.clear();
+        self.others.append(&mut self.members);
+    }
+
     /// Each with the bytes that it takes.
     pub(crate) fn into_backlogs(self) -> impl Iterator<Item = (Backlog, u32)> {
         let Self {

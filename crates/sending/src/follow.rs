@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use lantern_protocol::{
-    CertifiedReceipt, Directories, PageNumber, PublicKey, RelayId, Round, Settings, Shard,
+    CertifiedReceipt, Directories, PageNumber, PublicKey, RelayId, Round, Settings, Shard, Stretch,
 };
 use lantern_round::ToRelay;
 use rand::Rng;
@@ -50,6 +50,8 @@ pub struct Follower {
     reached: BTreeMap<RelayId, PageNumber>,
     /// A replica that has taken over has until then to answer.
     taken_over_until_ms: u64,
+    /// How much longer replicas get because most of them are slow. Asking others would only add to their work.
+    slack_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -75,6 +77,7 @@ impl Follower {
             heard_ms: 0,
             reached: BTreeMap::new(),
             taken_over_until_ms: 0,
+            slack_ms: 0,
         }
     }
 
@@ -168,10 +171,21 @@ impl Follower {
         self.heard_ms
     }
 
+    /// Whether any replica has had its usual time.
+    pub(crate) fn is_waiting(&self, now_ms: u64) -> bool {
+        let is_due = |it: &Source| it.expires_ms <= now_ms || it.announced.is_some();
+        self.sources.iter().any(is_due)
+    }
+
+    pub(crate) fn allow_for(&mut self, stretch: Stretch, settings: &Settings) {
+        self.slack_ms = stretch.extra_ms(settings.page_gap_ms());
+    }
+
     /// The replica that is followed, if it is silent or lacks a receipt that both others have told of.
     /// One liar's false numbers cannot make it so.
     pub(crate) fn late_source(&self, now_ms: u64) -> Option<RelayId> {
         let [followed, watched @ ..] = &self.sources;
+        let now_ms = now_ms.saturating_sub(self.slack_ms);
         let is_overdue = |it: &Source| it.announced.is_some_and(|(due_ms, _)| due_ms <= now_ms);
         let is_late = followed.expires_ms <= now_ms || watched.iter().all(is_overdue);
         followed.relay.filter(|_| is_late)
@@ -204,7 +218,7 @@ impl Follower {
         now_ms: u64,
         rng: &mut impl Rng,
     ) -> Vec<(RelayId, ToRelay)> {
-        let (shard, extra_wait_ms) = (self.shard, downlink.extra_wait_ms(settings));
+        let (shard, extra_wait_ms) = (self.shard, downlink.extra_wait_ms(settings) + self.slack_ms);
         // Any advance is progress. A replica that only drips falls behind, until it is too far.
         let is_advancing = now_ms < self.heard_ms + grace_ms(settings) + extra_wait_ms
             && !self.is_idle()
@@ -269,7 +283,7 @@ impl Follower {
     ) -> Vec<(RelayId, ToRelay)> {
         let announcements = (self.sources.iter().enumerate())
             .filter_map(|(nth, it)| Some((it.announced?, it.relay?, nth)));
-        let extra_wait_ms = downlink.extra_wait_ms(settings);
+        let extra_wait_ms = downlink.extra_wait_ms(settings) + self.slack_ms;
         let overdue = (announcements.min()).filter(|((due_ms, _), ..)| {
             now_ms >= self.taken_over_until_ms.max(*due_ms) + extra_wait_ms
         });

@@ -1,6 +1,6 @@
 //! The followers of all shards, which take their turns on one [`Downlink`].
 
-use lantern_protocol::{Directory, PublicKey, RelayId, Settings, Shard};
+use lantern_protocol::{Directory, PublicKey, RelayId, Settings, Shard, Stretch};
 use lantern_round::ToRelay;
 use rand::Rng;
 
@@ -11,6 +11,17 @@ use crate::Follower;
 pub struct Followers {
     pub(super) shards: Vec<Follower>,
     pub(super) downlink: Downlink,
+}
+
+/// That of the slowest replica that a majority needs, so that no minority can make her wait longer.
+pub(crate) fn stretch_of(
+    directory: &Directory,
+    shard: Shard,
+    (is_linked, stretch): (impl Fn(RelayId) -> bool, impl Fn(RelayId) -> Stretch),
+) -> Stretch {
+    let replicas = directory.replicas(shard).iter().copied();
+    let all = replicas.filter(|it| is_linked(*it)).map(stretch);
+    Stretch::of_quickest(directory.settings.majority(), all)
 }
 
 impl Followers {
@@ -42,11 +53,17 @@ impl Followers {
     pub fn poll(
         &mut self,
         directory: &Directory,
-        is_linked: impl Fn(RelayId) -> bool,
+        (is_linked, stretch): (impl Fn(RelayId) -> bool, impl Fn(RelayId) -> Stretch),
         now_ms: u64,
         rng: &mut impl Rng,
     ) -> Vec<(RelayId, ToRelay)> {
         let settings = &directory.settings;
+        for (shard, follower) in settings.all_shards().zip(&mut self.shards) {
+            if follower.is_waiting(now_ms) {
+                let stretch = stretch_of(directory, shard, (&is_linked, &stretch));
+                follower.allow_for(stretch, settings);
+            }
+        }
         let late = self.shards.iter().filter_map(|it| it.late_source(now_ms));
         self.downlink.judge(late, settings, now_ms);
         self.downlink.idle_shards = self.shards.iter().filter(|it| it.is_idle()).count() as u64;

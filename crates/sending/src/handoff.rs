@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,6 +57,8 @@ pub struct Handoff {
     steady_since_ms: AtomicU64,
     /// The most [parts](crate::portion) that the links now offer in a page at the light pace.
     ration: AtomicU16,
+    /// For each shard, whether most of its replicas said at her last offer that they are short of processor time.
+    is_slow: Vec<AtomicBool>,
 }
 
 impl std::ops::Deref for Lanes {
@@ -92,6 +94,7 @@ impl Handoff {
             read_ms: 0.into(),
             steady_since_ms: 0.into(),
             ration: u16::MAX.into(),
+            is_slow: settings.all_shards().map(|_| false.into()).collect(),
         }
     }
 
@@ -102,6 +105,14 @@ impl Handoff {
 
     pub(crate) fn ration(&self) -> u16 {
         self.ration.load(SeqCst)
+    }
+
+    pub(crate) fn set_slow(&self, shard: Shard, is_slow: bool) {
+        self.is_slow[usize::from(shard.0)].store(is_slow, SeqCst);
+    }
+
+    pub(crate) fn is_slow(&self, shard: Shard) -> bool {
+        self.is_slow[usize::from(shard.0)].load(SeqCst)
     }
 
     /// The links read the clock many times a round, even while the sender gets no processor.

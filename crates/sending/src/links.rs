@@ -15,7 +15,7 @@ use lantern_budget::Claimant;
 use lantern_protocol::planted::Flaw;
 use lantern_protocol::{
     CertifiedReceipt, Columns, Directories, Hash, PublicKey, RelayId, Release, Round, Settings,
-    Shard, SignedDirectory,
+    Shard, SignedDirectory, Stretch,
 };
 use lantern_round::{Invite, Offer, Refusal, Schedule, Task, ToAgent, ToRelay};
 use parking_lot::Mutex;
@@ -23,14 +23,15 @@ use postcard::experimental::serialized_size;
 use rand::CryptoRng;
 
 use crate::follow::is_genuine;
+use crate::followers::stretch_of;
 use crate::portion::Ration;
 use crate::recall::Recalls;
 use crate::testimony::Testimony;
 use crate::traffic::{Outage, Traffic, count, outage_ms};
 use crate::turns::{Fate, Turn};
 use crate::{
-    Arrangement, Assignment, CLOCK_TOLERANCE_MS, Follower, Followers, Handoff, Invites, Now,
-    Outcome, Portion, Published, Rejection,
+    Arrangement, Assignment, CLOCK_TOLERANCE_MS, Evidence, Follower, Followers, Handoff, Invites,
+    Loss, Now, Outcome, Portion, Published, Rejection,
 };
 
 /// An offer is dropped if its link has yet to send this many like it.
@@ -54,6 +55,15 @@ pub trait Transport {
 pub struct LinkState {
     pub round_trip_ms: u64,
     pub queued_bytes: usize,
+    /// How slow the relay says that it is.
+    pub stretch: Stretch,
+}
+
+impl LinkState {
+    /// What a slow relay has yet to acknowledge says nothing of her connection.
+    fn held_bytes(self) -> usize {
+        self.queued_bytes * usize::from(self.stretch == Stretch::NONE)
+    }
 }
 
 pub enum Output {
@@ -65,7 +75,7 @@ pub enum Output {
     Tick,
 }
 
-/// For the half that knows what is real. If that is far behind, any but a directory may be dropped.
+/// For the half that knows what is real. If that is far behind, any but a directory or a loss may be dropped.
 /// That costs repeats: a column whose receipt is missed is made again.
 pub enum Notice {
     Offered(Task),
@@ -73,6 +83,7 @@ pub enum Notice {
     Receipt(Outcome),
     /// The next version.
     Directory(SignedDirectory),
+    Loss(Loss),
     Outage(Outage),
 }
 
@@ -151,6 +162,16 @@ impl Links {
         }
     }
 
+    /// Call first, with what [`Self::take_evidence`] last gave before this start.
+    pub fn remember(&mut self, evidence: Evidence) {
+        self.testimony = Testimony::starting_from(evidence, &self.directories);
+    }
+
+    /// What to keep on disk, if that has changed.
+    pub fn take_evidence(&mut self) -> Option<Evidence> {
+        self.testimony.take_evidence()
+    }
+
     pub fn shared(&self) -> &Arc<Shared> {
         &self.shared
     }
@@ -169,7 +190,7 @@ impl Links {
 
     pub fn handle_unlinked(&mut self, relay: RelayId) {
         self.invites.handle_loss(relay);
-        self.testimony.handle_loss(relay);
+        self.testimony.handle_unlinked(relay);
         (self.followers).handle_loss(relay, &self.directories.latest().settings);
     }
 
@@ -187,7 +208,9 @@ impl Links {
     ) {
         match frame {
             ToAgent::Invite(invite) => {
-                let round_trip_ms = transport.state(relay).round_trip_ms;
+                // A slow relay's stalls are in the round trip, and would make its invite seem too late to answer.
+                let link = transport.state(relay);
+                let round_trip_ms = link.round_trip_ms / link.stretch.factor();
                 self.handle_invite((relay, round_trip_ms), invite, now);
             }
             ToAgent::Refused {
@@ -239,6 +262,10 @@ impl Links {
             return true;
         }
         if let Some(assignment) = self.invites.poll(&self.directories, now.unix_ms) {
+            let (shard, is_linked) = (assignment.task.shard(), |it| transport.is_linked(it));
+            let links = (is_linked, |it| transport.state(it).stretch);
+            let is_slow = stretch_of(&assignment.directory, shard, links) > Stretch::NONE;
+            self.shared.handoff.set_slow(shard, is_slow);
             self.make(assignment, now, rng);
             return true;
         }
@@ -351,8 +378,14 @@ impl Links {
         now: Now,
     ) {
         let receipt = &certified.receipt;
-        let is_wanted = (self.recalls.of(receipt.shard)).is_some_and(|it| it.lacks(receipt.number));
-        if is_wanted && is_genuine(certified, &self.directories, &self.key) {
+        let is_lacking =
+            (self.recalls.of(receipt.shard)).is_some_and(|it| it.lacks(receipt.number));
+        let is_wanted = is_lacking || self.testimony.wants(receipt);
+        if !is_wanted || !is_genuine(certified, &self.directories, &self.key) {
+            return;
+        }
+        self.testimony.handle_recalled(receipt);
+        if is_lacking {
             let held = self.held_of_hers(certified);
             let page = (receipt.shard, receipt.number, receipt.round);
             self.recalls.handle_recalled(page, held, now.steady_ms);
@@ -384,6 +417,7 @@ impl Links {
             for repair in &self.directories.latest().repairs {
                 self.followers.of(repair.shard).map(Follower::handle_repair);
             }
+            self.testimony.drop_void(&self.directories);
             let next = self.directories.latest().clone();
             (self.outputs).push_back(Output::Notice(Notice::Directory(next)));
         }
@@ -447,8 +481,10 @@ impl Links {
         // Queues are measured in offers, and one for a very thin link may be empty.
         let settings = &directory.settings;
         let least = settings.buckets_of(shard).len() * usize::from(settings.column_bytes);
-        let queues = (directory.relays.iter()).map(|it| transport.state(it.id).queued_bytes);
-        if transport.state(relay).queued_bytes > QUEUED_OFFERS * bytes.max(least) {
+        let queues = (directory.relays.iter()).map(|it| transport.state(it.id).held_bytes());
+        // A slow relay is late to acknowledge her other frames too.
+        let link = transport.state(relay);
+        if link.queued_bytes > QUEUED_OFFERS * link.stretch.factor() as usize * bytes.max(least) {
             self.ration.limit.handle_late(relay, shard, round);
         } else {
             let time = (settings.round_ms.into(), now.steady_ms);
@@ -473,8 +509,13 @@ impl Links {
     fn tick(&mut self, transport: &impl Transport, now: Now, rng: &mut impl CryptoRng) {
         let directory = self.directories.at_time(now.unix_ms);
         let is_linked = |relay| transport.is_linked(relay);
-        let requests = (self.followers).poll(directory, is_linked, now.steady_ms, rng);
-        let shown = self.testimony.poll(directory, is_linked, now.steady_ms);
+        let stretch = |relay| transport.state(relay).stretch;
+        let requests = (self.followers).poll(directory, (is_linked, stretch), now.steady_ms, rng);
+        // A replica answers one request at a time, and the recalls begin with the one before.
+        let choice = usize::from(self.key.0[0]) + 1;
+        let shown = (self.testimony).poll(directory, (is_linked, choice), now.steady_ms);
+        let losses = self.testimony.take_losses().into_iter();
+        (self.outputs).extend(losses.map(|it| Output::Notice(Notice::Loss(it))));
         if self.followers.is_crowded() {
             self.ration.limit.handle_crowded();
         }

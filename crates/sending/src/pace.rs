@@ -1,6 +1,6 @@
 //! How fast one version of the directory lets each of her channels go.
 
-use lantern_protocol::{PublicKey, Selection, Share, SignedDirectory, sizing};
+use lantern_protocol::{PublicKey, Share, SignedDirectory};
 
 use crate::channel::Arrangement;
 
@@ -19,7 +19,7 @@ impl Pace {
         let (arrangement, settings) = (Arrangement::of(directory, key), &directory.settings);
         let (lanes, share) = match (directory.organizer_with_key(key), arrangement) {
             (None, _) => (0, Share::whole(1)),
-            _ if Outdated::of(directory).is_some() => (0, Share::whole(1)),
+            _ if settings.has_old_records() => (0, Share::whole(1)),
             (Some(entry), Arrangement::Whole) => {
                 (directory.counted_lanes(entry.lanes), directory.share(key))
             }
@@ -41,28 +41,5 @@ impl Pace {
     /// The longest that one channel takes to have turns for so many columns. `None` if it has no turns.
     pub fn wait_ms(&self, columns: u64) -> Option<u64> {
         (self.lanes > 0).then(|| self.share.rounds(columns) * self.page_ms)
-    }
-}
-
-/// What a version has from an earlier release, so that nothing can be sent under it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outdated {
-    RecordFormat,
-    Committee,
-    Both,
-}
-
-impl Outdated {
-    pub fn of(directory: &SignedDirectory) -> Option<Self> {
-        let has_old_format = directory.settings.record_format < sizing::FORMAT;
-        match (
-            has_old_format,
-            directory.selection() == Selection::Committee,
-        ) {
-            (true, true) => Some(Self::Both),
-            (true, false) => Some(Self::RecordFormat),
-            (false, true) => Some(Self::Committee),
-            (false, false) => None,
-        }
     }
 }

@@ -143,6 +143,13 @@ impl Queue {
         self.places_of(id).next().is_some() || self.writer.holds(id)
     }
 
+    /// Whether another alert of this priority has yet to be shown.
+    pub fn has_equal_waiting(&self, (id, priority): (AlertId, Priority)) -> bool {
+        let rank = (Role::Show, priority);
+        let mut jobs = self.jobs.range((rank, 0)..=(rank, u64::MAX));
+        jobs.any(|it| it.1.id != id) || self.fed().any(|it| it.0 != id && it.1 == rank)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.jobs.is_empty() && self.writer.is_empty()
     }

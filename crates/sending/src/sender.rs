@@ -153,6 +153,9 @@ impl Sender {
     }
 
     /// The alert must not be in the channel already. Cohorts' members' own records go after all that shows an alert.
+    ///
+    /// So in a backlog small cohorts are not used. They would gain little, and double the backlog with copies
+    /// that save nobody.
     pub fn enqueue(
         &mut self,
         (alert, priority): (AlertId, Priority),
@@ -160,7 +163,10 @@ impl Sender {
         texts: impl IntoIterator<Item = Recipients>,
     ) {
         let queue = self.queue_for(channel, priority);
-        for text in texts {
+        for mut text in texts {
+            if text.has_small_cohorts() && queue.has_equal_waiting((alert, priority)) {
+                text.dissolve_cohorts();
+            }
             let place = text.place;
             (text.into_backlogs()).for_each(|it| queue.push((alert, priority, place), it));
         }

@@ -220,7 +220,9 @@ impl ShardQueues {
             return;
         }
         let settings = &terms.directory.settings;
-        let tenths = 10 * self.lag_rounds + OVERDUE_TENTHS;
+        // A slow shard's receipt often comes after the next offer, which a repeat would waste.
+        let slow_rounds = u64::from(terms.handoff.is_slow(self.shard)) * settings.page_rounds();
+        let tenths = 10 * self.lag_rounds.max(slow_rounds) + OVERDUE_TENTHS;
         let overdue_ms = now_ms + u64::from(settings.round_ms) * tenths / 10;
         let offered = self.queues.iter_mut().zip(taken.offered());
         for ((_, queue), columns) in offered.filter(|it| !it.1.is_empty()) {

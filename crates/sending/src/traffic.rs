@@ -44,7 +44,6 @@ pub struct Traffic {
     pub relays: usize,
     pub relays_linked: usize,
     /// Those of them that are reached only through another.
-    #[serde(default)]
     pub detours: usize,
     pub last_offer_ms: Option<u64>,
     /// Sound invites name rounds that are far from this machine's clock.
@@ -58,7 +57,6 @@ pub struct Traffic {
     pub receipts_refused: BTreeMap<String, u64>,
     pub invites_rejected: BTreeMap<String, u64>,
     /// Pages that were chosen without her while her links worked.
-    #[serde(default)]
     pub pages_left_out: u64,
     pub shards: Vec<ShardTraffic>,
     /// When each relay last said that another link with this key had taken this one's place.

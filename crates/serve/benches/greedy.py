@@ -91,7 +91,9 @@ def found(run: Callable[[str], object], ports: list[int]) -> None:
     run("org --dir ana init --name Ana --roster 500")
     run("fed init")
     requests = "r0/request.json r1/request.json ana/request.json"
-    run(f"fed found --name Trial --buckets 1 --round-ms 500 --peak 1000 {requests}")
+    run(
+        f"fed found --name Trial --pace-for whole --buckets 1 --round-ms 500 --peak 1000 {requests}"
+    )
 
 
 def measure(lantern: Path, folder: Path, count: int, request: bytes) -> str:

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use lantern_feed::Network;
 use parking_lot::Mutex;
 
+use crate::subscriptions::Ticket;
+
 /// Enough that a full relay has under two connections in each.
 const COUNTS: usize = 1 << 16;
 const FEW_CONNECTIONS: u32 = 64;
@@ -30,6 +32,8 @@ pub(crate) struct Admission {
 pub(crate) struct Place {
     admission: Arc<Admission>,
     network: usize,
+    /// If the front has let it in.
+    pub ticket: Option<Box<Ticket>>,
 }
 
 impl Admission {
@@ -70,7 +74,11 @@ impl Admission {
             self.open.fetch_add(1, Relaxed);
             self.by_network[network].fetch_add(1, Relaxed);
             let admission = self.clone();
-            Place { admission, network }
+            Place {
+                admission,
+                network,
+                ticket: None,
+            }
         })
     }
 }

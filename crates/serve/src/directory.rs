@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use lantern_feed::Refusal;
-use lantern_protocol::RecordFormat;
 
 use crate::shared::Shared;
 
@@ -13,13 +12,7 @@ pub(crate) fn body(shared: &Shared, version: u32, readable: Option<u64>) -> Resu
     if readable.is_some_and(|it| it < directory.settings.record_format as u64) {
         return Err(Refusal::LaterFormat);
     }
-    if let Some(readable) = readable
-        && let Some(mut run) = directories.run_from(version)
-    {
-        // Runs came with that format.
-        if readable < RecordFormat::Revised as u64 {
-            run.truncate(run.iter().take_while(|it| **it != b'\n').count());
-        }
+    if let Some(run) = readable.and_then(|_| directories.run_from(version)) {
         return Ok(shared.reserve(run.len())?.holding(run.to_vec()));
     }
     let latest = directories.latest();

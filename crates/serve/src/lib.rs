@@ -6,6 +6,7 @@
 //! Nothing here keeps or logs a phone's address.
 
 mod admission;
+mod beat;
 mod browser;
 mod cache;
 mod caller;

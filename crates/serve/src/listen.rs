@@ -18,6 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use lantern_feed::route::RESPONSE_HEAD_BYTES;
 use lantern_feed::{Allowance, Class, Network, Refusal};
 use lantern_protocol::Bucket;
+use lantern_subscription::crowding::QUEUE_NAME;
 use rustix::net::sockopt;
 use rustls::ServerConfig;
 use tokio::io::AsyncWriteExt;
@@ -29,7 +30,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::admission::{Admission, Place};
 use crate::browser::Extras;
-use crate::caller::{Caller, Hello, has_greeted_as_phone};
+use crate::caller::{Caller, Errand, Hello, phones_greeting};
 use crate::fanout::{Fanout, Subscriber, Subscription};
 use crate::lobby::Lobby;
 use crate::response::{NO_STORE, Response, binary, date, refusing};
@@ -39,12 +40,12 @@ use crate::shared::{IDLE_LIMIT, Shared};
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A phone that lost its turn would dial again, and wait behind all who came since.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
+/// The same for one who is told why she waits.
+const QUEUE_LIMIT: Duration = Duration::from_secs(900);
 /// Connections past the limit whose first message is awaited, since it may be a partner's.
 const UNHEARD: usize = 256;
 /// The kernel ends a connection that accepts no bytes for this long.
 const STALL_LIMIT_MS: u32 = 30_000;
-/// Bounds the kernel's memory for a slow phone, and still carries over 1 MB/s at 80 ms.
-const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// Connections that are being turned away at one time. Others are closed without an answer.
 const TURNING_AWAY: usize = 512;
 const TURN_AWAY_LIMIT: Duration = Duration::from_secs(2);
@@ -63,7 +64,7 @@ pub(crate) struct Listener {
     pub admission: Arc<Admission>,
     pub routes: Routes,
     pub fanout: Fanout,
-    /// Phones move there for their handshakes, so that no partner waits behind those.
+    /// Phones' tasks move there, so that no partner waits behind a handshake. The door goes on watching their sockets.
     pub serving: Handle,
 }
 
@@ -71,7 +72,6 @@ pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener
     listener.set_nonblocking(true)?;
     // Accepted sockets inherit these.
     sockopt::set_tcp_nodelay(&listener, true)?;
-    sockopt::set_socket_send_buffer_size(&listener, SEND_BUFFER_BYTES)?;
     sockopt::set_tcp_user_timeout(&listener, STALL_LIMIT_MS)?;
     // The phones of a failed relay all arrive at once.
     rustix::net::listen(&listener, i32::from(u16::MAX))?;
@@ -92,9 +92,9 @@ impl Listener {
                 }
             };
             let place = self.admission.admit(address.ip());
-            if has_greeted_as_phone(&socket) {
+            if let Some(errand) = phones_greeting(&socket) {
                 self.clone()
-                    .receive_phone(Caller::Unread(socket), place, &turning_away);
+                    .receive_phone((Caller::Unread(socket), errand), place, &turning_away);
                 continue;
             }
             let has_place = place.is_some();
@@ -115,8 +115,8 @@ impl Listener {
         let limit = place.as_ref().map_or(TURN_AWAY_LIMIT, |_| HANDSHAKE_LIMIT);
         let until = tokio::time::Instant::now() + limit;
         timeout_at(until, socket.readable()).await??;
-        if has_greeted_as_phone(&socket) {
-            self.receive_phone(Caller::Unread(socket), place, &turning_away);
+        if let Some(errand) = phones_greeting(&socket) {
+            self.receive_phone((Caller::Unread(socket), errand), place, &turning_away);
             return Ok(());
         }
         let hello = timeout_at(until, Box::pin(Caller::Unread(socket).hello())).await??;
@@ -130,22 +130,39 @@ impl Listener {
                 }
             });
         } else {
-            self.receive_phone(Caller::Read(Box::new(hello)), place, &turning_away);
+            let errand = match hello.client_hello().server_name() {
+                Some(QUEUE_NAME) => Errand::Queues,
+                _ => Errand::Unknown,
+            };
+            self.receive_phone(
+                (Caller::Read(Box::new(hello)), errand),
+                place,
+                &turning_away,
+            );
         }
         Ok(())
     }
 
     fn receive_phone(
         self: Arc<Self>,
-        phone: Caller,
+        (phone, errand): (Caller, Errand),
         place: Option<Place>,
         turning_away: &Arc<Semaphore>,
     ) {
         if let Some(place) = place {
-            tokio::spawn(queue(phone, self, place));
+            // Notices must go out when the threads that shake hands have no time.
+            let runtime = match errand {
+                Errand::Queues => Handle::current(),
+                Errand::Unknown => self.serving.clone(),
+            };
+            runtime.spawn(queue((phone, errand), self, place));
         } else {
             self.routes.shared.count_shed();
-            if let Ok(permit) = turning_away.clone().try_acquire_owned() {
+            if errand == Errand::Queues
+                && let Some(notice) = self.routes.subscriptions.turn_away()
+            {
+                phone.hang_up_after(&notice);
+            } else if let Ok(permit) = turning_away.clone().try_acquire_owned() {
                 self.serving
                     .clone()
                     .spawn(timeout(TURN_AWAY_LIMIT, turn_away(phone, self, permit)));
@@ -206,15 +223,35 @@ async fn turn_away(
 }
 
 /// A phone that has found another relay meanwhile costs no handshake.
-async fn queue(phone: Caller, listener: Arc<Listener>, place: Place) -> io::Result<()> {
+async fn queue(
+    (phone, errand): (Caller, Errand),
+    listener: Arc<Listener>,
+    mut place: Place,
+) -> io::Result<()> {
     let accepted = Instant::now();
-    let turn = listener.routes.shared.uplink.handshake(place.network());
-    let turn = timeout(TURN_LIMIT, phone.stays_until(turn)).await??;
-    listener.serving.clone().spawn(async move {
-        listener.routes.subscriptions.make_way().await;
-        drop(turn);
-        serve(phone, listener, place, accepted).await
-    });
+    let (routes, network) = (&listener.routes, place.network());
+    let turn = async {
+        let _turn = routes.shared.uplink.handshake(network).await;
+        routes.subscriptions.make_way().await;
+        routes.subscriptions.note_handshake();
+    };
+    let ticket = (errand == Errand::Queues).then(|| routes.subscriptions.ticket(network));
+    match ticket.flatten() {
+        Some(mut ticket) => {
+            timeout(QUEUE_LIMIT, phone.stays_until(ticket.wait(&phone, turn))).await???;
+            place.ticket = Some(ticket.into());
+        }
+        None => timeout(TURN_LIMIT, phone.stays_until(turn)).await??,
+    }
+    // In a box, so that a phone that only waits takes little memory.
+    let (serving, visit) = (
+        listener.serving.clone(),
+        Box::pin(serve(phone, listener, place, accepted)),
+    );
+    match errand {
+        Errand::Queues => _ = serving.spawn(visit),
+        Errand::Unknown => visit.await?,
+    }
     Ok(())
 }
 

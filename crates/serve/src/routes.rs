@@ -10,7 +10,7 @@ use hyper::{Method, Request};
 use lantern_feed::route::{AWAITED_GAPS, Ask, Plan, RUN_BYTES, number, parameter};
 use lantern_feed::{Class, Network, Pages, Refusal};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Bucket, RecordFormat, feed};
+use lantern_protocol::{Bucket, feed};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -94,7 +94,7 @@ async fn route(
         }
         (&Method::GET, ["v1", "directory", version]) => {
             let as_changes = parameter("changes")? == Some(1);
-            let readable = parameter("format")?.unwrap_or(RecordFormat::Bundled as u64);
+            let readable = parameter("format")?.unwrap_or(u64::MAX);
             let body = directory::body(shared, number(version)?, as_changes.then_some(readable));
             binary(body?, IMMUTABLE)
         }
@@ -122,11 +122,9 @@ async fn route(
 
 /// A phone would take pages of a later format for altered ones, and accuse every relay in turn.
 fn check_readable(shared: &Shared, query: &str) -> Result<(), Refusal> {
-    // Every phone gives `newest`, and those that read format 3 at most give no format.
-    let unsaid = parameter(query, "newest")?.map(|_| RecordFormat::Bundled as u64);
     let directories = shared.cache.source.directories();
     let in_force = directories.at_time(now_ms()).settings.record_format;
-    match parameter(query, "format")?.or(unsaid) {
+    match parameter(query, "format")? {
         Some(readable) if readable < in_force as u64 => Err(Refusal::LaterFormat),
         _ => Ok(()),
     }

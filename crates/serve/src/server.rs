@@ -12,6 +12,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Runtime;
 
 use crate::admission::Admission;
+use crate::beat::Watcher;
 use crate::fanout::{Fanout, FanoutThread};
 use crate::listen::{self, Listener};
 use crate::routes::Routes;
@@ -51,7 +52,8 @@ pub struct Stats {
 pub struct Server {
     listener: Arc<Listener>,
     _fanout_thread: FanoutThread,
-    runtimes: Vec<Runtime>,
+    _door: Watcher,
+    serving: Option<Runtime>,
 }
 
 impl Default for Limits {
@@ -83,7 +85,7 @@ impl Server {
             .on_thread_start(|| lower_priority(5))
             .enable_all()
             .build()?;
-        let door = one_thread("door")?;
+        let door = Watcher::start("door")?;
         let shared = Arc::new(Shared::new(
             source,
             limits.uplink_bits_per_s.map(|it| it / 1000),
@@ -92,7 +94,7 @@ impl Server {
         let admission = Arc::new(Admission::new(limits.connections));
         let (fanout, _fanout_thread) = Fanout::start(shared.clone())?;
         let socket = {
-            let _inside = door.enter();
+            let _inside = door.runtime.enter();
             listen::prepare(socket)?
         };
         let identity = credentials.identity().clone();
@@ -104,13 +106,14 @@ impl Server {
             fanout,
             serving: runtime.handle().clone(),
         });
-        door.spawn(listener.clone().accept(socket));
+        door.runtime.spawn(listener.clone().accept(socket));
         let starting = listener.clone();
         runtime.spawn(async move { starting.routes.subscriptions.start_when_needed().await });
         Ok(Self {
             listener,
             _fanout_thread,
-            runtimes: vec![door, runtime],
+            _door: door,
+            serving: Some(runtime),
         })
     }
 
@@ -180,18 +183,8 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         self.listener.routes.subscriptions.stop();
-        self.runtimes
-            .drain(..)
-            .for_each(Runtime::shutdown_background);
+        if let Some(serving) = self.serving.take() {
+            serving.shutdown_background();
+        }
     }
-}
-
-/// It has the priority of the thread that calls this.
-pub(crate) fn one_thread(name: &str) -> io::Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder
-        .worker_threads(1)
-        .thread_name(name)
-        .enable_all()
-        .build()
 }

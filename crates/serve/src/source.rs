@@ -22,6 +22,14 @@ pub trait Source: Send + Sync + 'static {
     fn drop_folder(&self) -> Option<std::path::PathBuf> {
         None
     }
+    /// Where to keep encrypted reads' questions. With `None` a phone sends hers for every subscription.
+    fn question_folder(&self) -> Option<std::path::PathBuf> {
+        None
+    }
+    /// What they may take of memory, and of the disk. `None` goes by the machine's memory.
+    fn question_mib(&self) -> Option<usize> {
+        None
+    }
     /// What the directory says that the relay's link carries. `None` has no limit.
     fn uplink_kbit(&self) -> Option<u64> {
         None

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Instant;
 
-use lantern_feed::{Allowance, Class, Conditions, Dispatcher, Network, Waiter};
+use lantern_feed::{Allowance, Class, Conditions, Dispatcher, MAX_HANDSHAKES_OUT, Network, Waiter};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
@@ -27,6 +27,7 @@ pub(crate) struct Driver {
     pub thread: OnceLock<Thread>,
     /// Not yet counted.
     handshakes_begun: AtomicUsize,
+    all_handshakes_begun: AtomicUsize,
 }
 
 /// With the driver if it waits for a handshake.
@@ -39,7 +40,11 @@ impl Drop for Turn {
     fn drop(&mut self) {
         if let Some(driver) = &self.0 {
             driver.handshakes_begun.fetch_add(1, Relaxed);
-            driver.thread.get().inspect(|thread| thread.unpark());
+            // Nobody waits for this unless all that may be out are. So it is woken twice before they have begun.
+            let all = driver.all_handshakes_begun.fetch_add(1, Relaxed);
+            if all.is_multiple_of(MAX_HANDSHAKES_OUT / 2) {
+                driver.thread.get().inspect(|thread| thread.unpark());
+            }
         }
     }
 }

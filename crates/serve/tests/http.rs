@@ -117,7 +117,7 @@ fn a_run_of_pages_is_whole_and_bounded() {
 fn a_phone_that_cannot_read_the_pages_is_told_so_and_gets_no_feed() {
     let fixture = with_pages(2);
     for (query, status) in [
-        ("newest=1&from=0", 426),
+        ("newest=1&from=0&format=3", 426),
         ("format=3", 426),
         ("newest=1&from=0&format=4", 200),
         ("from=0", 200),

@@ -6,15 +6,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_protocol::{
-    BodyHash, Bucket, Hash, Header, LayoutId, PageNumber, RelayId, Round, Signature, Word,
+    BodyHash, Bucket, Certificate, Hash, Header, LayoutId, PageNumber, RelayId, Round, Signature,
+    Word,
 };
 
+use crate::encrypted::{QuestionId, Span, Voucher};
 use crate::time::{Nonce, Stamp};
 use crate::wire::{self, Field, Frame, Malformed};
 use crate::{Sealed, SignedKey, Terms};
 
 /// The `Upgrade` header of a client that does not ask for a WebSocket.
 pub const UPGRADE: &str = "lantern-subscription";
+/// The kind of a [`Request::Ask`], which alone may be long. Its body starts with its sharing's number.
+pub const ASK_KIND: u8 = 9;
 /// Sharings on one connection at a time.
 pub const MAX_SHARINGS: usize = 16;
 /// Pages that are already published when a [`Request::Follow`] starts with them.
@@ -76,6 +80,19 @@ pub enum Request {
     End { sharing: SharingNumber },
     /// Gets [`Reply::Time`]. It takes the place of an earlier one that the front has not passed on.
     Time { nonce: Nonce },
+    /// Starts an encrypted subscription, as `Subscribe` starts a light one. It takes no `Replace`, since each
+    /// partner needs a seed of its own: she asks again under another number.
+    Ask {
+        sharing: SharingNumber,
+        terms: Terms,
+        question: QuestionId,
+        /// One of [`SLOT_COUNTS`](crate::encrypted::SLOT_COUNTS), so that a front can weigh a question that it has not read.
+        slots: u8,
+        /// With the seed of its vouchers.
+        partner: (RelayId, Sealed),
+        /// She may leave them out if this front has had them. If it lacks them, it says [`Trouble::Unasked`].
+        bytes: Option<Bytes>,
+    },
 }
 
 /// From the front. Nothing in it is verified.
@@ -124,6 +141,20 @@ pub enum Reply {
         path: Vec<Hash>,
         stamps: Vec<Stamp>,
     },
+    Vouched(Vouched),
+}
+
+/// An encrypted subscription's answer for one page, or for a run that was answered as one table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vouched {
+    pub sharing: SharingNumber,
+    /// Whether it is for a [`Request::Follow`].
+    pub is_pushed: bool,
+    pub span: Span,
+    pub voucher: Voucher,
+    pub shared: Bytes,
+    /// Each slot's own half, back to back.
+    pub own: Bytes,
 }
 
 /// What the front has.
@@ -182,6 +213,8 @@ pub enum Trouble {
     /// There is no such sharing, or the request breaks a rule.
     #[error("it takes the request for a mistake")]
     Invalid,
+    #[error("it lacks the question")]
+    Unasked,
 }
 
 impl Trouble {
@@ -217,6 +250,16 @@ impl Frame for Request {
             Self::Fetch { sharing, pages } => wire::put!(out, 6, sharing, pages),
             Self::End { sharing } => wire::put!(out, 7, sharing),
             Self::Time { nonce } => wire::put!(out, 8, nonce),
+            Self::Ask {
+                sharing,
+                terms,
+                question,
+                slots,
+                partner,
+                bytes,
+            } => wire::put!(
+                out, ASK_KIND, sharing, terms, question, slots, partner, bytes
+            ),
         }
     }
 
@@ -253,6 +296,17 @@ impl Frame for Request {
             6 => wire::take!(body, Self::Fetch { sharing, pages }),
             7 => wire::take!(body, Self::End { sharing }),
             8 => wire::take!(body, Self::Time { nonce }),
+            ASK_KIND => wire::take!(
+                body,
+                Self::Ask {
+                    sharing,
+                    terms,
+                    question,
+                    slots,
+                    partner,
+                    bytes
+                }
+            ),
             _ => return Err(Malformed),
         })
     }
@@ -278,6 +332,7 @@ impl Frame for Reply {
                 trouble,
             } => wire::put!(out, 7, sharing, relay, fetch, trouble),
             Self::Time { path, stamps } => wire::put!(out, 8, path, stamps),
+            Self::Vouched(vouched) => wire::put!(out, 9, vouched),
         }
     }
 
@@ -306,6 +361,7 @@ impl Frame for Reply {
                 }
             ),
             8 => wire::take!(body, Self::Time { path, stamps }),
+            9 => Self::Vouched(Field::take(body)?),
             _ => return Err(Malformed),
         })
     }
@@ -320,7 +376,9 @@ wire::wrappers!(
     Hash,
     BodyHash,
     LayoutId,
-    Signature
+    Signature,
+    QuestionId,
+    Voucher
 );
 wire::fields!(Terms {
     bucket,
@@ -383,6 +441,53 @@ impl Field for Run {
     }
 }
 
+wire::fields!(Span {
+    bucket,
+    first,
+    directory,
+    previous,
+    pages,
+    certificate
+});
+
+impl Field for Certificate {
+    fn put(&self, out: &mut Vec<u8>) {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        wire::put_counted(&bytes, out);
+    }
+
+    fn take(body: &mut Bytes) -> Result<Self, Malformed> {
+        Self::decode(&wire::take_counted(body)?).ok_or(Malformed)
+    }
+}
+
+impl Field for Vouched {
+    fn put(&self, out: &mut Vec<u8>) {
+        wire::put!(
+            out,
+            (),
+            self.sharing,
+            self.is_pushed,
+            self.span,
+            self.voucher
+        );
+        wire::put_counted(&self.shared, out);
+        self.own.put(out);
+    }
+
+    fn take(body: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(Self {
+            sharing: Field::take(body)?,
+            is_pushed: Field::take(body)?,
+            span: Field::take(body)?,
+            voucher: Field::take(body)?,
+            shared: wire::take_counted(body)?,
+            own: Field::take(body)?,
+        })
+    }
+}
+
 impl Field for Trouble {
     fn put(&self, out: &mut Vec<u8>) {
         let (code, page, number): (u8, u64, u32) = match *self {
@@ -396,6 +501,7 @@ impl Field for Trouble {
             Self::Expired => (8, 0, 0),
             Self::Changed { directory } => (9, 0, directory),
             Self::Invalid => (10, 0, 0),
+            Self::Unasked => (11, 0, 0),
         };
         (code, (page, number)).put(out);
     }
@@ -413,6 +519,7 @@ impl Field for Trouble {
                 (8, 0, 0) => Self::Expired,
                 (9, 0, directory) => Self::Changed { directory },
                 (10, 0, 0) => Self::Invalid,
+                (11, 0, 0) => Self::Unasked,
                 _ => return Err(Malformed),
             },
         )
@@ -421,18 +528,18 @@ impl Field for Trouble {
 
 impl Field for Sealed {
     fn put(&self, out: &mut Vec<u8>) {
-        (self.key, (self.encapsulated, self.ciphertext.len() as u32)).put(out);
-        self.ciphertext.put(out);
+        (self.key, self.encapsulated).put(out);
+        wire::put_counted(&self.ciphertext, out);
     }
 
     fn take(body: &mut Bytes) -> Result<Self, Malformed> {
-        let ((key, encapsulated), length) = (Field::take(body)?, u32::take(body)? as usize);
+        let (key, encapsulated) = Field::take(body)?;
         // A copy, since a front keeps seeds for hours and a slice would keep the long share too.
-        let ciphertext = (length <= body.len()).then(|| body.split_to(length).to_vec().into());
+        let ciphertext = wire::take_counted(body)?.to_vec().into();
         Ok(Self {
             key,
             encapsulated,
-            ciphertext: ciphertext.ok_or(Malformed)?,
+            ciphertext,
         })
     }
 }

@@ -1,101 +1,116 @@
-//! DHKEM(X25519, HKDF-SHA256) for a replica, which must open four shares for each phone that returns.
-//!
-//! The `hpke` crate's own works out the public key again for each, and its ladder uses no vector
-//! instructions. See journal/bugs/restart-storm.md.
+//! DHKEM(X25519, HKDF-SHA256) in base mode, on [`crate::x25519`]. The `hpke` crate's own takes one product at a time.
 
-use curve25519_dalek::MontgomeryPoint;
-use curve25519_dalek::traits::IsIdentity;
 use hpke::kdf::{HkdfSha256, Kdf};
 use hpke::kem::{SharedSecret, X25519HkdfSha256 as Plain};
 use hpke::{Deserializable, HpkeError, Kem, Serializable};
-use rand::CryptoRng;
+use rand::{CryptoRng, RngExt};
 use subtle::{Choice, ConstantTimeEq};
+use zeroize::Zeroizing;
+
+use crate::x25519::{self, BASE};
 
 type PublicKey = <Plain as Kem>::PublicKey;
-type Secret = <Plain as Kem>::PrivateKey;
+type Encapsulated = <Plain as Kem>::EncappedKey;
 
-/// It only opens, and only in base mode. It leaves secrets on the stack, for the caller to wipe.
-pub(crate) struct Opening;
+/// Keys are made by the plain one. It leaves secrets on the stack, for the caller to wipe.
+pub(crate) struct Batched;
 
-#[derive(Clone)]
-pub(crate) struct Pair(Secret, PublicKey);
+/// What stands for a private key in opening one seal.
+#[derive(Clone, Default)]
+pub(crate) struct Agreed {
+    /// The private key times that seal's `enc`.
+    pub product: [u8; 32],
+    pub public: [u8; 32],
+}
 
-impl Kem for Opening {
+impl Kem for Batched {
     type PublicKey = PublicKey;
-    type PrivateKey = Pair;
-    type EncappedKey = <Plain as Kem>::EncappedKey;
+    type PrivateKey = Agreed;
+    type EncappedKey = Encapsulated;
     type NSecret = <Plain as Kem>::NSecret;
 
     const KEM_ID: u16 = Plain::KEM_ID;
 
-    fn sk_to_pk(pair: &Pair) -> PublicKey {
-        pair.1.clone()
+    fn sk_to_pk(agreed: &Agreed) -> PublicKey {
+        PublicKey::from_bytes(&agreed.public).expect("any 32 bytes are a key")
     }
 
-    fn derive_keypair(seed: &[u8]) -> (Pair, PublicKey) {
-        let (secret, public) = Plain::derive_keypair(seed);
-        (Pair(secret, public.clone()), public)
+    /// One that opens nothing.
+    fn derive_keypair(_: &[u8]) -> (Agreed, PublicKey) {
+        (Agreed::default(), Self::sk_to_pk(&Agreed::default()))
     }
 
-    /// It refuses a point on the curve's twist, which is nobody's public key.
     fn decap(
-        Pair(secret, public): &Pair,
+        agreed: &Agreed,
         sender: Option<&PublicKey>,
-        encapsulated: &Self::EncappedKey,
+        encapsulated: &Encapsulated,
     ) -> Result<SharedSecret<Self>, HpkeError> {
-        let point = MontgomeryPoint(encapsulated.to_bytes().into()).to_edwards(0);
-        let agreed = (point.map(|it| it.mul_clamped(secret.to_bytes().into()).to_montgomery()))
-            .filter(|it| !it.is_identity() && sender.is_none())
-            .ok_or(HpkeError::DecapError)?;
-        let suite = [&b"KEM"[..], &Self::KEM_ID.to_be_bytes()].concat();
-        let context = [encapsulated.to_bytes(), public.to_bytes()].concat();
-        let mut shared = SharedSecret::<Self>::default();
-        HkdfSha256::extract_and_expand(&agreed.0, &suite, &context, &mut shared.0)?;
-        Ok(shared)
+        (agreed.secret(encapsulated).filter(|_| sender.is_none())).ok_or(HpkeError::DecapError)
     }
 
     fn encap_with_rng(
-        _: &PublicKey,
-        _: Option<(&Pair, &PublicKey)>,
-        _: &mut impl CryptoRng,
-    ) -> Result<(SharedSecret<Self>, Self::EncappedKey), HpkeError> {
-        Err(HpkeError::EncapError)
+        public: &PublicKey,
+        sender: Option<(&Agreed, &PublicKey)>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(SharedSecret<Self>, Encapsulated), HpkeError> {
+        let (secret, public) = (Zeroizing::new(rng.random()), public.to_bytes().into());
+        let products = x25519::multiply(&[(&secret, BASE), (&secret, &public)]);
+        let (encapsulated, product) = (Encapsulated::from_bytes(&products[0])?, products[1]);
+        let shared =
+            (Agreed { product, public }.secret(&encapsulated)).filter(|_| sender.is_none());
+        Ok((shared.ok_or(HpkeError::EncapError)?, encapsulated))
     }
 }
 
-impl ConstantTimeEq for Pair {
+impl Agreed {
+    /// `None` if either point was of small order.
+    fn secret(&self, encapsulated: &Encapsulated) -> Option<SharedSecret<Batched>> {
+        let suite = [&b"KEM"[..], &Batched::KEM_ID.to_be_bytes()].concat();
+        let context = [&encapsulated.to_bytes()[..], &self.public].concat();
+        let mut shared = SharedSecret::<Batched>::default();
+        HkdfSha256::extract_and_expand(&self.product, &suite, &context, &mut shared.0).ok()?;
+        bool::from(self.product.ct_ne(&[0; 32])).then_some(shared)
+    }
+}
+
+impl ConstantTimeEq for Agreed {
     fn ct_eq(&self, other: &Self) -> Choice {
-        self.0.ct_eq(&other.0)
+        self.product.ct_eq(&other.product)
     }
 }
 
-impl Serializable for Pair {
-    type OutputSize = <Secret as Serializable>::OutputSize;
+impl Serializable for Agreed {
+    type OutputSize = <<Plain as Kem>::PrivateKey as Serializable>::OutputSize;
 
     fn write_exact(&self, bytes: &mut [u8]) {
-        self.0.write_exact(bytes);
+        bytes.copy_from_slice(&self.product);
     }
 }
 
-impl Deserializable for Pair {
-    fn from_bytes(bytes: &[u8]) -> Result<Self, HpkeError> {
-        let secret = Secret::from_bytes(bytes)?;
-        let public = Plain::sk_to_pk(&secret);
-        Ok(Self(secret, public))
+impl Deserializable for Agreed {
+    fn from_bytes(_: &[u8]) -> Result<Self, HpkeError> {
+        Err(HpkeError::ValidationError)
     }
 }
 
 #[test]
-fn it_agrees_with_the_plain_one_on_every_point_of_the_curve() {
-    use rand::{RngExt, SeedableRng};
+fn it_agrees_with_the_plain_one_both_ways_and_refuses_the_same_points() {
+    use rand::SeedableRng;
     let rng = &mut rand::rngs::StdRng::seed_from_u64(0);
-    let (pair, _) = Opening::gen_keypair_with_rng(rng);
+    let (secret, public) = Plain::gen_keypair_with_rng(rng);
     let weak = curve25519_dalek::constants::EIGHT_TORSION.map(|it| it.to_montgomery().0);
-    for point in weak.into_iter().chain((0..100).map(|_| rng.random())) {
+    for point in weak.into_iter().chain(rng.random::<[_; 100]>()) {
         let encapsulated = Deserializable::from_bytes(&point).unwrap();
-        let plain = Plain::decap(&pair.0, None, &encapsulated).ok();
-        let plain = plain.filter(|_| MontgomeryPoint(point).to_edwards(0).is_some());
-        let own = Opening::decap(&pair, None, &encapsulated).ok();
+        let agreed = Agreed {
+            product: x25519::multiply(&[(&secret.to_bytes().into(), &point)])[0],
+            public: public.to_bytes().into(),
+        };
+        let plain = Plain::decap(&secret, None, &encapsulated).ok();
+        let own = Batched::decap(&agreed, None, &encapsulated).ok();
+        let sealed = Batched::encap_with_rng(&PublicKey::from_bytes(&point).unwrap(), None, rng);
+        assert_eq!(sealed.is_ok(), plain.is_some());
         assert_eq!(own.map(|it| it.0), plain.map(|it| it.0));
     }
+    let (own, encapsulated) = Batched::encap_with_rng(&public, None, rng).unwrap();
+    assert_eq!(own.0, Plain::decap(&secret, None, &encapsulated).unwrap().0);
 }

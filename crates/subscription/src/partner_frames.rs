@@ -7,6 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use lantern_protocol::{BodyHash, Bucket, Hash, Header, RelayId, Shard};
 
+use crate::crowding::Crowded;
+use crate::encrypted::{QuestionId, Span, Voucher};
 use crate::frames::Trouble;
 use crate::time::Stamp;
 use crate::wire::{self, Field, Frame, Malformed};
@@ -14,17 +16,17 @@ use crate::{Sealed, SignedKey, Terms};
 
 /// Answers in one [`Batch`]. A page for more phones takes several.
 pub const MAX_BATCH: usize = 255;
-/// No frame on a link is longer.
-pub const MAX_FRAME_BYTES: usize = 1 << 20;
+/// No frame on a link is longer. It holds the longest question, which has 1.4 MB.
+pub const MAX_FRAME_BYTES: usize = 2 << 20;
 /// The end of the pages of a reading that follows new ones.
 pub const NO_END: u64 = u64::MAX;
 
 /// The front's name for a subscription.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ShareId(pub u32);
 
 /// The front's name for one reading of pages with one share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u32);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,6 +74,23 @@ pub enum ToPartner {
     Stamp {
         root: Hash,
     },
+    /// As `Open`, for an encrypted subscription. Without `bytes`, a partner that lacks the question drops the
+    /// share with [`Trouble::Unasked`].
+    OpenQuestion {
+        share: ShareId,
+        terms: Terms,
+        question: QuestionId,
+        slots: u8,
+        /// Its readings get [`ToFront::Vouchers`]. The front's own relay has none, and gives [`ToFront::Halves`].
+        seed: Option<Sealed>,
+        bytes: Option<Bytes>,
+    },
+    /// Gets [`ToFront::Recalled`], from the front's own relay only.
+    Recall {
+        question: QuestionId,
+    },
+    /// The front's own word, twice a second while it holds.
+    Crowded(Crowded),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -109,6 +128,46 @@ pub enum ToFront {
         root: Hash,
         stamp: Stamp,
     },
+    Halves(Halves),
+    /// For a run that was answered as one table.
+    Vouchers {
+        pages: Range<u64>,
+        vouchers: Vec<(Ticket, Voucher)>,
+    },
+    /// The question's bytes, unless the relay lacks them.
+    Recalled {
+        question: QuestionId,
+        bytes: Option<Bytes>,
+    },
+    /// Another front's word, which the front's own relay passes on.
+    Crowded(Crowded),
+}
+
+/// The encrypted answers for one run, from the front's own relay. Its questions have as many slots each.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Halves {
+    pub span: Span,
+    pub tickets: Vec<Ticket>,
+    pub shared: Bytes,
+    /// Each ticket's own halves, back to back.
+    pub own: Bytes,
+}
+
+impl Field for Halves {
+    fn put(&self, out: &mut Vec<u8>) {
+        wire::put!(out, (), self.span, self.tickets);
+        wire::put_counted(&self.shared, out);
+        self.own.put(out);
+    }
+
+    fn take(body: &mut Bytes) -> Result<Self, Malformed> {
+        Ok(Self {
+            span: Field::take(body)?,
+            tickets: Field::take(body)?,
+            shared: wire::take_counted(body)?,
+            own: Field::take(body)?,
+        })
+    }
 }
 
 /// One page's answers.
@@ -155,6 +214,16 @@ impl Frame for ToPartner {
                 bytes,
             } => wire::put!(out, 8, lender, bucket, page, bytes),
             Self::Stamp { root } => wire::put!(out, 9, root),
+            Self::OpenQuestion {
+                share,
+                terms,
+                question,
+                slots,
+                seed,
+                bytes,
+            } => wire::put!(out, 10, share, terms, question, slots, seed, bytes),
+            Self::Recall { question } => wire::put!(out, 11, question),
+            Self::Crowded(word) => wire::put!(out, 12, word),
         }
     }
 
@@ -191,6 +260,19 @@ impl Frame for ToPartner {
                 }
             ),
             9 => wire::take!(body, Self::Stamp { root }),
+            10 => wire::take!(
+                body,
+                Self::OpenQuestion {
+                    share,
+                    terms,
+                    question,
+                    slots,
+                    seed,
+                    bytes
+                }
+            ),
+            11 => wire::take!(body, Self::Recall { question }),
+            12 => Self::Crowded(Field::take(body)?),
             _ => return Err(Malformed),
         })
     }
@@ -214,6 +296,10 @@ impl Frame for ToFront {
                 bytes,
             } => wire::put!(out, 6, bucket, page, bytes),
             Self::Stamped { root, stamp } => wire::put!(out, 7, root, stamp),
+            Self::Halves(halves) => wire::put!(out, 8, halves),
+            Self::Vouchers { pages, vouchers } => wire::put!(out, 9, pages, vouchers),
+            Self::Recalled { question, bytes } => wire::put!(out, 10, question, bytes),
+            Self::Crowded(word) => wire::put!(out, 11, word),
         }
     }
 
@@ -240,6 +326,10 @@ impl Frame for ToFront {
                 }
             ),
             7 => wire::take!(body, Self::Stamped { root, stamp }),
+            8 => Self::Halves(Field::take(body)?),
+            9 => wire::take!(body, Self::Vouchers { pages, vouchers }),
+            10 => wire::take!(body, Self::Recalled { question, bytes }),
+            11 => Self::Crowded(Field::take(body)?),
             _ => return Err(Malformed),
         })
     }

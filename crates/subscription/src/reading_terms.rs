@@ -41,6 +41,11 @@ impl ReadingTerms {
     }
 
     pub fn most_bytes_a_day(self) -> u64 {
-        self.bytes_a_day.saturating_mul(MOST_GROWTH)
+        Self::grown(self.bytes_a_day)
+    }
+
+    /// The most data that her word for so much covers.
+    pub fn grown(bytes_a_day: u64) -> u64 {
+        bytes_a_day.saturating_mul(MOST_GROWTH)
     }
 }

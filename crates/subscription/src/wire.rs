@@ -140,6 +140,18 @@ impl Field for Bytes {
     }
 }
 
+/// Bytes that other fields follow start with four that count them.
+pub(crate) fn put_counted(bytes: &[u8], out: &mut Vec<u8>) {
+    (bytes.len() as u32).put(out);
+    out.extend_from_slice(bytes);
+}
+
+pub(crate) fn take_counted(body: &mut Bytes) -> Result<Bytes, Malformed> {
+    let length = u32::take(body)? as usize;
+    let bytes = (length <= body.len()).then(|| body.split_to(length));
+    bytes.ok_or(Malformed)
+}
+
 impl Field for bool {
     fn put(&self, out: &mut Vec<u8>) {
         out.push((*self).into());

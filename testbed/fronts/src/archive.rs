@@ -1,32 +1,45 @@
 //! A light federation's directory and pages. The same calls make the same ones in any process.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Page, PageNumber,
-    Places, RelayId, Round, Settings, Signature,
+    Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, LayoutId, Page,
+    PageNumber, Places, RelayId, Round, Settings, Signature,
 };
 use lantern_serve::{Source, Unavailable};
-use parking_lot::RwLock;
+use lantern_subscription::encrypted::{Basis, Certified, Span};
+use parking_lot::{Mutex, RwLock};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const REPLICAS: usize = 6;
 const NOISE_BYTES: usize = 1 << 20;
 
+type Verified = (Span, Arc<Certified>);
+
 pub struct Archive {
     pub local: Local,
-    /// Otherwise its pages' signatures are zeros, which is quicker, and they cannot be borrowed.
+    /// Otherwise its pages' signatures are zeros, which is quicker, and they can be neither borrowed nor
+    /// vouched for.
     pub signs: bool,
+    /// Where the one server that uses it keeps questions.
+    pub question_folder: Option<PathBuf>,
     directories: RwLock<Arc<Directories>>,
     /// Each bucket's, with their heads.
     pages: RwLock<Vec<Vec<(Page, Hash)>>>,
     /// Every page's columns are a slice of it.
     noise: Bytes,
+    /// What a crowd of phones would otherwise each work out again.
+    bases: Mutex<HashMap<(Bucket, LayoutId), Arc<Basis>>>,
+    verified: RwLock<HashMap<(Bucket, Range<u64>), Verified>>,
+    /// A real relay stores them with its pages.
+    certificates: Mutex<HashMap<Hash, Certificate>>,
 }
 
 impl Archive {
@@ -53,8 +66,12 @@ impl Archive {
             directories: Arc::new(Directories::new(local.directory.clone()).unwrap()).into(),
             local,
             signs: false,
+            question_folder: None,
             pages: vec![Vec::new(); buckets.into()].into(),
             noise: noise.into(),
+            bases: Mutex::default(),
+            verified: RwLock::default(),
+            certificates: Mutex::default(),
         }
     }
 
@@ -122,6 +139,41 @@ impl Archive {
         page
     }
 
+    /// Of the latest layout.
+    pub fn basis(&self, bucket: Bucket) -> Arc<Basis> {
+        let (directories, mut bases) = (self.directories(), self.bases.lock());
+        let basis = bases.entry((bucket, directories.latest().layout_id().unwrap()));
+        (basis.or_insert_with(|| Basis::of(directories.latest(), bucket).unwrap().into())).clone()
+    }
+
+    /// Checks a span's certificate, unless that very span has passed before.
+    pub fn verify(&self, span: &Span) -> Arc<Certified> {
+        let place = (span.bucket, span.numbers());
+        if let Some((_, pages)) = self.verified.read().get(&place).filter(|it| it.0 == *span) {
+            return pages.clone();
+        }
+        let pages = span.verify(self.directories().version(span.directory).unwrap());
+        let pages = Arc::new(pages.expect("the certificate verifies"));
+        (self.verified.write()).insert(place, (span.clone(), pages.clone()));
+        pages
+    }
+
+    fn certify(&self, header: &Header) -> Certificate {
+        let head = self.pages.read()[usize::from(header.bucket.0)][header.number.0 as usize].1;
+        let (directories, mut certificates) = (self.directories(), self.certificates.lock());
+        let certificate = certificates.entry(head).or_insert_with(|| {
+            let directory = directories.version(header.directory).unwrap();
+            let sign = |(id, relay)| (RelayId(id), Certificate::sign(relay, &head));
+            let signed = Certificate((0..4).zip(&self.local.relays).map(sign).collect());
+            signed.published(
+                directory,
+                directory.settings.shard_of(header.bucket).unwrap(),
+                &head,
+            )
+        });
+        certificate.clone()
+    }
+
     pub fn end(&self) -> u64 {
         self.pages.read()[0].len() as u64
     }
@@ -159,18 +211,20 @@ impl Source for Archive {
             .len() as u64)
     }
 
+    fn question_folder(&self) -> Option<PathBuf> {
+        self.question_folder.clone()
+    }
+
     fn is_current(&self, _: Bucket) -> bool {
         true
     }
 
     fn read(&self, bucket: Bucket, number: PageNumber) -> io::Result<Bytes> {
         let page = self.page(bucket, number).ok_or(io::ErrorKind::NotFound)?;
-        let mut certificate = Certificate(vec![(RelayId(0), Signature([0; 64])); 4]);
-        if self.signs {
-            let head = self.pages.read()[usize::from(bucket.0)][number.0 as usize].1;
-            let sign = |(id, relay)| (RelayId(id), Certificate::sign(relay, &head));
-            certificate.0 = (0..4).zip(&self.local.relays).map(sign).collect();
-        }
+        let certificate = match self.signs {
+            true => self.certify(&page.header),
+            false => Certificate(vec![(RelayId(0), Signature([0; 64])); 4]),
+        };
         Ok(CertifiedPage { page, certificate }.encode())
     }
 }

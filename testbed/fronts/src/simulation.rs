@@ -4,13 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lantern_feed::Network;
-use lantern_front::{Front, Lane, Now, Output, Partner, PhoneId, Prepared, Replica};
+use lantern_front::{
+    CallerId, Front, Lane, Now, Output, Partner, PhoneId, Prepared, QuestionStore, Replica,
+};
 use lantern_protocol::{Bucket, Directories, PageNumber, RelayId, Word};
 use lantern_serve::Source;
-use lantern_subscription::frames::{Reply, Request};
+use lantern_subscription::crowding::Notice;
+use lantern_subscription::encrypted::QuestionId;
+use lantern_subscription::frames::{Reply, Request, SharingNumber};
 use lantern_subscription::partner_frames::{ToFront, ToPartner};
 use lantern_subscription::wire::Frame;
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -35,22 +41,37 @@ pub struct Simulation {
     pub damaged: BTreeSet<(usize, u64)>,
     /// These partners do no work and say nothing.
     pub frozen: BTreeSet<usize>,
+    /// These partners talk, but run only so many more jobs.
+    pub rations: BTreeMap<usize, usize>,
     /// These relays know that they are out of touch with the shard.
     pub stale: BTreeSet<usize>,
     /// These phones' sockets take no backlog.
     pub blocked: BTreeSet<Phone>,
+    /// The links to these partners take no questions.
+    pub clogged: BTreeSet<usize>,
+    /// The questions that wait for those, with the front and the partner.
+    pub unwritten: Vec<(usize, usize, ToPartner)>,
+    /// How many questions have gone from one relay to another.
+    pub forwarded: usize,
     pub words: Vec<Word>,
     /// How fast each relay's time of day is.
     pub ahead_ms: [i64; REPLICAS],
     /// Each relay's memory for long shares.
     pub share_bytes: usize,
+    pub uplink_kbit: Option<u64>,
     /// How many times each relay has read a page.
     pub reads: Vec<usize>,
     /// Every frame that a partner has sent, with the sender and the front.
     pub said: Vec<(usize, usize, ToFront)>,
+    /// The callers that each front has let in.
+    pub let_in: Vec<(usize, CallerId)>,
     inboxes: BTreeMap<Phone, Vec<Reply>>,
     now_ms: u64,
 }
+
+/// One relay's disk.
+#[derive(Default)]
+struct Questions(Mutex<BTreeMap<QuestionId, Bytes>>);
 
 struct View {
     directories: Arc<Directories>,
@@ -58,30 +79,41 @@ struct View {
     is_current: bool,
     words: Vec<Word>,
     share_bytes: usize,
+    uplink_kbit: Option<u64>,
     now: Now,
 }
 
 impl Simulation {
     pub fn new(archive: Arc<Archive>, most_subscriptions: usize) -> Self {
-        let partner =
-            |it| Partner::new(id(it), archive.local.relays[it].clone(), most_subscriptions);
+        let partner = |it| {
+            let mut partner =
+                Partner::new(id(it), archive.local.relays[it].clone(), most_subscriptions);
+            partner.keep_questions_in(Arc::new(Questions::default()));
+            partner
+        };
         let mut simulation = Self {
             rng: ChaCha8Rng::seed_from_u64(KEYS_SEED),
             fronts: (0..REPLICAS)
-                .map(|it| Front::new(id(it), most_subscriptions))
+                .map(|it| Front::new(id(it), archive.local.relays[it].clone(), most_subscriptions))
                 .collect(),
             partners: (0..REPLICAS).map(partner).collect(),
             held: vec![0..archive.end(); REPLICAS],
             archive,
             damaged: BTreeSet::new(),
             frozen: BTreeSet::new(),
+            rations: BTreeMap::new(),
             stale: BTreeSet::new(),
             blocked: BTreeSet::new(),
+            clogged: BTreeSet::new(),
+            unwritten: Vec::new(),
+            forwarded: 0,
             words: Vec::new(),
             ahead_ms: [0; REPLICAS],
             share_bytes: usize::MAX,
+            uplink_kbit: None,
             reads: vec![0; REPLICAS],
             said: Vec::new(),
+            let_in: Vec::new(),
             inboxes: BTreeMap::new(),
             now_ms: 10_000,
         };
@@ -95,12 +127,14 @@ impl Simulation {
     /// Takes the place of any link between the two.
     pub fn link(&mut self, front: usize, partner: usize) {
         let views = [front, partner].map(|it| self.view(it));
+        self.unwritten.retain(|it| (it.0, it.1) != (front, partner));
         self.fronts[front].handle_linked(id(partner), &views[0]);
         self.partners[partner].handle_linked(id(front), &views[1]);
         self.settle();
     }
 
     pub fn unlink(&mut self, front: usize, partner: usize) {
+        self.unwritten.retain(|it| (it.0, it.1) != (front, partner));
         self.fronts[front].handle_unlinked(id(partner));
         self.partners[partner].handle_unlinked(id(front));
     }
@@ -112,10 +146,32 @@ impl Simulation {
         )
     }
 
+    pub fn call(&mut self, front: usize, network: u32) -> CallerId {
+        let view = self.view(front);
+        self.fronts[front].handle_caller(Network(network), &view)
+    }
+
+    /// The relay begins a handshake, with this caller or with a phone that did not queue.
+    pub fn shake_hands(&mut self, front: usize, caller: Option<CallerId>) {
+        let view = self.view(front);
+        self.fronts[front].handle_handshake(&view);
+        if let Some(caller) = caller {
+            self.fronts[front].handle_greeted(caller, &view);
+        }
+    }
+
+    pub fn notice(&self, front: usize) -> Option<(Notice, u64)> {
+        self.fronts[front].notice(&self.view(front))
+    }
+
     /// No partner hears of it before [`Self::settle`].
     pub fn send(&mut self, (front, phone): Phone, request: Request) {
         let view = self.view(front);
         self.fronts[front].handle_request(phone, carried(&request), &view);
+    }
+
+    pub fn cost(&self, (front, phone): Phone, request: &Request) -> lantern_front::Cost {
+        self.fronts[front].cost(phone, request, &self.view(front))
     }
 
     /// All that the phone has been sent since it last looked.
@@ -127,6 +183,19 @@ impl Simulation {
     pub fn tell_partner(&mut self, front: usize, partner: usize, frame: &ToPartner) {
         let view = self.view(partner);
         self.partners[partner].handle_frame(id(front), carried(frame), &view);
+    }
+
+    pub fn write_question(&mut self, (front, partner, frame): (usize, usize, ToPartner)) {
+        let view = self.view(front);
+        self.forwarded += 1;
+        self.tell_partner(front, partner, &frame);
+        self.fronts[front].handle_forwarded(id(partner), &view);
+    }
+
+    /// Whether the front has room for so many more bytes of her question.
+    pub fn upload(&mut self, (front, phone): Phone, bytes: usize) -> bool {
+        let view = self.view(front);
+        self.fronts[front].handle_upload((phone, SharingNumber(0)), bytes, &view)
     }
 
     pub fn tell_front(&mut self, partner: usize, front: usize, frame: &ToFront) {
@@ -198,8 +267,15 @@ impl Simulation {
                 self.fronts[relay].handle_taken(phone);
             }
             match output {
+                Output::LetIn(caller) => self.let_in.push((relay, caller)),
                 Output::Partner(partner, frame) => {
                     self.tell_partner(relay, partner.0.into(), &frame)
+                }
+                Output::Question(partner, frame) if self.clogged.contains(&partner.0.into()) => {
+                    self.unwritten.push((relay, partner.0.into(), frame))
+                }
+                Output::Question(partner, frame) => {
+                    self.write_question((relay, partner.0.into(), frame))
                 }
                 Output::Phone(phone, replies) | Output::Fetched(phone, replies) => {
                     self.inboxes
@@ -219,10 +295,11 @@ impl Simulation {
     fn work(&mut self, relay: usize) -> bool {
         let mut lanes = Lane::ALL
             .into_iter()
-            .filter(|_| !self.frozen.contains(&relay));
+            .filter(|_| !self.frozen.contains(&relay) && self.rations.get(&relay) != Some(&0));
         let Some(job) = lanes.find_map(|lane| self.partners[relay].take_job(lane)) else {
             return false;
         };
+        self.rations.entry(relay).and_modify(|it| *it -= 1);
         let view = self.view(relay);
         let done = job.run(|bucket, page| {
             self.reads[relay] += 1;
@@ -244,6 +321,7 @@ impl Simulation {
             is_current: !self.stale.contains(&relay),
             words: self.words.clone(),
             share_bytes: self.share_bytes,
+            uplink_kbit: self.uplink_kbit,
             now: Now {
                 ms: self.now_ms,
                 unix_ms: self.unix_ms().saturating_add_signed(self.ahead_ms[relay]),
@@ -258,6 +336,16 @@ fn id(relay: usize) -> RelayId {
 
 fn carried<T: Frame>(frame: &T) -> T {
     T::decode(frame.encode().into()).unwrap()
+}
+
+impl QuestionStore for Questions {
+    fn put(&self, id: QuestionId, bytes: Bytes) {
+        self.0.lock().insert(id, bytes);
+    }
+
+    fn get(&self, id: QuestionId) -> Option<Bytes> {
+        self.0.lock().get(&id).cloned()
+    }
 }
 
 impl Replica for View {
@@ -286,6 +374,6 @@ impl Replica for View {
     }
 
     fn uplink_kbit(&self) -> Option<u64> {
-        None
+        self.uplink_kbit
     }
 }

@@ -39,6 +39,8 @@ struct DeliveryRow {
     live: Option<u8>,
     bucket: Option<usize>,
     kind: Option<Kind>,
+    /// It tells apart the copies of a send that is passed on, which share its line.
+    organizer: Option<Id>,
 }
 
 #[derive(Deserialize)]
@@ -118,7 +120,11 @@ fn replicas(pages: &[Page]) -> Vec<Vec<usize>> {
 
 /// The recipients come from the workload, so that a row left out of the result is noticed.
 fn read_deliveries(workload: &Workload, result: &Path, record: &mut Record) -> Result<()> {
-    let place = |line| workload.sends.binary_search_by_key(&line, |send| send.line);
+    let mut places = HashMap::new();
+    for (place, send) in workload.sends.iter().enumerate() {
+        places.insert((send.line, Some(send.organizer)), place);
+        places.entry((send.line, None)).or_insert(place);
+    }
     let mut reported = HashMap::new();
     for row in rows::<DeliveryRow>(&result.join("deliveries.csv"))? {
         let outcome = match (row.outcome.as_deref(), row.saved_ms) {
@@ -126,7 +132,7 @@ fn read_deliveries(workload: &Workload, result: &Path, record: &mut Record) -> R
             (Some("refused"), _) => Outcome::Refused,
             _ => Outcome::Pending,
         };
-        let send = row.send.and_then(|line| place(line).ok());
+        let send = (row.send).and_then(|line| places.get(&(line, row.organizer)).copied());
         let bucket = row.bucket.filter(|&bucket| bucket < record.replicas.len());
         (reported.entry((send, row.member))).or_insert((outcome, bucket));
         if let Some(hash) = row.text_sha256 {

@@ -7,8 +7,11 @@ use std::sync::atomic::Ordering;
 
 use ed25519_dalek::SigningKey;
 use lantern_local_federation::founding::Local;
-use lantern_notification::{Alert, AlertId, Content, Kind, Layout, Pair, Priority};
-use lantern_protocol::{Bucket, Directories, Hash, OrganizerId, PublicKey, RelayId, Round, Shard};
+use lantern_notification::{Alert, AlertId, Content, Era, Kind, Layout, Pair, Priority};
+use lantern_protocol::{
+    Bucket, Directories, Directory, Hash, Header, OrganizerId, Page, PublicKey, RelayId, Round,
+    Shard, Stretch,
+};
 use lantern_round::{Task, ToAgent, ToRelay};
 use lantern_sending::{
     Batch, Channel, Handoff, LinkState, Links, Notice, Notification, Now, Output, Recipients,
@@ -17,7 +20,8 @@ use lantern_sending::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::members::Member;
+use crate::members::{Member, columns};
+use crate::seat::Seat;
 
 pub struct Agent {
     pub clock_ahead_ms: i64,
@@ -53,6 +57,7 @@ struct Disk {
 
 #[derive(Default)]
 struct Wires {
+    stretches: BTreeMap<RelayId, Stretch>,
     linked: Vec<RelayId>,
     relays: usize,
     round_trip_ms: u64,
@@ -81,10 +86,11 @@ impl Transport for Wires {
         self.linked.contains(&relay)
     }
 
-    fn state(&self, _: RelayId) -> LinkState {
+    fn state(&self, relay: RelayId) -> LinkState {
         LinkState {
             round_trip_ms: self.round_trip_ms,
             queued_bytes: 0,
+            stretch: self.stretches.get(&relay).copied().unwrap_or_default(),
         }
     }
 
@@ -120,7 +126,6 @@ impl Agent {
     /// Her members are dealt to the buckets in turn.
     pub(crate) fn new(
         keys: &Local,
-        directories: Arc<Directories>,
         (id, members): (usize, usize),
         now_ms: u64,
         rng: &mut StdRng,
@@ -128,7 +133,7 @@ impl Agent {
         let directory = &keys.directory;
         let disk = Disk {
             device: Arc::new(SigningKey::from_bytes(keys.organizers[id].seed())),
-            directories: Directories::clone(&directories),
+            directories: Directories::new(directory.clone()).expect("version 1"),
             alerts: Vec::new(),
             cancelled: BTreeSet::new(),
             written_ahead: BTreeSet::new(),
@@ -251,47 +256,6 @@ impl Agent {
         forecast.map(|it| it.offered_ms)
     }
 
-    /// Keeps only what the real agent has on its disk.
-    pub(crate) fn restart(&mut self, true_ms: u64) {
-        (self.links, self.sender) = self.disk.start(self.now(true_ms));
-        self.wires = Wires::default();
-        self.unsure.extend(&self.disk.written_ahead);
-        (0..self.disk.alerts.len() as u32).for_each(|it| self.enqueue(it));
-    }
-
-    pub(crate) fn handle_unlinked(&mut self, relay: RelayId) {
-        self.links.handle_unlinked(relay);
-    }
-
-    pub(crate) fn handle(
-        &mut self,
-        from: RelayId,
-        frame: ToAgent,
-        round_trip_ms: u64,
-        true_ms: u64,
-    ) {
-        self.wires.round_trip_ms = round_trip_ms;
-        (self.links).handle_frame(from, frame, &self.wires, self.now(true_ms));
-        self.carry_out(true_ms);
-    }
-
-    pub(crate) fn step(&mut self, linked: &[RelayId], true_ms: u64) {
-        let now = self.now(true_ms);
-        let in_force = self.disk.directories.at_time(now.unix_ms);
-        (self.wires.linked, self.wires.relays) = (linked.to_vec(), in_force.relays.len());
-        if in_force.version != self.sender.directory().version
-            && !self.sender.adopt((in_force, &self.disk.directories))
-        {
-            self.requeue(now);
-        }
-        self.sign(true_ms, |_| {});
-        while self.links.poll(&self.wires, now, &mut self.visible_rng) {
-            self.note_real();
-            self.carry_out(true_ms);
-        }
-        self.carry_out(true_ms);
-    }
-
     /// `meanwhile` is what the links' thread does while tables are being signed.
     pub(crate) fn sign(&mut self, true_ms: u64, mut meanwhile: impl FnMut(&Handoff)) {
         let now = self.now(true_ms);
@@ -347,6 +311,7 @@ impl Agent {
                 (self.disk.directories.add(next)).expect("the links have added it");
                 repaired.into_iter().for_each(|it| self.repair(it, now));
             }
+            Notice::Loss(loss) => self.repair(loss.shard, now),
             Notice::Outage(_) => {}
         }
     }
@@ -420,6 +385,67 @@ impl Agent {
         Now {
             unix_ms: true_ms.saturating_add_signed(self.clock_ahead_ms),
             steady_ms: true_ms,
+        }
+    }
+}
+
+impl Seat for Agent {
+    /// Keeps only what the real agent has on its disk.
+    fn restart(&mut self, true_ms: u64) {
+        (self.links, self.sender) = self.disk.start(self.now(true_ms));
+        self.wires = Wires::default();
+        self.unsure.extend(&self.disk.written_ahead);
+        (0..self.disk.alerts.len() as u32).for_each(|it| self.enqueue(it));
+    }
+
+    fn handle_unlinked(&mut self, relay: RelayId) {
+        self.links.handle_unlinked(relay);
+    }
+
+    fn handle(&mut self, from: RelayId, frame: ToAgent, round_trip_ms: u64, true_ms: u64) {
+        self.wires.round_trip_ms = round_trip_ms;
+        (self.links).handle_frame(from, frame, &self.wires, self.now(true_ms));
+        self.carry_out(true_ms);
+    }
+
+    fn note_stretch(&mut self, relay: RelayId, stretch: Stretch) {
+        self.wires.stretches.insert(relay, stretch);
+    }
+
+    fn step(&mut self, linked: &[RelayId], true_ms: u64) {
+        let now = self.now(true_ms);
+        let in_force = self.disk.directories.at_time(now.unix_ms);
+        (self.wires.linked, self.wires.relays) = (linked.to_vec(), in_force.relays.len());
+        if in_force.version != self.sender.directory().version
+            && !self.sender.adopt((in_force, &self.disk.directories))
+        {
+            self.requeue(now);
+        }
+        self.sign(true_ms, |_| {});
+        while self.links.poll(&self.wires, now, &mut self.visible_rng) {
+            self.note_real();
+            self.carry_out(true_ms);
+        }
+        self.carry_out(true_ms);
+    }
+
+    fn outgoing(&mut self) -> &mut Vec<(RelayId, ToRelay)> {
+        &mut self.outgoing
+    }
+
+    fn handle_page(&mut self, page: &Page, (directory, era): (&Directory, Era), now_ms: u64) {
+        let Header {
+            bucket,
+            number,
+            round,
+            ..
+        } = page.header;
+        for member in self.members.iter_mut().filter(|it| it.bucket == bucket) {
+            let body = member.part_of(&page.body, directory);
+            member.read(
+                columns(&directory.settings, number.0, round, &body).in_era(era),
+                now_ms,
+            );
         }
     }
 }

@@ -1,19 +1,19 @@
 //! One bucket's real senders and readers, around a model of the rota.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_local_federation::founding;
 use lantern_notification::{Columns, Layout};
 use lantern_protocol::feed::SPAN_PAGES;
-use lantern_protocol::{Directories, PageNumber, Round, Settings, Shard, SignedDirectory};
+use lantern_protocol::{PageNumber, Round, Settings, Shard, SignedDirectory};
 use lantern_round::Task;
 use lantern_sending::{Arrangement, Handoff, Notice, Outcome, Portion, Published};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::agent::Agent;
+use crate::seat::Seat;
 use crate::world::START_MS;
 
 const STEP_MS: u64 = 100;
@@ -72,15 +72,8 @@ impl Contest {
         let addresses = Vec::from_iter((0..7).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
         let lanes = Vec::from_iter(organizers.iter().map(|it| it.0));
         let keys = founding::local(settings, &addresses, &lanes, &mut rng).expect("a sound plan");
-        let directories = Arc::new(Directories::new(keys.directory.clone()).expect("version 1"));
         let agent = |(id, (_, members)): (usize, &(u16, usize))| {
-            Agent::new(
-                &keys,
-                directories.clone(),
-                (id, *members),
-                START_MS,
-                &mut rng,
-            )
+            Agent::new(&keys, (id, *members), START_MS, &mut rng)
         };
         Self {
             now_ms: START_MS,

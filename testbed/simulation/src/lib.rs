@@ -12,6 +12,7 @@ mod network;
 mod prober;
 mod puppet;
 mod relay;
+mod seat;
 mod world;
 
 pub use agent::Agent;
@@ -20,6 +21,7 @@ pub use lantern_fake_network::Conditions;
 pub use network::{Frame, Party};
 pub use puppet::{Orders, Puppet, Read};
 pub use relay::Alteration;
-pub use world::{Plan, World};
+pub use seat::Seat;
+pub use world::{Plan, START_MS, STEP_MS, World};
 
 pub const ROUND_MS: u64 = 2000;

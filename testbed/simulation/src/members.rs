@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use lantern_notification::{AlertId, Columns, Contact, InvitationSecret, MemberKey, Pair};
-use lantern_protocol::{Bucket, ChannelKey, Directory, OrganizerId};
+use lantern_notification::{AlertId, Columns, Contact, InvitationSecret, Layout, MemberKey, Pair};
+use lantern_protocol::{Bucket, ChannelKey, Directory, OrganizerId, Round, Settings};
 use rand::rngs::StdRng;
 
 pub(crate) struct Member {
@@ -80,4 +80,9 @@ impl Member {
             .extend(found.iter().map(|it| (it.content().id, now_ms)));
         self.pages.push(page);
     }
+}
+
+pub(crate) fn columns(settings: &Settings, number: u64, round: Round, page: &Bytes) -> Columns {
+    let start_ms = settings.round_start_ms(round);
+    Columns::new(number, start_ms, Layout::of(settings), page.clone())
 }

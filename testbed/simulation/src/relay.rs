@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_budget::Sums;
 use lantern_local_federation::founding::Local;
-use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard};
+use lantern_protocol::{Directories, Identity, PublicKey, RelayId, Shard, Stretch};
 use lantern_relay_core::{Core, Due, Feed, Input, Output, Wanted};
 use lantern_replica::{Certified, Event, MemoryReplica, Proposal, Witness, last_repair};
-use lantern_round::{ToAgent, ToRelay};
+use lantern_round::{Refusal, ToAgent, ToRelay};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -48,8 +48,9 @@ pub(crate) struct Relay {
     pub alteration: Box<dyn Alteration>,
     pub carried_percent: u8,
     /// The offers that its processor handles in a second. Any other frame costs
-    /// a twentieth of one, and all wait their turn.
+    /// a twentieth of one. Other relays' frames go before agents', as on a real relay's socket.
     pub frames_per_s: Option<u64>,
+    pub stretch: Stretch,
     pub outgoing: Vec<(Party, Frame)>,
     pub certified: Vec<(Shard, Certified)>,
     /// Every page that its rounds have chosen, published or not.
@@ -60,10 +61,14 @@ pub(crate) struct Relay {
     directories: Arc<Directories>,
     sums: Sums,
     witness: Witness,
-    waiting: VecDeque<(Party, Frame)>,
+    /// From relays and from agents, each with when it came.
+    waiting: [VecDeque<(u64, Party, Frame)>; 2],
     /// When the processor has done all that it has taken on.
     busy_until_us: u64,
     feeds: BTreeMap<(usize, Shard), Feed>,
+    /// The version that each agent has, once it has said hello on its present link.
+    greeted: BTreeMap<usize, u32>,
+    stamps: BTreeMap<usize, [u8; 32]>,
     agents: Vec<PublicKey>,
     rng: StdRng,
 }
@@ -90,6 +95,7 @@ impl Relay {
             alteration: Box::new(Honest),
             carried_percent: 100,
             frames_per_s: None,
+            stretch: Stretch::NONE,
             outgoing: Vec::new(),
             certified: Vec::new(),
             chosen: Vec::new(),
@@ -99,9 +105,11 @@ impl Relay {
             directories,
             sums: Sums::default(),
             witness: Witness::default(),
-            waiting: VecDeque::new(),
+            waiting: Default::default(),
             busy_until_us: 0,
             feeds: BTreeMap::new(),
+            greeted: BTreeMap::new(),
+            stamps: BTreeMap::new(),
             agents: keys.organizers.iter().map(Identity::public_key).collect(),
             rng,
         }
@@ -112,9 +120,14 @@ impl Relay {
         let (me, directories, now_ms) = (self.me.0, self.directories.clone(), self.now_ms(true_ms));
         self.core = Core::new(me, directories, self.sums.clone(), now_ms, &mut self.rng);
         self.feeds.clear();
-        self.waiting.clear();
+        (self.waiting, self.stretch) = Default::default();
         self.witness = Witness::default();
         (self.replicas.values_mut()).for_each(|it| it.restart(true_ms));
+    }
+
+    pub fn wipe(&mut self) {
+        (self.sums, self.stamps) = Default::default();
+        self.replicas.values_mut().for_each(MemoryReplica::wipe);
     }
 
     pub fn handle_directories(&mut self, directories: Arc<Directories>, true_ms: u64) {
@@ -134,8 +147,21 @@ impl Relay {
         self.tell(Input::Directories(directories), true_ms);
     }
 
+    fn feed_directories(&mut self) {
+        for (agent, known) in &mut self.greeted {
+            while let Some(next) = self.directories.to_pass_on(*known + 1) {
+                *known += 1;
+                (self.outgoing).push((
+                    Party::Agent(*agent),
+                    Frame::ToAgent(ToAgent::Directory(next)),
+                ));
+            }
+        }
+    }
+
     pub fn handle_link(&mut self, agent: usize, true_ms: u64) {
         self.feeds.retain(|(follower, _), _| *follower != agent);
+        self.greeted.remove(&agent);
         self.tell(Input::AgentLinked(self.agents[agent]), true_ms);
     }
 
@@ -143,8 +169,9 @@ impl Relay {
         (self.core).handle(input, self.now_ms(true_ms));
     }
 
-    pub fn handle(&mut self, from: Party, frame: Frame) {
-        self.waiting.push_back((from, frame));
+    pub fn handle(&mut self, from: Party, frame: Frame, true_ms: u64) {
+        let is_agents = matches!(from, Party::Agent(_));
+        self.waiting[usize::from(is_agents)].push_back((true_ms, from, frame));
     }
 
     pub fn step(&mut self, true_ms: u64, step_ms: u64) {
@@ -153,9 +180,12 @@ impl Relay {
         self.tell(statuses, true_ms);
         self.tell(Input::Carried(self.carried_percent), true_ms);
         self.busy_until_us = self.busy_until_us.max((true_ms - step_ms) * 1000);
+        let mut longest_ms = 0;
         while self.busy_until_us < true_ms * 1000
-            && let Some((from, frame)) = self.waiting.pop_front()
+            && let Some((came_ms, from, frame)) =
+                self.waiting.iter_mut().find_map(VecDeque::pop_front)
         {
+            longest_ms = longest_ms.max(true_ms - came_ms);
             let cost_us = match &frame {
                 Frame::ToRelay(ToRelay::Offer { .. }) => 1_000_000,
                 _ => 50_000,
@@ -165,6 +195,12 @@ impl Relay {
                 self.take(from, frame, true_ms);
             }
         }
+        let backlog_ms = self.waiting[1].front().map_or(0, |it| true_ms - it.0);
+        let waits = Input::Waits {
+            longest_ms: longest_ms.max(backlog_ms),
+            backlog_ms,
+        };
+        self.tell(waits, true_ms);
         self.core.handle_time(self.now_ms(true_ms));
         while let Some(output) = self.core.poll_output() {
             if let Output::Propose { pages, .. } = &output {
@@ -174,6 +210,7 @@ impl Relay {
         }
         (self.alteration.act(true_ms).into_iter()).for_each(|it| self.carry_out(it, true_ms));
         self.step_replicas(true_ms);
+        self.feed_directories();
     }
 
     fn take(&mut self, from: Party, frame: Frame, true_ms: u64) {
@@ -206,13 +243,18 @@ impl Relay {
 
     fn take_request(&mut self, agent: usize, request: ToRelay, true_ms: u64) {
         let key = self.agents[agent];
-        let mut feed = |shard, wanted| {
-            let held = 0..self.replicas[&shard].status().next_page.0;
-            self.feeds.insert((agent, shard), Feed::new(wanted, held));
-        };
         match request {
-            ToRelay::Follow { shard, from } => feed(shard, Wanted::Receipts(from)),
-            ToRelay::Watch { shard } => feed(shard, Wanted::Numbers),
+            ToRelay::Hello { directory, .. } => {
+                self.greeted.insert(agent, directory);
+                let stamp = self.stamps.get(&agent).copied();
+                self.send(
+                    Party::Agent(agent),
+                    Frame::ToAgent(ToAgent::Welcome { stamp }),
+                );
+            }
+            ToRelay::Stamp(stamp) => _ = self.stamps.insert(agent, stamp),
+            ToRelay::Follow { shard, from } => self.feed(agent, shard, Wanted::Receipts(from)),
+            ToRelay::Watch { shard } => self.feed(agent, shard, Wanted::Numbers),
             ToRelay::Unfollow { shard } => drop(self.feeds.remove(&(agent, shard))),
             ToRelay::Offer {
                 shard,
@@ -220,7 +262,11 @@ impl Relay {
                 offer,
             } => self.tell(Input::Offer(key, shard, round, offer), true_ms),
             ToRelay::Recall { shard, number } => {
-                if let Some(certified) = self.replicas[&shard].certified(number) {
+                if let Some(certified) = self
+                    .replicas
+                    .get(&shard)
+                    .and_then(|it| it.certified(number))
+                {
                     let receipts = certified.receipts(&self.directories).expect("its own");
                     let frame = ToAgent::Recalled(receipts.of(&key));
                     self.send(Party::Agent(agent), Frame::ToAgent(frame));
@@ -231,19 +277,33 @@ impl Relay {
         }
     }
 
+    fn feed(&mut self, agent: usize, shard: Shard, wanted: Wanted) {
+        let Some(replica) = self.replicas.get(&shard) else {
+            return self.send(Party::Agent(agent), not_a_replica(shard));
+        };
+        let held = 0..replica.status().next_page.0;
+        self.feeds.insert((agent, shard), Feed::new(wanted, held));
+    }
+
     fn step_replicas(&mut self, true_ms: u64) {
-        let (mut frames, mut held) = (Vec::new(), BTreeMap::new());
+        let (mut frames, mut held, mut removed) = (Vec::new(), BTreeMap::new(), Vec::new());
         for (shard, replica) in &mut self.replicas {
+            replica.set_stretch(self.stretch);
             for event in replica.poll(true_ms) {
                 match event {
                     Event::Send { to, message } => {
                         frames.push((to.into(), Frame::Raft(*shard, message)))
                     }
                     Event::Certified(certified) => self.certified.push((*shard, certified)),
+                    Event::Removed => removed.push(*shard),
                     _ => {}
                 }
             }
             held.insert(*shard, 0..replica.status().next_page.0);
+        }
+        self.replicas.retain(|shard, _| !removed.contains(shard));
+        for ((agent, shard), _) in self.feeds.extract_if(.., |it, _| removed.contains(&it.1)) {
+            frames.push((Party::Agent(agent), not_a_replica(shard)));
         }
         for (&(agent, shard), feed) in &mut self.feeds {
             // A page that the replica has yet to fetch holds up the feed.
@@ -304,6 +364,7 @@ impl Relay {
                 self.tell(Input::Noise(noise), true_ms);
             }
             Output::Sums(sums) => self.sums = sums,
+            Output::Stretch(stretch) => self.stretch = stretch,
             Output::Ended { .. } => {}
         }
     }
@@ -315,4 +376,9 @@ impl Relay {
     fn now_ms(&self, true_ms: u64) -> u64 {
         true_ms.saturating_add_signed(self.clock_ahead_ms)
     }
+}
+
+fn not_a_replica(shard: Shard) -> Frame {
+    let refusal = Refusal::NotAReplica;
+    Frame::ToAgent(ToAgent::CannotFollow { shard, refusal })
 }

@@ -6,26 +6,29 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_fake_network::{Conditions, Network};
 use lantern_local_federation::founding::{self, Local};
-use lantern_notification::{Columns, Era, Layout};
+use lantern_notification::Era;
 use lantern_protocol::{
     Bucket, CertifiedPage, Directories, Directory, PaceFor, Page, PageNumber, RelayId, Repair,
     Round, Settings, Shard,
 };
 use lantern_relay_core::Input;
+use lantern_replica::{Certified, MemoryReplica};
 use lantern_round::ToAgent;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::agent::Agent;
+use crate::members::columns;
 use crate::network::{Frame, Party};
 use crate::prober::{self, Prober};
 use crate::relay::{Alteration, Relay};
+use crate::seat::Seat;
 
-const STEP_MS: u64 = 10;
+pub const STEP_MS: u64 = 10;
 /// The direct path's head start, and five trips through a go-between.
 const DETOUR_MS: u64 = 650;
 /// Forty seconds before a midnight, when every pair's keys change.
-pub(crate) const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
+pub const START_MS: u64 = 20_000 * 86_400_000 - 40_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -44,14 +47,17 @@ pub struct Plan {
     pub conditions: Conditions,
 }
 
-pub struct World {
+/// Its agents are [models](Agent) around the real sending, unless others are [seated](Self::seating).
+pub struct World<A = Agent> {
     pub keys: Local,
     pub now_ms: u64,
-    pub agents: Vec<Agent>,
+    pub agents: Vec<A>,
     /// Each bucket's one log.
     pub logs: BTreeMap<Bucket, Vec<Page>>,
     /// Pages that a repair has taken out of the logs.
     pub void: Vec<Page>,
+    /// What each relay certified in the last step.
+    pub certified: Vec<(usize, Shard, Certified)>,
     directories: Arc<Directories>,
     prober: Option<Prober>,
     relays: Vec<Relay>,
@@ -82,6 +88,90 @@ impl Default for Plan {
 
 impl World {
     pub fn new(plan: &Plan, seed: u64) -> Self {
+        Self::seating(plan, seed, |keys, it, rng| {
+            Agent::new(keys, (it, plan.members), START_MS, rng)
+        })
+    }
+
+    /// The administrator voids the shard's last `pages`, and everyone hears of it at once.
+    pub fn repair(&mut self, shard: Shard, pages: usize) {
+        let latest = self.directories.latest();
+        let mut repair = Repair {
+            shard,
+            page: PageNumber(0),
+            last_round: None,
+            heads: Vec::new(),
+        };
+        for bucket in latest.settings.buckets_of(shard) {
+            let log = self.logs.get_mut(&bucket).expect("a shard with pages");
+            let kept = log.len().saturating_sub(pages).max(1);
+            self.void.extend(log.drain(kept..));
+            let members = self.agents.iter_mut().flat_map(|it| &mut it.members);
+            (members.filter(|it| it.bucket == bucket)).for_each(|it| it.pages.truncate(kept));
+            let last = &log[kept - 1];
+            (repair.page, repair.last_round) = (PageNumber(kept as u64), Some(last.header.round));
+            repair.heads.push(last.head(latest));
+        }
+        let mut next = latest.successor(self.next_round(shard).next());
+        next.repairs = vec![repair];
+        self.amend(next);
+    }
+
+    /// Everyone hears of the directory's next version at once.
+    pub fn amend(&mut self, next: Directory) {
+        self.announce(next);
+        let frame = ToAgent::Directory(self.directories.latest().bytes().clone());
+        for agent in &mut self.agents {
+            agent.handle(RelayId(0), frame.clone(), 0, self.now_ms);
+        }
+    }
+
+    /// From now on this organizer is the adversary's, and fills her lanes in every round.
+    pub fn probe_as(&mut self, agent: usize) {
+        self.prober = Some(Prober::new(agent));
+    }
+
+    /// How many of that organizer's columns are in a page.
+    pub fn probes_in(&self, bucket: Bucket, round: Round, page: &[u8]) -> usize {
+        prober::found(
+            bucket,
+            round,
+            page,
+            self.keys.directory.settings.column_bytes.into(),
+        )
+    }
+
+    /// Whether one of an organizer's members finds an alert in a page, published or not.
+    pub fn opens(&self, (agent, person): (usize, usize), round: Round, page: &Bytes) -> bool {
+        let member = &self.agents[agent].members[person];
+        let era = self.era(member.bucket, self.directories.at(round).version);
+        member.opens(&columns(&self.keys.directory.settings, 0, round, page).in_era(era))
+    }
+
+    pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
+        match party {
+            Party::Relay(relay) => self.relays[relay].clock_ahead_ms = ahead_ms,
+            Party::Agent(agent) => self.agents[agent].clock_ahead_ms = ahead_ms,
+        }
+    }
+
+    /// Runs until everything sent is saved, and says whether that took at most `limit_ms`.
+    pub fn drains_within(&mut self, limit_ms: u64) -> bool {
+        let end_ms = self.now_ms + limit_ms;
+        while !self.agents.iter().all(Agent::is_done) && self.now_ms < end_ms {
+            self.run(10 * STEP_MS);
+        }
+        self.agents.iter().all(Agent::is_done)
+    }
+}
+
+impl<A: Seat> World<A> {
+    /// `seat` makes each organizer's agent, from her index.
+    pub fn seating(
+        plan: &Plan,
+        seed: u64,
+        mut seat: impl FnMut(&Local, usize, &mut StdRng) -> A,
+    ) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed);
         let usual = Settings::sized_for(plan.relays, 1000);
         let settings = Settings {
@@ -100,20 +190,13 @@ impl World {
         let relays = (0..keys.relays.len())
             .map(|it| Relay::new(&keys, directories.clone(), it, START_MS, rng));
         let relays = relays.collect();
-        let agents = (0..plan.lanes.len()).map(|it| {
-            Agent::new(
-                &keys,
-                directories.clone(),
-                (it, plan.members),
-                START_MS,
-                rng,
-            )
-        });
+        let agents = (0..plan.lanes.len()).map(|it| seat(&keys, it, rng));
         let mut world = Self {
             now_ms: START_MS,
             agents: agents.collect(),
             logs: BTreeMap::new(),
             void: Vec::new(),
+            certified: Vec::new(),
             directories,
             prober: None,
             relays,
@@ -159,79 +242,49 @@ impl World {
         self.keys.directory.next_round(shard, self.now_ms)
     }
 
-    /// The administrator voids the shard's last `pages`, and everyone hears of it at once.
-    pub fn repair(&mut self, shard: Shard, pages: usize) {
-        let latest = self.directories.latest();
-        let mut repair = Repair {
-            shard,
-            page: PageNumber(0),
-            last_round: None,
-            heads: Vec::new(),
-        };
-        for bucket in latest.settings.buckets_of(shard) {
-            let log = self.logs.get_mut(&bucket).expect("a shard with pages");
-            let kept = log.len().saturating_sub(pages).max(1);
-            self.void.extend(log.drain(kept..));
-            let members = self.agents.iter_mut().flat_map(|it| &mut it.members);
-            (members.filter(|it| it.bucket == bucket)).for_each(|it| it.pages.truncate(kept));
-            let last = &log[kept - 1];
-            (repair.page, repair.last_round) = (PageNumber(kept as u64), Some(last.header.round));
-            repair.heads.push(last.head(latest));
-        }
-        let mut next = latest.successor(self.next_round(shard).next());
-        next.repairs = vec![repair];
-        self.amend(next);
-    }
-
     /// A copy to edit into the next version, which takes effect in so many rounds.
     pub fn successor(&self, rounds: u64) -> Directory {
         (self.directories.latest()).successor(Round(self.next_round(Shard(0)).0 + rounds))
     }
 
-    pub fn directories(&self) -> &Directories {
+    pub fn directories(&self) -> &Arc<Directories> {
         &self.directories
     }
 
-    /// Everyone hears of the directory's next version at once.
-    pub fn amend(&mut self, next: Directory) {
+    /// Every relay hears of the directory's next version at once, and any whose key has been added starts.
+    pub fn announce(&mut self, next: Directory) {
         let signed = next.sign(&self.keys.federation).expect("a sound version");
-        let frame = ToAgent::Directory(signed.bytes().clone());
         (Arc::make_mut(&mut self.directories).add(signed)).expect("the next version");
+        for new in self.relays.len()..self.keys.relays.len() {
+            let (directories, rng) = (
+                self.directories.clone(),
+                &mut StdRng::seed_from_u64(self.now_ms),
+            );
+            (self.relays).push(Relay::new(&self.keys, directories, new, self.now_ms, rng));
+            self.relink(Party::Relay(new));
+        }
         for relay in &mut self.relays {
             relay.handle_directories(self.directories.clone(), self.now_ms);
         }
-        for agent in &mut self.agents {
-            agent.handle(RelayId(0), frame.clone(), 0, self.now_ms);
-        }
     }
 
-    /// From now on this organizer is the adversary's, and fills her lanes in every round.
-    pub fn probe_as(&mut self, agent: usize) {
-        self.prober = Some(Prober::new(agent));
+    pub fn replicas(&self, relay: usize) -> &BTreeMap<Shard, MemoryReplica> {
+        &self.relays[relay].replicas
     }
 
-    /// How many of that organizer's columns are in a page.
-    pub fn probes_in(&self, bucket: Bucket, round: Round, page: &[u8]) -> usize {
-        prober::found(
-            bucket,
-            round,
-            page,
-            self.keys.directory.settings.column_bytes.into(),
-        )
+    /// For a relay that has crashed.
+    pub fn wipe(&mut self, relay: usize) {
+        self.relays[relay].wipe();
     }
 
-    /// Whether one of an organizer's members finds an alert in a page, published or not.
-    pub fn opens(&self, (agent, person): (usize, usize), round: Round, page: &Bytes) -> bool {
-        let member = &self.agents[agent].members[person];
-        let era = self.era(member.bucket, self.directories.at(round).version);
-        member.opens(&columns(&self.keys.directory.settings, 0, round, page).in_era(era))
+    /// Whether it is neither paused nor crashed.
+    pub fn is_running(&self, party: Party) -> bool {
+        !self.stopped.contains_key(&party)
     }
 
-    pub fn set_clock(&mut self, party: Party, ahead_ms: i64) {
-        match party {
-            Party::Relay(relay) => self.relays[relay].clock_ahead_ms = ahead_ms,
-            Party::Agent(agent) => self.agents[agent].clock_ahead_ms = ahead_ms,
-        }
+    /// Whether it is cut off or crashed.
+    pub fn is_cut(&self, party: Party) -> bool {
+        self.network.cut.contains(&party)
     }
 
     /// What is sent to it meanwhile arrives afterwards.
@@ -300,15 +353,6 @@ impl World {
         (0..for_ms / STEP_MS).for_each(|_| self.step());
     }
 
-    /// Runs until everything sent is saved, and says whether that took at most `limit_ms`.
-    pub fn drains_within(&mut self, limit_ms: u64) -> bool {
-        let end_ms = self.now_ms + limit_ms;
-        while !self.agents.iter().all(Agent::is_done) && self.now_ms < end_ms {
-            self.run(10 * STEP_MS);
-        }
-        self.agents.iter().all(Agent::is_done)
-    }
-
     fn step(&mut self) {
         self.now_ms += STEP_MS;
         self.make_detours();
@@ -333,15 +377,17 @@ impl World {
         {
             match (from, to, frame) {
                 _ if stopped.contains_key(&to) || self.severed.contains(&(from, to)) => {}
-                (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame),
+                (_, Party::Relay(relay), frame) => self.relays[relay].handle(from, frame, now_ms),
                 (Party::Relay(from), Party::Agent(agent), frame)
                     if let Some(prober) = self.prober.as_mut().filter(|it| it.agent == agent) =>
                 {
                     let offers = prober.answer((RelayId(from as u16), frame), &self.directories);
-                    self.agents[agent].outgoing.extend(offers);
+                    self.agents[agent].outgoing().extend(offers);
                 }
                 (Party::Relay(from), Party::Agent(agent), Frame::ToAgent(frame)) => {
-                    self.agents[agent].handle(RelayId(from as u16), frame, round_trip_ms, now_ms);
+                    let (agent, relay) = (&mut self.agents[agent], RelayId(from as u16));
+                    agent.note_stretch(relay, self.relays[from].stretch);
+                    agent.handle(relay, frame, round_trip_ms, now_ms);
                 }
                 _ => {}
             }
@@ -355,22 +401,29 @@ impl World {
                 reachable.retain(|it| !self.severed.contains(&(me, (*it).into())));
                 agent.step(&reachable, now_ms);
             }
-            for (to, frame) in agent.outgoing.drain(..) {
+            for (to, frame) in agent.outgoing().drain(..) {
                 (self.network).send(now_ms, me, Party::Relay(to.0.into()), Frame::ToRelay(frame));
             }
         }
         let mut certified = Vec::new();
-        for (me, relay) in (0..).map(Party::Relay).zip(&mut self.relays) {
+        for (index, relay) in self.relays.iter_mut().enumerate() {
+            let me = Party::Relay(index);
             if !stopped.contains_key(&me) {
                 relay.step(now_ms, STEP_MS);
             }
             (relay.outgoing.drain(..))
                 .for_each(|(to, frame)| self.network.send(now_ms, me, to, frame));
-            certified.extend(relay.certified.drain(..).flat_map(|(_, it)| it.pages));
+            certified.extend(
+                relay
+                    .certified
+                    .drain(..)
+                    .map(|(shard, it)| (index, shard, it)),
+            );
         }
-        for (_, page) in certified {
-            self.publish(CertifiedPage::decode(page).expect("a replica's own page"));
+        for (_, page) in certified.iter().flat_map(|it| &it.2.pages) {
+            self.publish(CertifiedPage::decode(page.clone()).expect("a replica's own page"));
         }
+        self.certified = certified;
     }
 
     /// Judges a page that some replica serves, and has the members read it if it is new.
@@ -387,11 +440,8 @@ impl World {
             .version(header.directory)
             .expect("a signed version");
         certified.verify(directory).expect("an uncertified page");
-        let members = self.agents.iter_mut().flat_map(|agent| &mut agent.members);
-        for member in members.filter(|member| member.bucket == header.bucket) {
-            let body = member.part_of(&certified.page.body, directory);
-            let page = columns(&directory.settings, header.number.0, header.round, &body);
-            member.read(page.in_era(era), self.now_ms);
+        for agent in &mut self.agents {
+            agent.handle_page(&certified.page, (directory, era), self.now_ms);
         }
         log.push(certified.page);
     }
@@ -416,9 +466,4 @@ impl World {
             }
         }
     }
-}
-
-fn columns(settings: &Settings, number: u64, round: Round, page: &Bytes) -> Columns {
-    let start_ms = settings.round_start_ms(round);
-    Columns::new(number, start_ms, Layout::of(settings), page.clone())
 }

@@ -11,6 +11,7 @@ use super::{Fault, Fields, Id, PhoneEvent, Send, Workload, sort_distinct};
 
 const ROSTER: &str = "roster.csv";
 const GROUPS: &str = "groups.csv";
+const FOLLOWS: &str = "follows.csv";
 const FIELDS: &str = "fields.jsonl";
 const CHANGES: &str = "changes.jsonl";
 const SENDS: &str = "sends.jsonl";
@@ -48,14 +49,19 @@ impl Workload {
 
     pub fn read(folder: &Path) -> Result<Self, Error> {
         let mut workload = Self::default();
-        read_table(&folder.join(ROSTER), None, |organizer, member, _| {
-            workload.rosters.entry(organizer).or_default().push(member);
-        })?;
+        read_table(
+            &folder.join(ROSTER),
+            ("member", None),
+            |organizer, member, _| {
+                workload.rosters.entry(organizer).or_default().push(member);
+                Ok(())
+            },
+        )?;
         workload.rosters.values_mut().for_each(sort_distinct);
         if folder.join(GROUPS).exists() {
             read_table(
                 &folder.join(GROUPS),
-                Some("group"),
+                ("member", Some("group")),
                 |organizer, member, name| {
                     let enrolled = workload.is_enrolled(organizer, member);
                     let group = workload
@@ -64,6 +70,7 @@ impl Workload {
                         .or_default()
                         .entry(name.into());
                     group.or_default().extend(enrolled.then_some(member));
+                    Ok(())
                 },
             )?;
         }
@@ -78,6 +85,19 @@ impl Workload {
         }
         workload.changes = read_optional(&folder.join(CHANGES))?;
         workload.sends = read_lines(&folder.join(SENDS), |line, send| Send { line, ..send })?;
+        if folder.join(FOLLOWS).exists() {
+            read_table(
+                &folder.join(FOLLOWS),
+                ("desk", None),
+                |organizer, desk, _| {
+                    workload.follows.insert((organizer, desk));
+                    (organizer != desk)
+                        .then_some(())
+                        .ok_or("an organizer cannot follow herself")
+                },
+            )?;
+        }
+        workload.add_copies();
         workload.phone_events = read_optional::<PhoneEvent>(&folder.join(PHONES))?;
         workload.phone_events.sort_by_key(|event| event.at_ms);
         workload.faults = Self::read_faults(folder)?;
@@ -97,7 +117,14 @@ impl Workload {
             }
             Ok(())
         })?;
-        write_lines(&folder.join(SENDS), &self.sends)?;
+        let sends = Vec::from_iter(self.sends.iter().filter(|it| it.desk.is_none()));
+        write_lines(&folder.join(SENDS), &sends)?;
+        write_or_remove(&folder.join(FOLLOWS), self.follows.len(), |path| {
+            write_file(path, |out| {
+                writeln!(out, "organizer,desk")?;
+                (self.follows.iter()).try_for_each(|it| writeln!(out, "{},{}", it.0, it.1))
+            })
+        })?;
         write_lines(&folder.join(PHONES), &self.phone_events)?;
         write_lines(&folder.join(FAULTS), &self.faults)?;
         write_lines(&folder.join(LIVE), &self.live)?;
@@ -154,12 +181,12 @@ fn malformed(path: &Path, line: u64, problem: impl ToString) -> Error {
     }
 }
 
-/// Rows of an organizer, a member and perhaps a `third` column. Without a header row they come in
+/// Rows of an organizer, a `second` id and perhaps a `third` column. Without a header row they come in
 /// that order.
 fn read_table(
     path: &Path,
-    third: Option<&str>,
-    mut add: impl FnMut(Id, Id, &str),
+    (second, third): (&str, Option<&str>),
+    mut add: impl FnMut(Id, Id, &str) -> Result<(), &'static str>,
 ) -> Result<(), Error> {
     let mut reader = csv::ReaderBuilder::new()
         .has_headers(false)
@@ -173,7 +200,7 @@ fn read_table(
     {
         if columns.is_none() {
             let named = |name| row.iter().position(|field| field.trim() == name);
-            columns = (named("organizer").zip(named("member"))).zip(third.map_or(Some(0), named));
+            columns = (named("organizer").zip(named(second))).zip(third.map_or(Some(0), named));
             if columns.is_some() {
                 continue;
             }
@@ -181,14 +208,14 @@ fn read_table(
         let ((organizer, member), extra) = *columns.get_or_insert(((0, 1), 2));
         let id = |column| row.get(column)?.trim().parse::<Id>().ok();
         let Some((organizer, member)) = id(organizer).zip(id(member)) else {
-            let problem = "expected two integers, `organizer,member`";
+            let problem = format!("expected two integers, `organizer,{second}`");
             return Err(malformed(path, line(row.position()), problem));
         };
         let extra = row.get(extra).unwrap_or_default().trim();
         if let Some(name) = third.filter(|_| extra.is_empty()) {
             return Err(malformed(path, line(row.position()), format!("no {name}")));
         }
-        add(organizer, member, extra);
+        add(organizer, member, extra).map_err(|it| malformed(path, line(row.position()), it))?;
     }
     Ok(())
 }
@@ -273,6 +300,37 @@ mod tests {
         let send = &workload.sends[0];
         assert_eq!((send.line, send.at_ms), (1, 2));
         assert_eq!(workload.recipients(send), [3, 9]);
+    }
+
+    #[test]
+    fn only_a_desks_own_send_to_all_is_copied_for_each_follower() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name, text: &str| fs::write(folder.path().join(name), text).unwrap();
+        write(ROSTER, "1,3\n2,3\n4,9\n");
+        write(
+            SENDS,
+            &format!("{SEND}\n{}", SEND.replace("[9, 3, 9]", "\"all\"")),
+        );
+        write(FOLLOWS, "desk,organizer\n-7,1\n-7,2\n-7,2\n1,4\n");
+        let workload = Workload::read(folder.path()).unwrap();
+        let sends = workload
+            .sends
+            .iter()
+            .map(|it| (it.line, it.organizer, it.desk));
+        let expected = [
+            (0, -7, None),
+            (1, -7, None),
+            (1, 1, Some(-7)),
+            (1, 2, Some(-7)),
+        ];
+        assert_eq!(Vec::from_iter(sends), expected);
+        workload.write(folder.path()).unwrap();
+        assert_eq!(Workload::read(folder.path()).unwrap(), workload);
+        for bad in ["1,-7\n2,2\n", "1,-7\n2\n"] {
+            write(FOLLOWS, bad);
+            let complaint = Workload::read(folder.path()).unwrap_err().to_string();
+            assert!(complaint.contains("follows.csv, line 2"), "{complaint}");
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 mod absences;
 mod files;
+mod follows;
 mod people;
 mod recipe;
 mod texts;

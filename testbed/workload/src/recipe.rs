@@ -16,6 +16,8 @@ pub enum Shape {
     Citywide,
     /// Each sender sends one text to her whole roster.
     Everyone,
+    /// A desk with no members sends one text, and every organizer passes it on to her whole roster.
+    PassedOn,
     /// Every notification has a text of its own.
     Personal,
     /// Many sends of 1 to 40 recipients, over two minutes.
@@ -130,6 +132,9 @@ pub struct Recipe {
     /// Kill the agent of the first organizer, who is the largest or the lone sender.
     #[arg(long)]
     pub kill_agent: bool,
+    /// Kill the agents of this percentage of the organizers, drawn at random.
+    #[arg(long, default_value_t = 0, conflicts_with = "kill_agent", value_parser = clap::value_parser!(u8).range(0..=100))]
+    pub kill_agents_percent: u8,
     #[arg(long, default_value_t = 48)]
     pub relays: u16,
     /// Restart what was killed this many seconds later [default: never]
@@ -152,8 +157,10 @@ pub enum RecipeError {
     TooFewMembers,
     #[error("a citywide alert reaches a member once: --notifications cannot exceed --members")]
     TooManyNotifications,
-    #[error("`everyone` sends to whole rosters, so it takes no --notifications")]
+    #[error("`everyone` and `passed-on` send to whole rosters, so they take no --notifications")]
     NotificationsAreFixed,
+    #[error("an alert to pass on has no merged fields, so `passed-on` takes no --merge")]
+    MergedToPassOn,
     #[error("--overlap is too large: a roster would need more members than there are")]
     TooMuchOverlap,
     #[error("the relays to kill must be among --relays")]
@@ -185,7 +192,7 @@ impl Recipe {
         let busy_rows = u64::from(self.busy_members()) * u64::from(self.busy_rosters);
         let notifications = self.notifications() as u64;
         let texts = match self.shape {
-            Shape::Citywide | Shape::Everyone => self.organizers.into(),
+            Shape::Citywide | Shape::Everyone | Shape::PassedOn => self.organizers.into(),
             _ => notifications,
         };
         // On average a translation has under twice the bytes.
@@ -195,8 +202,12 @@ impl Recipe {
             Err(RecipeError::TooFewMembers)
         } else if self.shape == Shape::Citywide && notifications > self.members.into() {
             Err(RecipeError::TooManyNotifications)
-        } else if self.shape == Shape::Everyone && self.notifications.is_some() {
+        } else if matches!(self.shape, Shape::Everyone | Shape::PassedOn)
+            && self.notifications.is_some()
+        {
             Err(RecipeError::NotificationsAreFixed)
+        } else if self.shape == Shape::PassedOn && self.merge {
+            Err(RecipeError::MergedToPassOn)
         } else if self.kill > self.relays || self.kill_relays.iter().any(|it| *it >= self.relays) {
             Err(RecipeError::TooManyKills)
         } else if rows.max(notifications) > MAX_ROSTER_ROWS

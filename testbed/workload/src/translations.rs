@@ -45,7 +45,10 @@ impl Workload {
         }
         for number in 0..sends {
             let recipients = self.recipients(&self.sends[number]).iter();
-            let read = BTreeSet::from_iter(recipients.map(|member| reads[*member as usize]));
+            let read = match self.is_marked(&self.sends[number]) {
+                true => BTreeSet::from_iter(0..languages),
+                false => BTreeSet::from_iter(recipients.map(|member| reads[*member as usize])),
+            };
             let send = &mut self.sends[number];
             let [before, after] = [["", ""], [GREETING, CLOSING]][usize::from(send.merge)];
             let texts = write(send.text.len() - before.len() - after.len(), rng);

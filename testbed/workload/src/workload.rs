@@ -1,6 +1,6 @@
 //! A workload in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -24,7 +24,9 @@ pub struct Workload {
     pub fields: BTreeMap<(Id, Id), Fields>,
     /// How the rosters came to be as they are, since the audience keys were delivered.
     pub changes: Vec<Change>,
-    /// In the order of the file.
+    /// Each organizer with a desk that she follows.
+    pub follows: BTreeSet<(Id, Id)>,
+    /// In the order of the file, each followed by the copies of it that are passed on.
     pub sends: Vec<Send>,
     /// In time order.
     pub phone_events: Vec<PhoneEvent>,
@@ -39,6 +41,9 @@ pub struct Send {
     /// The line of sends.jsonl, from 0.
     #[serde(skip)]
     pub line: usize,
+    /// It is a copy that this organizer's agent makes by itself of that desk's send, whose line it has.
+    #[serde(skip)]
+    pub desk: Option<Id>,
     #[serde(deserialize_with = "milliseconds")]
     pub at_ms: u64,
     pub organizer: Id,

@@ -48,6 +48,7 @@ fn write(recipe: &Recipe) -> Result<Workload, RecipeError> {
     for (line, send) in workload.sends.iter_mut().enumerate() {
         send.line = line;
     }
+    workload.add_copies();
     Ok(workload)
 }
 
@@ -100,6 +101,11 @@ impl Writer<'_> {
     }
 
     fn add_sends(&mut self) {
+        if self.recipe.shape == Shape::PassedOn {
+            let (desk, at_ms) = (self.recipe.organizers.into(), self.send_time());
+            self.workload.follows = (0..desk).map(|it| (it, desk)).collect();
+            return self.add_send(at_ms, desk, Vec::new(), false, &self.recipe.text_bytes);
+        }
         let senders = match self.recipe.senders {
             Senders::One => 1,
             _ => self.workload.rosters.len(),
@@ -130,7 +136,7 @@ impl Writer<'_> {
 
     fn recipient_count(&mut self) -> usize {
         match self.recipe.shape {
-            Shape::Citywide | Shape::Everyone | Shape::Silence => usize::MAX,
+            Shape::Citywide | Shape::Everyone | Shape::PassedOn | Shape::Silence => usize::MAX,
             Shape::Personal => 1,
             Shape::Trickle => self.log_uniform(1, TRICKLE_RECIPIENTS),
             Shape::Day if self.rng.random_ratio(49, 50) => self.log_uniform(1, 8),
@@ -165,6 +171,7 @@ impl Writer<'_> {
         let whole_roster = to.len() == self.workload.roster(organizer).len();
         self.workload.sends.push(Send {
             line: 0,
+            desk: None,
             at_ms,
             organizer,
             to: match whole_roster {
@@ -208,11 +215,20 @@ impl Writer<'_> {
     fn add_kills(&mut self) {
         let (relays, kill) = (self.recipe.relays.into(), self.recipe.kill.into());
         let relays: Vec<usize> = match (kill, &self.recipe.kill_relays[..]) {
-            (0, []) if !self.recipe.kill_agent => return,
+            (0, []) if !self.recipe.kill_agent && self.recipe.kill_agents_percent == 0 => return,
             (0, named) => named.iter().copied().map(usize::from).collect(),
             _ => index::sample(&mut self.rng, relays, kill).into_vec(),
         };
         let recipe = self.recipe;
+        let all = usize::from(recipe.organizers);
+        let mut agents = match (all * usize::from(recipe.kill_agents_percent)).div_ceil(100) {
+            0 => Vec::from_iter(recipe.kill_agent.then_some(0)),
+            count => Vec::from_iter(
+                index::sample(&mut self.rng, all, count)
+                    .iter()
+                    .map(|it| it as Id),
+            ),
+        };
         let kill = match (recipe.silent, recipe.power_loss, recipe.wipe) {
             (true, ..) => FaultKind::Silence,
             (_, true, _) => FaultKind::PowerLoss,
@@ -229,15 +245,17 @@ impl Writer<'_> {
                     at_ms: at_s * 1000,
                     fault,
                     relays: relays[its_own.clone()].to_vec(),
-                    organizers: Vec::from_iter((recipe.kill_agent && wave == 0).then_some(0)),
+                    organizers: agents.clone(),
                 });
             }
+            agents.clear();
         }
     }
 
     fn some_recipients(&mut self, percent: u8) -> Vec<Id> {
         let recipients = |send| self.workload.recipients(send).iter().copied();
         let mut members: Vec<Id> = self.workload.sends.iter().flat_map(recipients).collect();
+        members.extend((self.workload.follows.iter()).flat_map(|it| self.workload.roster(it.0)));
         sort_distinct(&mut members);
         members.retain(|_| self.rng.random_ratio(percent.into(), 100));
         members

@@ -6,11 +6,15 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Agent, take};
+use crate::books::Books;
+use crate::dispatch::Dispatch;
+use crate::duties::{alerts, preview, release, scripts};
 use crate::outbox::submission::Submission;
+use crate::outbox::texts;
 use crate::roster::person::check_limit;
 use crate::worker::{Job, Worker};
 use crate::{
-    Accepted, AlertId, AlertStatus, AlertsPage, AlertsQuery, Draft, Error, Preview, Shown,
+    Accepted, AlertId, AlertStatus, AlertsPage, AlertsQuery, Draft, Error, Preview, Result, Shown,
 };
 
 /// A draft costs far less in a long transaction, so slices grow as far as their time allows.
@@ -21,12 +25,12 @@ const PROMPT_DRAFTS: usize = 10;
 
 impl Agent {
     /// Returns once the alert is on disk.
-    pub async fn send(&self, draft: Draft) -> Result<Accepted, Error> {
+    pub async fn send(&self, draft: Draft) -> Result<Accepted> {
         self.send_many(vec![draft]).await.remove(0)
     }
 
     /// Accepts or refuses each draft by itself, in order.
-    pub async fn send_many(&self, drafts: Vec<Draft>) -> Vec<Result<Accepted, Error>> {
+    pub async fn send_many(&self, drafts: Vec<Draft>) -> Vec<Result<Accepted>> {
         let queue = match drafts.len() {
             ..=PROMPT_DRAFTS => &self.queues.prompt,
             _ => &self.queues.long,
@@ -45,7 +49,7 @@ impl Agent {
 
     /// Replaces a scheduled alert with a new version, which has a new id. `id` must be that of the
     /// present version. A draft that names no audience, or no time to send, keeps the alert's.
-    pub async fn edit(&self, id: AlertId, draft: Draft) -> Result<Accepted, Error> {
+    pub async fn edit(&self, id: AlertId, draft: Draft) -> Result<Accepted> {
         let submission = Submission::edit(id, draft);
         let outcomes = self.hand_in(&self.queues.prompt, vec![submission]).await;
         outcomes?.remove(0)
@@ -55,9 +59,17 @@ impl Agent {
         &self,
         queue: &mpsc::Sender<Job>,
         submissions: Vec<Submission>,
-    ) -> Result<Vec<Result<Accepted, Error>>, Error> {
+    ) -> Result<Vec<Result<Accepted>>> {
         let mut ready = Vec::with_capacity(submissions.len());
         for mut submission in submissions {
+            if let Some(pass) = self.login.script.clone() {
+                let vet = move |it: &mut Worker| {
+                    submission.draft = scripts::vet(&it.books, &pass, submission.draft)?;
+                    submission.script = Some(pass);
+                    Ok(submission)
+                };
+                submission = self.ask(queue, vet).await?;
+            }
             submission.sent_by = self.login.name().map(str::to_owned);
             ready.push(self.try_merges(submission).await?);
         }
@@ -68,47 +80,62 @@ impl Agent {
         answer.await.or(Err(Error::Stopped))
     }
 
-    pub async fn preview(&self, draft: Draft) -> Result<Preview, Error> {
+    pub async fn preview(&self, draft: Draft) -> Result<Preview> {
         self.foresee(draft.into(), Shown::default()).await
     }
 
-    pub async fn preview_edit(&self, id: AlertId, draft: Draft) -> Result<Preview, Error> {
+    pub async fn preview_edit(&self, id: AlertId, draft: Draft) -> Result<Preview> {
         self.foresee(Submission::edit(id, draft), Shown::default())
             .await
     }
 
     pub(super) async fn foresee(
         &self,
-        submission: Submission,
+        mut submission: Submission,
         shown: Shown,
-    ) -> Result<Preview, Error> {
+    ) -> Result<Preview> {
         check_limit(shown.people.max(shown.values))?;
+        submission.is_preview = true;
         let ready = self.try_merges(submission).await?;
         let traffic = self.links.traffic.lock().clone();
-        self.consult(ready, move |worker, it| worker.preview(it, shown, &traffic))
-            .await
+        self.consult(ready, move |dispatch, books, it| {
+            preview::preview(dispatch, books, it, shown, &traffic)
+        })
+        .await
     }
 
     /// Waits for the roster to be whole, if the draft needs that.
     async fn consult<T: Send + 'static>(
         &self,
         submission: Submission,
-        work: impl FnOnce(&mut Worker, Submission) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        if !submission.needs_whole_roster() {
-            return self.call(|worker| work(worker, submission)).await;
+        work: impl FnOnce(&Dispatch, &Books, Submission) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let must_wait = submission.needs_whole_roster();
+        let work = |it: &mut Worker| work(&it.dispatch, &it.books, submission);
+        if !must_wait {
+            return self.call(work).await;
         }
         let (sender, answer) = oneshot::channel();
-        let call = move |worker: &mut Worker| drop(sender.send(work(worker, submission)));
+        let call = move |worker: &mut Worker| drop(sender.send(work(worker)));
         let _stopped = self.queues.long.send(Job::Whole(Box::new(call))).await;
         answer.await.or(Err(Error::Stopped))?
     }
 
     /// Tries merge fields a slice at a time, so that other sends pass in between.
-    async fn try_merges(&self, mut submission: Submission) -> Result<Submission, Error> {
+    async fn try_merges(&self, mut submission: Submission) -> Result<Submission> {
+        let draft = &submission.draft;
+        // Otherwise braces would take the place of each reader's value.
+        if let Some(id) = draft
+            .corrects
+            .filter(|_| !draft.merge && submission.edits.is_none())
+            && texts::all(draft.texts.as_ref(), &draft.text).any(|it| it.contains("{{"))
+            && self.alert(id).await.is_ok_and(|it| it.merge)
+        {
+            submission.merge();
+        }
         while !submission.is_ready() {
-            let slice = |worker: &mut Worker, mut submission| {
-                worker.try_ahead(&mut submission);
+            let slice = |_: &Dispatch, books: &Books, mut submission| {
+                books.checker().try_ahead(&mut submission);
                 Ok(submission)
             };
             submission = self.consult(submission, slice).await?;
@@ -116,31 +143,78 @@ impl Agent {
         Ok(submission)
     }
 
-    pub async fn alert(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        self.ask(&self.queues.prompt, move |worker| worker.alert(id))
-            .await
+    pub async fn alert(&self, id: AlertId) -> Result<AlertStatus> {
+        self.promptly(id, move |dispatch, books| {
+            alerts::status(dispatch, books, id)
+        })
+        .await
     }
 
-    pub async fn alerts(&self, query: AlertsQuery) -> Result<AlertsPage, Error> {
+    pub async fn alerts(&self, query: AlertsQuery) -> Result<AlertsPage> {
         check_limit(query.limit)?;
         // Scheduled alerts are listed with their audiences as they are now.
-        for field in self.call(|worker| Ok(worker.foreseen_fields())).await? {
-            let slice = |field: String| self.call(move |worker| worker.index_ahead(&field));
+        for field in self.read(|it| it.checker().foreseen_fields()).await? {
+            let slice =
+                |field: String| self.perform(move |_, it| it.roster.index_ahead(&it.store, &field));
             while !slice(field.clone()).await? {}
         }
-        self.call(move |worker| worker.alerts(&query)).await
+        self.perform(move |dispatch, books| alerts::page(dispatch, books, &query))
+            .await
     }
 
     /// Lets an alert go that waits after a handover, or after its login's removal.
-    pub async fn renew(&self, id: AlertId) -> Result<AlertStatus, Error> {
+    pub async fn renew(&self, id: AlertId) -> Result<AlertStatus> {
         let is_owner = self.check_owner().is_ok();
-        self.ask(&self.queues.prompt, move |it| it.renew_as(id, is_owner))
-            .await
+        self.promptly(id, move |dispatch, books| {
+            alerts::renew(dispatch, books, id, is_owner)
+        })
+        .await
+    }
+
+    /// Gives an unsent alert today's values for these people. With none named, it fills in what it lacks for those
+    /// who are held. `confirm` is the [plan](AlertStatus::release_plan) that came with them.
+    pub async fn release(
+        &self,
+        id: AlertId,
+        people: Vec<String>,
+        confirm: Option<String>,
+    ) -> Result<AlertStatus> {
+        check_limit(people.len().max(1))?;
+        // Nobody's details change meanwhile.
+        let _import = self.begin_import().await?;
+        let first = move |dispatch: &mut Dispatch, books: &mut Books| {
+            let all = release::begin_release(books, id, &people, confirm.as_deref())?;
+            release::release(dispatch, books, all)
+        };
+        let mut next = self.perform(first).await?;
+        while let Some(rest) = next {
+            next = self
+                .perform(move |dispatch, books| release::release(dispatch, books, rest))
+                .await?;
+        }
+        self.alert(id).await
     }
 
     /// Stops what is unsent. Columns that are already offered may still be saved.
-    pub async fn cancel(&self, id: AlertId) -> Result<AlertStatus, Error> {
-        self.ask(&self.queues.prompt, move |worker| worker.cancel(id))
-            .await
+    pub async fn cancel(&self, id: AlertId) -> Result<AlertStatus> {
+        self.promptly(id, move |dispatch, books| {
+            alerts::cancel(dispatch, books, id)
+        })
+        .await
+    }
+
+    /// For a duty that passes the long lists. A script reaches only its own alerts.
+    async fn promptly(
+        &self,
+        id: AlertId,
+        duty: impl FnOnce(&mut Dispatch, &mut Books) -> Result<AlertStatus> + Send + 'static,
+    ) -> Result<AlertStatus> {
+        let script = self.login.script.clone();
+        let work = move |it: &mut Worker| match script {
+            None => it.with(duty),
+            Some(pass) => scripts::own(&it.books, &pass, id)
+                .and_then(|_| it.with(duty).map(scripts::screened)),
+        };
+        self.ask(&self.queues.prompt, work).await
     }
 }

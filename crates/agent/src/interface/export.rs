@@ -1,4 +1,4 @@
-//! The roster and the sent history as workbooks.
+//! The roster, invitations and the sent history as workbooks.
 //!
 //! Every cell that a person wrote is typed as text, so no spreadsheet takes it for a formula, a
 //! date or a number. A CSV file cannot say that without changing the text.
@@ -7,15 +7,19 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::Seek;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use jiff::Timestamp;
+use roaring::RoaringBitmap;
 use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use super::{Agent, aside};
 use crate::{
-    AlertStatus, AlertsQuery, Audience, Error, Listed, PeoplePage, PeopleQuery, Variant, any_of,
+    AlertStatus, AlertsQuery, Audience, Error, INVITATION_HEADING, Listed, MailMerge, PeoplePage,
+    PeopleQuery, Result, Variant, any_of,
 };
 
 const PAGE: usize = 2_000;
@@ -64,7 +68,7 @@ struct Columns {
 
 impl Agent {
     /// An xlsx file that has no name.
-    pub async fn export_people(&self) -> Result<File, Error> {
+    pub async fn export_people(&self) -> Result<File> {
         // No list of people is applied while it is read.
         let _whole = self.begin_import().await?;
         let mut fields = self.fields().await?;
@@ -81,7 +85,41 @@ impl Agent {
         export(columns.headings.clone(), page).await
     }
 
-    async fn people_from(&self, from: Option<u32>) -> Result<PeoplePage, Error> {
+    /// Invites people, and gives their links beside the columns that were asked for, in an xlsx file that
+    /// has no name. Whoever reads a link first can use it.
+    pub async fn export_invitations(&self, wanted: MailMerge) -> Result<File> {
+        // A list that is half applied may have opt-outs to come.
+        let _whole = self.begin_import().await?;
+        let mut headings = wanted.columns.clone();
+        headings.push(INVITATION_HEADING.into());
+        let (wanted, count) = (Arc::new(wanted), AtomicU64::new(0));
+        let page = |rest: Option<RoaringBitmap>| {
+            let (wanted, count) = (wanted.clone(), &count);
+            let step = self.call(move |it| {
+                let mut rest = rest.map_or_else(|| wanted.candidates(&it.books), Ok)?;
+                let rows =
+                    wanted.step((&mut it.dispatch, &mut it.books), &mut it.prints, &mut rest)?;
+                Ok((rows, Some(rest).filter(|it| !it.is_empty())))
+            });
+            async move {
+                let (rows, rest) = step.await?;
+                count.fetch_add(rows.len() as u64, Ordering::Relaxed);
+                Ok((rows.into_iter().map(cells).collect(), rest))
+            }
+        };
+        let (file, done) = (
+            export(headings, page).await,
+            "people now count as invited, so export again with those who have an invitation",
+        );
+        match count.into_inner() {
+            0 => file.and(Err(Error::Invalid(
+                "there is nobody to invite, apart from any who have enrolled or opted out".into(),
+            ))),
+            count => file.map_err(|it| it.after(count, done)),
+        }
+    }
+
+    async fn people_from(&self, from: Option<u32>) -> Result<PeoplePage> {
         let query = PeopleQuery {
             from: from.unwrap_or(0),
             limit: PAGE,
@@ -90,7 +128,7 @@ impl Agent {
         self.people(query).await
     }
 
-    async fn holders_of_fields(&self) -> Result<HashMap<String, u32>, Error> {
+    async fn holders_of_fields(&self) -> Result<HashMap<String, u32>> {
         let (mut holders, mut next) = (HashMap::new(), Some(0));
         while next.is_some() {
             let page = self.people_from(next).await?;
@@ -103,7 +141,7 @@ impl Agent {
     }
 
     /// An xlsx file that has no name, with the newest alert first.
-    pub async fn export_alerts(&self) -> Result<File, Error> {
+    pub async fn export_alerts(&self) -> Result<File> {
         let page = async |before| {
             let (limit, open) = (PAGE, false);
             let page = self
@@ -121,10 +159,10 @@ impl Agent {
 }
 
 /// Holds a page or two in memory, however many there are.
-async fn export<P: Future<Output = Result<(Vec<Row>, Option<u32>), Error>>>(
+async fn export<Next, P: Future<Output = Result<(Vec<Row>, Option<Next>)>>>(
     headings: Vec<String>,
-    page: impl Fn(Option<u32>) -> P,
-) -> Result<File, Error> {
+    page: impl Fn(Option<Next>) -> P,
+) -> Result<File> {
     let (sender, mut pages) = mpsc::channel(1);
     let read = async move {
         let (mut rows, mut next) = page(None).await?;

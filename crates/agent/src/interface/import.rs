@@ -7,8 +7,10 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::people::ROW_SLICE;
 use super::{Agent, job, slices};
+use crate::duties::{imports, vetting};
+use crate::roster::import;
 use crate::worker::Worker;
-use crate::{Answer, Change, Error, Regrouping, Upserted};
+use crate::{Answer, Change, Error, Regrouping, Result, Upserted};
 
 /// Nothing changes until it is committed. From then on it finishes, even after a crash.
 pub struct Import {
@@ -23,9 +25,9 @@ pub struct Import {
 impl Agent {
     /// Waits for any other import to end. Nobody's details change and nobody is removed until this
     /// one has, so that what it compared still holds when it is applied.
-    pub async fn begin_import(&self) -> Result<Import, Error> {
+    pub async fn begin_import(&self) -> Result<Import> {
         let only_one = self.importing.clone().lock_owned().await;
-        while !self.call(Worker::begin_import).await? {
+        while !self.call(begin).await? {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         Ok(Import {
@@ -37,19 +39,21 @@ impl Agent {
     }
 
     /// For working out ahead what an import with these answers would rename, and what it would be asked.
-    pub async fn regrouping(&self, answers: Vec<Answer>) -> Result<Regrouping, Error> {
+    pub async fn regrouping(&self, answers: Vec<Answer>) -> Result<Regrouping> {
+        self.check_answers(&answers)?;
         self.index_fields(&answers).await?;
-        self.call(move |worker| worker.regrouping(&answers)).await
+        self.perform(move |_, it| vetting::regrouping(it, &answers))
+            .await
     }
 
     /// Fails where that import's commit would.
-    pub async fn check_regrouping(&self, regrouping: Regrouping) -> Result<(), Error> {
-        self.call(move |worker| worker.check_regrouping(regrouping))
+    pub async fn check_regrouping(&self, regrouping: Regrouping) -> Result<()> {
+        self.perform(move |_, it| imports::check_regrouping(it, regrouping))
             .await
     }
 
     /// A slice at a time, so that the look-up that follows holds up no alert.
-    async fn index_fields(&self, answers: &[Answer]) -> Result<(), Error> {
+    async fn index_fields(&self, answers: &[Answer]) -> Result<()> {
         let renamed = answers.iter().filter(|it| it.renamed_to.is_some());
         for field in BTreeSet::from_iter(renamed.filter_map(|it| it.field.clone())) {
             self.values(field).await?;
@@ -59,12 +63,12 @@ impl Agent {
 }
 
 impl Import {
-    pub async fn push(&mut self, changes: Vec<Change>) -> Result<(), Error> {
+    pub async fn push(&mut self, changes: Vec<Change>) -> Result<()> {
         let staged = self.stage(changes).await;
         staged.inspect_err(|error| self.failure = Some(error.clone()))
     }
 
-    async fn stage(&mut self, changes: Vec<Change>) -> Result<(), Error> {
+    async fn stage(&mut self, changes: Vec<Change>) -> Result<()> {
         for change in &changes {
             if let Change::Put(person) | Change::Replace(person) | Change::Move { person, .. } =
                 change
@@ -74,35 +78,39 @@ impl Import {
         }
         for slice in slices(changes, ROW_SLICE) {
             let added = self.added;
-            let staged = self
-                .agent
-                .call(move |worker| worker.stage_import(slice, added));
+            let staged = (self.agent)
+                .perform(move |_, it| import::stage(&it.roster, &it.store, slice, added));
             self.added = staged.await?;
         }
         Ok(())
     }
 
     /// Returns once every change has been made. A [`Change::Replace`] counts as an update.
-    pub async fn commit(self) -> Result<Upserted, Error> {
+    pub async fn commit(self) -> Result<Upserted> {
         self.commit_answering(Vec::new()).await
     }
 
     /// The same, with what has been renamed and what people have left.
-    pub async fn commit_answering(mut self, answers: Vec<Answer>) -> Result<Upserted, Error> {
+    pub async fn commit_answering(mut self, answers: Vec<Answer>) -> Result<Upserted> {
         self.failure.take().map_or(Ok(()), Err)?;
-        self.agent.index_fields(&answers).await?;
-        self.agent
-            .call(move |worker| worker.answer_import(&answers))
-            .await?;
-        while !self.agent.call(Worker::vet_import).await? {}
-        let applied = self.agent.call(Worker::commit_import).await?;
-        applied.await.or(Err(Error::Stopped))?
+        let agent = &self.agent;
+        agent.check_answers(&answers)?;
+        agent.index_fields(&answers).await?;
+        (agent.call(move |it| it.imports.answer(&it.books, &answers))).await?;
+        while !agent.call(|it| it.imports.vet(&it.books)).await? {}
+        let applied =
+            agent.call(|it| (it.imports).commit(&mut it.dispatch, &mut it.books, &mut it.follower));
+        applied.await?.await.or(Err(Error::Stopped))?
     }
 }
 
 impl Drop for Import {
     /// Discards what is staged. If the worker is too busy, the next import or start does.
     fn drop(&mut self) {
-        let _busy = self.agent.queues.long.try_send(job(Worker::begin_import).0);
+        let _busy = self.agent.queues.long.try_send(job(begin).0);
     }
+}
+
+fn begin(worker: &mut Worker) -> Result<bool> {
+    worker.imports.begin(&worker.books)
 }

@@ -13,10 +13,13 @@ use tokio::sync::mpsc::WeakSender;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::{Agent, aside, job, slices};
+use crate::books::Books;
+use crate::dispatch::Dispatch;
+use crate::duties::codes;
 use crate::links::drops::{Fetch, Fetched, Marks};
 use crate::roster::person::check_limit;
-use crate::worker::{Job, Worker};
-use crate::{Error, Movement, Question};
+use crate::worker::Job;
+use crate::{Error, Movement, Question, Result, device};
 use hold::Hold;
 
 const LISTED_QUESTIONS: usize = 500;
@@ -37,19 +40,24 @@ pub struct Replies {
 }
 
 impl Agent {
-    pub async fn replies(&self) -> Result<Replies, Error> {
+    pub async fn replies(&self) -> Result<Replies> {
         Ok(Replies {
-            questions: self.call(|it| it.questions(LISTED_QUESTIONS)).await?,
-            recent: self.call(|it| it.movements()).await?,
+            questions: self
+                .call(|it| it.books.roster.questions(&it.books.store, LISTED_QUESTIONS))
+                .await?,
+            recent: self
+                .call(|it| it.books.roster.movements(&it.books.store))
+                .await?,
         })
     }
 
     /// Turns down replies that wait for a decision, all or none. [`Self::accept`] takes one.
-    pub async fn dismiss_replies(&self, codes: Vec<String>) -> Result<(), Error> {
+    pub async fn dismiss_replies(&self, codes: Vec<String>) -> Result<()> {
         check_limit(codes.len())?;
         let replies: Result<Vec<Reply>, _> = codes.iter().map(|it| it.parse()).collect();
         let replies = replies.map_err(|error| Error::Invalid(error.to_string()))?;
-        self.call(move |it| it.dismiss_replies(&replies)).await
+        self.perform(move |dispatch, books| codes::dismiss(dispatch, books, &replies))
+            .await
     }
 }
 
@@ -81,7 +89,7 @@ impl Collector {
                     }
                     let due = std::mem::replace(&mut waiting, marks.clone());
                     if std::mem::replace(&mut saved, due.clone()) != due {
-                        self.insist(move |it| it.save_drop_marks(&due)).await?;
+                        self.insist(move |_, books| codes::save_drop_marks(books, &due)).await?;
                     }
                 }
             }
@@ -92,14 +100,17 @@ impl Collector {
     async fn receive(&self, mut fetch: Fetch, hold: &mut Hold) -> Option<()> {
         let mut codes = Vec::new();
         if !fetch.batch.replies.is_empty() {
-            let keys = self.insist(|it| it.reply_keys()).await?;
+            let keys = self
+                .insist(|_, it| device::reply_keys(&it.store, &it.listing.device))
+                .await?;
             (codes, fetch) = aside(move || Ok((open(&fetch.batch, &keys), fetch)))
                 .await
                 .ok()?;
         }
         let leaves = codes.iter().filter(|it| matches!(it, MemberCode::Leave(_)));
         for slice in slices(leaves.cloned().collect(), CODE_SLICE) {
-            self.insist(move |it| it.take_posted(&slice)).await?;
+            self.insist(move |dispatch, books| codes::take_posted(dispatch, books, &slice))
+                .await?;
         }
         hold.handle_fetch(&fetch, codes);
         Some(())
@@ -108,10 +119,12 @@ impl Collector {
     async fn release(&self, hold: &mut Hold, marks: &mut Marks) -> Option<()> {
         while let Some(released) = hold.poll_released() {
             for slice in slices(released.rivals, CODE_SLICE) {
-                self.insist(move |it| it.hold_rivals(&slice)).await?;
+                self.insist(move |dispatch, books| codes::hold_rivals(dispatch, books, &slice))
+                    .await?;
             }
             for slice in slices(released.codes, CODE_SLICE) {
-                self.insist(move |it| it.take_posted(&slice)).await?;
+                self.insist(move |dispatch, books| codes::take_posted(dispatch, books, &slice))
+                    .await?;
             }
             marks.0.insert(released.relay, released.mark);
         }
@@ -119,8 +132,8 @@ impl Collector {
     }
 
     async fn report(&self, heard: BTreeSet<RelayId>) -> Option<()> {
-        self.insist(move |it| {
-            it.handle_heard_drops(heard.clone());
+        self.insist(move |_, books| {
+            books.health.heard_drops = Some(heard.clone());
             Ok(())
         })
         .await
@@ -129,11 +142,11 @@ impl Collector {
     /// Waits out a review or a full disk.
     async fn insist<T: Send + 'static>(
         &self,
-        work: impl Fn(&mut Worker) -> Result<T, Error> + Clone + Send + 'static,
+        work: impl Fn(&mut Dispatch, &mut Books) -> Result<T> + Clone + Send + 'static,
     ) -> Option<T> {
         loop {
             let work = work.clone();
-            let (job, answer) = job(move |it| it.check_sound().and_then(|()| work(it)));
+            let (job, answer) = job(move |it| it.books.check_sound().and_then(|()| it.with(work)));
             self.0.upgrade()?.send(job).await.ok()?;
             match answer.await.ok()? {
                 Ok(value) => return Some(value),

@@ -17,7 +17,7 @@ use crate::roster::Roster;
 use crate::roster::rows::Summary;
 use crate::sending::budget;
 use crate::store::Store;
-use crate::{Error, Lock, Options, now_ms};
+use crate::{Error, Lock, Options, Result, now_ms};
 
 impl Agent {
     /// Makes an agent that can start at once.
@@ -26,13 +26,13 @@ impl Agent {
         identity: &Identity,
         directories: &Directories,
         lock: &Lock,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         Self::init(dir, identity, lock)?;
         Self::join(dir, directories, lock)
     }
 
     /// Makes an agent that has a device key and no federation yet.
-    pub fn init(dir: &Path, identity: &Identity, lock: &Lock) -> Result<(), Error> {
+    pub fn init(dir: &Path, identity: &Identity, lock: &Lock) -> Result<()> {
         Store::create(dir, lock, |store| {
             store.put(0, &Summary::default())?;
             store.put(0, &Profile::default())?;
@@ -42,7 +42,7 @@ impl Agent {
 
     /// Adds versions of the directory. The first federation that an agent is given is the only one
     /// that it will take.
-    pub fn join(dir: &Path, given: &Directories, lock: &Lock) -> Result<(), Error> {
+    pub fn join(dir: &Path, given: &Directories, lock: &Lock) -> Result<()> {
         let store = Store::open(dir, lock)?;
         let mut known = match directories(&store) {
             Err(Error::NoDirectory) => given.clone(),
@@ -65,7 +65,7 @@ impl Agent {
     }
 
     /// The device's keys, for signing a request to the administrator.
-    pub fn identity(dir: &Path, lock: &Lock) -> Result<Identity, Error> {
+    pub fn identity(dir: &Path, lock: &Lock) -> Result<Identity> {
         identity(&Store::open(dir, lock)?)
     }
 
@@ -79,7 +79,7 @@ impl Agent {
         dir: &Path,
         lock: &Lock,
         new_device: Option<&Identity>,
-    ) -> Result<Restored, Error> {
+    ) -> Result<Restored> {
         Store::restore(backup, dir, lock, new_device.is_some(), |store, made_ms| {
             let (old_key, directories) = (identity(store)?.public_key(), directories(store)?);
             let roster = Roster::load(store, &directories.latest().settings, Default::default())?;
@@ -93,7 +93,7 @@ impl Agent {
                 });
             })?;
             if let Some(identity) = new_device {
-                let mut inherited = Inherited::load(store)?;
+                let mut inherited: Inherited = store.sound_or_default(0)?;
                 inherited.share(&Outbox::load(store)?.open.numbers);
                 store.put(0, &inherited)?;
                 replace_identity(store, identity)?;
@@ -110,7 +110,7 @@ impl Agent {
 
     /// A backup of an agent that is not running. If its disk is full or cannot be written, the
     /// work is done on a copy in the folder `spare`.
-    pub fn backup_folder(dir: &Path, lock: &Lock, spare: &Path) -> Result<File, Error> {
+    pub fn backup_folder(dir: &Path, lock: &Lock, spare: &Path) -> Result<File> {
         match Store::open(dir, lock).and_then(back_up) {
             Err(Error::Storage(_) | Error::Refused(crate::Refusal::DiskFull)) => {
                 let _turn = take_turn(dir);
@@ -121,23 +121,23 @@ impl Agent {
     }
 
     /// Fails unless `dir` has an agent that is not running.
-    pub fn check_stopped(dir: &Path) -> Result<(), Error> {
+    pub fn check_stopped(dir: &Path) -> Result<()> {
         let _turn = take_turn(dir);
         Store::check_free(dir)
     }
 
     /// Remembers the route in `options`, as a start would.
-    pub fn set_route(dir: &Path, lock: &Lock, mut options: Options) -> Result<(), Error> {
+    pub fn set_route(dir: &Path, lock: &Lock, mut options: Options) -> Result<()> {
         prepare(&Store::open(dir, lock)?, &mut options).map(drop)
     }
 
     /// The store also gets a new key, which an earlier copy and its passphrase do not give.
-    pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<(), Error> {
+    pub fn change_lock(dir: &Path, old: &Lock, new: &Lock) -> Result<()> {
         Store::open(dir, old)?.rekey(new).map(drop)
     }
 }
 
-fn back_up(store: Store) -> Result<File, Error> {
+fn back_up(store: Store) -> Result<File> {
     store.check_structure()?;
     store.snapshot()?.into_backup(now_ms())
 }
@@ -158,7 +158,7 @@ fn hold_for_review(
     store: &Store,
     profile: &mut Profile,
     state_ms: Option<u64>,
-) -> Result<Option<u64>, Error> {
+) -> Result<Option<u64>> {
     let backup_ms = (profile.unreviewed).map_or(state_ms, |earlier| earlier.backup_ms);
     profile.change(store, |profile| {
         profile.unreviewed = Some(Unreviewed { backup_ms });
@@ -171,7 +171,7 @@ fn hold_for_review(
 }
 
 /// What must be known before any relay is dialled: whether the folder was put back, and the route.
-pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile, Error> {
+pub(super) fn prepare(store: &Store, options: &mut Options) -> Result<Profile> {
     let mut profile = Profile::load(store)?;
     let put_back = (options.witness_folder.as_deref()).map(|it| store.ask_witness(it));
     let put_back = put_back.transpose()?.flatten();

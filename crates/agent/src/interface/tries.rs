@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::Error;
+use crate::{Error, Result};
 
 const FREE_TRIES: u32 = 5;
 const FIRST_WAIT: Duration = Duration::from_secs(5);
@@ -20,7 +20,7 @@ pub struct Tries {
 
 impl Tries {
     /// Counts a try before its outcome is known, so that parallel or abandoned ones count too.
-    pub fn take(&mut self, now: SystemTime) -> Result<(), Error> {
+    pub fn take(&mut self, now: SystemTime) -> Result<()> {
         let since = self.last.and_then(|last| now.duration_since(last).ok());
         if since > Some(TRIES_LIFE) {
             self.count = 0;

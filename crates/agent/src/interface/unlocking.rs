@@ -3,30 +3,13 @@
 //! Whoever can unlock from a terminal can also read the token. So that unlocking gives a deputy no
 //! more than her login has, the token acts as her until the owner has given her own passphrase.
 
-use std::sync::OnceLock;
-
-use parking_lot::Mutex;
-
 use super::Agent;
 use crate::profile::{Login, Profile};
 use crate::store::Store;
-use crate::{Concern, Error, Finding, Lock, name_key};
-
-#[derive(Default)]
-pub(super) struct Unlocker {
-    /// `None` for the owner.
-    pub deputy: Mutex<Option<String>>,
-    pub token_renewal: OnceLock<Box<dyn Fn() + Send + Sync>>,
-}
-
-impl Unlocker {
-    pub fn renew_token(&self) {
-        self.token_renewal.get().inspect(|renew| renew());
-    }
-}
+use crate::{Concern, Error, Finding, Lock, Result, name_key};
 
 /// The deputy whose `lock` has opened the store, or `None` for the owner.
-pub(super) fn identify(store: &Store, lock: &Lock) -> Result<Option<String>, Error> {
+pub(super) fn identify(store: &Store, lock: &Lock) -> Result<Option<String>> {
     let Some(name) = lock.deputy() else {
         return Ok(None);
     };
@@ -54,7 +37,7 @@ impl Agent {
     }
 
     /// The token is the owner's from now on. If it was a deputy's, it changes.
-    pub(super) async fn unlock_as_owner(&self, lock: Lock) -> Result<(), Error> {
+    pub(super) async fn unlock_as_owner(&self, lock: Lock) -> Result<()> {
         self.check_passphrase(None, lock).await?;
         let mut deputy = self.unlocker.deputy.lock();
         if deputy.take().is_some() {

@@ -1,6 +1,6 @@
 //! Fetching every relay's drop on a clock. Nothing here has a key, or waits for what has one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper_util::rt::TokioIo;
 use lantern_link::dial::{self, Proxy};
 use lantern_link::tls;
-use lantern_protocol::reply_drop::{Batch, CAPACITY, FEW_REPLIES, KEPT_DAYS, PATH};
-use lantern_protocol::{Hash, PublicKey, RelayEntry, RelayId, SignedDirectory};
+use lantern_protocol::reply_drop::{Batch, CAPACITY, FEW_REPLIES, KEPT_DAYS, PATH, Relays};
+use lantern_protocol::{Directories, Hash, PublicKey, RelayEntry, RelayId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
@@ -43,12 +43,10 @@ pub struct Fetch {
     pub batch: Batch,
     pub began: Instant,
     pub ended: Instant,
-    pub relays: Relays,
+    pub relays: Arc<Relays>,
 }
 
 pub type Fetched = UnboundedReceiver<Fetch>;
-/// All that phones post to.
-type Relays = Arc<BTreeSet<RelayId>>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 pub struct Drops {
@@ -56,15 +54,16 @@ pub struct Drops {
     proxy: Option<Proxy>,
     first_marks: Marks,
     fetched: UnboundedSender<Fetch>,
-    relays: watch::Sender<Relays>,
-    version: u32,
+    relays: watch::Sender<Arc<Relays>>,
+    /// When `relays` was last worked out.
+    version_and_day: (u32, u64),
     /// By relay and address. Dropping a set ends its task.
     fetchers: BTreeMap<(RelayId, String), JoinSet<()>>,
 }
 
 struct Fetcher {
     relay: RelayEntry,
-    relays: watch::Receiver<Relays>,
+    relays: watch::Receiver<Arc<Relays>>,
     proxy: Option<Proxy>,
     mark: u64,
     connection: Option<(SendRequest<String>, JoinSet<hyper::Result<()>>)>,
@@ -84,21 +83,23 @@ impl Drops {
                 first_marks,
                 fetched,
                 relays: watch::Sender::default(),
-                version: 0,
+                version_and_day: (0, 0),
                 fetchers,
             },
             receiver,
         )
     }
 
-    pub fn follow(&mut self, directory: &SignedDirectory) {
-        if std::mem::replace(&mut self.version, directory.version) == directory.version {
+    pub fn follow(&mut self, directories: &Directories, unix_ms: u64) {
+        let directory = directories.at_time(unix_ms);
+        let seen = (directory.version, unix_ms / 86_400_000);
+        if std::mem::replace(&mut self.version_and_day, seen) == seen {
             return;
         }
         // About one request a second. A relay closes a connection that is idle for a minute.
         let period = Duration::from_secs(directory.relays.len().clamp(5, 45) as u64);
-        let relays = directory.working_relays().map(|it| it.id).collect();
-        self.relays.send_replace(Arc::new(relays));
+        self.relays
+            .send_replace(Arc::new(Relays::at(directories, unix_ms)));
         let mut old = std::mem::take(&mut self.fetchers);
         for relay in &directory.relays {
             let key = (relay.id, relay.public_address.clone());

@@ -4,9 +4,11 @@
 //! This half runs on its own threads and never waits for the worker.
 
 pub mod drops;
+mod evidence;
 mod last_offer;
 mod link;
 mod peers;
+pub mod reading;
 mod stamps;
 
 use std::collections::VecDeque;
@@ -26,10 +28,11 @@ use tokio::time::{Duration, Instant, sleep_until};
 use crate::now_ms;
 use crate::store::Stamps;
 use drops::Drops;
+use evidence::EvidenceFile;
 use last_offer::LastOffer;
 use link::LinkEvent;
 use peers::Peers;
-use stamps::Stamper;
+pub use stamps::Stamper;
 
 /// Some twenty rounds of all shards, at Lantern Mutual's size.
 const QUEUED_NOTICES: usize = 2048;
@@ -42,9 +45,10 @@ pub struct Links {
     peers: Peers,
     pub drops: Option<Drops>,
     last_offer: LastOffer,
+    evidence: EvidenceFile,
     stamper: Stamper,
     worker: mpsc::Sender<Notice>,
-    /// Directories that the worker has had no room for.
+    /// Directories and losses that the worker has had no room for.
     untold: VecDeque<Notice>,
     started: Instant,
 }
@@ -61,7 +65,8 @@ impl Links {
         let started = Instant::now();
         let (worker, notices) = mpsc::channel(QUEUED_NOTICES);
         let last_offer = LastOffer::open(dir);
-        let links = Self {
+        let (evidence, remembered) = EvidenceFile::open(dir);
+        let mut links = Self {
             core: lantern_sending::Links::new(
                 identity.public_key(),
                 directories,
@@ -71,16 +76,24 @@ impl Links {
             peers: Peers::new(identity, proxy),
             drops: None,
             last_offer,
+            evidence,
             stamper: Stamper::new(stamps),
             worker,
             untold: VecDeque::new(),
             started,
         };
+        links.core.remember(remembered);
         (links, notices)
     }
 
     pub fn shared(&self) -> Arc<Shared> {
         self.core.shared().clone()
+    }
+
+    /// The parts that need no socket and no thread.
+    #[cfg(feature = "simulation")]
+    pub fn into_decisions(self) -> (lantern_sending::Links, Stamper) {
+        (self.core, self.stamper)
     }
 
     /// Runs until the sender of `stop` is dropped.
@@ -105,6 +118,7 @@ impl Links {
         if let Some(offered_ms) = self.offered_ms() {
             self.last_offer.close(offered_ms).await;
         }
+        self.evidence.close(self.core.take_evidence()).await;
     }
 
     fn poll(&mut self) {
@@ -122,9 +136,12 @@ impl Links {
         let directories = self.core.directories();
         if self.core.shared().may_dial.load(Ordering::Relaxed) {
             (self.peers).dial(directories, directories.at_time(now_ms()).version);
-            (self.drops.iter_mut()).for_each(|it| it.follow(directories.at_time(now_ms())));
+            (self.drops.iter_mut()).for_each(|it| it.follow(directories, now_ms()));
         }
-        self.stamper.tick(&self.peers);
+        if let Some((relay, stamp)) = self.stamper.tick(&self.peers) {
+            self.peers.send(relay, &stamp);
+        }
+        self.evidence.handle_tick(|| self.core.take_evidence());
         if let Some(offered_ms) = self.offered_ms() {
             self.last_offer.handle_tick(offered_ms);
         }
@@ -152,7 +169,9 @@ impl Links {
             match output {
                 Output::Frame(relay, frame) => self.peers.send(relay, &frame),
                 Output::Offer(relay, frame) => self.peers.offer(relay, &frame),
-                Output::Notice(next @ Notice::Directory(_)) => self.untold.push_back(next),
+                Output::Notice(it @ (Notice::Directory(_) | Notice::Loss(_))) => {
+                    self.untold.push_back(it)
+                }
                 Output::Notice(notice) => _ = self.worker.try_send(notice),
                 Output::Tick => self.tick(),
             }

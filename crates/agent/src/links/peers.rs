@@ -130,6 +130,7 @@ impl Transport for Peers {
         let state = self.sender(relay).map(Sender::stats).map(|it| LinkState {
             round_trip_ms: it.round_trip.unwrap_or_default().as_millis() as u64,
             queued_bytes: it.queued_bytes,
+            stretch: it.stretch,
         });
         state.unwrap_or_default()
     }

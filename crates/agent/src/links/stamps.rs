@@ -60,7 +60,7 @@ impl Stamper {
             return;
         }
         sleep(PARTING).await;
-        self.answered.iter().for_each(|it| self.send(*it, peers));
+        (self.answered.iter()).for_each(|it| peers.send(*it, &self.stamp()));
         sleep(PARTING).await;
     }
 
@@ -77,18 +77,18 @@ impl Stamper {
         }
     }
 
-    fn send(&self, relay: RelayId, peers: &Peers) {
-        peers.send(relay, &ToRelay::Stamp(self.stamps.seal()));
+    fn stamp(&self) -> ToRelay {
+        ToRelay::Stamp(self.stamps.seal())
     }
 
-    pub fn tick(&mut self, peers: &Peers) {
+    /// Returns the stamp to send.
+    pub fn tick(&mut self, peers: &impl Transport) -> Option<(RelayId, ToRelay)> {
         self.answered.retain(|relay| peers.is_linked(*relay));
         self.note_if_all_heard(peers);
         let mut later = self.answered.range((self.last, Bound::Unbounded));
-        if let Some(relay) = later.next().or(self.answered.first()) {
-            self.last = Bound::Excluded(*relay);
-            self.send(*relay, peers);
-        }
+        let relay = *later.next().or(self.answered.first())?;
+        self.last = Bound::Excluded(relay);
+        Some((relay, self.stamp()))
     }
 }
 

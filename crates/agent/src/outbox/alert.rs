@@ -1,15 +1,16 @@
 //! Alerts, as callers give and get them.
 
-use lantern_notification::{AlertId, Kind};
+use lantern_notification::{AlertId, Credit, Kind};
 use serde::{Deserialize, Serialize};
 
 use super::audience::Audience;
 use super::texts::Texts;
-use crate::error::Affected;
+use super::unreached::Unreached;
+use crate::error::{Affected, Refusal};
 use crate::roster::person::Named;
 use crate::roster::values::Tally;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Draft {
     /// Sending twice with one idempotency key sends once.
@@ -17,6 +18,10 @@ pub struct Draft {
     /// The key was made for this very call, so no restore can have forgotten it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_key: bool,
+    /// When a correction was first written, by its caller. One that is handed in again after a restore then
+    /// keeps its place among the versions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub written_ms: Option<u64>,
     /// Looked up when the alert is sent.
     #[serde(skip_serializing_if = "Audience::is_unset")]
     pub to: Audience,
@@ -31,6 +36,14 @@ pub struct Draft {
     pub texts: Option<Texts>,
     /// Whether `{{name}}`, `{{id}}` and `{{FIELD}}` in the text are filled in for each person.
     pub merge: bool,
+    /// An edit or a correction otherwise merges the values that the alert was confirmed with.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub new_values: bool,
+    /// Asks the organizers who follow her to pass it on. A correction of such an alert always does.
+    pub pass_on: bool,
+    /// It is another organizer's, which this agent passes on. No request can say so.
+    #[serde(skip)]
+    pub passes_on: Option<Credit>,
     /// When to send, if not now.
     pub send_ms: Option<u64>,
     pub expires_ms: Option<u64>,
@@ -51,7 +64,7 @@ pub struct Draft {
     pub confirm: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accepted {
     pub alert: AlertId,
     pub recipients: u64,
@@ -60,6 +73,9 @@ pub struct Accepted {
     /// For a repeat whose alert has been erased, whether that was saved for everyone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub was_saved: Option<bool>,
+    /// What the draft names that leads to no recipient.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached: Vec<Unreached>,
 }
 
 /// No state says delivered or read: a phone never answers.
@@ -84,8 +100,10 @@ pub struct AlertStatus {
     pub state: State,
     pub saved: u64,
     pub recipients: u64,
-    /// Recipients whose text cannot be made. Each goes once her entry is put right.
+    /// Recipients whose text cannot be made. Each goes once she is released.
     pub held: Option<Affected>,
+    /// A release that confirms this is refused if those people, or their values, may have changed.
+    pub release_plan: Option<String>,
     /// People who were removed, cut off or opted out before it was saved for them.
     pub dropped: u64,
     /// It has ended, and more than `saved` may have it.
@@ -107,6 +125,12 @@ pub struct AlertStatus {
     /// The groups, fields and values that it names and that nobody has, or had when it started.
     pub missing: Vec<String>,
     pub merge: bool,
+    /// It is marked as one to pass on.
+    #[serde(default)]
+    pub pass_on: bool,
+    /// It is another organizer's, which this agent passes on.
+    #[serde(default)]
+    pub passes_on: Option<Credit>,
     pub send_ms: u64,
     pub expires_ms: Option<u64>,
     pub started_ms: Option<u64>,
@@ -172,6 +196,14 @@ pub struct Shown {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub recipients: u64,
+    /// It would be marked as one to pass on.
+    #[serde(default)]
+    pub pass_on: bool,
+    /// The organizers' agents that are enrolled to follow her, and those of them who are among the recipients.
+    #[serde(default)]
+    pub followers: u64,
+    #[serde(default)]
+    pub followers_reached: u64,
     /// Changes with who would get which text.
     pub plan: String,
     /// The page of recipients that was asked for.
@@ -183,10 +215,19 @@ pub struct Preview {
     pub opted_out: u64,
     /// Enrolled people whom a mix takes in, and then filters or leaves out.
     pub left_out: u64,
+    /// What the draft names that leads to no recipient.
+    pub unreached: Vec<Unreached>,
+    /// Why it would not be accepted just now, and the same in words.
+    pub refusal: Option<Refusal>,
+    pub error: Option<String>,
     /// For each of a mix's filters.
     pub unmatched: Vec<Unmatched>,
     /// With `texts`, one for each of them, and last one for everyone else.
     pub texts: Vec<TextPreview>,
+    /// For an edit or a correction, the recipients for whom the alert's values lack one, and those for whom
+    /// one is not today's.
+    pub held: Option<Affected>,
+    pub differing: Option<Affected>,
     /// The text as the first recipient would see it.
     pub sample: String,
     /// Of the longest text, with its merge fields filled in.
@@ -245,30 +286,6 @@ impl Draft {
     /// Its kind, leaving aside any original.
     pub(super) fn own_kind(&self) -> Kind {
         self.kind.unwrap_or(Kind::Safety)
-    }
-}
-
-impl Default for Draft {
-    /// To nobody, so that a draft that names no audience is an error.
-    fn default() -> Self {
-        Self {
-            key: None,
-            to: Audience::People(Vec::new()),
-            kind: None,
-            urgent: false,
-            text: String::new(),
-            texts: None,
-            merge: false,
-            send_ms: None,
-            expires_ms: None,
-            send_in_ms: None,
-            expires_in_ms: None,
-            never_expires: false,
-            corrects: None,
-            seen: None,
-            new_key: false,
-            confirm: None,
-        }
     }
 }
 

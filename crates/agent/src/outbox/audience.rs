@@ -3,7 +3,7 @@
 use lantern_notification::AlertId;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::roster::person::check_label;
 
 /// How many of a list of people an alert's row has in their order. The rest are only among its recipients.
@@ -21,7 +21,7 @@ pub enum Audience {
     Everyone,
     /// Those of the group who have enrolled.
     Group(String),
-    /// Each must have enrolled.
+    /// Those of them who have enrolled.
     People(Vec<String>),
     /// Those that an earlier alert was for and who are still on the roster. For a correction
     /// of that alert, those who may have it or are still due it.
@@ -35,7 +35,6 @@ pub enum Audience {
 pub struct Mix {
     pub everyone: bool,
     pub groups: Vec<String>,
-    /// Each must have enrolled.
     pub people: Vec<String>,
     pub only: Vec<Filter>,
     pub except_groups: Vec<String>,
@@ -50,6 +49,13 @@ pub struct Filter {
     pub values: Vec<String>,
 }
 
+impl Default for Audience {
+    /// Nobody, so that a draft that names no audience is an error.
+    fn default() -> Self {
+        Self::People(Vec::new())
+    }
+}
+
 impl Audience {
     /// What a draft has if it names no audience.
     pub fn is_unset(&self) -> bool {
@@ -60,6 +66,14 @@ impl Audience {
         match self {
             Self::Mix(mix) => Some(mix),
             _ => None,
+        }
+    }
+
+    /// Those whom it takes in by name.
+    pub fn people(&self) -> &[String] {
+        match self {
+            Self::People(people) => people,
+            to => to.mix().map_or(&[], |it| &it.people),
         }
     }
 
@@ -80,7 +94,7 @@ impl Audience {
         }
     }
 
-    pub(super) fn check_limits(&self) -> Result<(), Error> {
+    pub(super) fn check_limits(&self) -> Result<()> {
         let Some(it) = self.mix() else {
             return Ok(());
         };
@@ -121,7 +135,7 @@ impl Mix {
     }
 }
 
-pub(super) fn check_values<'a>(values: impl Iterator<Item = &'a String>) -> Result<(), Error> {
+pub(super) fn check_values<'a>(values: impl Iterator<Item = &'a String>) -> Result<()> {
     match values.map(String::len).sum::<usize>() <= MOST_VALUE_BYTES {
         true => Ok(()),
         false => Err(Error::Invalid(format!(

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::ErrorKind;
 
-use crate::error::Error;
+use crate::error::Result;
 use crate::store::Store;
 
 const SIGN: &str = "written-ahead";
@@ -35,7 +35,7 @@ impl Behind {
     }
 
     /// Memory knows more than the disk will take.
-    pub(super) fn remove_sign(&mut self, store: &Store) -> Result<(), Error> {
+    pub(super) fn remove_sign(&mut self, store: &Store) -> Result<()> {
         if self.is_missing {
             return Ok(());
         }

@@ -4,15 +4,18 @@ use lantern_notification::AlertId;
 use roaring::RoaringBitmap;
 
 use super::alert::State;
+use super::audience::Audience;
 use super::checker::Checker;
 use super::correction::check_seen;
-use super::kept::View;
+use super::merges::{Example, Merges};
 use super::revision::Revision;
-use super::stored::{Origin, Stored};
-use super::submission::{Example, Merges, Submission};
+use super::series::Series;
+use super::stored::{Authorship, Origin, Stored};
+use super::submission::Submission;
 use super::texts::{self, check_text};
+use super::unreached::Unreached;
 use super::waits::{Basis, Waits};
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
@@ -35,12 +38,14 @@ pub struct Checked {
     /// As in a [preview](crate::Preview::plan).
     pub plan: String,
     pub not_enrolled: RoaringBitmap,
+    pub unreached: Vec<Unreached>,
     /// Of each text, by number.
     pub examples: Vec<Example>,
+    pub merges: Merges,
 }
 
 impl Checker<'_> {
-    pub fn check(&self, submission: Submission) -> Result<Checked, Error> {
+    pub fn check(&self, submission: Submission) -> Result<Checked> {
         let (mut alert, original, audience) = self.plan(&submission)?;
         let outdated = match (&original, submission.edits) {
             (Some((number, it)), None) => self.outdated((*number, it), (&alert, &audience))?,
@@ -48,29 +53,44 @@ impl Checker<'_> {
         };
         check_limits(&alert)?;
         let recipients = &audience & self.roster.enrolled();
-        if let Some(texts) = &alert.texts
-            && !self.roster.has_field(self.store, &texts.field)?
+        // A marked alert's languages are for other rosters too, and hers may have none.
+        let texts = alert.texts.as_ref().filter(|_| !alert.is_marked());
+        texts.map_or(Ok(()), |it| self.check_field(&it.field))?;
+        // An edit or a correction that takes over its original's audience answers for that.
+        let to = &submission.draft.to;
+        let is_taken_over = to.is_unset() || matches!(to, Audience::RecipientsOf(_));
+        let inherited = original
+            .as_ref()
+            .filter(|it| is_taken_over && it.1.to == alert.to);
+        let inherited = inherited.map(|it| self.worded(&it.1));
+        let unreached = self.unreached(
+            inherited.as_ref().unwrap_or(to),
+            &alert.left_out,
+            &recipients,
+        )?;
+        if let Some(missing) = alert
+            .to
+            .mix()
+            .map(|it| self.unknown_names(it))
+            .transpose()?
         {
-            let reason = format!("nobody on the roster has the field {:?}", texts.field);
-            return Err(Error::Invalid(reason));
+            alert.replan(|it| it.missing = missing);
         }
-        let readers = self.readers(alert.texts.as_ref(), &recipients)?;
+        let readers = self.readers_of(&alert, &recipients)?;
         alert.replan(|it| (it.expected, it.readers) = (recipients, readers));
         if self.is_due(&alert) {
             self.note_left_out(&mut alert)?;
         }
-        let view = self.view(&submission)?;
-        let holds = |it: &Merges| it.hold(self.outbox.details_stamp, alert.recipients());
-        let mut merges = Some(submission.merges).filter(holds).unwrap_or_default();
+        let sources = self.sources(&submission, (&alert, original.as_ref()), &audience)?;
+        let (stamp, recipients) = (self.outbox.details_stamp, alert.recipients());
+        let mut merges = submission.merges.resume(sources, stamp, recipients);
         let edited = original.as_ref().filter(|_| submission.edits.is_some());
         if alert.merge {
-            merges.try_on(
-                (self.store, &self.roster.roles),
-                &view,
-                alert.all_texts(),
-                alert.readers(),
-                alert.recipients(),
-            )?;
+            let (texts, rest) = (
+                (alert.all_texts(), alert.readers()),
+                merges.rest(recipients),
+            );
+            merges.try_on((self.store, self.roster), texts, &rest, recipients)?;
         }
         let plan = alert.readers().plan(alert.recipients(), merges.hash);
         if submission.draft.confirm.is_some_and(|it| it != plan) {
@@ -94,7 +114,9 @@ impl Checker<'_> {
             |(number, text): (usize, &str)| merges.examples.remove(&number).unwrap_or(text.into());
         Ok(Checked {
             not_enrolled: audience - alert.recipients(),
+            unreached,
             examples: alert.all_texts().enumerate().map(example).collect(),
+            merges,
             alert,
             original,
             outdated,
@@ -113,8 +135,8 @@ impl Checker<'_> {
             }
             return;
         }
-        let audience = |it: &Submission| self.plan(it).map(|plan| plan.2).unwrap_or_default();
-        let ahead = (submission.ahead.take()).unwrap_or_else(|| audience(submission));
+        let ahead = (submission.ahead.take())
+            .unwrap_or_else(|| self.begin_merges(submission).unwrap_or_default());
         let draft = &submission.draft;
         let fields =
             texts::all(draft.texts.as_ref(), &draft.text).map(|it| it.matches("{{").count());
@@ -122,42 +144,35 @@ impl Checker<'_> {
         let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
         let recipients = &slice & self.roster.enrolled();
         let (variants, own) = (self.texts_of(draft), self.text_of(draft, &draft.text));
-        let view = self.view(submission);
-        let merges = &mut submission.merges;
-        merges.stamp.get_or_insert(self.outbox.details_stamp);
         let tried = self
             .readers(variants.as_ref(), &recipients)
             .and_then(|readers| {
-                let (roster, texts) = (
-                    (self.store, &self.roster.roles),
-                    texts::all(variants.as_ref(), &own),
-                );
-                merges.try_on(roster, &view?, texts, &readers, &recipients)
+                let texts = (texts::all(variants.as_ref(), &own), &readers);
+                (submission.merges).try_on((self.store, self.roster), texts, &slice, &recipients)
             });
+        if tried.is_err() {
+            submission.merges = Merges::default();
+        }
         submission.ahead = Some(tried.map(|()| ahead - slice).unwrap_or_default());
     }
 
-    /// An edit or a correction has the editions of its series. If there are any, its original's audience comes too.
-    fn view(&self, submission: &Submission) -> Result<(View, RoaringBitmap), Error> {
-        let original = submission.edits.or(submission.draft.corrects);
-        let Some(id) = original.filter(|_| submission.draft.merge) else {
-            return Ok(Default::default());
-        };
-        let (number, original) = self.outbox.find(self.store, id)?;
-        let series = original.place.series.unwrap_or(number);
-        let view = View::load(self.store, series, submission.edits.and(Some(number)))?;
-        let earlier = match view.editions.closed.is_empty() && view.editions.awaited.is_empty() {
-            true => RoaringBitmap::new(),
-            false => self.audience_now(&original)?,
-        };
-        Ok((view, earlier))
+    /// Returns whose entries are to be read.
+    fn begin_merges(&self, submission: &mut Submission) -> Result<RoaringBitmap> {
+        let (alert, original, audience) = self.plan(submission)?;
+        let sources = self.sources(submission, (&alert, original.as_ref()), &audience)?;
+        submission.merges = Merges::new(sources, self.outbox.details_stamp);
+        Ok(submission.merges.rest(&(audience & self.roster.enrolled())))
     }
 
     /// The alert with no recipients yet, its original, and its audience, enrolled or not.
-    fn plan(&self, submission: &Submission) -> Result<Plan, Error> {
+    fn plan(&self, submission: &Submission) -> Result<Plan> {
         let draft = &submission.draft;
         draft.check_limits()?;
         let send_ms = self.time("send", draft.send_ms, draft.send_in_ms)?;
+        if draft.written_ms.is_some_and(|it| it < EARLIEST_MS) {
+            let reason = "written_ms is decades ago; give Unix milliseconds";
+            return Err(Error::Invalid(reason.into()));
+        }
         let fingerprint = self.fingerprint(draft);
         let original = submission.edits.or(draft.corrects);
         let original = original
@@ -171,6 +186,7 @@ impl Checker<'_> {
             kind: inherited.map_or(draft.own_kind(), |it| it.1.kind),
             urgent: draft.urgent,
             merge: draft.merge,
+            authorship: Authorship::of(draft)?,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
             origin: Origin {
                 login: submission.sent_by.clone(),
@@ -192,12 +208,14 @@ impl Checker<'_> {
             alert.id = AlertId(u64::from_be_bytes(fingerprint.as_chunks().0[0]));
         }
         alert.revision = Revision::first(self.store, alert.id);
+        let mut series = Series::default();
         if let Some((number, earlier)) = &original {
-            self.revise(
-                &mut alert,
-                &self.outbox.series(self.store, *number, earlier)?,
-            )?;
+            series = self.outbox.series(self.store, *number, earlier)?;
+            self.revise(&mut alert, &series, draft.written_ms)?;
             self.inherit_left_out(&mut alert, earlier);
+        }
+        if let Some(copy) = submission.copy {
+            self.make_copy(&mut alert, &series, copy)?;
         }
         let audience = match &original {
             Some((_, earlier)) if submission.edits.is_some() => {
@@ -206,6 +224,9 @@ impl Checker<'_> {
             Some((number, it)) => self.correct(&mut alert, (*number, it), submission)?,
             None => self.audience(&draft.to, &alert.left_out)?,
         };
+        alert.inherit_mark(&series);
+        alert.keep_values(draft.texts.as_ref());
+        alert.check_mark()?;
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(Some(self.basis)));
         }
@@ -226,12 +247,7 @@ impl Checker<'_> {
         is_proved || Some(alert.send_ms) <= own_ms.max(self.reached_ms)
     }
 
-    fn time(
-        &self,
-        what: &str,
-        at_ms: Option<u64>,
-        in_ms: Option<u64>,
-    ) -> Result<Option<u64>, Error> {
+    fn time(&self, what: &str, at_ms: Option<u64>, in_ms: Option<u64>) -> Result<Option<u64>> {
         if at_ms.is_some() && in_ms.is_some() {
             let reason = format!("give {what}_ms or {what}_in_ms, and not both");
             return Err(Error::Invalid(reason));
@@ -251,7 +267,7 @@ impl Checker<'_> {
         alert: &mut Stored,
         old: &Stored,
         submission: &Submission,
-    ) -> Result<RoaringBitmap, Error> {
+    ) -> Result<RoaringBitmap> {
         let draft = &submission.draft;
         if old.state() != State::Scheduled {
             let reason = "only a scheduled alert can be edited; correct this one instead";
@@ -270,7 +286,7 @@ impl Checker<'_> {
         alert.urgent |= old.urgent && old.place.corrects.is_some();
         if !draft.to.is_unset() && self.by_todays_names(&draft.to) != self.worded(old) {
             (alert.place.line, alert.place.follows) = (None, false);
-            return self.edited_audience(&draft.to, alert, old);
+            return self.audience(&draft.to, &alert.left_out);
         }
         alert.to = old.to.clone();
         self.audience_now(old)
@@ -279,7 +295,7 @@ impl Checker<'_> {
 
 type Plan = (Stored, Option<(u32, Stored)>, RoaringBitmap);
 
-fn check_limits(alert: &Stored) -> Result<(), Error> {
+fn check_limits(alert: &Stored) -> Result<()> {
     let invalid = |reason: &str| Err(Error::Invalid(reason.into()));
     check_text("the text", &alert.text)?;
     if (alert.expires_ms).is_some_and(|expires_ms| expires_ms <= alert.send_ms) {

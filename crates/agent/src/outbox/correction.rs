@@ -12,7 +12,7 @@ use super::checker::Checker;
 use super::series::Series;
 use super::stored::{Place, Stored};
 use super::submission::Submission;
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 /// Every version is read for each correction.
 const LONGEST_SERIES: usize = 1_000;
@@ -24,7 +24,7 @@ impl Checker<'_> {
         alert: &mut Stored,
         (number, original): (u32, &Stored),
         submission: &Submission,
-    ) -> Result<RoaringBitmap, Error> {
+    ) -> Result<RoaringBitmap> {
         let series = self.outbox.series(self.store, number, original)?;
         check_correctable(&series, original, submission)?;
         let draft = &submission.draft;
@@ -65,8 +65,8 @@ impl Checker<'_> {
         if follows {
             return self.audience_now(original);
         }
-        if draft.key.is_some() && !draft.new_key {
-            self.check_keys_are_known(series.number)?;
+        if draft.key.is_some() && !draft.new_key && draft.written_ms.is_none() {
+            self.check_keys_are_known(&series)?;
         }
         let audience = self.audience(&draft.to, &alert.left_out)?;
         if original.is_open() && !self.covers((alert, &audience), original)? {
@@ -83,7 +83,7 @@ impl Checker<'_> {
     }
 
     /// Those to whom a version is still to go, whatever they have.
-    fn still_due(&self, series: &Series) -> Result<RoaringBitmap, Error> {
+    fn still_due(&self, series: &Series) -> Result<RoaringBitmap> {
         let mut due = RoaringBitmap::new();
         for version in series.versions.iter().flat_map(|it| &it.row) {
             due |= match version.state() {
@@ -100,7 +100,7 @@ impl Checker<'_> {
         &self,
         (correction, audience): (&Stored, &RoaringBitmap),
         version: &Stored,
-    ) -> Result<bool, Error> {
+    ) -> Result<bool> {
         let theirs = match version.is_open() {
             true => self.audience_now(version)?,
             false => version.reached(),
@@ -124,7 +124,7 @@ impl Checker<'_> {
         &self,
         (number, original): (u32, &Stored),
         correction: (&Stored, &RoaringBitmap),
-    ) -> Result<Vec<(u32, Stored)>, Error> {
+    ) -> Result<Vec<(u32, Stored)>> {
         let (series, mut outdated) = (
             self.outbox.series(self.store, number, original)?,
             Vec::new(),
@@ -144,11 +144,7 @@ impl Checker<'_> {
     /// Each edit gives a new id, so whoever names an earlier one may not have seen what she would act on.
     /// Once the alert has gone, the edit's own author may still correct it by that, unless she says that she
     /// has not seen the edit.
-    pub(super) fn find_original(
-        &self,
-        id: AlertId,
-        by: &Submission,
-    ) -> Result<(u32, Stored), Error> {
+    pub(super) fn find_original(&self, id: AlertId, by: &Submission) -> Result<(u32, Stored)> {
         let (number, alert) = self.outbox.find(self.store, id)?;
         let is_hers = alert.state() != State::Scheduled
             && alert.origin.login == by.sent_by
@@ -160,7 +156,7 @@ impl Checker<'_> {
     }
 
     /// Fails if an edit or a correction is still to go in its place.
-    pub fn find_cancellable(&self, id: AlertId) -> Result<(u32, Stored), Error> {
+    pub fn find_cancellable(&self, id: AlertId) -> Result<(u32, Stored)> {
         let (number, alert) = self.outbox.find(self.store, id)?;
         if alert.id != id && alert.is_open() {
             return Err(unseen("changed", alert.id, &alert.origin.login));
@@ -173,11 +169,7 @@ impl Checker<'_> {
     }
 }
 
-fn check_correctable(
-    series: &Series,
-    original: &Stored,
-    submission: &Submission,
-) -> Result<(), Error> {
+fn check_correctable(series: &Series, original: &Stored, submission: &Submission) -> Result<()> {
     // If what took its place was stopped in turn, some may have the original alone.
     let stands = |it: &&Stored| it.is_open() || it.state() == State::Saved;
     if let Some(later) = series.replacement(original).filter(stands) {
@@ -199,7 +191,7 @@ pub(super) fn check_seen(
     series: &Series,
     original: &Stored,
     submission: &Submission,
-) -> Result<(), Error> {
+) -> Result<()> {
     let Some((latest, row)) = series
         .latest()
         .and_then(|it| Some((it.trace.id, it.row.as_ref()?)))

@@ -1,63 +1,30 @@
 //! The ids and revisions of new versions, and telling a repeated call from a new one.
 
 use lantern_notification::AlertId;
-use lantern_protocol::fresh;
+use lantern_protocol::{OrganizerId, fresh};
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
 
 use super::alert::{Draft, State};
 use super::checker::Checker;
+use super::erasure::UsedKey;
 use super::revision::{Revision, last_byte};
-use super::series::Series;
+use super::series::{Series, Trace};
 use super::stored::{Fingerprint, Stored};
 use super::submission::Submission;
-use crate::error::Error;
+use super::unreached::Unreached;
+use crate::error::{Error, Result};
 use crate::roster::person::check_label;
-use crate::store::{Row, Store, Table};
-
-/// What is left of an erased alert that had an idempotency key, so that a repeat gets its answer.
-#[derive(Serialize, Deserialize)]
-struct UsedKey {
-    draft: Fingerprint,
-    alert: AlertId,
-    recipients: u64,
-    /// It was saved for all whom it was for.
-    was_saved: bool,
-}
-
-impl Row for UsedKey {
-    const TABLE: Table = Table::UsedKeys;
-}
-
-/// For an alert that is being erased.
-pub(super) fn keep_key(store: &Store, number: u32, alert: &Stored) -> Result<(), Error> {
-    let Some((_, draft)) = alert.origin.key else {
-        return Ok(());
-    };
-    let was_saved =
-        alert.state() == State::Saved && alert.delivery().is_some_and(|it| it.dropped == 0);
-    let (alert, recipients) = (alert.first_id(), alert.recipients().len());
-    store.put(
-        number,
-        &UsedKey {
-            draft,
-            alert,
-            recipients,
-            was_saved,
-        },
-    )
-}
 
 impl Checker<'_> {
     /// The alert that this draft's idempotency key has already made, or that this very edit has, and how many
     /// it is for. One that has been erased no longer says who they are.
-    pub fn earlier(&self, submission: &Submission) -> Result<Option<(u64, Stored)>, Error> {
+    pub fn earlier(&self, submission: &Submission) -> Result<Option<(u64, Stored)>> {
         let draft = &submission.draft;
         if let Some(old) = submission.edits {
             let (_, alert) = self.outbox.find(self.store, old)?;
             let is_repeat = alert.origin.stale_ids.last() == Some(&old)
                 && alert.origin.last_edit == Some(self.fingerprint(draft));
-            return Ok(is_repeat.then(|| (alert.recipients().len(), alert)));
+            return is_repeat.then(|| self.counted(alert)).transpose();
         }
         let Some(key) = &draft.key else {
             return Ok(None);
@@ -65,7 +32,7 @@ impl Checker<'_> {
         check_label("an idempotency key", key)?;
         match self.outbox.find(self.store, self.key_id(key)) {
             Ok((_, it)) if it.origin.key.map(|it| it.1) == Some(self.fingerprint(draft)) => {
-                Ok(Some((it.recipients().len(), it)))
+                self.counted(it).map(Some)
             }
             Ok(_) => Err(Error::KeyReused),
             Err(Error::UnknownAlert) => {
@@ -76,8 +43,30 @@ impl Checker<'_> {
         }
     }
 
+    /// The row of one that is scheduled also has those whom it names and who have no phone yet.
+    fn counted(&self, alert: Stored) -> Result<(u64, Stored)> {
+        let recipients = match alert.state() {
+            State::Scheduled => self.looked_up(&alert)?.recipients().len(),
+            _ => alert.recipients().len(),
+        };
+        Ok((recipients, alert))
+    }
+
+    /// What a repeat is told of the alert that it made `earlier`, unless that has been erased or edited since.
+    pub fn unreached_by(&self, repeat: &Submission, earlier: &Stored) -> Result<Vec<Unreached>> {
+        let is_edited = repeat.edits.is_none() && !earlier.origin.stale_ids.is_empty();
+        if is_edited || earlier.to.is_unset() {
+            return Ok(Vec::new());
+        }
+        let recipients = match earlier.started_ms() {
+            Some(_) => earlier.recipients(),
+            None => &(self.audience_now(earlier)? & self.roster.enrolled()),
+        };
+        self.unreached(&repeat.draft.to, &earlier.left_out, recipients)
+    }
+
     /// If the alert that this draft's key made has been erased, whether it was saved for everyone.
-    pub fn erased_as_saved(&self, draft: &Draft) -> Result<Option<bool>, Error> {
+    pub fn erased_as_saved(&self, draft: &Draft) -> Result<Option<bool>> {
         let Some(key) = &draft.key else {
             return Ok(None);
         };
@@ -86,7 +75,7 @@ impl Checker<'_> {
         Ok(used.transpose()?.flatten().map(|it| it.was_saved))
     }
 
-    fn erased(&self, number: u32, draft: &Draft) -> Result<(u64, Stored), Error> {
+    fn erased(&self, number: u32, draft: &Draft) -> Result<(u64, Stored)> {
         match self.store.find::<UsedKey>(number)? {
             Some(it) if it.draft == self.fingerprint(draft) => Ok((
                 it.recipients,
@@ -108,7 +97,12 @@ impl Checker<'_> {
     /// Makes `alert` the newest of these versions: it takes their stem, and a higher revision than any.
     ///
     /// Another store may revise the same alert. Its tag will differ, and the revisions say which came last.
-    pub(super) fn revise(&self, alert: &mut Stored, series: &Series) -> Result<(), Error> {
+    pub(super) fn revise(
+        &self,
+        alert: &mut Stored,
+        series: &Series,
+        written_ms: Option<u64>,
+    ) -> Result<()> {
         let (first, tag) = (series.first_id().unwrap_or(alert.id), alert.id.0 as u16);
         let last_byte = last_byte(
             self.store,
@@ -116,7 +110,21 @@ impl Checker<'_> {
             alert.origin.key.is_some(),
             self.now_ms,
         )?;
-        alert.revision = Revision::first(self.store, first).written(last_byte, self.present);
+        let mut rows = series.versions.iter().flat_map(|it| &it.row);
+        let base = match rows.rfind(|it| it.credit().is_some()) {
+            Some(copy) => copy.revision.base_of_copy(copy.send_ms),
+            None => Revision::first(self.store, first),
+        };
+        let is_later = |it: &&Trace| {
+            !it.is_void() && written_ms.is_some_and(|ms| base.was_written_after(it.revision, ms))
+        };
+        if let Some(later) = series.traces().rfind(is_later) {
+            return Err(Error::Conflict(format!(
+                "that alert has been corrected since this was written, and is now {}",
+                later.id
+            )));
+        }
+        alert.revision = base.written(last_byte, self.present, written_ms);
         for version in &series.versions {
             alert.revision.exceed(version.trace.revision);
             if let Some(row) = &version.row {
@@ -131,6 +139,31 @@ impl Checker<'_> {
         }
         let reason = "that alert has been changed too often; cancel it, and write a new one";
         Err(Error::Invalid(reason.into()))
+    }
+
+    /// The id under which she passes on a version of a desk's alert. It is the same in every copy of the
+    /// store, and its stem is that of the other versions' copies, whichever of them were sent.
+    pub fn copy_id(&self, desk: OrganizerId, id: AlertId) -> AlertId {
+        let source = [&desk.0.to_be_bytes()[..], &id.stem().to_be_bytes()].concat();
+        self.keyed_id("passed on", &source).version(id.tag())
+    }
+
+    /// Only a correction of her own can have taken that id, or passed that revision.
+    pub(super) fn make_copy(
+        &self,
+        alert: &mut Stored,
+        series: &Series,
+        (id, revision): (AlertId, u64),
+    ) -> Result<()> {
+        if series.find(id).is_none() && self.store.alert_number(id.0)?.is_none() {
+            alert.id = id;
+        }
+        alert.revision = Revision::given(revision);
+        for version in &series.versions {
+            let row = version.row.as_ref();
+            (alert.revision).exceed(row.map_or(version.trace.revision, |it| it.revision.number()));
+        }
+        Ok(())
     }
 
     /// Phones drop an alert whose id they have seen, and a memory snapshot repeats the generator. So an
@@ -169,6 +202,11 @@ impl Checker<'_> {
             });
         let mut bytes = bytes.expect("a draft is plain data");
         bytes.extend(it.never_expires.then_some(u8::MAX - 1));
+        bytes.extend(it.new_values.then_some(u8::MAX - 2));
+        bytes.extend(it.pass_on.then_some(u8::MAX - 3));
+        if let Some(credit) = it.passes_on {
+            bytes = postcard::to_extend(&(u8::MAX - 4, credit), bytes).expect("it is plain data");
+        }
         let tag = (self.store).tag("draft", &bytes);
         tag.as_chunks().0[0]
     }

@@ -3,8 +3,7 @@
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::store::row;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Inherited {
@@ -15,15 +14,9 @@ pub struct Inherited {
     pub rival: u32,
 }
 
-impl Row for Inherited {
-    const TABLE: Table = Table::Inherited;
-}
+row!(Inherited, Inherited);
 
 impl Inherited {
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
-    }
-
     /// Another device has these, and the organizer's place until the next receipt.
     pub fn share(&mut self, open: &RoaringBitmap) {
         if self.takeover_ms.take().is_some() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Row, Table};
+use crate::store::row;
 
 const KEPT: usize = 20;
 
@@ -19,9 +19,7 @@ pub struct Lately {
     pub expired: Option<(u32, u64)>,
 }
 
-impl Row for Lately {
-    const TABLE: Table = Table::Lately;
-}
+row!(Lately, Lately);
 
 impl Lately {
     pub fn handle_end(&mut self, number: u32) {

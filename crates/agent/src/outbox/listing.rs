@@ -1,23 +1,20 @@
 //! Reading the outbox for callers.
 
-use indexmap::IndexSet;
 use sha2::{Digest, Sha256};
 
 use super::alert::{AlertStatus, AlertsPage, AlertsQuery, State};
 use super::audience::Audience;
 use super::checker::Checker;
-use super::merge::Template;
 use super::series::Version;
 use super::stored::Stored;
-use crate::error::{Affected, Error};
-use crate::roster::rows;
+use crate::error::Result;
 use crate::store::unless_damaged;
 
 /// A page ends early once its alerts name this many people, groups and values.
 const PAGE_NAMES: u64 = 100_000;
 
 impl Checker<'_> {
-    pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus, Error> {
+    pub fn status(&self, number: u32, alert: &Stored) -> Result<AlertStatus> {
         let looked_up = (alert.state() == State::Scheduled).then(|| self.looked_up(alert));
         let looked_up = looked_up.transpose()?;
         let (now, delivery) = (looked_up.as_ref().unwrap_or(alert), alert.delivery());
@@ -28,12 +25,14 @@ impl Checker<'_> {
             true => 0,
             false => alert.reached().len() - saved,
         };
+        let held = self.held_people(number, now)?;
         Ok(AlertStatus {
             alert: alert.id,
             state: alert.state(),
             saved,
             recipients: now.recipients().len(),
-            held: self.held(number, alert)?,
+            held: self.held((number, now), &held)?,
+            release_plan: self.release_plan(alert, &held),
             dropped: delivery.map_or(0, |it| it.dropped),
             unsure: may_have > 0,
             may_have,
@@ -46,13 +45,13 @@ impl Checker<'_> {
             text: alert.text.clone(),
             texts: alert.texts.clone(),
             readers: (alert.texts.iter())
-                .flat_map(|_| now.readers().split(now.recipients()))
+                .flat_map(|_| now.readers_as_written())
                 .map(|it| it.len())
                 .collect(),
-            missing: Vec::from_iter(IndexSet::<_>::from_iter(
-                [now.missing(), &self.unfilled(alert)?].concat(),
-            )),
+            missing: now.missing().into(),
             merge: alert.merge,
+            pass_on: alert.is_marked(),
+            passes_on: alert.credit(),
             send_ms: alert.send_ms,
             expires_ms: alert.expires_ms,
             started_ms: alert.started_ms(),
@@ -80,40 +79,8 @@ impl Checker<'_> {
         hex::encode(&Sha256::digest(bytes)[..16])
     }
 
-    fn held(&self, number: u32, alert: &Stored) -> Result<Option<Affected>, Error> {
-        let Some(people) = self.outbox.held.get(&number) else {
-            return Ok(None);
-        };
-        let mut held = Affected::default();
-        let is_stranded = |pair: &_| self.outbox.too_soon.is_some_and(|it| it.strands(pair));
-        for person in people.iter().take(Affected::NAMED) {
-            let id = self.roster.id(person).unwrap_or_default();
-            match unless_damaged(rows::record(self.store, person))? {
-                None => held.add(id, "", "their entry is damaged".into()),
-                Some(record) if record.pair.as_ref().is_some_and(is_stranded) => {
-                    let reason = "a key for their phone was erased too soon, so invite them again";
-                    held.add(id, &record.person.name, reason.into());
-                }
-                Some(record) => {
-                    let text = alert.text(alert.readers().text_of(person));
-                    let template = Template::parse(text)?;
-                    let view = alert.view(self.store, number)?;
-                    let details = view.details((self.store, &self.roster.roles), person)?;
-                    let reason = match details.map(|it| template.fill(&it)) {
-                        None => "their entry is damaged".into(),
-                        Some(Ok(_)) => "about to go".into(),
-                        Some(Err(unfilled)) => unfilled.to_string(),
-                    };
-                    held.add(id, &record.person.name, reason);
-                }
-            }
-        }
-        held.count = people.len();
-        Ok(Some(held))
-    }
-
     /// Notices and damaged rows are passed over.
-    pub fn page(&self, query: &AlertsQuery) -> Result<AlertsPage, Error> {
+    pub fn page(&self, query: &AlertsQuery) -> Result<AlertsPage> {
         let before = |end: u32| match (query.open, query.lately) {
             (true, _) => Ok(self.outbox.open.numbers.range(..end).next_back()),
             (_, true) => self.outbox.ended_lately_before(self.store, end),

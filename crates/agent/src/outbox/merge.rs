@@ -6,8 +6,8 @@ use indexmap::{IndexMap, IndexSet};
 use lantern_notification::{Fields, MAX_TEXT_BYTES, Piece};
 
 use super::texts::shows_anything;
-use crate::error::Error;
-use crate::roster::names::group_key;
+use crate::error::{Error, Result};
+use crate::names::group_key;
 use crate::roster::person::Person;
 
 /// A text cut at its merge fields. There is one more literal than there are fields.
@@ -26,7 +26,7 @@ pub enum Unfilled {
 }
 
 impl<'a> Template<'a> {
-    pub fn parse(text: &'a str) -> Result<Self, Error> {
+    pub fn parse(text: &'a str) -> Result<Self> {
         let unclosed = || Error::Invalid("a merge field opens with {{ and never closes".into());
         let (mut literals, mut fields, mut rest) = (Vec::new(), Vec::new(), text);
         while let Some((before, after)) = rest.split_once("{{") {
@@ -87,13 +87,35 @@ impl<'a> Template<'a> {
     }
 }
 
-/// Whether it has a meaning even for someone who has no such field.
-pub(super) fn is_built_in(field: &str) -> bool {
-    matches!(group_key(field).as_str(), "id" | "name" | "groups")
+/// Whether it is her name or her id, which no list gives a value that is meant for another alert.
+pub(super) fn names_her(field: &str) -> bool {
+    matches!(group_key(field).as_str(), "id" | "name")
+}
+
+/// `{{name}}` is always her name, whereas `{{Name}}` may be a field of hers. Likewise `{{id}}`.
+pub(super) fn is_same_field(one: &str, other: &str) -> bool {
+    let is_exact = |it| matches!(it, "id" | "name");
+    one == other || !is_exact(one) && !is_exact(other) && group_key(one) == group_key(other)
+}
+
+/// For someone for whom an alert lacks a value, and who has this on the roster `today`.
+pub(super) fn why_held(field: &str, today: Option<Cow<str>>) -> String {
+    let lack = Unfilled::NoValue(field.into());
+    match today {
+        Some(value) => format!("{lack} in this alert, and {value:?} on the roster"),
+        None => lack.to_string(),
+    }
+}
+
+/// In words, if she has another value `today`.
+pub(super) fn difference(field: &str, then: &Person, today: &Person) -> Option<String> {
+    let (then, today) = (value(then, field)?, value(today, field).unwrap_or_default());
+    (then != today)
+        .then(|| format!("{{{{{field}}}}} is {then:?} in this alert, and {today:?} on the roster"))
 }
 
 /// A name is tried as it is written, and then in any spelling. A blank is no value.
-pub(super) fn value<'p>(person: &'p Person, field: &str) -> Option<Cow<'p, str>> {
+pub fn value<'p>(person: &'p Person, field: &str) -> Option<Cow<'p, str>> {
     let built_in = |name: &str| match name {
         "id" => Some(Cow::from(&person.id)),
         "name" => Some(Cow::from(&person.name)),

@@ -8,10 +8,10 @@ use super::checker::Checker;
 use super::merge::Template;
 use super::stored::Stored;
 use super::texts::{Texts, check_text};
-use crate::error::Error;
-use crate::group_key;
+use crate::error::{Error, Result};
 use crate::roster::renamings::Renamings;
 use crate::roster::roles::Roles;
+use crate::{group_key, value_key};
 
 impl Audience {
     /// Those that it takes in, and those that it leaves out.
@@ -58,8 +58,12 @@ impl Texts {
 }
 
 impl Stored {
-    /// The same alert under the new names, or `None` if they leave it as it is.
-    pub fn under(&self, renamings: &Renamings, roles: &Roles) -> Result<Option<Self>, Error> {
+    /// The same alert under the new names, or `None` if they leave it as it is. One that has started needs
+    /// no change, since its snapshot knows its fields by both names.
+    pub fn under(&self, renamings: &Renamings, roles: &Roles) -> Result<Option<Self>> {
+        if self.state() != State::Scheduled {
+            return Ok(None);
+        }
         let mut new = self.clone();
         let variants = new.texts.iter_mut().flat_map(|it| &mut it.variants);
         let texts = variants.map(|it| &mut it.text).chain([&mut new.text]);
@@ -67,18 +71,11 @@ impl Stored {
             *text = with_new_fields(text, renamings);
         }
         let is_reworded = !new.all_texts().eq(self.all_texts());
-        if self.state() != State::Scheduled {
-            let reason =
-                "an alert that is going out has that field in its text; rename it afterwards";
-            return match is_reworded {
-                true => Err(Error::Conflict(reason.into())),
-                false => Ok(None),
-            };
-        }
         new.to.follow(renamings, roles);
         new.to.drop_repeats();
         new.left_out.follow(renamings);
         (new.texts.iter_mut()).for_each(|it| it.follow(renamings, roles));
+        new.keep_values(self.texts.as_ref());
         let checked = (new.texts.iter().try_for_each(Texts::check_limits))
             .and_then(|()| check_text("the text", &new.text));
         checked.map_err(|why| {
@@ -90,6 +87,21 @@ impl Stored {
         let is_same =
             (&new.to, &new.texts, &new.left_out) == (&self.to, &self.texts, &self.left_out);
         Ok((is_reworded || !is_same).then_some(new))
+    }
+
+    /// A marked alert's texts keep the values that they were `given`, since other rosters still have those.
+    pub(super) fn keep_values(&mut self, given: Option<&Texts>) {
+        let given = given.filter(|_| self.is_marked());
+        let Some((texts, given)) = self.texts.as_mut().zip(given) else {
+            return;
+        };
+        let values = texts.variants.iter().flat_map(|it| &it.values);
+        let mut keys = BTreeSet::from_iter(values.map(|it| value_key(it)));
+        for (now, given) in texts.variants.iter_mut().zip(&given.variants) {
+            let lost = given.values.iter().filter(|it| keys.insert(value_key(it)));
+            now.values.dedup();
+            now.values.extend(lost.cloned());
+        }
     }
 }
 

@@ -11,65 +11,42 @@ use super::checker::Checker;
 use super::left_out::LeftOut;
 use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
-use crate::error::Error;
-use crate::roster::names::value_key;
+use crate::error::{Error, Result};
+use crate::names::value_key;
+
+/// A feed may name thousands of postcodes in which she has no members.
+const MOST_MISSING: usize = 20;
 
 impl Checker<'_> {
-    /// For a draft, in which a name that leads to nobody is a mistake.
-    pub(super) fn audience(
-        &self,
-        to: &Audience,
-        left_out: &LeftOut,
-    ) -> Result<RoaringBitmap, Error> {
-        self.audience_with(to, left_out, &RoaringBitmap::new())
-    }
-
-    /// The same for an edit, which may go on naming those who have lost their phones since.
-    pub(super) fn edited_audience(
-        &self,
-        to: &Audience,
-        alert: &Stored,
-        old: &Stored,
-    ) -> Result<RoaringBitmap, Error> {
-        let named = match &old.to {
-            Audience::People(people) => &people[..],
-            Audience::Mix(mix) => &mix.people,
-            _ => &[],
-        };
-        self.audience_with(to, &alert.left_out, &self.named(&[], named))
-    }
-
-    fn audience_with(
-        &self,
-        to: &Audience,
-        left_out: &LeftOut,
-        excused: &RoaringBitmap,
-    ) -> Result<RoaringBitmap, Error> {
+    /// For a draft. A group, value or person that leads to nobody is passed over. But an exception that does
+    /// would let in those whom it was meant to keep out, so it is a mistake, like an unknown field.
+    pub(super) fn audience(&self, to: &Audience, left_out: &LeftOut) -> Result<RoaringBitmap> {
         let roster = self.roster;
-        let enrolled = |id: &String| match roster.number(id)? {
-            number if excused.contains(number) => Ok(number),
-            _ => roster.enrolled_number(id),
-        };
         match &self.by_todays_names(to) {
             Audience::Everyone => Ok(roster.present().clone()),
-            Audience::Group(name) => roster.group(name).cloned(),
-            Audience::People(ids) => ids.iter().map(enrolled).collect(),
+            Audience::Group(name) => Ok(self.named(std::slice::from_ref(name), &[])),
+            Audience::People(ids) => Ok(self.named(&[], ids)),
             Audience::RecipientsOf(earlier) => Ok(self.recipients_of(*earlier)? & roster.present()),
             Audience::Mix(mix) => {
-                let mut groups = mix.groups.iter().chain(&mix.except_groups);
-                groups.try_for_each(|it| roster.group(it).map(drop))?;
-                (mix.people.iter()).try_for_each(|it| enrolled(it).map(drop))?;
+                (mix.except_groups.iter()).try_for_each(|it| roster.group(it).map(drop))?;
                 (mix.except_people.iter()).try_for_each(|it| roster.number(it).map(drop))?;
-                match self.unheld_values(mix)?.first() {
-                    Some(it) => Err(Error::Invalid(format!("nobody on the roster has {it}"))),
-                    None => self.mixed(mix, left_out),
-                }
+                (mix.only.iter()).try_for_each(|it| self.check_field(&it.field))?;
+                self.mixed(mix, left_out)
             }
         }
     }
 
+    pub(super) fn check_field(&self, field: &str) -> Result<()> {
+        match self.roster.has_field(self.store, field)? {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!(
+                "nobody on the roster has the field {field:?}"
+            ))),
+        }
+    }
+
     /// The row of an alert that has not started has only the last look at the roster, so another is taken.
-    fn recipients_of(&self, id: AlertId) -> Result<RoaringBitmap, Error> {
+    fn recipients_of(&self, id: AlertId) -> Result<RoaringBitmap> {
         let (mut number, mut alert) = self.outbox.find(self.store, id)?;
         // Edits can make a ring of alerts that are each for the recipients of the next.
         let mut passed = RoaringBitmap::new();
@@ -106,7 +83,7 @@ impl Checker<'_> {
 
     /// A follow-up as it must be stored before alerts are erased: with whom it is for by now, and naming the
     /// version that took the place of one which never started. `None` for any other alert.
-    pub fn caught_up(&self, alert: &Stored) -> Result<Option<Stored>, Error> {
+    pub fn caught_up(&self, alert: &Stored) -> Result<Option<Stored>> {
         let (Audience::RecipientsOf(mut id), false) = (alert.to.clone(), alert.follows()) else {
             return Ok(None);
         };
@@ -128,7 +105,7 @@ impl Checker<'_> {
     }
 
     /// A scheduled alert as it is stored after another look at the roster.
-    pub fn refreshed(&self, alert: &Stored) -> Result<Stored, Error> {
+    pub fn refreshed(&self, alert: &Stored) -> Result<Stored> {
         let mut now = self.looked_up(alert)?;
         // It has yet to start.
         now.left_out = alert.left_out.clone();
@@ -136,6 +113,7 @@ impl Checker<'_> {
         let audience = match alert.to {
             Audience::People(_) => alert.recipients().clone(),
             Audience::RecipientsOf(_) => self.audience_now(alert)?,
+            Audience::Mix(_) => self.owed_by_name(alert)? | now.recipients(),
             _ => return Ok(now),
         };
         now.replan(|it| it.expected = audience);
@@ -143,7 +121,7 @@ impl Checker<'_> {
     }
 
     /// Whom an open alert is for, enrolled or not. That is decided when it starts.
-    pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap, Error> {
+    pub fn audience_now(&self, alert: &Stored) -> Result<RoaringBitmap> {
         if alert.state() != State::Scheduled {
             return Ok(alert.recipients() & self.roster.present());
         }
@@ -158,7 +136,6 @@ impl Checker<'_> {
             to => self.audience(to, &alert.left_out),
         };
         let audience = match audience {
-            Err(Error::UnknownGroup(_)) => RoaringBitmap::new(),
             // The earlier alert has been erased.
             Err(Error::UnknownAlert | Error::Damaged(_)) => alert.recipients().clone(),
             audience => audience?,
@@ -169,31 +146,31 @@ impl Checker<'_> {
     }
 
     /// A scheduled alert as it would start now.
-    pub fn looked_up(&self, alert: &Stored) -> Result<Stored, Error> {
+    pub fn looked_up(&self, alert: &Stored) -> Result<Stored> {
         let (mut now, missing) = (alert.clone(), self.missing(alert)?);
         let expected = self.audience_now(alert)? & self.roster.enrolled();
         let readers = match self.roster.summary.importing {
             true => alert.readers().clone(),
-            false => self.readers(alert.texts.as_ref(), &expected)?,
+            false => self.readers_of(alert, &expected)?,
         };
         now.replan(|it| (it.expected, it.readers, it.missing) = (expected, readers, missing));
         self.note_left_out(&mut now)?;
         Ok(now)
     }
 
-    /// How many of those whom an alert is for by name have lost their phones.
-    pub fn named_without_phones(&self, alert: &Stored) -> Result<u64, Error> {
-        let named = match &alert.to {
-            Audience::People(_) => alert.recipients(),
+    /// Those whom a scheduled alert is for by name, with or without phones, and on the roster or removed since.
+    pub fn owed_by_name(&self, alert: &Stored) -> Result<RoaringBitmap> {
+        Ok(match &alert.to {
+            Audience::People(_) => alert.recipients().clone(),
             Audience::Mix(mix) if !mix.people.is_empty() => {
-                &(self.named(&[], &mix.people) & self.audience_now(alert)?)
+                let removed = alert.recipients() - self.roster.present();
+                self.roster.kept_numbers(&mix.people) & (self.audience_now(alert)? | removed)
             }
-            _ => return Ok(0),
-        };
-        Ok(named.difference_len(self.roster.enrolled()))
+            _ => RoaringBitmap::new(),
+        })
     }
 
-    fn mixed(&self, mix: &Mix, left_out: &LeftOut) -> Result<RoaringBitmap, Error> {
+    pub(super) fn mixed(&self, mix: &Mix, left_out: &LeftOut) -> Result<RoaringBitmap> {
         let mut people = self.taken_in(mix) - self.excepted(mix, left_out);
         for Filter { field, values } in &mix.only {
             people &= self.roster.holders(self.store, field, values)?;
@@ -254,16 +231,13 @@ impl Checker<'_> {
     }
 
     /// What an alert names that nobody on the roster has any more, in words.
-    pub fn missing(&self, alert: &Stored) -> Result<Vec<String>, Error> {
+    pub fn missing(&self, alert: &Stored) -> Result<Vec<String>> {
         if self.roster.summary.importing {
             return Ok(alert.missing().into());
         }
         let mut missing = Vec::new();
         if let Some(mix) = alert.to.mix() {
-            let groups = mix.groups.iter().chain(&mix.except_groups);
-            let gone = groups.filter(|it| self.roster.group(it).is_err());
-            missing.extend(gone.map(|name| format!("the group {name:?}")));
-            missing.extend(self.unheld_values(mix)?);
+            missing.extend(self.unknown_names(mix)?);
             missing.extend(self.formerly_left_out(mix, &alert.left_out)?);
         }
         if let Some(Texts { field, variants }) = &alert.texts {
@@ -273,7 +247,7 @@ impl Checker<'_> {
     }
 
     /// In words, each exception that still keeps out people who no longer have its group or its field.
-    fn formerly_left_out(&self, mix: &Mix, left_out: &LeftOut) -> Result<Vec<String>, Error> {
+    fn formerly_left_out(&self, mix: &Mix, left_out: &LeftOut) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for name in &mix.except_groups {
             if let (Some(then), Ok(now)) = (left_out.by_group(name), self.roster.group(name))
@@ -292,10 +266,19 @@ impl Checker<'_> {
         Ok(names)
     }
 
-    fn unheld_values(&self, mix: &Mix) -> Result<Vec<String>, Error> {
-        let unheld = |Filter { field, values }: &Filter| self.unheld(field, values);
-        let all: Vec<_> = mix.only.iter().map(unheld).collect::<Result<_, _>>()?;
-        Ok(all.concat())
+    /// In words, the groups, fields and values of a mix that nobody has.
+    pub(super) fn unknown_names(&self, mix: &Mix) -> Result<Vec<String>> {
+        let groups = mix.groups.iter().chain(&mix.except_groups);
+        let gone = groups.filter(|it| self.roster.group(it).is_err());
+        let mut names = Vec::from_iter(gone.map(|name| format!("the group {name:?}")));
+        for Filter { field, values } in &mix.only {
+            names.extend(self.unheld(field, values)?);
+        }
+        if names.len() > MOST_MISSING {
+            let more = names.drain(MOST_MISSING - 1..).count();
+            names.push(format!("{more} other groups or values"));
+        }
+        Ok(names)
     }
 
     /// The field if nobody has it, or else those of its `values` that nobody has, in words.
@@ -303,7 +286,7 @@ impl Checker<'_> {
         &self,
         field: &str,
         values: impl IntoIterator<Item = &'v String>,
-    ) -> Result<Vec<String>, Error> {
+    ) -> Result<Vec<String>> {
         if !self.roster.has_field(self.store, field)? {
             return Ok(vec![format!("the field {field:?}")]);
         }
@@ -317,8 +300,19 @@ impl Checker<'_> {
         Ok(unheld)
     }
 
+    /// Which of `people` would get each of the alert's texts, by their details now.
+    pub fn readers_of(&self, alert: &Stored, people: &RoaringBitmap) -> Result<Readers> {
+        if !alert.is_marked() {
+            return self.readers(alert.texts.as_ref(), people);
+        }
+        let followers = people & self.roster.followers();
+        let mut readers = self.readers(alert.texts.as_ref(), &(people - &followers))?;
+        readers.0.push(followers);
+        Ok(readers)
+    }
+
     /// Which of `people` would get each variant, by their details now.
-    pub fn readers(&self, texts: Option<&Texts>, people: &RoaringBitmap) -> Result<Readers, Error> {
+    pub fn readers(&self, texts: Option<&Texts>, people: &RoaringBitmap) -> Result<Readers> {
         let Some(Texts { field, variants }) = texts else {
             return Ok(Readers::default());
         };
@@ -342,7 +336,7 @@ impl Checker<'_> {
     }
 
     /// For an alert that starts, and has its recipients.
-    pub fn note_left_out(&self, alert: &mut Stored) -> Result<(), Error> {
+    pub fn note_left_out(&self, alert: &mut Stored) -> Result<()> {
         let recipients = alert.recipients().clone();
         let left_out = &mut alert.left_out;
         if let Some(Mix {

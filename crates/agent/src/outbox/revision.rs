@@ -2,7 +2,8 @@
 //!
 //! A first version has the alert's *base*, which is secret and the same in every copy of the store. So one
 //! revision tells a member nothing. A later version adds the time of its writing, as receipts give it.
-//! If there are none yet, this machine's clock stands in until there are.
+//! If there are none yet, this machine's clock stands in until there are. A restart of the machine makes that
+//! impossible to check. It matters only if another copy has run, and then a review asks the organizer.
 //!
 //! The last byte is a second tag. A version keeps it however it is dated, so a phone that has deleted the
 //! words can still tell that version from another with its id.
@@ -12,8 +13,8 @@ use lantern_sending::CLOCK_TOLERANCE_MS;
 use serde::{Deserialize, Serialize};
 
 use super::clock_setting::ClockSetting;
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// A revision has 48 bits. Bases keep this far from both ends: below are the times that earlier
 /// releases sent, and above is room for what is added.
@@ -31,9 +32,7 @@ const REMEMBERED_MS: u64 = 31 * 86_400_000;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Upgraded(pub u64);
 
-impl Row for Upgraded {
-    const TABLE: Table = Table::Upgraded;
-}
+row!(Upgraded, Upgraded);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Revision {
@@ -48,7 +47,7 @@ struct Unproved {
     /// When it was written, by this clock. If that was before the machine started, a time after that.
     written_ms: u64,
     setting: ClockSetting,
-    /// What the clock said before the machine started. Nothing can check that.
+    /// What its caller said, or the clock before the machine started. Nothing can check that.
     claimed_ms: u64,
 }
 
@@ -71,19 +70,43 @@ impl Revision {
         }
     }
 
-    /// That of a version which is written `now`, if `self` is that of the first.
-    pub(super) fn written(self, last_byte: u8, now: Present) -> Self {
+    /// A desk's, for a copy of its alert. There is room above it for her own corrections.
+    pub(super) fn given(number: u64) -> Self {
+        Self {
+            least: number.clamp(MARGIN, (1 << 48) - MARGIN / 4),
+            unproved: None,
+        }
+    }
+
+    /// What stands for the base, if `self` is a desk's that she passed on at `sent_ms`. Her own corrections
+    /// then stay below the desk's later ones, even if the store has forgotten them by then.
+    pub(super) fn base_of_copy(self, sent_ms: u64) -> Self {
+        let since_ms = sent_ms.saturating_sub(EPOCH_MS);
+        Self {
+            least: self.least.saturating_sub(since_ms),
+            unproved: None,
+        }
+    }
+
+    /// That of a version which is handed in `now`, if `self` is that of the first. Its caller may say that it is older.
+    pub(super) fn written(self, last_byte: u8, now: Present, claimed_ms: Option<u64>) -> Self {
         let mut revision = Self {
             least: ending_in(last_byte, self.least + 1),
             unproved: Some(Unproved {
                 base: self.least,
                 written_ms: now.ms,
                 setting: now.setting,
-                claimed_ms: u64::MAX,
+                claimed_ms: claimed_ms.unwrap_or(u64::MAX),
             }),
         };
         revision.follow(now);
         revision
+    }
+
+    /// Whether the version with this `number` is newer than `ms` beyond doubt, if `self` is that of the first.
+    pub(super) fn was_written_after(self, number: u64, ms: u64) -> bool {
+        let since_ms = ms.saturating_sub(EPOCH_MS);
+        number.saturating_sub(self.least) > since_ms.saturating_add(CLOCK_TOLERANCE_MS)
     }
 
     pub fn number(self) -> u64 {
@@ -124,7 +147,29 @@ impl Revision {
 
     /// For a restored store. Its original may have proved that time false, and written a later version.
     pub fn forget_claim(&mut self, now: Present) {
-        (self.unproved).take_if(|it| it.setting.boot != now.setting.boot);
+        (self.unproved)
+            .take_if(|it| it.setting.boot != now.setting.boot && it.claimed_ms == u64::MAX);
+    }
+
+    /// Whether no receipt can check its time of writing.
+    pub(super) fn is_undated(self, now: Present) -> bool {
+        (self.unproved)
+            .is_some_and(|it| it.setting.boot != now.setting.boot || it.claimed_ms != u64::MAX)
+    }
+
+    /// The organizer says that it is the last word. It counts from the restart, and so stays below what she wrote since.
+    pub fn affirm(&mut self, now: Present) {
+        if let Some(it) = &mut self.unproved {
+            if it.setting.boot != now.setting.boot {
+                (it.written_ms, it.setting) = (now.ms, now.setting);
+            }
+            it.claimed_ms = u64::MAX;
+        }
+    }
+
+    #[cfg(test)]
+    pub fn move_to_an_earlier_boot(&mut self) {
+        self.unproved.as_mut().expect("it is unproved").setting.boot = Default::default();
     }
 
     /// Counts the time of writing back from `now`, by the machine's uptime.
@@ -148,13 +193,8 @@ impl Revision {
 
 /// For a version that has `drawn` its tags. Release 0.6.0 may have sent the same keyed version with any
 /// last byte, after this store's backup.
-pub(crate) fn last_byte(
-    store: &Store,
-    drawn: AlertId,
-    is_keyed: bool,
-    now_ms: u64,
-) -> Result<u8, Error> {
-    let upgraded = unless_damaged(store.find(0))?.flatten();
+pub(crate) fn last_byte(store: &Store, drawn: AlertId, is_keyed: bool, now_ms: u64) -> Result<u8> {
+    let upgraded = store.sound(0)?;
     Ok(match upgraded {
         Some(Upgraded(ms)) if is_keyed && now_ms < ms + REMEMBERED_MS => Content::UNTAGGED,
         _ => ((drawn.0 >> u16::BITS) as u8).max(Content::UNTAGGED + 1),
@@ -186,22 +226,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "open bug: offline-correction-wrong-clock")]
     fn a_version_written_by_a_slow_clock_before_a_restart_outranks_another_stores_earlier_one() {
-        let others = Revision::default().written(1, present(2, 7, 1, true));
+        let others = Revision::default().written(1, present(2, 7, 1, true), None);
         // It is day 8.
-        let mut hers = Revision::default().written(1, present(0, 6, 1, false));
+        let mut hers = Revision::default().written(1, present(0, 6, 1, false), None);
+        let now = present(1, 9, 0, true);
+        assert!(hers.is_undated(now));
+        hers.affirm(now);
+        hers.follow(now);
+        assert!(hers.number() > others.number());
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: unheard-copy-wrong-clock")]
+    fn so_does_one_about_which_no_review_asks() {
+        let others = Revision::default().written(1, present(2, 7, 1, true), None);
+        let mut hers = Revision::default().written(1, present(0, 6, 1, false), None);
         hers.follow(present(1, 9, 0, true));
         assert!(
             hers.number() > others.number(),
-            "open bug: offline-correction-wrong-clock"
+            "open bug: unheard-copy-wrong-clock"
         );
     }
 
     #[test]
     fn a_time_from_before_the_machine_started_counts_only_as_far_as_it_can_be_true() {
         for (claimed, is_restored, day) in [(8, false, 8), (50, false, 9), (8, true, 0)] {
-            let mut revision = Revision::default().written(1, present(0, claimed, 1, false));
+            let mut revision = Revision::default().written(1, present(0, claimed, 1, false), None);
             // It starts on day 9 with a clock that says 2, and has its first receipt a day later.
             let started = present(1, 2, 0, false);
             if is_restored {
@@ -219,7 +270,8 @@ mod tests {
         for bytes in [[0, 255], [255, 0], [7, 7]] {
             for later in [present(0, 9, 2, true), present(1, 9, 0, true)] {
                 let now = present(0, 50, 1, false);
-                let [first, mut second] = bytes.map(|it| Revision::default().written(it, now));
+                let [first, mut second] =
+                    bytes.map(|it| Revision::default().written(it, now, None));
                 second.succeed(first, now);
                 let mut both = [first, second];
                 for now in [now, later] {

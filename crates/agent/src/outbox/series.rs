@@ -3,8 +3,6 @@
 //! Its row lists the versions in the order in which they were written. Who may have each is in that
 //! version's own row, [ahead of every offer](super::write_ahead), and moves here when that is erased.
 
-use std::ops::ControlFlow;
-
 use lantern_notification::{AlertId, MAX_OUTRANKED};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
@@ -12,16 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::alert::State;
 use super::stored::{Place, Stored};
 use super::threads::Threads;
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// Each version's number, and what is left of it if it has been erased.
 #[derive(Default, Serialize, Deserialize)]
 struct Versions(Vec<(u32, Option<Trace>)>);
 
-impl Row for Versions {
-    const TABLE: Table = Table::Series;
-}
+row!(Versions, Series);
 
 /// What later versions need to know of one. It has no text.
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,10 +99,10 @@ impl Series {
     pub(super) fn load(
         store: &Store,
         series: u32,
-        row: impl Fn(u32) -> Result<Option<Stored>, Error>,
-    ) -> Result<Self, Error> {
+        row: impl Fn(u32) -> Result<Option<Stored>>,
+    ) -> Result<Self> {
         let mut found = Vec::new();
-        for (number, erased) in versions(store, series)?.0 {
+        for (number, erased) in store.sound_or_default::<Versions>(series)?.0 {
             found.extend(match erased {
                 Some(trace) => Some(Version {
                     number,
@@ -241,15 +237,9 @@ impl Series {
     }
 }
 
-fn versions(store: &Store, series: u32) -> Result<Versions, Error> {
-    Ok(unless_damaged(store.find(series))?
-        .flatten()
-        .unwrap_or_default())
-}
-
 /// Makes the alert with this number the newest of a series, which `original` is in too.
-pub fn append(store: &Store, series: u32, original: u32, number: u32) -> Result<(), Error> {
-    let mut versions = versions(store, series)?;
+pub fn append(store: &Store, series: u32, original: u32, number: u32) -> Result<()> {
+    let mut versions = store.sound_or_default::<Versions>(series)?;
     if versions.0.iter().all(|it| it.0 != original) {
         versions.0.push((original, None));
     }
@@ -259,11 +249,11 @@ pub fn append(store: &Store, series: u32, original: u32, number: u32) -> Result<
 }
 
 /// For an alert that is being erased. The series goes with its last version.
-pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<(), Error> {
+pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<()> {
     let Some(series) = alert.place.series else {
         return Ok(());
     };
-    let mut versions = versions(store, series)?;
+    let mut versions = store.sound_or_default::<Versions>(series)?;
     for version in versions.0.iter_mut().filter(|it| it.0 == number) {
         version.1 = Some(Trace::of(number, alert));
     }
@@ -273,23 +263,26 @@ pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<(
     }
 }
 
-/// Whether a series of several alerts has any that is not erased.
-pub(super) fn is_stored(store: &Store, series: u32) -> Result<bool, Error> {
-    Ok(store.number_before::<Versions>(series + 1)? == Some(series))
+/// The numbers of the versions in an alert's series, erased or not. There are none if it is alone.
+pub fn numbers(store: &Store, alert: &Stored) -> Result<Vec<u32>> {
+    let all = alert
+        .place
+        .series
+        .map(|it| store.sound_or_default::<Versions>(it))
+        .transpose()?;
+    Ok(all.iter().flat_map(|it| &it.0).map(|it| it.0).collect())
 }
 
 /// After a repair, no erased version counts as saved for those in its shard. Nothing says when it was saved.
-pub fn unsave_erased(store: &Store, is_there: impl Fn(&u32) -> bool) -> Result<(), Error> {
-    let mut changed = Vec::new();
-    store.scan(0, |series, versions: Option<Versions>| {
-        let (mut versions, mut is_changed) = (versions.unwrap_or_default(), false);
+pub fn unsave_erased(store: &Store, is_there: impl Fn(&u32) -> bool) -> Result<()> {
+    let changed = store.select(|mut versions: Versions| {
+        let mut is_changed = false;
         for trace in versions.0.iter_mut().flat_map(|it| &mut it.1) {
             let void = RoaringBitmap::from_iter(trace.saved.iter().filter(&is_there));
             is_changed |= !void.is_empty();
             trace.saved -= void;
         }
-        changed.extend(is_changed.then_some((series, versions)));
-        ControlFlow::Continue(())
+        is_changed.then_some(versions)
     })?;
     store.transaction(|| changed.iter().try_for_each(|it| store.put(it.0, &it.1)))
 }

@@ -1,6 +1,7 @@
 //! What sending reads: for notifications that wait as two numbers, the content and the pairs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use lantern_notification::{Alert, Content, Fields, Layout, Pair};
@@ -8,13 +9,12 @@ use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
 
 use super::alert::State;
-use super::kept::Kept;
 use super::merge::Template;
+use super::snapshot::Reader;
 use super::table::{Outbox, encode};
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::roster::person::Person;
-use crate::roster::rows;
-use crate::roster::{Roster, TooSoon};
+use crate::roster::{Roster, TooSoon, rows};
 use crate::store::{SealedRows, Store, unless_damaged};
 
 /// The most recipients that go to a writer at once. Each costs ten times the memory there.
@@ -45,7 +45,7 @@ impl lantern_sending::Source for Source<'_> {
 
     /// Those are not to go whose alert has ended, who have no phone, or whose text cannot be made. The
     /// last are held.
-    fn next(&self, backlog: &mut VecDeque<Notification>) -> Result<Vec<Batch>, Error> {
+    fn next(&self, backlog: &mut VecDeque<Notification>) -> Result<Vec<Batch>> {
         let Some(number) = backlog.front().map(|it| it.alert) else {
             return Ok(Vec::new());
         };
@@ -98,7 +98,7 @@ impl lantern_sending::Source for Source<'_> {
         Ok(batches)
     }
 
-    fn pair(&self, person: u32) -> Result<Option<Pair>, Error> {
+    fn pair(&self, person: u32) -> Result<Option<Pair>> {
         match self.roster.bucket(person) {
             Some(_) => unless_damaged(rows::pair(&self.store.lock(), person)),
             None => Ok(None),
@@ -128,7 +128,7 @@ impl<'a> Source<'a> {
     pub fn with_rows_of<'n>(
         &self,
         upcoming: impl Iterator<Item = &'n Notification>,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let people = (upcoming.take(BATCH_RECIPIENTS + LEAST_MERGED)).map(|it| it.person);
         let people = people.filter(|it| self.roster.enrolled().contains(*it));
         Ok(Self {
@@ -140,13 +140,13 @@ impl<'a> Source<'a> {
     }
 
     /// Call it before any column that could show these an alert is offered.
-    pub fn write_ahead(&self, packed: Vec<Exposure>) -> Result<(), Error> {
+    pub fn write_ahead(&self, packed: Vec<Exposure>) -> Result<()> {
         let mut outbox = self.outbox.lock();
         outbox.write_ahead(&self.store.lock(), self.roster, packed)
     }
 
     /// As [`Self::read`] with [`enrolled`], but whole rows are opened without the lock.
-    fn enrolled(&self, run: &[Notification]) -> Result<Vec<(Notification, Enrolled)>, Error> {
+    fn enrolled(&self, run: &[Notification]) -> Result<Vec<(Notification, Enrolled)>> {
         let people = || run.iter().map(|it| it.person);
         let sealed = match &self.ahead {
             Some(ahead) if ahead.numbers().take(run.len()).eq(people()) => ahead,
@@ -173,8 +173,8 @@ impl<'a> Source<'a> {
     fn read<T>(
         &self,
         run: &[Notification],
-        read: impl Fn(&Store, u32) -> Result<T, Error>,
-    ) -> Result<Vec<(Notification, T)>, Error> {
+        read: impl Fn(&Store, u32) -> Result<T>,
+    ) -> Result<Vec<(Notification, T)>> {
         // Signers that took the lock for each row would spend more time waking each other than reading.
         let lock = self.store.lock();
         let rows = run.iter().map(|it| unless_damaged(read(&lock, it.person)));
@@ -209,8 +209,8 @@ impl<'a> Source<'a> {
     fn encoded(
         &self,
         (number, text): TextNumber,
-        encode: impl FnOnce() -> Result<Option<Alert>, Error>,
-    ) -> Result<Option<Alert>, Error> {
+        encode: impl FnOnce() -> Result<Option<Alert>>,
+    ) -> Result<Option<Alert>> {
         if let Some(known) = (self.outbox.lock().encoded.get(&number)).and_then(|it| it.get(&text))
         {
             return Ok(known.clone());
@@ -220,7 +220,7 @@ impl<'a> Source<'a> {
         Ok(texts.entry(text).or_insert(encoded).clone())
     }
 
-    fn notices(&self, run: &[Notification], content: &Content) -> Result<Vec<Batch>, Error> {
+    fn notices(&self, run: &[Notification], content: &Content) -> Result<Vec<Batch>> {
         let notices = self.read(run, |store, number| self.roster.notice(store, number))?;
         let notices =
             (notices.into_iter()).filter(|(to, it)| !self.hold_if_stranded(*to, &it.pair));
@@ -237,26 +237,18 @@ impl<'a> Source<'a> {
         number: TextNumber,
         run: &[Notification],
         content: &Content,
-    ) -> Result<Vec<Batch>, Error> {
+    ) -> Result<Vec<Batch>> {
         let template = Template::parse(&content.text)?;
         let shared = match run.len() >= LEAST_MERGED {
             true => self.encoded(number, || self.template(number, content, &template))?,
             false => None,
         };
         let (mut shared, mut batches) = (shared.map(|alert| batch(alert, Vec::new())), Vec::new());
-        let kept = BTreeMap::from_iter(self.read(run, Kept::load)?);
-        let view = {
-            let (mut outbox, store) = (self.outbox.lock(), &self.store.lock());
-            outbox.get(store, number.0)?.view(store, number.0)?
-        };
-        for (to, (person, pair)) in self.enrolled(run)? {
-            let Some(kept) = kept.get(&to).filter(|_| !self.hold_if_stranded(to, &pair)) else {
-                continue;
-            };
-            let Some(person) = view.apply(&self.roster.roles, (to.person, kept), person) else {
-                self.hold(to);
-                continue;
-            };
+        let mut enrolled = self.enrolled(run)?;
+        enrolled.retain(|(to, (_, pair))| !self.hold_if_stranded(*to, pair));
+        let people = enrolled.iter_mut().map(|(to, it)| (to.person, &mut it.0));
+        self.as_confirmed(number.0, &template, people)?;
+        for (to, (person, pair)) in enrolled {
             if let Some(shared) = &mut shared
                 && let Some(fields) = template.coded_values(&person)
                 && shared.alert.takes(&fields, self.layout)
@@ -277,22 +269,39 @@ impl<'a> Source<'a> {
         Ok(batches)
     }
 
+    /// Gives these people the values that the alert has for them.
+    fn as_confirmed<'p>(
+        &self,
+        alert: u32,
+        template: &Template,
+        mut people: impl Iterator<Item = (u32, &'p mut Person)>,
+    ) -> Result<()> {
+        let (mut outbox, store) = (self.outbox.lock(), &self.store.lock());
+        let reader = match outbox.values.entry(alert) {
+            Entry::Occupied(it) => it.into_mut(),
+            Entry::Vacant(it) => it.insert(Reader::load(store, alert)?),
+        };
+        people.try_for_each(|it| reader.apply(store, &template.fields, it))
+    }
+
     fn template(
         &self,
         (number, text): TextNumber,
         content: &Content,
         template: &Template,
-    ) -> Result<Option<Alert>, Error> {
+    ) -> Result<Option<Alert>> {
         let (mut outbox, store) = (self.outbox.lock(), &self.store.lock());
         let alert = outbox.get(store, number)?;
         let all = &alert.parts(alert.recipients())[text];
         let places = (0..all.len()).step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
         let sampled = places.filter_map(|it| all.select(it as u32));
         let mut sample: Vec<Fields> = Vec::new();
-        let view = alert.view(store, number)?;
+        let mut reader = Reader::load(store, number)?;
         for person in sampled.filter(|it| self.roster.bucket(*it).is_some()) {
-            let person = view.details((store, &self.roster.roles), person)?;
-            sample.extend(person.and_then(|it| template.coded_values(&it)));
+            if let Some(mut record) = unless_damaged(rows::record(store, person))? {
+                reader.apply(store, &template.fields, (person, &mut record.person))?;
+                sample.extend(template.coded_values(&record.person));
+            }
         }
         let merged = Alert::merged(content, &template.pieces(), &sample, self.layout);
         merged.map_err(|error| Error::Invalid(error.to_string()))
@@ -307,7 +316,7 @@ fn batch(alert: Alert, pairs: Vec<(u64, Pair)>) -> Batch {
     }
 }
 
-fn enrolled(store: &Store, number: u32) -> Result<Enrolled, Error> {
+fn enrolled(store: &Store, number: u32) -> Result<Enrolled> {
     let record = rows::record(store, number)?;
     let pair = record
         .pair

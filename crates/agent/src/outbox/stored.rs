@@ -1,6 +1,6 @@
 //! One version of an alert, as it is stored.
 
-use lantern_notification::{AlertId, Content, Kind, Priority};
+use lantern_notification::{AlertId, Content, Credit, Kind, Languages, Passing, Priority};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use super::revision::Revision;
 use super::stage::{Delivery, Plan, Stage};
 use super::texts::{self, Readers, Texts};
 use super::waits::{Basis, Waits};
-use crate::store::{Row, Table};
+use crate::store::row;
 
 /// A keyed hash of a draft.
 pub type Fingerprint = [u8; 16];
@@ -40,6 +40,7 @@ pub struct Stored {
     pub stage: Stage,
     /// How it ended, and when.
     pub end: Option<(State, u64)>,
+    pub authorship: Authorship,
 }
 
 /// Who handed it in, and what tells a repeated call from a new one. None of it goes to phones.
@@ -70,9 +71,16 @@ pub struct Place {
     pub next: Option<AlertId>,
 }
 
-impl Row for Stored {
-    const TABLE: Table = Table::Alerts;
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authorship {
+    #[default]
+    Own,
+    /// She asks those who follow her to pass it on.
+    Marked,
+    PassedOn(Credit),
 }
+
+row!(Stored, Alerts);
 
 impl Stored {
     /// A scheduled alert to nobody, which is written and due now.
@@ -95,6 +103,7 @@ impl Stored {
             place: Place::default(),
             stage: Stage::Planned(Plan::default()),
             end: None,
+            authorship: Authorship::Own,
         }
     }
 
@@ -255,8 +264,10 @@ impl Stored {
         self.place.follows
     }
 
+    /// A marked alert has its own text twice: for [following agents](Self::followers_text), and for everyone else.
     pub fn all_texts(&self) -> impl Iterator<Item = &str> {
-        texts::all(self.texts.as_ref(), &self.text)
+        let again = self.is_marked().then_some(self.text.as_str());
+        texts::all(self.texts.as_ref(), &self.text).chain(again)
     }
 
     pub fn text(&self, number: usize) -> &str {
@@ -298,12 +309,51 @@ impl Stored {
 
     pub fn content_of(&self, part: usize) -> Content {
         let texts = self.all_texts().count();
-        let mut content = self.content(self.text(part % texts).into());
+        let mut content = self.content_of_text(part % texts);
         if let Some(it) = self.delivery() {
             content.corrects = self.corrected_in(part);
             content.outranks = it.outranks.get(part / texts % it.outranks.count());
         }
         content
+    }
+
+    pub fn is_marked(&self) -> bool {
+        self.authorship == Authorship::Marked
+    }
+
+    pub fn credit(&self) -> Option<Credit> {
+        match self.authorship {
+            Authorship::PassedOn(credit) => Some(credit),
+            _ => None,
+        }
+    }
+
+    /// The number of the text that following agents get, which is after the variants.
+    pub fn followers_text(&self) -> Option<usize> {
+        let variants = self.texts.as_ref().map_or(0, |it| it.variants.len());
+        self.is_marked().then_some(variants)
+    }
+
+    fn passing(&self, text: usize) -> Passing {
+        match self.followers_text() == Some(text) {
+            true => Passing::Marked(self.languages()),
+            false => self.credit().map_or(Passing::Own, Passing::PassedOn),
+        }
+    }
+
+    pub(super) fn languages(&self) -> Languages {
+        let texts = self.texts.clone();
+        texts.map_or_else(Languages::default, |it| Languages {
+            field: it.field,
+            variants: it.variants,
+        })
+    }
+
+    pub fn content_of_text(&self, number: usize) -> Content {
+        Content {
+            passing: self.passing(number),
+            ..self.content(self.text(number).into())
+        }
     }
 
     pub fn content(&self, text: String) -> Content {

@@ -3,21 +3,16 @@
 //!
 //! That takes seconds for a long roster, so most of it is done ahead, a slice in each step.
 
-use std::collections::BTreeMap;
-
 use lantern_notification::{AlertId, MAX_TEXT_BYTES};
 use roaring::RoaringBitmap;
-use sha2::{Digest, Sha256};
 
 use super::alert::Draft;
 use super::audience::Audience;
 use super::express;
-use super::kept::View;
-use super::merge::{Template, Unfilled};
-use super::texts::{Readers, Texts, check_text};
-use crate::error::{Affected, Error};
-use crate::roster::roles::Roles;
-use crate::store::Store;
+use super::merges::Merges;
+use super::texts::{Texts, check_text};
+use crate::error::{Error, Result};
+use crate::tokens::Pass;
 
 /// Drafts come by the thousand, so only the smallest are left to the step that accepts them.
 const FEW_PEOPLE: usize = 4;
@@ -27,33 +22,21 @@ pub struct Submission {
     pub draft: Draft,
     /// The login that handed it in.
     pub sent_by: Option<String>,
+    /// The token that it came with, if that was a script's.
+    pub script: Option<Pass>,
     /// The scheduled alert that it is a new version of.
     pub edits: Option<AlertId>,
     /// It came with many others of its kind, and so does not go express.
     pub is_mailing: bool,
+    /// It will not be accepted, and so needs no snapshot.
+    pub is_preview: bool,
+    /// The id and the revision of a desk's alert as she passes it on.
+    pub(super) copy: Option<(AlertId, u64)>,
     pub(super) merges: Merges,
     /// The fields to index ahead.
     pub(super) unindexed: Vec<String>,
     /// Whom to try ahead. `None` until the audience has been looked up.
     pub(super) ahead: Option<RoaringBitmap>,
-}
-
-#[derive(Default)]
-pub(super) struct Merges {
-    tried: RoaringBitmap,
-    /// The [stamp](super::Outbox::details_stamp) of the details that the first was tried with.
-    pub stamp: Option<u64>,
-    /// Of everyone's texts, in whatever order they were tried.
-    pub hash: u128,
-    pub failed: Affected,
-    /// By the number of their text.
-    pub examples: BTreeMap<usize, Example>,
-}
-
-/// A text as its first reader would see it, and at its longest.
-pub struct Example {
-    pub first: String,
-    pub longest: String,
 }
 
 impl From<Draft> for Submission {
@@ -65,8 +48,11 @@ impl From<Draft> for Submission {
             unindexed: draft.fields(),
             merges: Merges::default(),
             is_mailing: false,
+            is_preview: false,
             sent_by: None,
+            script: None,
             edits: None,
+            copy: None,
             draft,
         }
     }
@@ -81,6 +67,14 @@ impl Submission {
         }
     }
 
+    /// A version of a desk's alert, with [its copy's id](super::checker::Checker::copy_id) and the desk's revision.
+    pub fn copy(draft: Draft, id: AlertId, revision: u64) -> Self {
+        Self {
+            copy: Some((id, revision)),
+            ..draft.into()
+        }
+    }
+
     /// Drafts that were handed in together.
     pub fn all(drafts: Vec<Draft>) -> impl Iterator<Item = Self> {
         let mailings = express::mailings(&drafts).into_iter();
@@ -88,6 +82,11 @@ impl Submission {
             is_mailing,
             ..draft.into()
         })
+    }
+
+    /// For a draft that did not ask for that itself.
+    pub fn merge(&mut self) {
+        (self.draft.merge, self.ahead) = (true, None);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -114,7 +113,7 @@ impl Submission {
 
 impl Draft {
     /// Those that bound the work of looking it up.
-    pub(super) fn check_limits(&self) -> Result<(), Error> {
+    pub(super) fn check_limits(&self) -> Result<()> {
         self.to.check_limits()?;
         if self.text.len() > MAX_TEXT_BYTES {
             return check_text("the text", &self.text);
@@ -131,55 +130,5 @@ impl Draft {
         let filters = self.to.filters().iter().map(|it| &it.field);
         let all = filters.chain(self.texts.iter().map(|it| &it.field));
         (self.check_limits().map(|()| all.cloned().collect())).unwrap_or_default()
-    }
-}
-
-impl From<&str> for Example {
-    fn from(text: &str) -> Self {
-        let (first, longest) = (text.into(), text.into());
-        Self { first, longest }
-    }
-}
-
-impl Merges {
-    /// Whether what was tried ahead still holds, and is for none but `recipients`.
-    pub fn hold(&self, stamp: u64, recipients: &RoaringBitmap) -> bool {
-        self.stamp == Some(stamp) && self.tried.is_subset(recipients)
-    }
-
-    /// Tries those of `recipients` who have not been tried. A damaged entry refuses nobody's alert.
-    /// Nor does someone in the `earlier` version's audience whose text an edition holds.
-    pub fn try_on<'a>(
-        &mut self,
-        roster: (&Store, &Roles),
-        (view, earlier): &(View, RoaringBitmap),
-        texts: impl Iterator<Item = &'a str>,
-        readers: &Readers,
-        recipients: &RoaringBitmap,
-    ) -> Result<(), Error> {
-        let templates: Vec<_> = texts.map(Template::parse).collect::<Result<_, _>>()?;
-        for number in recipients - &self.tried {
-            let details = view.details(roster, number)?;
-            self.tried.insert(number);
-            let Some(person) = details else {
-                continue;
-            };
-            let hers = readers.text_of(number);
-            match templates[hers].fill(&person) {
-                Err(Unfilled::NoValue(field))
-                    if earlier.contains(number) && view.editions.withholds(&field, number) => {}
-                Err(reason) => (self.failed).add(&person.id, &person.name, reason.to_string()),
-                Ok(text) => {
-                    let hash = Sha256::new_with_prefix(number.to_be_bytes()).chain_update(&text);
-                    self.hash ^= u128::from_be_bytes(hash.finalize().as_chunks().0[0]);
-                    let example = self.examples.entry(hers);
-                    let example = example.or_insert_with(|| text.as_str().into());
-                    if text.len() >= example.longest.len() {
-                        example.longest = text;
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 }

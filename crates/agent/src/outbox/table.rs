@@ -1,6 +1,5 @@
 //! The alerts' rows, and the counts and deadlines that follow from them.
 
-use std::cell::RefCell;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
@@ -13,14 +12,12 @@ use super::alert::State;
 use super::behind::Behind;
 use super::clock_setting::ClockSetting;
 use super::doubts::Doubts;
-use super::editions::Editions;
 use super::lately::Lately;
-use super::needs::Ended;
-use super::series::{self, Series, Version};
+use super::series::{Series, Version};
+use super::snapshot::Reader;
 use super::stored::Stored;
-use super::{ids, kept};
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::{Error, Result};
+use crate::store::{Store, row, unless_damaged};
 
 /// Every open alert is in `numbers`, or was accepted after this row was written.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -31,9 +28,7 @@ pub struct Open {
     pub notice_ms: u64,
 }
 
-impl Row for Open {
-    const TABLE: Table = Table::OpenAlerts;
-}
+row!(Open, OpenAlerts);
 
 /// Unsaved notifications.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +48,8 @@ pub struct Outbox {
     /// By alert and number, the texts under way that several share. A writer sends a text once for all clones of one
     /// encoding. `None` for a merged text that is better sent whole.
     pub(super) encoded: HashMap<u32, BTreeMap<usize, Option<Alert>>>,
+    /// By alert, what has been read of the snapshots of those under way.
+    pub values: HashMap<u32, Reader>,
     pub open: Open,
     /// When each scheduled alert starts, and when each queued one expires.
     pub starts: BTreeSet<(u64, u32)>,
@@ -69,11 +66,10 @@ pub struct Outbox {
     pub unproved: RoaringBitmap,
     pub unproved_followed: Option<ClockSetting>,
     pub counts: Counts,
-    /// The queued alerts that have merge fields.
+    /// The open alerts that have merge fields.
     pub merging: RoaringBitmap,
     /// The scheduled alerts that name a group or a field.
     pub(super) watching: RoaringBitmap,
-    pub(super) ended: RefCell<Ended>,
     /// Drawn afresh whenever anyone's details may have changed.
     pub details_stamp: u64,
     /// For each queued alert, those whose text cannot be made. They are tried again when the
@@ -87,8 +83,8 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        let mut open: Open = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
+    pub fn load(store: &Store) -> Result<Self> {
+        let mut open: Open = store.sound_or_default(0)?;
         store.scan(open.next_number, |number, alert: Option<Stored>| {
             // The number of a row that does not open cannot be trusted.
             open.next_number = 1 + alert.as_ref().map_or(open.next_number, |_| number);
@@ -99,14 +95,14 @@ impl Outbox {
         })?;
         Ok(Self {
             open,
-            lately: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            lately: store.sound_or_default(0)?,
             behind: Behind::load(store),
             details_stamp: rand::random(),
             ..Self::default()
         })
     }
 
-    pub fn get(&mut self, store: &Store, number: u32) -> Result<&Stored, Error> {
+    pub fn get(&mut self, store: &Store, number: u32) -> Result<&Stored> {
         hold(&mut self.cache, store, number).map(|alert| &*alert)
     }
 
@@ -116,18 +112,18 @@ impl Outbox {
     }
 
     /// A copy, which is not kept in memory.
-    pub fn read(&self, store: &Store, number: u32) -> Result<Stored, Error> {
+    pub fn read(&self, store: &Store, number: u32) -> Result<Stored> {
         (self.cache.get(&number).cloned()).map_or_else(|| store.get(number), Ok)
     }
 
     /// `false` once an alert has ended and been erased.
-    pub fn has(&self, store: &Store, number: u32) -> Result<bool, Error> {
+    pub fn has(&self, store: &Store, number: u32) -> Result<bool> {
         Ok(self.open.numbers.contains(number)
             || self.cache.contains_key(&number)
-            || store.number_before::<Stored>(number + 1)? == Some(number))
+            || store.has::<Stored>(number)?)
     }
 
-    pub fn ended_lately_before(&self, store: &Store, end: u32) -> Result<Option<u32>, Error> {
+    pub fn ended_lately_before(&self, store: &Store, end: u32) -> Result<Option<u32>> {
         let numbers = BTreeSet::from_iter(self.lately.ended.iter().copied());
         for &number in numbers.range(..end).rev() {
             if self.has(store, number)? {
@@ -138,7 +134,7 @@ impl Outbox {
     }
 
     /// The alert that has or had this id, and its number.
-    pub fn find(&self, store: &Store, id: AlertId) -> Result<(u32, Stored), Error> {
+    pub fn find(&self, store: &Store, id: AlertId) -> Result<(u32, Stored)> {
         if let Some(number) = store.alert_number(id.0)? {
             let alert = self.cache.get(&number).cloned();
             let alert = alert.map_or_else(|| store.find(number), |it| Ok(Some(it)))?;
@@ -150,7 +146,7 @@ impl Outbox {
     }
 
     /// The series of the alert that has this number. Versions that are damaged are left out.
-    pub fn series(&self, store: &Store, number: u32, alert: &Stored) -> Result<Series, Error> {
+    pub fn series(&self, store: &Store, number: u32, alert: &Stored) -> Result<Series> {
         let mut series = self.series_of(store, alert)?;
         if series.versions.iter().all(|it| it.number != number) {
             series.number = alert.place.series.unwrap_or(number);
@@ -160,7 +156,7 @@ impl Outbox {
     }
 
     /// It has no versions if the alert is alone.
-    pub fn series_of(&self, store: &Store, alert: &Stored) -> Result<Series, Error> {
+    pub fn series_of(&self, store: &Store, alert: &Stored) -> Result<Series> {
         let row = |number| match self.has(store, number)? {
             true => unless_damaged(self.read(store, number)),
             false => Ok(None),
@@ -174,7 +170,7 @@ impl Outbox {
         store: &Store,
         number: u32,
         change: impl FnOnce(&mut Stored) -> T,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         self.get(store, number)?;
         let mut alert = self.cache.remove(&number).expect("it was just read");
         self.uncount(number, &alert);
@@ -198,6 +194,7 @@ impl Outbox {
         if !alert.is_open() {
             self.open.numbers.remove(number);
             self.encoded.remove(&number);
+            self.values.remove(&number);
             self.held.remove(&number);
             return;
         }
@@ -206,7 +203,7 @@ impl Outbox {
         if let Some((deadlines, time_ms)) = self.deadline(alert) {
             deadlines.insert((time_ms, number));
         }
-        if alert.merge && alert.state() == State::Queued {
+        if alert.merge {
             self.merging.insert(number);
         }
         if alert.is_watching() {
@@ -257,30 +254,8 @@ impl Outbox {
         (self.followed, self.unproved_followed) = (None, None);
         self.held.clear();
         self.encoded.clear();
+        self.values.clear();
         self.open.numbers.clone()
-    }
-
-    /// Erases alerts that have ended, in the caller's transaction, which must follow a flush.
-    pub fn erase(&self, store: &Store, alerts: Vec<(u32, Stored)>) -> Result<(), Error> {
-        // The stored list may still name one of them, and a start would miss its row.
-        store.put(0, &self.open)?;
-        let mut merged = RoaringBitmap::new();
-        for (number, alert) in alerts {
-            (alert.own_ids()).try_for_each(|id| store.unindex_alert(id.0))?;
-            ids::keep_key(store, number, &alert)?;
-            series::keep_trace(store, number, &alert)?;
-            delete(store, number)?;
-            let first = alert.place.series.unwrap_or(number);
-            let had_editions = !series::is_stored(store, first)? && Editions::erase(store, first)?;
-            // It may have been merged before an edit.
-            let had_copies = had_editions || alert.merge || alert.origin.last_edit.is_some();
-            merged.extend(had_copies.then_some(number));
-        }
-        if !merged.is_empty() {
-            self.ended.borrow_mut().note_erasure();
-            kept::erase(store, &merged)?;
-        }
-        Ok(())
     }
 
     pub fn holds_rows(&self) -> bool {
@@ -288,19 +263,19 @@ impl Outbox {
     }
 
     /// Flushes, or else takes away the [sign](super::behind). No offer may follow if it fails.
-    pub fn flush_ahead(&mut self, store: &Store) -> Result<(), Error> {
+    pub fn flush_ahead(&mut self, store: &Store) -> Result<()> {
         // The next flush reports a failure.
         (self.flush(store)).or_else(|_| self.behind.remove_sign(store))
     }
 
     /// Writes what has changed. A notice that has ended is erased.
-    pub fn flush(&mut self, store: &Store) -> Result<(), Error> {
+    pub fn flush(&mut self, store: &Store) -> Result<()> {
         self.cache.retain(|number, _| self.changed.contains(number));
         if !self.changed.is_empty() {
             store.marked_transaction(|| {
                 for (&number, alert) in self.changed.iter().map(|it| (it, &self.cache[it])) {
                     match alert.is_notice && !alert.is_open() {
-                        true => delete(store, number)?,
+                        true => store.delete::<Stored>(number..=number)?,
                         false => store.put(number, alert)?,
                     }
                 }
@@ -339,21 +314,26 @@ impl Counts {
     }
 }
 
-fn delete(store: &Store, number: u32) -> Result<(), Error> {
-    store.delete::<Stored>(number..=number)
-}
-
 fn hold<'a>(
     cache: &'a mut HashMap<u32, Stored>,
     store: &Store,
     number: u32,
-) -> Result<&'a mut Stored, Error> {
+) -> Result<&'a mut Stored> {
     Ok(match cache.entry(number) {
         Entry::Occupied(entry) => entry.into_mut(),
         Entry::Vacant(entry) => entry.insert(store.get(number)?),
     })
 }
 
-pub fn encode(content: Content) -> Result<Alert, Error> {
+pub fn encode(content: Content) -> Result<Alert> {
     Alert::new(content).map_err(|error| Error::Invalid(error.to_string()))
+}
+
+/// Makes the store's index again, as far as the alerts give it.
+pub fn index_alerts(store: &Store) -> Result<()> {
+    let ids = |it: Stored| (!it.is_notice).then(|| Vec::from_iter(it.ids()));
+    for (number, ids) in store.select(ids)? {
+        (ids.iter()).try_for_each(|id| store.index_alert(id.0, number))?;
+    }
+    Ok(())
 }

@@ -8,13 +8,14 @@ use std::collections::HashSet;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
 use lantern_notification::MAX_TEXT_BYTES;
+pub use lantern_notification::Variant;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::audience::{any_of, check_values};
-use crate::error::Error;
-use crate::roster::names::value_key;
+use crate::error::{Error, Result};
+use crate::names::value_key;
 use crate::roster::person::check_label;
 
 /// Each is in the alert's row, and crosses every bucket that has a reader of it.
@@ -28,16 +29,8 @@ pub struct Texts {
     pub variants: Vec<Variant>,
 }
 
-/// The text for those who have any of these values.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Variant {
-    pub values: Vec<String>,
-    pub text: String,
-}
-
 impl Texts {
-    pub(super) fn check_limits(&self) -> Result<(), Error> {
+    pub(super) fn check_limits(&self) -> Result<()> {
         check_label("a field's name", &self.field)?;
         if self.variants.len() > MOST_VARIANTS {
             let reason = format!("an alert can have at most {MOST_VARIANTS} texts besides its own");
@@ -65,7 +58,7 @@ impl Texts {
     }
 }
 
-pub(super) fn check_text(what: &str, text: &str) -> Result<(), Error> {
+pub(super) fn check_text(what: &str, text: &str) -> Result<()> {
     Err(Error::Invalid(match text.len() {
         _ if text.trim().is_empty() => format!("{what} is empty"),
         _ if !shows_anything(text) => format!("{what} has nothing that a phone can show"),

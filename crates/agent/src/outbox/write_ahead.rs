@@ -7,7 +7,7 @@ use lantern_sending::{Channel, Exposure};
 use roaring::RoaringBitmap;
 
 use super::table::Outbox;
-use crate::error::Error;
+use crate::error::Result;
 use crate::roster::Roster;
 use crate::store::Store;
 
@@ -22,7 +22,7 @@ impl Outbox {
         store: &Store,
         roster: &Roster,
         packed: Vec<Exposure>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let mut is_wider = false;
         for (number, (mut people, cohorts)) in by_alert(packed) {
             if !self.has(store, number)? {
@@ -66,7 +66,7 @@ impl Outbox {
         store: &Store,
         roster: &Roster,
         exposures: Vec<Exposure>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         for (number, people) in self.people(store, roster, exposures)? {
             self.doubts.handle_lasting(number, &people);
         }
@@ -79,7 +79,7 @@ impl Outbox {
         store: &Store,
         roster: &Roster,
         unanswered: Vec<Exposure>,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         self.doubts.polled = Some(Instant::now());
         self.doubts.waiting.clear();
         let ended = RoaringBitmap::from_iter(self.doubts.settling.keys());
@@ -97,7 +97,7 @@ impl Outbox {
     }
 
     /// For a stop, once all that is unanswered has been [noted](Self::note_lasting).
-    pub fn narrow_open(&mut self, store: &Store) -> Result<(), Error> {
+    pub fn narrow_open(&mut self, store: &Store) -> Result<()> {
         for number in std::mem::take(&mut self.doubts.written_ahead) {
             self.narrow(store, number, RoaringBitmap::new())?;
         }
@@ -105,12 +105,7 @@ impl Outbox {
     }
 
     /// Returns whether a receipt may narrow it further.
-    fn narrow(
-        &mut self,
-        store: &Store,
-        number: u32,
-        unanswered: RoaringBitmap,
-    ) -> Result<bool, Error> {
+    fn narrow(&mut self, store: &Store, number: u32, unanswered: RoaringBitmap) -> Result<bool> {
         if self.doubts.wholly_lasting.contains(number) || !self.has(store, number)? {
             return Ok(false);
         }
@@ -137,7 +132,7 @@ impl Outbox {
         store: &Store,
         roster: &Roster,
         exposures: Vec<Exposure>,
-    ) -> Result<BTreeMap<u32, RoaringBitmap>, Error> {
+    ) -> Result<BTreeMap<u32, RoaringBitmap>> {
         let mut found = BTreeMap::new();
         for (number, (people, cohorts)) in by_alert(exposures) {
             if !self.has(store, number)? {

@@ -1,11 +1,13 @@
 //! The roles that the organizer chose, for each list that she has imported. A list is known by its
-//! headings.
+//! headings. With them, what she has said of statuses.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 const MOST_LISTS: usize = 64;
+/// The oldest answer makes room, and is asked for again.
+const MOST_STATUSES: usize = 4_096;
 
 /// What a column of a file is taken for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Choice {
-    /// The heading's [`group_key`](super::names::group_key).
+    /// The heading's [`group_key`](crate::names::group_key).
     pub key: String,
     pub role: Role,
 }
@@ -63,6 +65,29 @@ impl ListChoices {
             let spare = (0..MOST_LISTS).find(is_spare);
             self.0.remove(spare.unwrap_or(0));
         }
+    }
+}
+
+/// The keys of a heading and of a value under it, and whether that opts someone out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StatusChoices(Vec<(String, String, bool)>);
+
+impl StatusChoices {
+    pub fn under(&self, heading: &str) -> impl Iterator<Item = (String, bool)> {
+        let all = self.0.iter().filter(move |it| it.0 == heading);
+        all.map(|it| (it.1.clone(), it.2))
+    }
+
+    pub fn set(&mut self, heading: &str, value: &str, opts_out: bool) {
+        match (self.0.iter_mut()).find(|it| it.0 == heading && it.1 == value) {
+            Some(known) => known.2 = opts_out,
+            None => self.0.push((heading.into(), value.into(), opts_out)),
+        }
+        self.0.drain(..self.0.len().saturating_sub(MOST_STATUSES));
+    }
+
+    pub fn forget(&mut self, heading: &str) {
+        self.0.retain(|it| it.0 != heading);
     }
 }
 

@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-use lantern_notification::{Leave, MemberCode};
+use lantern_notification::Leave;
 use serde::{Deserialize, Serialize};
 
 use super::early_leaves;
 use super::index::Roster;
 use super::person::Identified;
 use super::rows::{self, Record};
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::Result;
+use crate::store::{Store, row, unless_damaged};
 
 const LINES: usize = 1000;
 /// With more than this many, all move to rows of their own.
@@ -49,20 +49,9 @@ pub struct Line {
     pub is_entered: bool,
 }
 
-impl Row for CodeLog {
-    const TABLE: Table = Table::CodeLog;
-}
-
-pub fn tag(store: &Store, code: &MemberCode) -> [u8; 8] {
-    let bytes = postcard::to_stdvec(code).expect("a code holds only integers and arrays");
-    store.tag("code", &bytes).as_chunks().0[0]
-}
+row!(CodeLog, CodeLog);
 
 impl CodeLog {
-    pub fn load(store: &Store) -> Result<Self, Error> {
-        Ok(unless_damaged(store.find(0))?.flatten().unwrap_or_default())
-    }
-
     pub fn add(&mut self, line: Line) {
         self.lines.push_front(line);
         self.lines.truncate(LINES);
@@ -86,7 +75,7 @@ impl CodeLog {
         }
     }
 
-    pub fn early_leaves(&self, store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>, Error> {
+    pub fn early_leaves(&self, store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>> {
         let mut leaves = early_leaves::near(store, member)?;
         leaves.extend(self.early_leaves.iter().cloned());
         if !leaves.is_empty() {
@@ -97,8 +86,8 @@ impl CodeLog {
 }
 
 /// Keeps the log's own row short, since every code rewrites it.
-pub fn file_early_leaves(store: &Store) -> Result<(), Error> {
-    let mut log = CodeLog::load(store)?;
+pub fn file_early_leaves(store: &Store) -> Result<()> {
+    let mut log: CodeLog = store.sound_or_default(0)?;
     if log.early_leaves.len() <= EARLY_LEAVES {
         return Ok(());
     }
@@ -111,16 +100,11 @@ pub fn file_early_leaves(store: &Store) -> Result<(), Error> {
 
 impl Roster {
     /// Newest first, and without those who have been removed.
-    pub fn movements(&self, store: &Store) -> Result<Vec<Movement>, Error> {
+    pub fn movements(&self, store: &Store) -> Result<Vec<Movement>> {
         let mut movements = Vec::new();
-        for Line {
-            number,
-            what,
-            at_ms,
-            ..
-        } in CodeLog::load(store)?.lines
-        {
-            let found = self.identify(store, number)?;
+        for line in store.sound_or_default::<CodeLog>(0)?.lines {
+            let (what, at_ms) = (line.what, line.at_ms);
+            let found = self.identify(store, line.number)?;
             movements.extend(found.map(|(person, _)| Movement {
                 person,
                 what,
@@ -134,20 +118,13 @@ impl Roster {
         &self,
         store: &Store,
         number: u32,
-    ) -> Result<Option<(Identified, Record)>, Error> {
+    ) -> Result<Option<(Identified, Record)>> {
         if self.id(number).is_none() {
             return Ok(None);
         }
         let uid = self.uid(number).to_string();
         let record = unless_damaged(rows::record(store, number))?;
-        Ok(record.map(|it| {
-            (
-                Identified {
-                    uid,
-                    named: it.person.named(),
-                },
-                it,
-            )
-        }))
+        let identified = |named| Identified { uid, named };
+        Ok(record.map(|it| (identified(it.person.named()), it)))
     }
 }

@@ -4,14 +4,13 @@
 //! made a leave code on it. Both codes can arrive afterwards.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
 use lantern_notification::Pair;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// The start of a member's key.
 type Phone = [u8; 8];
@@ -38,13 +37,8 @@ pub struct LeaveCheck(pub Pair);
 /// Where each phone's [`LeaveCheck`]s are, or were. Anyone can post leave codes, so none may cost a scan.
 pub struct LeaveChecks(BTreeSet<(Phone, u32)>);
 
-impl Row for CutOffs {
-    const TABLE: Table = Table::CutOffs;
-}
-
-impl Row for LeaveCheck {
-    const TABLE: Table = Table::LeaveChecks;
-}
+row!(CutOffs, CutOffs);
+row!(LeaveCheck, LeaveChecks);
 
 impl CutOffs {
     /// `unanswered` are all who have an invitation.
@@ -80,12 +74,9 @@ impl LeaveCheck {
 }
 
 impl LeaveChecks {
-    pub fn load(store: &Store) -> Result<Self, Error> {
+    pub fn load(store: &Store) -> Result<Self> {
         let mut checks = Self(BTreeSet::new());
-        store.scan(0, |number, check| {
-            check.inspect(|check| checks.add(number, check));
-            ControlFlow::Continue(())
-        })?;
+        store.each(|number, check| checks.add(number, &check))?;
         Ok(checks)
     }
 

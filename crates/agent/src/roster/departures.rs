@@ -6,72 +6,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lantern_notification::AlertId;
-use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
-
+use super::answers::{self, Answer};
 use super::field_index::values;
 use super::index::Roster;
-use super::names::{group_key, value_key};
 use super::person::Person;
-use super::renamings::{Answer, Label, Renamings};
+use super::renamings::Renamings;
 use super::roles::Roles;
-use crate::error::{Affected, Error};
-use crate::outbox::editions::Editions;
-use crate::outbox::kept::Kept;
-use crate::outbox::mergings::Mergings;
-use crate::outbox::rewording::Rewording;
+use crate::error::{Affected, Departure, DepartureKind, Error, Naming, Result};
+use crate::names::label::Label;
+use crate::names::{group_key, value_key};
 use crate::store::Store;
 
 /// How many possible new names are counted for one question, and how many of those are offered.
 const COUNTED_NAMES: usize = 100;
 const OFFERED_NAMES: usize = 5;
 
-/// What the organizer is asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DepartureKind {
-    /// Have they left it, or is it renamed?
-    Lost,
-    /// Do unsent texts keep the old values, or take the new?
-    Merged,
-    /// A list has a new column and none for this field. Is it renamed, or are its values kept?
-    Unlisted,
-}
-
-/// A question about something that these people lose, and that an alert needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Departure {
-    pub kind: DepartureKind,
-    pub about: Label,
-    /// It is being renamed, and these people do not get the new name.
-    pub renamed_to: Option<String>,
-    pub people: Affected,
-    /// How many others have it, whom a renaming would change too.
-    pub others: u64,
-    /// What these people gain in its place, the commonest first.
-    pub candidates: Vec<String>,
-    /// Those of the candidates that people have already. Renaming to one makes the two one.
-    pub existing: Vec<String>,
-    /// One of the alerts that name it.
-    pub alert: Naming,
-    /// What happens, in a sentence.
-    pub text: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Naming {
-    pub id: AlertId,
-    pub text: String,
-    pub send_ms: u64,
-}
-
 /// What scheduled alerts name, by key. Among a field's values, a blank stands for having none.
 #[derive(Default)]
 pub struct Watched {
     groups: BTreeMap<String, Arc<Naming>>,
     fields: BTreeMap<String, WatchedField>,
-    pub merged: Mergings,
 }
 
 #[derive(Default)]
@@ -92,9 +46,17 @@ pub struct Regrouping {
     /// The keys of the fields that people have.
     known_fields: BTreeSet<String>,
     /// By key, the fields that scheduled alerts need and the list has no column for.
-    unlisted: BTreeMap<String, (String, Arc<Naming>)>,
-    rewording: Rewording,
+    unlisted: BTreeMap<String, Unlisted>,
+    /// The keys of the fields that no new column is. `None` stands for all.
+    kept: BTreeSet<Option<String>>,
     open: BTreeMap<(DepartureKind, Label), Open>,
+}
+
+struct Unlisted {
+    field: String,
+    alert: Arc<Naming>,
+    /// How many of those who have it gain a new column.
+    gainers: u64,
 }
 
 struct Open {
@@ -121,10 +83,7 @@ impl Watched {
     fn names(&self, label: &Label) -> bool {
         match label.key() {
             Label::Group { group } => self.groups.contains_key(&group),
-            Label::Field { field } => {
-                self.fields.contains_key(&field)
-                    || self.merged.scheduled().any(|it| group_key(it.0) == field)
-            }
+            Label::Field { field } => self.fields.contains_key(&field),
             Label::Value { field, value } => {
                 (self.fields.get(&field)).is_some_and(|it| it.values.contains_key(&value))
             }
@@ -139,7 +98,6 @@ impl Watched {
         };
         other.groups.keys().all(|it| self.groups.contains_key(it))
             && other.fields.iter().all(has_values)
-            && self.merged.covers(&other.merged)
     }
 }
 
@@ -149,17 +107,19 @@ impl Regrouping {
         store: &Store,
         watched: Watched,
         answers: &[Answer],
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let left = answers.iter().filter(|it| it.left);
         let left = left.map(|it| Ok(it.label()?.map(|it| it.key())));
+        let kept = answers.iter().filter(|it| it.keep || it.left);
+        let kept = kept.filter(|it| it.group.is_none() && it.value.is_none());
         let mut regrouping = Self {
-            left: left.collect::<Result<_, Error>>()?,
-            renamings: Renamings::new(roster, store, answers, |it| watched.names(it))?,
+            left: left.collect::<Result<_>>()?,
+            renamings: answers::renamings(roster, store, answers, |it| watched.names(it))?,
             before: roster.roles.clone(),
             after: Roles::default(),
             known_fields: roster.fields().iter().map(|it| group_key(it)).collect(),
             unlisted: BTreeMap::new(),
-            rewording: Rewording::new(answers)?,
+            kept: kept.map(|it| it.field.as_deref().map(group_key)).collect(),
             open: BTreeMap::new(),
             watched,
         };
@@ -178,67 +138,65 @@ impl Regrouping {
         let listed = BTreeSet::from_iter(headings.into_iter().map(|it| group_key(it)));
         let choosing = self.watched.fields.values();
         let choosing = choosing.filter_map(|it| Some((&it.name, it.values.values().next()?)));
-        for (field, alert) in choosing.chain(self.watched.merged.scheduled()) {
+        for (field, alert) in choosing {
+            let key = group_key(field);
             let is_answered = self.renamings.field(field).is_some()
-                || self.rewording.takes_new(field) == Some(false);
-            if !is_answered && !listed.contains(&group_key(field)) {
-                (self.unlisted).insert(group_key(field), (field.clone(), alert.clone()));
+                || self.kept.contains(&None)
+                || self.kept.contains(&Some(key.clone()));
+            if !is_answered && !listed.contains(&key) {
+                let (field, alert, gainers) = (field.clone(), alert.clone(), 0);
+                let unlisted = Unlisted {
+                    field,
+                    alert,
+                    gainers,
+                };
+                self.unlisted.insert(key, unlisted);
             }
         }
     }
 
     /// Forgets the questions, so that everyone can be followed again.
-    pub(super) fn restart(&mut self) {
+    pub(crate) fn restart(&mut self) {
         self.open.clear();
-        self.rewording.restart();
+        self.unlisted.values_mut().for_each(|it| it.gainers = 0);
     }
 
     /// Whether no change could raise a question or need renaming.
     pub(crate) fn is_idle(&self) -> bool {
         self.watched.groups.is_empty()
             && self.watched.fields.is_empty()
-            && self.watched.merged.fields().next().is_none()
             && self.renamings.is_empty()
     }
 
     /// Whether those whom the change leaves alone must be followed too.
     pub fn reaches_everyone(&self) -> bool {
-        let mut fields = self
-            .watched
-            .fields
-            .keys()
-            .chain(self.watched.merged.fields());
+        let mut fields = self.watched.fields.keys();
         !self.renamings.is_empty() || fields.any(|it| self.before.find(it) != self.after.find(it))
     }
 
-    /// Whether a listed person must be passed on even if nothing of hers changes.
-    pub fn may_release(&self) -> bool {
-        !self.rewording.releasable(&self.watched.merged).is_empty()
-    }
-
-    /// Those whose held texts can be made once the change is committed, though their details stay.
-    pub(crate) fn released(&self) -> RoaringBitmap {
-        self.rewording.released().flat_map(|it| it.1).collect()
-    }
-
     /// For someone new, `before` is blank.
-    pub fn follow(&mut self, before: &Person, after: &mut Person) -> Result<(), Error> {
+    pub fn follow(&mut self, before: &Person, after: &mut Person) -> Result<()> {
         if !self.renamings.is_empty() {
             self.renamings.apply(&self.after, before, after)?;
         }
-        let alerts = (&self.watched.merged, &self.renamings);
-        (self.rewording).note(alerts, (before, &self.before), (after, &self.after));
         let mut losses = BTreeMap::new();
-        for (key, (field, alert)) in &self.unlisted {
-            let is_new = |it: &&String| !self.known_fields.contains(&group_key(it));
-            let gained = Vec::from_iter(after.fields.keys().filter(is_new).cloned());
-            if !gained.is_empty() && !super::roles::field(after, key).is_empty() {
+        for (key, it) in &mut self.unlisted {
+            let is_new = |it: &(&String, _)| !self.known_fields.contains(&group_key(it.0));
+            let mut gained = Vec::from_iter(after.fields.iter().filter(is_new));
+            let own = super::roles::field(after, key);
+            if own.is_empty() || gained.is_empty() {
+                continue;
+            }
+            it.gainers += 1;
+            gained.retain(|new| is_named_alike(new.0, key) || value_key(new.1) == value_key(own));
+            if !gained.is_empty() {
                 let about = Label::Field {
-                    field: field.clone(),
+                    field: it.field.clone(),
                 };
+                let gained = Vec::from_iter(gained.into_iter().map(|it| it.0.clone()));
                 losses.insert(
                     (DepartureKind::Unlisted, about.key()),
-                    (about, alert.clone(), gained),
+                    (about, it.alert.clone(), gained),
                 );
             }
         }
@@ -334,9 +292,11 @@ impl Regrouping {
             let (field, value) = (field.clone(), value.to_owned());
             losses.push(group.unwrap_or_else(|| match now.is_empty() {
                 true => {
-                    let gained = after.fields.keys();
-                    let gained = gained.filter(|it| !before.fields.contains_key(*it));
-                    let gained = gained.map(String::as_str).collect();
+                    let gained = after.fields.iter();
+                    let gained = gained.filter(|it| !before.fields.contains_key(it.0));
+                    let (same, others): (Vec<_>, _) = gained.partition(|it| value_key(it.1) == old);
+                    let gained = if same.is_empty() { others } else { same };
+                    let gained = gained.into_iter().map(|it| it.0.as_str()).collect();
                     (Label::Field { field }, alert, gained)
                 }
                 false => {
@@ -347,23 +307,8 @@ impl Regrouping {
         }
     }
 
-    /// For those who have been followed since the last call, what alerts must keep before the change is made.
-    pub(crate) fn settle(
-        &mut self,
-        roster: &Roster,
-        store: &Store,
-    ) -> Result<Vec<(u32, Kept)>, Error> {
-        (self.rewording).settle((&self.watched.merged, &self.renamings), (roster, store))
-    }
-
-    /// The rows to save in the change's commit, by series.
-    pub(crate) fn editions(&self, roster: &Roster) -> BTreeMap<u32, Editions> {
-        let alerts = (&self.watched.merged, &self.renamings);
-        (self.rewording).editions(alerts, (roster.end(), &self.after))
-    }
-
-    /// Fails with the questions that are open once it is [settled](Self::settle). `roster` is as it was before the change.
-    pub(crate) fn check(&self, roster: &Roster, store: &Store) -> Result<(), Error> {
+    /// Fails with the questions that are open. `roster` is as it was before the change.
+    pub(crate) fn check(&self, roster: &Roster, store: &Store) -> Result<()> {
         self.renamings.check_headings(&self.before, &self.after)?;
         let question = |(&(kind, _), open): (&(DepartureKind, Label), &Open)| {
             let (about, people) = (open.about.clone(), open.people.clone());
@@ -380,7 +325,7 @@ impl Regrouping {
             }
             let mut text = match kind {
                 DepartureKind::Unlisted => format!(
-                    "a scheduled alert names {about}, which this list lacks, though it has a new column for {people}"
+                    "a scheduled alert names {about}, which this list lacks, though it has a new column like it for {people}"
                 ),
                 _ => format!("a scheduled alert names {about}, which is taken from {people}"),
             };
@@ -399,20 +344,32 @@ impl Regrouping {
                 text,
             })
         };
-        let mut questions: Vec<_> =
-            (self.open.iter().map(question)).collect::<Result<_, Error>>()?;
-        // A renaming may answer both questions about a field.
-        let asked = BTreeSet::from_iter(questions.iter().map(|it| it.about.key()));
-        questions.extend(
-            self.rewording
-                .questions()
-                .filter(|it| !asked.contains(&it.about.key())),
-        );
+        // A few people may have the same value in both by chance.
+        let is_asked = |(key, open): &(&(DepartureKind, Label), &Open)| match key {
+            (DepartureKind::Unlisted, Label::Field { field }) => {
+                2 * open.people.count > self.unlisted[field].gainers
+            }
+            _ => true,
+        };
+        let asked = self.open.iter().filter(is_asked);
+        let mut questions: Vec<_> = asked.map(question).collect::<Result<_>>()?;
+        // Two fields cannot get one name.
+        let mut offered = BTreeSet::new();
+        for it in (questions.iter_mut()).filter(|it| matches!(it.about, Label::Field { .. })) {
+            it.candidates.retain(|name| !offered.contains(name));
+            offered.extend(it.candidates.first().cloned());
+        }
         match questions.is_empty() {
             true => Ok(()),
             false => Err(Error::Departures(questions)),
         }
     }
+}
+
+/// As "Room" and "Room number" are.
+pub(crate) fn is_named_alike(one: &str, other: &str) -> bool {
+    let (one, other) = (group_key(one), group_key(other));
+    one.contains(&other) || other.contains(&one)
 }
 
 fn is_in(person: &Person, group: &str) -> bool {

@@ -10,9 +10,8 @@ use lantern_protocol::fresh;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::code_log::tag;
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::{Error, Result};
+use crate::store::{Store, row};
 
 /// Twenty full drops. Past this, each new code takes the place of a random one.
 const MOST_LEAVES: u32 = 1_000_000;
@@ -27,17 +26,8 @@ struct Leaves(Vec<Leave>);
 #[derive(Default, Serialize, Deserialize)]
 struct Count(u32);
 
-impl Row for Leaves {
-    const TABLE: Table = Table::CodeLog;
-}
-
-impl Row for Count {
-    const TABLE: Table = Table::CodeLog;
-}
-
-fn load<R: Row + Default>(store: &Store, number: u32) -> Result<R, Error> {
-    Ok((unless_damaged(store.find(number))?.flatten()).unwrap_or_default())
-}
+row!(Leaves, CodeLog);
+row!(Count, CodeLog);
 
 fn first_row(store: &Store, phone: &[u8; 8]) -> u32 {
     let [high, low, ..] = store.tag("early leave", phone);
@@ -45,15 +35,15 @@ fn first_row(store: &Store, phone: &[u8; 8]) -> u32 {
 }
 
 /// Call it in a transaction.
-pub fn keep<'a>(store: &Store, leaves: impl Iterator<Item = &'a Leave>) -> Result<(), Error> {
-    let Count(mut count) = load(store, COUNT_ROW)?;
+pub fn keep<'a>(store: &Store, leaves: impl Iterator<Item = &'a Leave>) -> Result<()> {
+    let Count(mut count) = store.sound_or_default(COUNT_ROW)?;
     for leave in leaves {
         if count >= MOST_LEAVES {
             count = count.saturating_sub(erase_any(store)?);
         }
         let [high, low, ..] = tag(store, &MemberCode::Leave(leave.clone()));
         let number = first_row(store, &leave.phone()) + u32::from_be_bytes([0, 0, high, low]);
-        let mut row: Leaves = load(store, number)?;
+        let mut row: Leaves = store.sound_or_default(number)?;
         if !row.0.contains(leave) {
             row.0.push(leave.clone());
             store.put(number, &row)?;
@@ -64,18 +54,18 @@ pub fn keep<'a>(store: &Store, leaves: impl Iterator<Item = &'a Leave>) -> Resul
 }
 
 /// Returns how many codes the row had.
-fn erase_any(store: &Store) -> Result<u32, Error> {
+fn erase_any(store: &Store) -> Result<u32> {
     let before = |end| Ok::<_, Error>(store.number_before::<Leaves>(end)?.filter(|it| *it >= SPAN));
     let Some(number) = before(fresh::rng().random())?.or(before(u32::MAX)?) else {
         return Ok(0);
     };
-    let Leaves(leaves) = load(store, number)?;
+    let Leaves(leaves) = store.sound_or_default(number)?;
     store.delete::<Leaves>(number..=number)?;
     Ok(leaves.len() as u32)
 }
 
 /// All that name this member, among a few that do not.
-pub fn near(store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>, Error> {
+pub fn near(store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>> {
     let (first, mut leaves) = (first_row(store, &member.as_chunks().0[0]), Vec::new());
     store.scan(first, |number, row: Option<Leaves>| {
         if number - first >= SPAN {
@@ -85,4 +75,9 @@ pub fn near(store: &Store, member: &[u8; 32]) -> Result<Vec<Leave>, Error> {
         ControlFlow::Continue(())
     })?;
     Ok(leaves)
+}
+
+pub fn tag(store: &Store, code: &MemberCode) -> [u8; 8] {
+    let bytes = postcard::to_stdvec(code).expect("a code holds only integers and arrays");
+    store.tag("code", &bytes).as_chunks().0[0]
 }

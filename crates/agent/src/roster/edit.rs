@@ -6,21 +6,20 @@ use lantern_notification::Notice;
 use lantern_sending::Channel;
 use roaring::RoaringBitmap;
 
+use super::change::{Change, Upserted};
 use super::code_log::CodeLog;
 use super::cut_offs::{CutOffs, LeaveCheck};
 use super::field_index::Values;
-use super::former_buckets;
 use super::held_replies::HeldReplies;
 use super::index::Roster;
-use super::names::{group_key, id_key};
-use super::opt_outs;
-use super::person::{Change, MAX_PEOPLE, Named, Others, Person, Upserted};
+use super::person::{MAX_PEOPLE, Named, Others, Person};
 use super::roles::Roles;
 use super::rows::{self, Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
 use super::uid::Uid;
 use super::upsert::Renamed;
-use crate::error::{Affected, Error};
-use crate::outbox::kept::Kept;
+use super::{former_buckets, opt_outs};
+use crate::error::{Affected, Error, Result};
+use crate::names::{group_key, id_key};
 use crate::store::{Store, unless_damaged};
 
 pub struct Edit<'a> {
@@ -57,8 +56,6 @@ pub struct Changes {
     pub gained_phone: RoaringBitmap,
     /// Their name, fields or groups changed.
     pub details: RoaringBitmap,
-    /// What those were, if they could be read.
-    pub former_details: BTreeMap<u32, Person>,
     /// What headings stand for has changed, and with it maybe anyone's merge fields.
     pub has_new_roles: bool,
     /// Something was taken away, which an older backup would bring back.
@@ -86,7 +83,7 @@ impl<'a> Edit<'a> {
         }
     }
 
-    pub fn number(&self, id: &str) -> Result<u32, Error> {
+    pub fn number(&self, id: &str) -> Result<u32> {
         if let Some((uid, seen)) = Uid::with_version(id) {
             let number = self.number(uid)?;
             let record = rows::record(self.store, number)?;
@@ -109,7 +106,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Whoever holds this id, who is added if nobody does, and whether she had to be.
-    pub(super) fn find_or_add(&mut self, person: &Person) -> Result<(u32, bool), Error> {
+    pub(super) fn find_or_add(&mut self, person: &Person) -> Result<(u32, bool)> {
         match self.number(&person.id) {
             Ok(number) => Ok((number, false)),
             Err(_) => Ok((self.add(person, Renamed::Same)?, true)),
@@ -117,7 +114,7 @@ impl<'a> Edit<'a> {
     }
 
     /// `decision` says whether she is whoever opted out under this id, where the names do not.
-    fn add(&mut self, person: &Person, decision: Renamed) -> Result<u32, Error> {
+    fn add(&mut self, person: &Person, decision: Renamed) -> Result<u32> {
         // An import had its room checked before it was committed, and must not stop half way.
         if u64::from(self.added) >= self.roster.room() && !self.summary.importing {
             return Err(roster_full());
@@ -145,7 +142,7 @@ impl<'a> Edit<'a> {
     }
 
     /// A change to someone who has been removed since it was decided does nothing.
-    pub fn apply(&mut self, change: Change) -> Result<Upserted, Error> {
+    pub fn apply(&mut self, change: Change) -> Result<Upserted> {
         let number = match &change {
             Change::Put(Person { id, .. })
             | Change::Replace(Person { id, .. })
@@ -166,7 +163,7 @@ impl<'a> Edit<'a> {
                 return Ok(Upserted {
                     added: holder.is_none().into(),
                     updated: holder.is_some().into(),
-                    unchanged: 0,
+                    ..Upserted::default()
                 });
             }
             (Change::Move { from, person }, Some(number)) if self.is_free(&person.id) => {
@@ -192,12 +189,7 @@ impl<'a> Edit<'a> {
         self.number(id).is_err() && self.roster.number(id).is_err()
     }
 
-    fn describe(
-        &mut self,
-        number: u32,
-        mut person: Person,
-        added: bool,
-    ) -> Result<Upserted, Error> {
+    fn describe(&mut self, number: u32, mut person: Person, added: bool) -> Result<Upserted> {
         person.groups = self.spelled(&person.groups);
         let record = self.record(number)?;
         let is_renamed = record.pair.is_some() && record.person.name != person.name;
@@ -213,6 +205,7 @@ impl<'a> Edit<'a> {
             added: added.into(),
             updated: (!added && !unchanged).into(),
             unchanged: unchanged.into(),
+            differing: None,
         })
     }
 
@@ -228,7 +221,7 @@ impl<'a> Edit<'a> {
         groups.iter().map(spell).collect()
     }
 
-    pub fn remove(&mut self, number: u32) -> Result<(), Error> {
+    pub fn remove(&mut self, number: u32) -> Result<()> {
         self.retire_phone(number, Notice::Removed)?;
         self.leave_checks.insert(number, None);
         let (store, record) = (self.store, self.record(number)?);
@@ -249,7 +242,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Opting back in gives no phone back, since it may have erased its keys.
-    pub fn opt_out(&mut self, number: u32, opted_out: bool) -> Result<(), Error> {
+    pub fn opt_out(&mut self, number: u32, opted_out: bool) -> Result<()> {
         let was = std::mem::replace(&mut self.record(number)?.opted_out, opted_out);
         // A leave code has left her slip open.
         if opted_out {
@@ -263,15 +256,14 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    pub fn withdraw(&mut self, number: u32) -> Result<(), Error> {
+    pub fn withdraw(&mut self, number: u32) -> Result<()> {
         self.changes.is_removal |= self.record(number)?.invitation.take().is_some();
         Ok(())
     }
 
     /// Ends these people's enrolments and invitations, and returns all who lost one.
-    pub fn cut_off(&mut self, ids: &[String], others: Option<Others>) -> Result<Vec<Named>, Error> {
-        let numbers = ids.iter().map(|id| self.number(id));
-        let mut numbers: RoaringBitmap = numbers.collect::<Result<_, _>>()?;
+    pub fn cut_off(&mut self, ids: &[String], others: Option<Others>) -> Result<Vec<Named>> {
+        let mut numbers = self.numbers(ids)?;
         let (mut sharers, mut phones) = (Affected::default(), BTreeSet::new());
         for number in numbers.clone() {
             let record = self.record(number)?;
@@ -306,15 +298,15 @@ impl<'a> Edit<'a> {
         Ok(cut_off)
     }
 
-    pub(super) fn cut_offs(&mut self) -> Result<&mut CutOffs, Error> {
+    pub(super) fn cut_offs(&mut self) -> Result<&mut CutOffs> {
         if self.cut_offs.is_none() {
-            self.cut_offs = unless_damaged(self.store.find(0))?.flatten();
+            self.cut_offs = self.store.sound(0)?;
         }
         Ok(self.cut_offs.get_or_insert_default())
     }
 
     /// Those who are enrolled with this member key.
-    pub(super) fn on_phone(&mut self, member: &[u8; 32]) -> Result<Vec<u32>, Error> {
+    pub(super) fn on_phone(&mut self, member: &[u8; 32]) -> Result<Vec<u32>> {
         let mut people = Vec::new();
         let before = RoaringBitmap::from_iter(self.roster.candidates(member));
         for number in before | &self.changes.gained_phone {
@@ -326,7 +318,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Takes the entries that are known to be damaged off the roster.
-    pub fn erase_damaged(&mut self) -> Result<(), Error> {
+    pub fn erase_damaged(&mut self) -> Result<()> {
         let end = self.roster.end();
         for number in self
             .store
@@ -340,7 +332,7 @@ impl<'a> Edit<'a> {
     }
 
     /// The record as it will be written.
-    pub(super) fn record(&mut self, number: u32) -> Result<&mut Record, Error> {
+    pub(super) fn record(&mut self, number: u32) -> Result<&mut Record> {
         match self.entry(number)? {
             Entry::Present(record) => Ok(record),
             _ => Err(Error::Damaged("a person's entry")),
@@ -348,7 +340,7 @@ impl<'a> Edit<'a> {
     }
 
     /// Of an entry that has been damaged since the start, only the id and an opt-out are left.
-    pub(super) fn entry(&mut self, number: u32) -> Result<&mut Entry, Error> {
+    pub(super) fn entry(&mut self, number: u32) -> Result<&mut Entry> {
         if !self.entries.contains_key(&number) {
             let before = unless_damaged(self.store.get::<Entry>(number))?;
             let after = before.clone().unwrap_or_else(|| {
@@ -372,19 +364,36 @@ impl<'a> Edit<'a> {
         self.changes.is_removal |= is_removal;
     }
 
+    /// Those whose details it erases. The caller's transaction must erase any copy.
+    pub fn removed(&self) -> RoaringBitmap {
+        let gone = (self.entries.iter()).filter(|it| !matches!(it.1.1, Entry::Present(_)));
+        gone.map(|it| *it.0).collect()
+    }
+
+    /// Applies `change` to each of these people.
+    pub fn each(
+        &mut self,
+        ids: &[String],
+        change: impl Fn(&mut Self, u32) -> Result<()>,
+    ) -> Result<()> {
+        (self.numbers(ids)?.iter()).try_for_each(|number| change(self, number))
+    }
+
+    fn numbers(&self, ids: &[String]) -> Result<RoaringBitmap> {
+        ids.iter().map(|id| self.number(id)).collect()
+    }
+
     pub fn gives_a_phone(&self) -> bool {
         !self.changes.gained_phone.is_empty()
     }
 
-    pub fn commit(self) -> Result<Changes, Error> {
+    pub fn commit(self) -> Result<Changes> {
         self.commit_with(|| Ok(()))
     }
 
     /// `also` writes in the same transaction.
-    pub fn commit_with(
-        mut self,
-        also: impl FnOnce() -> Result<(), Error>,
-    ) -> Result<Changes, Error> {
+    pub fn commit_with(mut self, also: impl FnOnce() -> Result<()>) -> Result<Changes> {
+        let removed = self.removed();
         let first_former = FIRST_FORMER + self.summary.former_phones;
         let former_phones = Vec::from_iter((first_former..).zip(self.former_phones));
         let (store, summary) = (self.store, &mut self.summary);
@@ -412,12 +421,7 @@ impl<'a> Edit<'a> {
             (self.cut_offs.iter()).try_for_each(|it| store.put(0, it))?;
             (self.code_log.iter()).try_for_each(|it| store.put(0, it))?;
             (self.held.iter()).try_for_each(|(number, it)| it.save(store, *number))?;
-            for (&number, (_, after)) in &self.entries {
-                if !matches!(after, Entry::Present(_)) {
-                    HeldReplies::default().save(store, number)?;
-                    Kept::default().save(store, number)?;
-                }
-            }
+            (removed.iter()).try_for_each(|it| HeldReplies::default().save(store, it))?;
             store.put(0, summary)?;
             self.roles.iter().try_for_each(|it| store.put(0, it))?;
             for (number, ids) in &self.former_ids {
@@ -429,6 +433,7 @@ impl<'a> Edit<'a> {
             if !self.changes.lost_phone.is_empty() {
                 let lost = LostPhones(self.changes.lost_phone.clone());
                 store.put(store.next_number::<LostPhones>()?, &lost)?;
+                store.sync_witness_next();
                 former_buckets::note(self.roster, store, &lost.0)?;
             }
             also()
@@ -451,11 +456,6 @@ impl<'a> Edit<'a> {
         for (number, (before, after)) in &self.entries {
             self.roster.unindex(*number, before.as_ref());
             self.roster.index(*number, after);
-            if let Some(Entry::Present(it)) = before
-                && self.changes.details.contains(*number)
-            {
-                (self.changes.former_details).insert(*number, it.person.clone());
-            }
         }
         for (number, phone) in &former_phones {
             self.roster.add_former_phone(*number, phone);

@@ -8,12 +8,12 @@ use roaring::RoaringBitmap;
 
 use super::cut_offs::LeaveCheck;
 use super::edit::Edit;
+use super::floors::Floors;
 use super::index::Roster;
 use super::person::{Enrolment, Invited, LeftBehind, Named, Person, ReplyOutcome};
-use super::ratchet::Floors;
 use super::rows::{self, Entry};
-use crate::error::Error;
-use crate::store::{Store, unless_damaged};
+use crate::error::{Error, Result};
+use crate::store::Store;
 
 /// What an invitation says of its maker.
 pub struct Inviter {
@@ -25,24 +25,27 @@ pub struct Inviter {
 
 /// What a code did, before the roster can say who shares the phones.
 pub enum Taken {
-    Enrolled {
-        number: u32,
-        named: Named,
-        phone: [u8; 32],
-        old_phone: Option<[u8; 32]>,
-        is_repeat: bool,
-    },
+    Enrolled(Joined),
     Other(ReplyOutcome),
+}
+
+pub struct Joined {
+    pub number: u32,
+    pub named: Named,
+    pub phone: [u8; 32],
+    pub old_phone: Option<[u8; 32]>,
+    pub is_repeat: bool,
 }
 
 impl Edit<'_> {
     /// For a program that plays both sides, so no phone is told.
-    pub fn enrol(&mut self, enrolment: Enrolment, device: &SigningKey) -> Result<(), Error> {
+    pub fn enrol(&mut self, enrolment: Enrolment, device: &SigningKey) -> Result<()> {
         let Enrolment { id, mut pair } = enrolment;
         let bound = pair.bind_as_organizer(device);
         bound.map_err(|error| Error::Invalid(format!("{id:?}: {error}")))?;
         let (number, _) = self.find_or_add(&Person::with_id(id))?;
         self.check_willing(number)?;
+        self.record(number)?.follows = false;
         if self.record(number)?.pair.replace(pair).is_some() {
             self.changes.lost_phone.insert(number);
         }
@@ -52,13 +55,13 @@ impl Edit<'_> {
     }
 
     /// Her number, if she may be invited.
-    pub fn invitee(&mut self, id: &str) -> Result<u32, Error> {
+    pub fn invitee(&mut self, id: &str) -> Result<u32> {
         let number = self.number(id)?;
         self.check_willing(number).map(|()| number)
     }
 
     /// An invitation that is still unanswered is given again, unless `renew` withdraws it.
-    pub fn invite(&mut self, id: String, renew: bool, by: &Inviter) -> Result<Invited, Error> {
+    pub fn invite(&mut self, id: String, renew: bool, by: &Inviter) -> Result<Invited> {
         let number = self.invitee(&id)?;
         if renew {
             self.withdraw(number)?;
@@ -92,7 +95,7 @@ impl Edit<'_> {
         })
     }
 
-    fn check_willing(&mut self, number: u32) -> Result<(), Error> {
+    fn check_willing(&mut self, number: u32) -> Result<()> {
         match self.record(number)? {
             record if record.opted_out => Err(Error::Invalid(format!(
                 "{:?} has opted out; opt them back in only if they ask",
@@ -108,7 +111,7 @@ impl Edit<'_> {
         reply: &Reply,
         device: &SigningKey,
         floors: &Floors,
-    ) -> Result<Taken, Error> {
+    ) -> Result<Taken> {
         let Some(number) = self.roster.invitee(reply.invitation_id()) else {
             let people = self.on_phone(reply.member())?;
             return self.repeat(reply, &people);
@@ -116,8 +119,8 @@ impl Edit<'_> {
         let Some(secret) = &self.record(number)?.invitation else {
             return self.repeat(reply, &[number]);
         };
-        let mut pair = match secret.accept(reply, device) {
-            Ok(pair) => pair,
+        let (mut pair, follows) = match secret.accept_any(reply, device) {
+            Ok(accepted) => accepted,
             Err(error) => return Ok(rejected(error)),
         };
         if self.cut_offs()?.bars(number, reply.member()) {
@@ -144,19 +147,19 @@ impl Edit<'_> {
         self.tell(number)?;
         self.changes.gained_phone.insert(number);
         let record = self.record(number)?;
-        (record.pair, record.invitation) = (Some(pair), None);
+        (record.pair, record.invitation, record.follows) = (Some(pair), None, follows);
         (record.answered, record.reply) = (Some(reply.invitation_id()), Some(reply.id()));
-        Ok(Taken::Enrolled {
+        Ok(Taken::Enrolled(Joined {
             number,
             named: record.person.named(),
             phone: *reply.member(),
             old_phone: old.map(|pair| *pair.member()),
             is_repeat: false,
-        })
+        }))
     }
 
     /// For a reply whose invitation is gone: whether it is what enrolled one of `people`.
-    fn repeat(&mut self, reply: &Reply, people: &[u32]) -> Result<Taken, Error> {
+    fn repeat(&mut self, reply: &Reply, people: &[u32]) -> Result<Taken> {
         for &number in people {
             let record = self.record(number)?;
             let is_hers = record.answered.is_none_or(|id| id == reply.invitation_id());
@@ -166,13 +169,13 @@ impl Edit<'_> {
                         "that phone has used this invitation with another code, and may have left since; unless it says that it is enrolled, hand over a new invitation",
                     ));
                 }
-                return Ok(Taken::Enrolled {
+                return Ok(Taken::Enrolled(Joined {
                     number,
                     named: record.person.named(),
                     phone: *reply.member(),
                     old_phone: None,
                     is_repeat: true,
-                });
+                }));
             }
         }
         Ok(rejected(
@@ -181,7 +184,7 @@ impl Edit<'_> {
     }
 
     /// Those whose enrolment the code ends, each with her phone.
-    pub(super) fn leavers(&mut self, leave: &Leave) -> Result<Vec<(u32, [u8; 32])>, Error> {
+    pub(super) fn leavers(&mut self, leave: &Leave) -> Result<Vec<(u32, [u8; 32])>> {
         let (phone, mut leavers) = (leave.phone(), Vec::new());
         let ended = |number, pair: &Pair| leave.verify(pair).map(|()| (number, *pair.member()));
         let before = RoaringBitmap::from_iter(self.roster.candidates(&phone));
@@ -197,7 +200,7 @@ impl Edit<'_> {
         for number in self.roster.leave_checks.candidates(phone) {
             let is_kept =
                 !self.leave_checks.contains_key(&number) && self.roster.id(number).is_some();
-            let check: Option<LeaveCheck> = unless_damaged(self.store.find(number))?.flatten();
+            let check: Option<LeaveCheck> = self.store.sound(number)?;
             leavers.extend(
                 check
                     .filter(|_| is_kept)
@@ -210,17 +213,12 @@ impl Edit<'_> {
 
 impl Taken {
     /// Call it once the edit is committed.
-    pub fn outcome(self, roster: &Roster, store: &Store) -> Result<ReplyOutcome, Error> {
-        let (number, Named { id, name }, phone, old_phone, is_repeat) = match self {
+    pub fn outcome(self, roster: &Roster, store: &Store) -> Result<ReplyOutcome> {
+        let it = match self {
             Self::Other(outcome) => return Ok(outcome),
-            Self::Enrolled {
-                number,
-                named,
-                phone,
-                old_phone,
-                is_repeat,
-            } => (number, named, phone, old_phone, is_repeat),
+            Self::Enrolled(it) => it,
         };
+        let (number, Named { id, name }, phone) = (it.number, it.named, it.phone);
         let shares_phone_with = roster.others_on(store, &phone, number)?;
         let left_behind = |(number, named): (u32, Named)| {
             Ok(LeftBehind {
@@ -229,8 +227,8 @@ impl Taken {
                 named,
             })
         };
-        Ok(match old_phone {
-            None if is_repeat => ReplyOutcome::AlreadyEnrolled {
+        Ok(match it.old_phone {
+            None if it.is_repeat => ReplyOutcome::AlreadyEnrolled {
                 id,
                 name,
                 shares_phone_with,
@@ -251,7 +249,7 @@ impl Taken {
                         .into_iter())
                     .filter_map(|it| Some((roster.number(&it.id).ok()?, it)))
                     .map(left_behind)
-                    .collect::<Result<_, Error>>()?,
+                    .collect::<Result<_>>()?,
                 },
             },
         })

@@ -6,9 +6,9 @@ use indexmap::IndexMap;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use super::names::{group_key, value_key};
 use super::person::Person;
 use super::roles::Roles;
+use crate::names::{group_key, value_key};
 
 /// By the [`group_key`] of each field's name.
 #[derive(Default)]

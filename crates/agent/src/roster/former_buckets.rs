@@ -3,15 +3,13 @@
 //! A repair voids some buckets' pages. What was saved for someone was saved in the bucket of the phone that
 //! she had then, and by the time of the repair she may have another, or none.
 
-use std::ops::ControlFlow;
-
 use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::index::Roster;
-use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// Those of one edit.
 #[derive(Serialize, Deserialize)]
@@ -21,12 +19,10 @@ struct FormerBuckets {
     people: Vec<(u32, Bucket)>,
 }
 
-impl Row for FormerBuckets {
-    const TABLE: Table = Table::FormerBuckets;
-}
+row!(FormerBuckets, FormerBuckets);
 
 /// Call it while the roster still has the phones.
-pub(super) fn note(roster: &Roster, store: &Store, lost: &RoaringBitmap) -> Result<(), Error> {
+pub(super) fn note(roster: &Roster, store: &Store, lost: &RoaringBitmap) -> Result<()> {
     let people = lost.iter().filter_map(|it| Some((it, roster.bucket(it)?)));
     let row = FormerBuckets {
         since_ms: None,
@@ -36,12 +32,8 @@ pub(super) fn note(roster: &Roster, store: &Store, lost: &RoaringBitmap) -> Resu
 }
 
 /// Erases what has been kept for `kept_ms`.
-pub(super) fn age(store: &Store, now_ms: u64, kept_ms: u64) -> Result<(), Error> {
-    let mut all = Vec::new();
-    store.scan(0, |number, row: Option<FormerBuckets>| {
-        all.extend(row.map(|it| (number, it)));
-        ControlFlow::Continue(())
-    })?;
+pub(super) fn age(store: &Store, now_ms: u64, kept_ms: u64) -> Result<()> {
+    let all = store.select(Some::<FormerBuckets>)?;
     all.into_iter()
         .try_for_each(|(number, row)| match row.since_ms {
             Some(ms) if ms + kept_ms <= now_ms => store.delete::<FormerBuckets>(number..=number),
@@ -55,11 +47,7 @@ pub(super) fn age(store: &Store, now_ms: u64, kept_ms: u64) -> Result<(), Error>
 
 /// The people who have lost a phone that may have been in one of these buckets. That includes all who have
 /// no phone, unless theirs is known to have been elsewhere.
-pub fn may_have_left(
-    roster: &Roster,
-    store: &Store,
-    buckets: &[Bucket],
-) -> Result<RoaringBitmap, Error> {
+pub fn may_have_left(roster: &Roster, store: &Store, buckets: &[Bucket]) -> Result<RoaringBitmap> {
     let mut unknown = RoaringBitmap::from_iter(0..roster.end()) - roster.enrolled();
     let mut there = RoaringBitmap::new();
     for (person, bucket) in (store.all::<FormerBuckets>()?.into_iter()).flat_map(|it| it.people) {

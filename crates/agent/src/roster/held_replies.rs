@@ -9,8 +9,8 @@ use super::cut_offs::{ANY_PHONE, CutOffs};
 use super::index::Roster;
 use super::person::Identified;
 use super::rows::Record;
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// Whoever has seen a slip can make any number of replies to it.
 const MOST_HELD: usize = 8;
@@ -51,9 +51,7 @@ pub struct HeldReplies {
     pub left_by: Option<[u8; 32]>,
 }
 
-impl Row for HeldReplies {
-    const TABLE: Table = Table::HeldReplies;
-}
+row!(HeldReplies, HeldReplies);
 
 impl Doubt {
     fn text(self) -> &'static str {
@@ -84,15 +82,9 @@ impl Doubt {
 }
 
 impl HeldReplies {
-    pub fn load(store: &Store, number: u32) -> Result<Self, Error> {
-        Ok(unless_damaged(store.find(number))?
-            .flatten()
-            .unwrap_or_default())
-    }
-
-    pub fn save(&self, store: &Store, number: u32) -> Result<(), Error> {
+    pub fn save(&self, store: &Store, number: u32) -> Result<()> {
         match self {
-            _ if *self == Self::load(store, number)? => Ok(()),
+            _ if *self == store.sound_or_default(number)? => Ok(()),
             _ if *self == Self::default() => store.delete::<Self>(number..=number),
             _ => store.put(number, self),
         }
@@ -189,7 +181,7 @@ pub fn phone_tag(store: &Store, member: &[u8; 32]) -> [u8; 32] {
 
 impl Roster {
     /// The first in the roster's order, stopping at the person who brings their number to `limit`.
-    pub fn questions(&self, store: &Store, limit: usize) -> Result<Vec<Question>, Error> {
+    pub fn questions(&self, store: &Store, limit: usize) -> Result<Vec<Question>> {
         let (mut questions, mut from, mut cut_offs) = (Vec::new(), 0, None);
         while questions.len() < limit {
             let mut next = None;
@@ -206,26 +198,19 @@ impl Roster {
                 continue;
             };
             if cut_offs.is_none() {
-                cut_offs = unless_damaged(store.find(0))?.flatten();
+                cut_offs = store.sound(0)?;
             }
             let doubts = held.doubts(store, number, &record, cut_offs.get_or_insert_default());
-            questions.extend(doubts.chunk_by(|a, b| a.0 == b.0).map(|alike| {
-                Question {
+            for alike in doubts.chunk_by(|a, b| a.0 == b.0) {
+                let crowded = if alike.len() < MOST_HELD { "" } else { CROWDED };
+                questions.push(Question {
                     person: person.clone(),
                     phone_version: Self::phone_version(store, number, &record),
                     kind: alike[0].0,
-                    text: [
-                        alike[0].0.text(),
-                        if alike.len() >= MOST_HELD {
-                            CROWDED
-                        } else {
-                            ""
-                        },
-                    ]
-                    .concat(),
+                    text: [alike[0].0.text(), crowded].concat(),
                     codes: alike.iter().map(|it| it.1.clone()).collect(),
-                }
-            }));
+                });
+            }
         }
         Ok(questions)
     }

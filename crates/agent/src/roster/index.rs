@@ -10,20 +10,19 @@ use roaring::RoaringBitmap;
 
 use super::cut_offs::LeaveChecks;
 use super::field_index::Values;
-use super::names::group_key;
 use super::opt_outs::OptOuts;
 use super::person::{Group, MAX_PEOPLE};
 use super::renamings::Renamings;
 use super::roles::Roles;
 use super::rows::{Entry, FIRST_FORMER, FormerPhone, Record, Summary};
 use super::serials::Serials;
-use super::told::Told;
 use super::uid::Uid;
-use crate::error::Error;
-use crate::store::{Store, unless_damaged};
+use crate::error::{Error, Result};
+use crate::names::group_key;
+use crate::store::Store;
 
 /// Stands in an alert's audience for one who was removed, since her id is erased or is another's.
-const GONE: &str = "someone who has left";
+pub const GONE: &str = "someone who has left";
 
 pub struct Roster {
     /// Of any version of the directory, since all give a member the same bucket.
@@ -36,7 +35,8 @@ pub struct Roster {
     salts: Vec<u32>,
     present: RoaringBitmap,
     enrolled: RoaringBitmap,
-    pub(super) opt_outs: OptOuts,
+    followers: RoaringBitmap,
+    pub opt_outs: OptOuts,
     /// By [`group_key`]: the spelling that was last given to anyone, and the members.
     groups: BTreeMap<String, (String, RoaringBitmap)>,
     /// How many people have each field.
@@ -50,18 +50,14 @@ pub struct Roster {
     pub(super) answered: HashMap<u64, u32>,
     /// The first bytes of each enrolled person's member key, and her number.
     phones: BTreeSet<(u32, u32)>,
-    former_phones: BTreeMap<u32, Channel>,
+    pub(super) former_phones: BTreeMap<u32, Channel>,
     pub(super) leave_checks: LeaveChecks,
     pub summary: Summary,
 }
 
 impl Roster {
     /// An entry that is missing or does not open is noted in the store, and left out.
-    pub fn load(
-        store: &Store,
-        settings: &Settings,
-        arrangement: Arrangement,
-    ) -> Result<Self, Error> {
+    pub fn load(store: &Store, settings: &Settings, arrangement: Arrangement) -> Result<Self> {
         let count = store.next_number::<Entry>()? as usize;
         let mut roster = Self {
             settings: settings.clone(),
@@ -70,12 +66,13 @@ impl Roster {
             salts: Vec::with_capacity(count.min(MAX_PEOPLE)),
             present: RoaringBitmap::new(),
             enrolled: RoaringBitmap::new(),
+            followers: RoaringBitmap::new(),
             opt_outs: OptOuts::default(),
             groups: BTreeMap::new(),
             fields: BTreeMap::new(),
             values: Values::default(),
-            roles: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
-            renamings: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            roles: store.sound_or_default(0)?,
+            renamings: store.sound_or_default(0)?,
             invitations: HashMap::new(),
             answered: HashMap::new(),
             phones: BTreeSet::new(),
@@ -100,17 +97,11 @@ impl Roster {
             }
             ControlFlow::Continue(())
         })?;
-        let summary: Option<Summary> = unless_damaged(store.find(0))?.flatten();
+        let summary: Option<Summary> = store.sound(0)?;
         let end = (roster.end() + unread).max(summary.as_ref().map_or(0, |it| it.people));
         skip_to(&mut roster, end);
-        store.scan(0, |number, phone| {
-            phone.inspect(|phone| roster.add_former_phone(number, phone));
-            ControlFlow::Continue(())
-        })?;
-        store.scan(0, |number, ids| {
-            ids.inspect(|ids| roster.opt_outs.set_former_ids(number, ids));
-            ControlFlow::Continue(())
-        })?;
+        store.each(|number, phone| roster.add_former_phone(number, &phone))?;
+        store.each(|number, ids| roster.opt_outs.set_former_ids(number, &ids))?;
         roster.summary = summary.unwrap_or_else(|| roster.assumed_summary());
         Ok(roster)
     }
@@ -127,7 +118,7 @@ impl Roster {
     }
 
     /// Whoever has this uid, or holds this id now.
-    pub fn number(&self, id: &str) -> Result<u32, Error> {
+    pub fn number(&self, id: &str) -> Result<u32> {
         let number = match Uid::parse(id) {
             Some(uid) => {
                 (self.salts.get(uid.number as usize) == Some(&uid.salt)).then_some(uid.number)
@@ -151,12 +142,14 @@ impl Roster {
         self.willing().into_iter().filter_map(|it| self.id(it))
     }
 
-    /// As [`number`](Self::number), for someone who must have a phone.
-    pub fn enrolled_number(&self, id: &str) -> Result<u32, Error> {
-        match self.number(id)? {
-            number if self.enrolled.contains(number) => Ok(number),
-            number => Err(Error::NotEnrolled(self.id(number).unwrap_or(id).into())),
-        }
+    pub fn willing_among(&self, people: &RoaringBitmap) -> RoaringBitmap {
+        people - &self.opt_outs.present
+    }
+
+    /// The numbers in uids that were kept, whether or not those people are still on the roster.
+    pub fn kept_numbers(&self, uids: &[String]) -> RoaringBitmap {
+        let number = |it: &String| Uid::parse(it).map(|it| it.number).or(self.number(it).ok());
+        uids.iter().filter_map(number).collect()
     }
 
     pub(super) fn uid(&self, number: u32) -> Uid {
@@ -248,6 +241,11 @@ impl Roster {
         &self.enrolled
     }
 
+    /// Those of them who are other organizers' agents, and pass her marked alerts on.
+    pub fn followers(&self) -> &RoaringBitmap {
+        &self.followers
+    }
+
     /// Those of `numbers` that have no bucket.
     pub fn unreachable(&self, numbers: &RoaringBitmap) -> RoaringBitmap {
         let others = (numbers - &self.enrolled).into_iter();
@@ -264,7 +262,7 @@ impl Roster {
         !self.enrolled.is_empty() || !self.invitations.is_empty()
     }
 
-    pub fn group(&self, name: &str) -> Result<&RoaringBitmap, Error> {
+    pub fn group(&self, name: &str) -> Result<&RoaringBitmap> {
         let group = self.groups.get(&group_key(name)).map(|(_, people)| people);
         group.ok_or_else(|| Error::UnknownGroup(name.into()))
     }
@@ -311,34 +309,6 @@ impl Roster {
         self.settings.bucket_of(pair.member())
     }
 
-    /// Takes the former phones among `told` off the roster, and leaves [a note](super::told) of all.
-    pub fn note_told(
-        &mut self,
-        store: &Store,
-        told: &RoaringBitmap,
-        at_ms: u64,
-    ) -> Result<(), Error> {
-        store.transaction(|| {
-            let (people, mut phones) = (told.range(..FIRST_FORMER).collect(), Vec::new());
-            for number in told.range(FIRST_FORMER..) {
-                phones.extend(unless_damaged(store.find(number))?.flatten());
-                store.delete::<FormerPhone>(number..=number)?;
-            }
-            store.put(
-                store.next_number::<Told>()?,
-                &Told {
-                    at_ms,
-                    people,
-                    phones,
-                },
-            )
-        })?;
-        for number in told.range(FIRST_FORMER..) {
-            self.former_phones.remove(&number);
-        }
-        Ok(())
-    }
-
     /// `number` is the next one, or has just been unindexed.
     pub(super) fn index(&mut self, number: u32, entry: &Entry) {
         self.salts
@@ -364,6 +334,7 @@ impl Roster {
         self.salts[number as usize] = record.salt;
         if let Some(pair) = &record.pair {
             self.enrolled.insert(number);
+            self.followers.extend(record.follows.then_some(number));
             self.phones.insert((prefix(pair.member()), number));
         }
         for name in &record.person.groups {
@@ -385,6 +356,7 @@ impl Roster {
     pub(super) fn unindex(&mut self, number: u32, entry: Option<&Entry>) {
         self.present.remove(number);
         self.enrolled.remove(number);
+        self.followers.remove(number);
         self.opt_outs.unindex(number, entry);
         match entry {
             Some(Entry::Present(record)) => self.unindex_record(number, record),

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use roaring::RoaringBitmap;
 
 use super::index::Roster;
-use super::names::{group_key, search_key};
-use super::person::{Arrival, Identified, Listed, Named, PeoplePage, PeopleQuery, Person, Stage};
+use super::person::{Identified, Listed, Named, PeoplePage, PeopleQuery, Person, Stage};
 use super::rows::{self, Record};
-use crate::error::Error;
+use crate::error::Result;
+use crate::names::{group_key, search_key};
 use crate::store::{Store, unless_damaged};
 
 /// A search reads this many rows before it lets the worker do something else.
@@ -17,12 +17,12 @@ const SEARCH_SLICE: usize = 2_000;
 const NAMED_SHARERS: usize = 50;
 
 impl Roster {
-    pub fn person(&self, store: &Store, id: &str) -> Result<Listed, Error> {
+    pub fn person(&self, store: &Store, id: &str) -> Result<Listed> {
         let number = self.number(id)?;
         self.listed(store, number, rows::record(store, number)?)
     }
 
-    pub fn sharers(&self, store: &Store, id: &str) -> Result<Vec<Named>, Error> {
+    pub fn sharers(&self, store: &Store, id: &str) -> Result<Vec<Named>> {
         let number = self.number(id)?;
         match rows::record(store, number)?.pair {
             Some(pair) => self.first_on(store, pair.member(), number, usize::MAX),
@@ -30,12 +30,8 @@ impl Roster {
         }
     }
 
-    pub fn arrival(&self, store: &Store, person: &Person) -> Result<Arrival, Error> {
-        self.opt_outs.arrival(store, person)
-    }
-
     /// A search may return a short page that has a `next`.
-    pub fn page(&self, store: &Store, query: &PeopleQuery) -> Result<PeoplePage, Error> {
+    pub fn page(&self, store: &Store, query: &PeopleQuery) -> Result<PeoplePage> {
         let mut people = Vec::new();
         let (total, next) = self.search(store, query, |number, record| {
             people.push(self.listed(store, number, record)?);
@@ -50,7 +46,7 @@ impl Roster {
     }
 
     /// How many a search finds in one slice, and where the next begins.
-    pub fn count(&self, store: &Store, query: &PeopleQuery) -> Result<(u64, Option<u32>), Error> {
+    pub fn count(&self, store: &Store, query: &PeopleQuery) -> Result<(u64, Option<u32>)> {
         if query.search.is_none() {
             return Ok((self.filtered(query)?.range_cardinality(query.from..), None));
         }
@@ -62,7 +58,23 @@ impl Roster {
         Ok((found, next))
     }
 
-    fn filtered(&self, query: &PeopleQuery) -> Result<RoaringBitmap, Error> {
+    /// Those of these few whom a search finds. A damaged entry is passed over.
+    pub fn found_among(
+        &self,
+        store: &Store,
+        few: &RoaringBitmap,
+        search: Option<&str>,
+    ) -> Result<Vec<Person>> {
+        let (words, mut found) = (words(search), Vec::new());
+        for number in few & self.present() {
+            let record = unless_damaged(rows::record(store, number))?;
+            found.extend(record.map(|it| it.person).filter(|it| it.matches(&words)));
+        }
+        Ok(found)
+    }
+
+    /// Leaving aside its search.
+    pub fn filtered(&self, query: &PeopleQuery) -> Result<RoaringBitmap> {
         let group = query.group.as_ref().map(|name| self.group(name));
         let mut matching = group.unwrap_or(Ok(self.present()))?.clone();
         let invited = query.invited.map(|_| self.invited()).unwrap_or_default();
@@ -85,18 +97,16 @@ impl Roster {
         &self,
         store: &Store,
         query: &PeopleQuery,
-        mut visit: impl FnMut(u32, Record) -> Result<bool, Error>,
-    ) -> Result<(u64, Option<u32>), Error> {
+        mut visit: impl FnMut(u32, Record) -> Result<bool>,
+    ) -> Result<(u64, Option<u32>)> {
         let matching = self.filtered(query)?;
-        let search = search_key(query.search.as_deref().unwrap_or_default());
-        let words = BTreeSet::from_iter(search.split([' ', ',']).filter(|it| !it.is_empty()));
-        let (words, mut wants_more) = (Vec::from_iter(words), true);
+        let (words, mut wants_more) = (words(query.search.as_deref()), true);
         for (read, number) in matching.range(query.from..).enumerate() {
             if !wants_more || read == SEARCH_SLICE {
                 return Ok((matching.len(), Some(number)));
             }
             if let Some(record) = unless_damaged(rows::record(store, number))?
-                && (words.is_empty() || record.person.matches(&words))
+                && record.person.matches(&words)
             {
                 wants_more = visit(number, record)?;
             }
@@ -104,12 +114,7 @@ impl Roster {
         Ok((matching.len(), None))
     }
 
-    pub(super) fn listed(
-        &self,
-        store: &Store,
-        number: u32,
-        mut record: Record,
-    ) -> Result<Listed, Error> {
+    pub(super) fn listed(&self, store: &Store, number: u32, mut record: Record) -> Result<Listed> {
         let version = self.version(store, number, &record);
         let spelling = |name: &String| self.spelling(&group_key(name)).unwrap_or(name).to_owned();
         record.person.groups = record.person.groups.iter().map(spelling).collect();
@@ -143,7 +148,7 @@ impl Roster {
         store: &Store,
         member: &[u8; 32],
         number: u32,
-    ) -> Result<Vec<Named>, Error> {
+    ) -> Result<Vec<Named>> {
         self.first_on(store, member, number, NAMED_SHARERS)
     }
 
@@ -153,7 +158,7 @@ impl Roster {
         member: &[u8; 32],
         number: u32,
         most: usize,
-    ) -> Result<Vec<Named>, Error> {
+    ) -> Result<Vec<Named>> {
         let mut others = Vec::new();
         let candidates = self.candidates(member).filter(|other| *other != number);
         for other in candidates.take(most) {
@@ -166,4 +171,10 @@ impl Roster {
         }
         Ok(others)
     }
+}
+
+fn words(search: Option<&str>) -> BTreeSet<String> {
+    let search = search_key(search.unwrap_or_default());
+    let words = search.split([' ', ',']).filter(|it| !it.is_empty());
+    words.map(String::from).collect()
 }

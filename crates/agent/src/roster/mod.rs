@@ -3,6 +3,8 @@
 //! A person's number is never given to another, because alerts name recipients by number. Callers
 //! know her by a uid that is made from it. Her id is only a label, which can change or pass on.
 
+pub mod answers;
+pub mod change;
 pub mod choices;
 mod code_log;
 mod cut_offs;
@@ -11,15 +13,14 @@ mod early_leaves;
 mod edit;
 mod enrolment;
 mod field_index;
+mod floors;
 pub mod former_buckets;
-pub mod headings;
 pub mod held_replies;
 pub mod import;
 mod index;
 pub mod listed_numbers;
 mod listing;
 mod moves;
-pub mod names;
 mod notices;
 mod opt_outs;
 pub mod person;
@@ -38,8 +39,9 @@ pub mod values;
 
 pub use code_log::{Happened, Movement, file_early_leaves};
 pub use edit::{Changes, Edit};
-pub use enrolment::{Inviter, rejected};
-pub use index::Roster;
+pub use enrolment::{Inviter, Taken, rejected};
+pub use floors::TooSoon;
+pub use index::{GONE, Roster};
 pub use notices::mark_key;
 pub use posted::{Desk, doubt_stored_slips};
-pub use ratchet::{Ratchet, TooSoon};
+pub use ratchet::Ratchet;

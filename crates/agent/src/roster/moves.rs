@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use super::names::group_key;
 use super::person::Person;
 use super::roles::{Roles, field};
+use crate::names::group_key;
 
 const KEY: &str = "group";
 

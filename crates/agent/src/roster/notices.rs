@@ -8,7 +8,7 @@ use super::edit::Edit;
 use super::index::Roster;
 use super::rows::{self, FIRST_FORMER, FormerPhone};
 use super::uid::Uid;
-use crate::error::Error;
+use crate::error::Result;
 use crate::store::Store;
 
 /// What one phone is to be told.
@@ -28,7 +28,6 @@ impl Owed {
     pub fn content(&self, id: AlertId, sent_ms: u64) -> Content {
         Content {
             standing: self.standing,
-            kind: Content::READS_JOINT_LEAVES,
             ..Content::notice(id, self.notice, sent_ms, self.name.clone())
         }
     }
@@ -46,7 +45,7 @@ impl Roster {
     }
 
     /// For someone who is enrolled, or a former phone.
-    pub fn notice(&self, store: &Store, number: u32) -> Result<Owed, Error> {
+    pub fn notice(&self, store: &Store, number: u32) -> Result<Owed> {
         let serials = &self.summary.serials;
         if number >= FIRST_FORMER {
             let dated = |it: Standing| Standing {
@@ -77,17 +76,13 @@ impl Roster {
 
 impl Edit<'_> {
     /// Her phone is to be told that she is enrolled, and under which name.
-    pub(super) fn tell(&mut self, number: u32) -> Result<(), Error> {
+    pub(super) fn tell(&mut self, number: u32) -> Result<()> {
         self.summary.untold.insert(number);
         self.next_standing(number).map(drop)
     }
 
     /// Takes her phone off the roster, to be sent only `notice`. Returns its pair.
-    pub(super) fn retire_phone(
-        &mut self,
-        number: u32,
-        notice: Notice,
-    ) -> Result<Option<Pair>, Error> {
+    pub(super) fn retire_phone(&mut self, number: u32, notice: Notice) -> Result<Option<Pair>> {
         let pair = self.record(number)?.pair.take();
         if let Some(pair) = pair.clone() {
             let standing = Some(self.next_standing(number)?);
@@ -104,7 +99,7 @@ impl Edit<'_> {
     }
 
     /// Each person has serials of her own, since one count for all would tell her of others' changes.
-    fn next_standing(&mut self, number: u32) -> Result<Standing, Error> {
+    fn next_standing(&mut self, number: u32) -> Result<Standing> {
         let last = self.record(number)?.changed_ms;
         let (serial, store) = (self.summary.serials.next(last), self.store);
         let record = self.record(number)?;

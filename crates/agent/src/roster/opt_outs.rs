@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use roaring::RoaringBitmap;
 
-use super::names::{id_key, name_key};
 use super::person::{Arrival, Person};
 use super::rows::{self, Entry, FormerIds};
 use super::spellings;
-use crate::error::Error;
+use crate::error::Result;
+use crate::names::{id_key, name_key};
 use crate::store::{Store, unless_damaged};
 
 type Tag = [u8; 32];
@@ -89,7 +89,7 @@ impl OptOuts {
         }
     }
 
-    pub fn namesakes(&self, store: &Store, person: &Person) -> Result<Vec<Namesake>, Error> {
+    pub fn namesakes(&self, store: &Store, person: &Person) -> Result<Vec<Namesake>> {
         if self.ids.is_empty() && self.removed.is_empty() {
             return Ok(Vec::new());
         }
@@ -130,9 +130,16 @@ impl OptOuts {
     }
 
     /// What adding this person would meet.
-    pub fn arrival(&self, store: &Store, person: &Person) -> Result<Arrival, Error> {
+    pub fn arrival(&self, store: &Store, person: &Person) -> Result<Arrival> {
         let namesakes = self.namesakes(store, person)?;
+        let has_remains = || {
+            let count = self.name_counts.get(&Some(name_tag(store, &person.name)));
+            !person.name.is_empty() && count.is_some_and(|it| *it > 0)
+        };
         Ok(match () {
+            () if namesakes.is_empty() && !self.removed.is_empty() && has_remains() => {
+                Arrival::Namesake
+            }
             () if namesakes.is_empty() => Arrival::Willing,
             // Her name is asked about when she is given one.
             () if person.name.is_empty() => Arrival::OptedOut,

@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_notification::Pair;
 use serde::{Deserialize, Serialize};
 
-use super::names::{group_key, look_different, search_key};
-use super::roles::Roles;
 use super::uid::Uid;
-use crate::error::Error;
+use crate::error::{Error, Result};
+use crate::names::{group_key, look_different, search_key};
 
 /// The most people on one roster, removed ones included.
 pub const MAX_PEOPLE: usize = 4_000_000;
@@ -82,24 +81,6 @@ pub struct LeftBehind {
     pub named: Named,
 }
 
-/// One step of an import, once any change of name has been decided.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Change {
-    /// Adds a person or replaces her details. Her phone and any opt-out are kept.
-    Put(Person),
-    /// The id is now someone else's, who inherits no phone, invitation, opt-out or unsent alert.
-    Replace(Person),
-    OptOut(String),
-    Remove(String),
-    /// As `Put`, for someone whose id changes to one that is free.
-    Move {
-        from: String,
-        person: Person,
-    },
-    /// What headings stand for from now on.
-    Roles(Roles),
-}
-
 /// What a person who is not on the roster would meet there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
@@ -108,6 +89,8 @@ pub enum Arrival {
     OptedOut,
     /// Someone did, whose name was another or is not known.
     Undecided,
+    /// Someone of her name did under another id, and was removed.
+    Namesake,
 }
 
 /// What to do about others who are enrolled on a phone that is being cut off.
@@ -152,13 +135,6 @@ pub struct PeoplePage {
     pub total: u64,
     /// How many match the search too, from `from` on, if they were to be counted.
     pub found: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Upserted {
-    pub added: u64,
-    pub updated: u64,
-    pub unchanged: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -254,7 +230,7 @@ impl Person {
     }
 
     /// Checks the limits that the roster sets.
-    pub fn check(&self) -> Result<(), Error> {
+    pub fn check(&self) -> Result<()> {
         check_id(&self.id)?;
         self.groups
             .iter()
@@ -276,7 +252,10 @@ impl Person {
     }
 
     /// Each of `words` is a [`search_key`].
-    pub(crate) fn matches(&self, words: &[&str]) -> bool {
+    pub(crate) fn matches(&self, words: &BTreeSet<String>) -> bool {
+        if words.is_empty() {
+            return true;
+        }
         let values = Vec::from_iter(self.values().map(|it| search_key(it)));
         (words.iter()).all(|word| values.iter().any(|it| it.contains(word)))
     }
@@ -295,15 +274,7 @@ impl Person {
     }
 }
 
-impl std::ops::AddAssign for Upserted {
-    fn add_assign(&mut self, more: Self) {
-        self.added += more.added;
-        self.updated += more.updated;
-        self.unchanged += more.unchanged;
-    }
-}
-
-pub(crate) fn check_id(id: &str) -> Result<(), Error> {
+pub(crate) fn check_id(id: &str) -> Result<()> {
     match Uid::parse(id.split('@').next().unwrap_or(id)) {
         Some(_) => Err(Error::Invalid(format!(
             "{id:?} is a uid, and cannot be an id"
@@ -312,7 +283,7 @@ pub(crate) fn check_id(id: &str) -> Result<(), Error> {
     }
 }
 
-pub(crate) fn check_label(what: &str, label: &str) -> Result<(), Error> {
+pub(crate) fn check_label(what: &str, label: &str) -> Result<()> {
     if (1..=MAX_LABEL_BYTES).contains(&label.len()) && !label.contains(char::is_control) {
         return Ok(());
     }
@@ -323,7 +294,7 @@ pub(crate) fn check_label(what: &str, label: &str) -> Result<(), Error> {
 }
 
 /// For lists that are answered item by item.
-pub(crate) fn check_batch(what: &str, count: usize) -> Result<(), Error> {
+pub(crate) fn check_batch(what: &str, count: usize) -> Result<()> {
     match count <= MAX_BATCH_ITEMS {
         true => Ok(()),
         false => Err(Error::Invalid(format!(
@@ -332,7 +303,7 @@ pub(crate) fn check_batch(what: &str, count: usize) -> Result<(), Error> {
     }
 }
 
-pub(crate) fn check_limit(limit: usize) -> Result<(), Error> {
+pub(crate) fn check_limit(limit: usize) -> Result<()> {
     match (1..=MAX_PAGE_ENTRIES).contains(&limit) {
         true => Ok(()),
         false => Err(Error::Invalid(format!(

@@ -4,23 +4,23 @@
 //! has none, on a slip that no other phone has answered and nothing has put in doubt. Any other answer
 //! is held for the organizer.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Code, Leave, MemberCode, Reply};
 use roaring::RoaringBitmap;
 
-use super::code_log::{CodeLog, Happened, Line, tag};
+use super::code_log::{CodeLog, Happened, Line};
 use super::cut_offs::{ANY_PHONE, CutOffs};
+use super::early_leaves::tag;
 use super::edit::Edit;
 use super::enrolment::{Taken, rejected};
+use super::floors::Floors;
 use super::held_replies::{HeldReplies, phone_tag};
 use super::person::{Named, ReplyOutcome};
-use super::ratchet::Floors;
 use super::rows::Entry;
-use crate::error::Error;
-use crate::store::{Store, unless_damaged};
+use crate::error::Result;
+use crate::store::Store;
 
 /// What taking a code needs besides the roster.
 pub struct Desk {
@@ -30,29 +30,28 @@ pub struct Desk {
 }
 
 /// As [`Edit::doubt_slips`], before the roster is loaded.
-pub fn doubt_stored_slips(store: &Store) -> Result<(), Error> {
+pub fn doubt_stored_slips(store: &Store) -> Result<()> {
     let mut invited = RoaringBitmap::new();
-    store.scan(0, |number, entry: Option<Entry>| {
-        if matches!(entry, Some(Entry::Present(it)) if it.invitation.is_some()) {
+    store.each(|number, entry| {
+        if matches!(entry, Entry::Present(it) if it.invitation.is_some()) {
             invited.insert(number);
         }
-        ControlFlow::Continue(())
     })?;
-    let mut cut_offs: CutOffs = unless_damaged(store.find(0))?.flatten().unwrap_or_default();
+    let mut cut_offs: CutOffs = store.sound_or_default(0)?;
     cut_offs.add(&[ANY_PHONE], invited);
     store.put(0, &cut_offs)
 }
 
 impl Edit<'_> {
     /// From now on, a posted answer to any slip that is out waits for the organizer.
-    pub fn doubt_slips(&mut self) -> Result<(), Error> {
+    pub fn doubt_slips(&mut self) -> Result<()> {
         let invited = self.roster.invited();
         self.cut_offs().map(|it| it.add(&[ANY_PHONE], invited))
     }
 
     /// A code that is entered by hand has the same outcome whether or not the drop was quicker.
     /// But a reply whose phone has since left says that she is opted out.
-    pub fn take_code(&mut self, code: &Code, desk: &Desk) -> Result<Taken, Error> {
+    pub fn take_code(&mut self, code: &Code, desk: &Desk) -> Result<Taken> {
         match code {
             Code::Invitation(_) => Ok(rejected("it is an invitation, and not a phone's reply")),
             Code::Reply(reply) => {
@@ -65,8 +64,8 @@ impl Edit<'_> {
                     let people = vec![self.record(number)?.person.named()];
                     return Ok(Taken::Other(ReplyOutcome::OptedOut { people }));
                 }
-                if let Taken::Enrolled { is_repeat, .. } = &mut taken {
-                    *is_repeat &= first.is_none();
+                if let Taken::Enrolled(it) = &mut taken {
+                    it.is_repeat &= first.is_none();
                 }
                 Ok(taken)
             }
@@ -88,7 +87,7 @@ impl Edit<'_> {
         }
     }
 
-    pub fn take_posted(&mut self, code: &MemberCode, desk: &Desk) -> Result<(), Error> {
+    pub fn take_posted(&mut self, code: &MemberCode, desk: &Desk) -> Result<()> {
         let tag = tag(self.store, code);
         match code {
             _ if self.code_log()?.line_of(tag).is_some() => {}
@@ -99,7 +98,7 @@ impl Edit<'_> {
     }
 
     /// Holds a true answer to a slip that is still open. Any other takes its turn.
-    pub fn hold_rival(&mut self, reply: &Reply, desk: &Desk) -> Result<(), Error> {
+    pub fn hold_rival(&mut self, reply: &Reply, desk: &Desk) -> Result<()> {
         let Some(number) = self.roster.invitee(reply.invitation_id()) else {
             return Ok(());
         };
@@ -111,14 +110,14 @@ impl Edit<'_> {
     }
 
     /// Returns whether the reply was held.
-    pub fn dismiss(&mut self, reply: &Reply) -> Result<bool, Error> {
+    pub fn dismiss(&mut self, reply: &Reply) -> Result<bool> {
         match self.slip_owner(reply) {
             Some(number) => Ok(self.held(number)?.dismiss(reply)),
             None => Ok(false),
         }
     }
 
-    fn take_posted_reply(&mut self, reply: &Reply, desk: &Desk) -> Result<(), Error> {
+    fn take_posted_reply(&mut self, reply: &Reply, desk: &Desk) -> Result<()> {
         let Some(number) = self.slip_owner(reply) else {
             return Ok(());
         };
@@ -155,17 +154,13 @@ impl Edit<'_> {
         self.held(number).map(|it| it.add(reply, &record))
     }
 
-    fn join(&mut self, reply: &Reply, desk: &Desk) -> Result<Taken, Error> {
+    fn join(&mut self, reply: &Reply, desk: &Desk) -> Result<Taken> {
         let taken = self.take_reply(reply, &desk.device, &desk.floors)?;
-        if let Taken::Enrolled {
-            number,
-            phone,
-            old_phone,
-            is_repeat: false,
-            ..
-        } = taken
+        if let Taken::Enrolled(it) = &taken
+            && !it.is_repeat
         {
-            let what = match old_phone.is_some_and(|old| old != phone) {
+            let (number, phone) = (it.number, it.phone);
+            let what = match it.old_phone.is_some_and(|old| old != phone) {
                 true => Happened::ChangedPhone,
                 false => Happened::Joined,
             };
@@ -182,7 +177,7 @@ impl Edit<'_> {
     }
 
     /// If it matches nobody or ends several enrolments, a reply may still be in a drop, or waiting for a decision.
-    fn leave_or_keep(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
+    fn leave_or_keep(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>> {
         let people = self.leave(leave, desk)?;
         let tag = tag(self.store, &MemberCode::Leave(leave.clone()));
         if leave.is_joint() || self.code_log()?.line_of(tag).is_none() {
@@ -191,7 +186,7 @@ impl Edit<'_> {
         Ok(people)
     }
 
-    fn leave(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>, Error> {
+    fn leave(&mut self, leave: &Leave, desk: &Desk) -> Result<Vec<Named>> {
         let mut people = Vec::new();
         for (number, phone) in self.leavers(leave)? {
             people.push(self.record(number)?.person.named());
@@ -199,37 +194,25 @@ impl Edit<'_> {
             let slip = self.record(number)?.invitation.take();
             self.opt_out(number, true)?;
             self.record(number)?.invitation = slip;
-            self.log(
-                number,
-                Happened::Left,
-                MemberCode::Leave(leave.clone()),
-                desk,
-            )?;
+            let code = MemberCode::Leave(leave.clone());
+            self.log(number, Happened::Left, code, desk)?;
             self.held(number)?.left_by = Some(phone_tag(self.store, &phone));
         }
         Ok(people)
     }
 
-    fn log(
-        &mut self,
-        number: u32,
-        what: Happened,
-        code: MemberCode,
-        desk: &Desk,
-    ) -> Result<(), Error> {
-        let (code, at_ms, is_entered) = (tag(self.store, &code), desk.now_ms, false);
-        self.code_log().map(|it| {
-            it.add(Line {
-                number,
-                what,
-                at_ms,
-                code,
-                is_entered,
-            })
-        })
+    fn log(&mut self, number: u32, what: Happened, code: MemberCode, desk: &Desk) -> Result<()> {
+        let line = Line {
+            number,
+            what,
+            at_ms: desk.now_ms,
+            code: tag(self.store, &code),
+            is_entered: false,
+        };
+        self.code_log().map(|it| it.add(line))
     }
 
-    fn enter(&mut self, code: MemberCode) -> Result<Vec<u32>, Error> {
+    fn enter(&mut self, code: MemberCode) -> Result<Vec<u32>> {
         let tag = tag(self.store, &code);
         Ok(self.code_log()?.enter(tag))
     }
@@ -240,20 +223,20 @@ impl Edit<'_> {
     }
 
     /// Whether it was that phone's leave code which opted her out.
-    pub(super) fn has_left(&mut self, number: u32, member: &[u8; 32]) -> Result<bool, Error> {
+    pub(super) fn has_left(&mut self, number: u32, member: &[u8; 32]) -> Result<bool> {
         let phone = phone_tag(self.store, member);
         Ok(self.held(number)?.left_by == Some(phone))
     }
 
-    fn code_log(&mut self) -> Result<&mut CodeLog, Error> {
+    fn code_log(&mut self) -> Result<&mut CodeLog> {
         if self.code_log.is_none() {
-            self.code_log = Some(CodeLog::load(self.store)?);
+            self.code_log = Some(self.store.sound_or_default(0)?);
         }
         Ok(self.code_log.get_or_insert_default())
     }
 
-    fn held(&mut self, number: u32) -> Result<&mut HeldReplies, Error> {
-        let stored = HeldReplies::load(self.store, number)?;
+    fn held(&mut self, number: u32) -> Result<&mut HeldReplies> {
+        let stored = self.store.sound_or_default(number)?;
         Ok(self.held.entry(number).or_insert(stored))
     }
 }

@@ -3,19 +3,20 @@
 //! A pair's keys follow its own shard's receipts. Only a repair takes that shard's time back, and
 //! begins an era with other keys, so no key that is erased is needed again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
-use lantern_notification::{Era, Pair, RATCHET_MS};
+use lantern_notification::{Era, RATCHET_MS};
 use lantern_protocol::{Bucket, Directories, Shard};
 use lantern_sending::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
+use super::floors::{Floors, TooSoon};
 use super::index::Roster;
 use super::{rows, told};
-use crate::error::Error;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::error::Result;
+use crate::store::{Store, row, unless_damaged};
 
 /// Pairs that one step looks at.
 const SLICE: u32 = 500;
@@ -32,64 +33,20 @@ pub struct Ratchet {
     is_unsaved: bool,
 }
 
-/// The earliest keys that each bucket keeps, once a receipt has shown them.
-#[derive(Clone, Default)]
-pub struct Floors {
-    /// The era, and the start of yesterday, which is as early as a new pair begins.
-    of: BTreeMap<Bucket, (Era, u64)>,
-    too_soon: Option<TooSoon>,
-}
-
 /// The start of the latest day to which a pass moved pairs before record format 4.
 #[derive(Default, Serialize, Deserialize)]
 struct ErasedEarly(u64);
 
-impl Row for ErasedEarly {
-    const TABLE: Table = Table::Ratchet;
-}
-
-/// Before the upgrade, clocks that were over a year ahead had pairs moved past what the eras start from.
-#[derive(Clone, Copy, PartialEq)]
-pub struct TooSoon {
-    horizon_ms: u64,
-    moved_to_ms: u64,
-}
-
-impl TooSoon {
-    /// Whether her phone is unable to open what is sealed for this pair. It never enters an era.
-    pub fn strands(self, pair: &Pair) -> bool {
-        pair.is_early() && (self.horizon_ms + 1..=self.moved_to_ms).contains(&pair.first_day_ms())
-    }
-}
-
-impl Floors {
-    /// Erases the pair's keys that lie below its bucket's floor. Returns whether it had any.
-    pub fn apply(&self, bucket: Bucket, pair: &mut Pair) -> bool {
-        !self.too_soon.is_some_and(|it| it.strands(pair)) && self.apply_to_new(bucket, pair)
-    }
-
-    /// The same for a pair that no pass has moved.
-    pub fn apply_to_new(&self, bucket: Bucket, pair: &mut Pair) -> bool {
-        let floor = self.of.get(&bucket);
-        let floor = floor.filter(|(era, from_ms)| pair.has_keys_before(*era, *from_ms));
-        floor
-            .inspect(|(era, from_ms)| pair.forget_before(*era, *from_ms))
-            .is_some()
-    }
-
-    pub fn time_ms(&self, bucket: Bucket) -> Option<u64> {
-        self.of.get(&bucket).map(|(_, from_ms)| *from_ms)
-    }
-}
+row!(ErasedEarly, Ratchet);
 
 impl Ratchet {
-    pub fn load(store: &Store) -> Result<Self, Error> {
+    pub fn load(store: &Store) -> Result<Self> {
         Ok(Self {
             floors: Floors::default(),
             risen_ms: 0,
             due: BTreeSet::new(),
             pass: None,
-            early: unless_damaged(store.find(0))?.flatten().unwrap_or_default(),
+            early: store.sound_or_default(0)?,
             is_unsaved: false,
         })
     }
@@ -142,7 +99,7 @@ impl Ratchet {
         roster: &mut Roster,
         store: &Store,
         device: &SigningKey,
-    ) -> Result<bool, Error> {
+    ) -> Result<bool> {
         let (first, buckets) =
             (self.pass.take()).unwrap_or_else(|| (0, std::mem::take(&mut self.due)));
         if self.is_unsaved {

@@ -10,13 +10,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::choices::ListChoices;
-use super::headings::{NameHeading, is_for_ids, name_heading};
+use super::choices::{ListChoices, StatusChoices};
 use super::listed_numbers::ListedNumbers;
-use super::names::{group_key, is_within, look_different, name_key};
 use super::person::{Listed, Person};
-use crate::error::Error;
-use crate::store::{Row, Table};
+use crate::error::{Error, Result};
+use crate::names::headings::{NameHeading, is_for_ids, name_heading};
+use crate::names::{group_key, is_within, look_different, name_key};
+use crate::store::row;
 
 /// The headings that were used longest ago make room.
 const MOST_HEADINGS: usize = 1_024;
@@ -29,6 +29,7 @@ pub struct Roles {
     pub numbers: ListedNumbers,
     /// The keys of headings whose groups may be meant to replace others, since she has never said that they add.
     pub may_move: BTreeSet<String>,
+    pub statuses: StatusChoices,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,9 +58,7 @@ impl Heading {
     }
 }
 
-impl Row for Roles {
-    const TABLE: Table = Table::Roles;
-}
+row!(Roles, Roles);
 
 impl Roles {
     pub fn find(&self, heading: &str) -> Option<&Heading> {
@@ -202,13 +201,6 @@ impl Roles {
         self.is_remembered_part(field) || name_heading(field).is_some()
     }
 
-    /// Whether the field has her id, her name or her groups, which are no one list's as a ballot's code is.
-    pub(crate) fn says_who_she_is(&self, field: &str) -> bool {
-        matches!(&*group_key(field), "id" | "name" | "groups")
-            || self.find(field).is_some()
-            || self.is_part(field)
-    }
-
     /// The parts of her name that had one value and have another.
     fn changed_parts<'a>(
         &'a self,
@@ -240,12 +232,7 @@ impl Roles {
 
     /// Makes `after` agree with itself, or says why it cannot. A changed part changes the name,
     /// unless `is_name_given`, and a changed name drops the parts that are no longer in it.
-    pub fn settle(
-        &self,
-        before: &Person,
-        after: &mut Person,
-        is_name_given: bool,
-    ) -> Result<(), Error> {
+    pub fn settle(&self, before: &Person, after: &mut Person, is_name_given: bool) -> Result<()> {
         if !is_name_given && (after.name.is_empty() || !look_different(&before.name, &after.name)) {
             after.name = self.name_from_parts(before, after);
         }
@@ -353,7 +340,7 @@ impl Roles {
 
 /// Fails if an edit changes her id and leaves the old one in a field. She may have moved flat or been
 /// given another kind of id, and only the organizer knows which. An address is plainly no flat.
-pub(super) fn check_new_id(before: &Person, after: &Person) -> Result<(), Error> {
+pub(super) fn check_new_id(before: &Person, after: &Person) -> Result<()> {
     let old = group_key(&before.id);
     if old.is_empty() || old == group_key(&after.id) || old.contains('@') || after.id.contains('@')
     {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::person::Person;
 use super::serials::Serials;
-use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 /// Former phones are numbered from here, so that a notice can name them as it names people.
 pub const FIRST_FORMER: u32 = 1 << 31;
@@ -42,6 +42,8 @@ pub struct Record {
     pub changed_ms: u64,
     /// The id of the reply that the pair came from. Releases up to 0.6.0 kept none.
     pub reply: Option<[u8; 8]>,
+    /// Her pair is with another organizer's agent, which passes marked alerts on.
+    pub follows: bool,
 }
 
 /// A phone that is kept, with no name, only to be told that it gets nothing more.
@@ -77,25 +79,11 @@ pub struct LostPhones(pub RoaringBitmap);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct FormerIds(pub Vec<[u8; 32]>);
 
-impl Row for FormerIds {
-    const TABLE: Table = Table::FormerIds;
-}
-
-impl Row for LostPhones {
-    const TABLE: Table = Table::LostPhones;
-}
-
-impl Row for Entry {
-    const TABLE: Table = Table::People;
-}
-
-impl Row for FormerPhone {
-    const TABLE: Table = Table::FormerPhones;
-}
-
-impl Row for Summary {
-    const TABLE: Table = Table::RosterSummary;
-}
+row!(FormerIds, FormerIds);
+row!(LostPhones, LostPhones);
+row!(Entry, People);
+row!(FormerPhone, FormerPhones);
+row!(Summary, RosterSummary);
 
 impl Record {
     pub fn new(id: String) -> Self {
@@ -108,6 +96,7 @@ impl Record {
             salt: fresh::rng().random(),
             changed_ms: 0,
             reply: None,
+            follows: false,
         }
     }
 
@@ -122,7 +111,7 @@ impl Record {
     }
 }
 
-pub fn record(store: &Store, number: u32) -> Result<Record, Error> {
+pub fn record(store: &Store, number: u32) -> Result<Record> {
     match store.get(number)? {
         Entry::Present(record) => Ok(record),
         _ => Err(store.note_damage::<Entry>(number)),
@@ -130,7 +119,7 @@ pub fn record(store: &Store, number: u32) -> Result<Record, Error> {
 }
 
 /// The pair of someone who is enrolled, or of a former phone.
-pub fn pair(store: &Store, number: u32) -> Result<Pair, Error> {
+pub fn pair(store: &Store, number: u32) -> Result<Pair> {
     if number >= FIRST_FORMER {
         return Ok(store.get::<FormerPhone>(number)?.pair);
     }

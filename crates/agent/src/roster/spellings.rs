@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::names::{id_key, name_key};
+use crate::names::{id_key, name_key};
 
 /// Past this many words, the rest are all tried in one case.
 const CASED_WORDS: usize = 4;

@@ -2,42 +2,34 @@
 //!
 //! Only a former phone's keys can tell it anything, so they are kept that long, with no name.
 
-use std::ops::ControlFlow;
-
 use lantern_notification::RATCHET_MS;
 use lantern_protocol::Bucket;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
+use super::floors::Floors;
 use super::former_buckets;
 use super::index::Roster;
-use super::ratchet::Floors;
-use super::rows::FormerPhone;
-use crate::error::Error;
-use crate::store::{Row, Store, Table};
+use super::rows::{FIRST_FORMER, FormerPhone};
+use crate::error::Result;
+use crate::store::{Store, row};
 
 const KEPT_MS: u64 = 7 * RATCHET_MS;
 
 /// One batch of notices.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Told {
+struct Told {
     pub at_ms: u64,
     pub people: RoaringBitmap,
     pub phones: Vec<FormerPhone>,
 }
 
-impl Row for Told {
-    const TABLE: Table = Table::Told;
-}
+row!(Told, Told);
 
 /// Erases what is a week old, and the rest's keys from below `floors`. Returns whether any key was erased.
-pub fn age(
-    (roster, store): (&Roster, &Store),
-    now_ms: u64,
-    floors: &Floors,
-) -> Result<bool, Error> {
-    let (all, mut has_erased) = (batches(store, |_| true)?, false);
+pub fn age((roster, store): (&Roster, &Store), now_ms: u64, floors: &Floors) -> Result<bool> {
+    let (all, mut has_erased) = (store.select(Some::<Told>)?, false);
     store.transaction(|| {
         for (number, mut told) in all {
             let erase =
@@ -63,13 +55,14 @@ impl Edit<'_> {
         buckets: &[Bucket],
         since_ms: u64,
         are_pages_void: bool,
-    ) -> Result<(), Error> {
+    ) -> Result<()> {
         let roster = &*self.roster;
         let is_there = |it: &u32| roster.bucket(*it).is_some_and(|it| buckets.contains(&it));
         if are_pages_void {
             (self.summary.untold).extend(roster.enrolled().iter().filter(is_there));
         }
-        let (store, mut void) = (self.store, batches(self.store, |it| it.at_ms >= since_ms)?);
+        let store = self.store;
+        let mut void = store.select(|it: Told| (it.at_ms >= since_ms).then_some(it))?;
         for (_, told) in &mut void {
             (self.summary.untold).extend(told.people.iter().filter(is_there));
             let is_there = |it: &mut FormerPhone| buckets.contains(&roster.bucket_of(&it.pair));
@@ -80,11 +73,25 @@ impl Edit<'_> {
     }
 }
 
-fn batches(store: &Store, is_wanted: impl Fn(&Told) -> bool) -> Result<Vec<(u32, Told)>, Error> {
-    let mut found = Vec::new();
-    store.scan(0, |number, told: Option<Told>| {
-        found.extend(told.filter(&is_wanted).map(|it| (number, it)));
-        ControlFlow::Continue(())
-    })?;
-    Ok(found)
+impl Roster {
+    /// Takes the former phones among `told` off the roster, and leaves a note of all.
+    pub fn note_told(&mut self, store: &Store, told: &RoaringBitmap, at_ms: u64) -> Result<()> {
+        store.transaction(|| {
+            let (people, mut phones) = (told.range(..FIRST_FORMER).collect(), Vec::new());
+            for number in told.range(FIRST_FORMER..) {
+                phones.extend(store.sound(number)?);
+                store.delete::<FormerPhone>(number..=number)?;
+            }
+            let batch = Told {
+                at_ms,
+                people,
+                phones,
+            };
+            store.put(store.next_number::<Told>()?, &batch)
+        })?;
+        for number in told.range(FIRST_FORMER..) {
+            self.former_phones.remove(&number);
+        }
+        Ok(())
+    }
 }

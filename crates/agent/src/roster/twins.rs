@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::index::Roster;
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 /// Fails if one of `new` differs from another person's id only in case, spaces or leading zeros. Each comes
 /// with the id that it replaces. An opt-out holds for any spelling by itself.
@@ -12,7 +12,7 @@ use crate::error::Error;
 pub fn check<'a>(
     roster: &Roster,
     new: impl Iterator<Item = (&'a str, Option<&'a str>)>,
-) -> Result<(), Error> {
+) -> Result<()> {
     let new = new.filter(|it| roster.number(it.0).is_err());
     let new = HashMap::<String, _>::from_iter(new.map(|it| (letters(it.0).collect(), it)));
     let mut key = String::new();

@@ -4,12 +4,13 @@ use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::change::Change;
 use super::index::Roster;
-use super::person::{Arrival, Change, Listed, Person};
+use super::person::{Arrival, Listed, Person};
 use super::roles::check_new_id;
 use super::rows::{self, Record};
 use super::twins;
-use crate::error::{Affected, Error};
+use crate::error::{Affected, Error, Result};
 use crate::store::{Store, unless_damaged};
 
 /// The version of someone who is not on the roster.
@@ -54,7 +55,7 @@ impl From<Person> for Upsert {
 
 /// Each entry is judged by the roster as it was before the list, which holds only if no two entries
 /// bear on one id. `named` are those whom the entries' uids name, in order.
-pub(crate) fn check_distinct(upserts: &[Upsert], named: Vec<Option<Listed>>) -> Result<(), Error> {
+pub(crate) fn check_distinct(upserts: &[Upsert], named: Vec<Option<Listed>>) -> Result<()> {
     let (mut seen, mut named) = (HashSet::new(), named.iter());
     for upsert in upserts {
         let known = upsert.uid.as_ref().and_then(|_| named.next()?.as_ref());
@@ -106,7 +107,7 @@ impl Roster {
         store: &Store,
         upserts: impl IntoIterator<Item = Upsert>,
         undecided: &mut Affected,
-    ) -> Result<Vec<Change>, Error> {
+    ) -> Result<Vec<Change>> {
         let (upserts, mut changes) = (Vec::from_iter(upserts), Vec::new());
         let typed = upserts.iter().filter(|it| {
             let is_typed = it.uid.is_some() || it.version.as_deref() == Some(NO_VERSION);
@@ -159,11 +160,7 @@ impl Roster {
 
     /// Whose details would be replaced, if she is as the caller last saw her. Of a damaged entry,
     /// only the number.
-    fn holder(
-        &self,
-        store: &Store,
-        upsert: &Upsert,
-    ) -> Result<(Option<u32>, Option<Listed>), Error> {
+    fn holder(&self, store: &Store, upsert: &Upsert) -> Result<(Option<u32>, Option<Listed>)> {
         let id = &upsert.person.id;
         let conflict = |what: &str| Err(Error::Conflict(format!("{id:?} {what}")));
         let number = self.number(upsert.uid.as_ref().unwrap_or(id)).ok();

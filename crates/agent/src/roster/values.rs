@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::field_index::{self, Field};
 use super::index::Roster;
-use super::names::{group_key, name_key, search_key, value_key};
 use super::rows;
-use crate::error::Error;
+use crate::error::Result;
+use crate::names::label::Label;
+use crate::names::{group_key, name_key, search_key, value_key};
 use crate::store::{Store, unless_damaged};
 
 /// More than one alert can name. So many of the fields that were used last keep their indexes.
@@ -24,6 +25,7 @@ const KEPT_VALUES: usize = 1_000_000;
 const FIELD_WEIGHT: usize = 2_000;
 /// Rows that one step reads: about ten milliseconds' work.
 const SLICE: usize = 2_000;
+const LISTED_VALUES: usize = 1_000;
 
 #[cfg(test)]
 thread_local! {
@@ -40,17 +42,12 @@ pub struct Tally {
 
 impl Roster {
     /// Indexes one more slice of the roster, and returns whether that was the last.
-    pub fn index_ahead(&self, store: &Store, field: &str) -> Result<bool, Error> {
+    pub fn index_ahead(&self, store: &Store, field: &str) -> Result<bool> {
         self.with_field(store, field, SLICE, Field::is_whole)
     }
 
     /// The same, but it takes what it reads from `rows`, and reads no more than those.
-    pub fn index_within(
-        &self,
-        store: &Store,
-        field: &str,
-        rows: &mut usize,
-    ) -> Result<bool, Error> {
+    pub fn index_within(&self, store: &Store, field: &str, rows: &mut usize) -> Result<bool> {
         let unread = self.with_field(store, field, 0, |it| it.unread)?;
         let most = (self.present().range_cardinality(unread..) as usize).min(*rows);
         *rows -= most;
@@ -63,7 +60,7 @@ impl Roster {
     }
 
     /// Adds a slice to one that is, whether or not anyone still waits for it.
-    pub fn go_on_indexing(&self, store: &Store) -> Result<(), Error> {
+    pub fn go_on_indexing(&self, store: &Store) -> Result<()> {
         let fields = self.values.0.lock();
         let name = fields
             .iter()
@@ -74,17 +71,12 @@ impl Roster {
     }
 
     /// Whether anyone on the roster has a value for the field.
-    pub fn has_field(&self, store: &Store, field: &str) -> Result<bool, Error> {
+    pub fn has_field(&self, store: &Store, field: &str) -> Result<bool> {
         self.with_field(store, field, usize::MAX, |it| !it.holders.is_empty())
     }
 
     /// Those who have any of these values, in any spelling. A blank stands for having none.
-    pub fn holders(
-        &self,
-        store: &Store,
-        field: &str,
-        values: &[String],
-    ) -> Result<RoaringBitmap, Error> {
+    pub fn holders(&self, store: &Store, field: &str, values: &[String]) -> Result<RoaringBitmap> {
         // The column need not have named the group: she may have made it by hand.
         let is_groups = self.roles.is_groups(&group_key(field));
         let groups = values.iter().filter(|_| is_groups);
@@ -103,12 +95,7 @@ impl Roster {
     }
 
     /// Those who have this value with the same spaces and zeros. It reads each holder's row.
-    pub fn exact_holders(
-        &self,
-        store: &Store,
-        field: &str,
-        value: &str,
-    ) -> Result<RoaringBitmap, Error> {
+    pub fn exact_holders(&self, store: &Store, field: &str, value: &str) -> Result<RoaringBitmap> {
         let spelling = |it: &str| search_key(&name_key(it));
         let (key, wanted, mut found) = (group_key(field), spelling(value), RoaringBitmap::new());
         for number in self.holders(store, field, &[value.into()])? {
@@ -125,8 +112,14 @@ impl Roster {
     }
 
     /// Those who have no value for the field.
-    pub fn blank(&self, store: &Store, field: &str) -> Result<RoaringBitmap, Error> {
+    pub fn blank(&self, store: &Store, field: &str) -> Result<RoaringBitmap> {
         self.holders(store, field, &[String::new()])
+    }
+
+    /// The commonest values of those who have enrolled. `None` while there is more of the roster to read.
+    pub fn commonest(&self, store: &Store, field: &str) -> Result<Option<Vec<Tally>>> {
+        let tally = || self.tally(store, field, self.enrolled(), LISTED_VALUES);
+        self.index_ahead(store, field)?.then(tally).transpose()
     }
 
     /// The `most` commonest values among `people`.
@@ -136,7 +129,7 @@ impl Roster {
         field: &str,
         people: &RoaringBitmap,
         most: usize,
-    ) -> Result<Vec<Tally>, Error> {
+    ) -> Result<Vec<Tally>> {
         self.with_field(store, field, usize::MAX, |field| {
             let counts = field.holders.values();
             let mut counts =
@@ -158,7 +151,7 @@ impl Roster {
         name: &str,
         most: usize,
         look: impl FnOnce(&Field) -> T,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         self.with_key(store, group_key(name), most, look)
     }
 
@@ -169,7 +162,7 @@ impl Roster {
         name: String,
         most: usize,
         look: impl FnOnce(&Field) -> T,
-    ) -> Result<T, Error> {
+    ) -> Result<T> {
         let mut fields = self.values.0.lock();
         let mut field = fields.shift_remove(&name).unwrap_or_default();
         let has_grown = !field.is_whole();
@@ -188,6 +181,16 @@ impl Roster {
             make_room(&mut fields);
         }
         Ok(seen)
+    }
+
+    pub(super) fn having(&self, store: &Store, label: &Label) -> Result<RoaringBitmap> {
+        Ok(match label {
+            Label::Group { group } => self.group(group).cloned().unwrap_or_default(),
+            Label::Value { field, value } => {
+                self.holders(store, field, std::slice::from_ref(value))?
+            }
+            Label::Field { field } => self.present() - self.blank(store, field)?,
+        })
     }
 }
 

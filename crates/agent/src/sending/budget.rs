@@ -4,21 +4,17 @@ use lantern_budget::{Ledger, Terms};
 use lantern_protocol::{Directories, Directory};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::Result;
 use crate::outbox::Stored;
-use crate::store::{Row, Store, Table, unless_damaged};
+use crate::store::{Store, row, unless_damaged};
 
-impl Row for Ledger {
-    const TABLE: Table = Table::Ledger;
-}
+row!(Ledger, Ledger);
 
 /// Charges from this time on may be missing. It is written off at the next certified time.
 #[derive(Serialize, Deserialize)]
 struct Gap(u64);
 
-impl Row for Gap {
-    const TABLE: Table = Table::LedgerGap;
-}
+row!(Gap, LedgerGap);
 
 /// The ε that this organizer's claims have spent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,7 +72,7 @@ impl Claims {
         store: &Store,
         (directory, all): (&Directory, &Directories),
         now_ms: u64,
-    ) -> Result<u64, Error> {
+    ) -> Result<u64> {
         let started = std::mem::take(&mut self.started);
         if !self.is_whole {
             write_off(store, all, now_ms)?;
@@ -96,17 +92,17 @@ impl Claims {
 }
 
 /// For a store that is an older state, from that time if it is known, or whose ledger is ruined.
-pub(crate) fn note_gap(store: &Store, since_ms: Option<u64>) -> Result<(), Error> {
+pub(crate) fn note_gap(store: &Store, since_ms: Option<u64>) -> Result<()> {
     let earlier = gap(store)?.unwrap_or(u64::MAX);
     store.put(0, &Gap(earlier.min(since_ms.unwrap_or(0))))
 }
 
-fn gap(store: &Store) -> Result<Option<u64>, Error> {
+fn gap(store: &Store) -> Result<Option<u64>> {
     Ok(unless_damaged(store.find(0))?.map_or(Some(0), |it| it.map(|it: Gap| it.0)))
 }
 
 /// Counts as spent all that any budget since the gap began would have allowed.
-fn write_off(store: &Store, directories: &Directories, now_ms: u64) -> Result<(), Error> {
+fn write_off(store: &Store, directories: &Directories, now_ms: u64) -> Result<()> {
     let Some(since_ms) = gap(store)? else {
         return Ok(());
     };
@@ -131,7 +127,7 @@ pub(crate) fn spending(
     store: &Store,
     directory: &Directory,
     reached_ms: Option<u64>,
-) -> Result<Option<Spending>, Error> {
+) -> Result<Option<Spending>> {
     let (ledger, has_gap) = (ledger(store)?, gap(store)?.is_some());
     Ok(directory.settings.budget.map(|budget| Spending {
         spent: match has_gap {
@@ -143,6 +139,6 @@ pub(crate) fn spending(
     }))
 }
 
-fn ledger(store: &Store) -> Result<Ledger, Error> {
+fn ledger(store: &Store) -> Result<Ledger> {
     Ok(store.find(0)?.unwrap_or_default())
 }

@@ -6,8 +6,9 @@ use lantern_notification::{Alert, Layout, Spacing};
 use lantern_sending::Recipients;
 
 use super::size::Size;
-use crate::Error;
+use crate::Result;
 use crate::outbox::merge::Template;
+use crate::outbox::snapshot::Reader;
 use crate::outbox::source::LEAST_MERGED;
 use crate::outbox::{self, Stored};
 use crate::roster::{Roster, rows};
@@ -36,11 +37,14 @@ impl Filled {
         alert: &Stored,
         (roster, store): (&Roster, &Store),
         (layout, spacing): (Layout, Spacing),
-    ) -> Result<Self, Error> {
+    ) -> Result<Self> {
         let (all, mut sampled) = (alert.unsaved(), HashMap::new());
         let templates = alert.all_texts().map(Template::parse);
         let templates: Vec<_> = templates.collect::<Result<_, _>>()?;
         let mut values = vec![Vec::new(); templates.len()];
+        // One that is only previewed has no snapshot.
+        let number = store.alert_number(alert.id.0)?;
+        let mut reader = number.map(|it| Reader::load(store, it)).transpose()?;
         let people = all
             .iter()
             .step_by(all.len().div_ceil(SAMPLED).max(1) as usize);
@@ -48,9 +52,12 @@ impl Filled {
             let Some(record) = unless_damaged(rows::record(store, number))? else {
                 continue;
             };
-            let person = roster.roles.expand(record.person);
+            let mut person = roster.roles.expand(record.person);
             let hers = alert.readers().text_of(number).min(templates.len() - 1);
             let template = &templates[hers];
+            if let Some(reader) = &mut reader {
+                reader.apply(store, &template.fields, (number, &mut person))?;
+            }
             if let Ok(text) = template.fill(&person) {
                 let bytes =
                     outbox::encode(alert.content(text))?.stream_bytes(1, layout, spacing) as f64;

@@ -19,7 +19,7 @@ use crate::outbox::source::Source;
 use crate::outbox::{self, Stored};
 use crate::roster::Roster;
 use crate::store::{Store, unless_damaged};
-use crate::{Error, threads};
+use crate::{Error, Result, threads};
 use filled::Filled;
 use size::Size;
 
@@ -91,7 +91,7 @@ pub fn measure(
     channels: &mut Channels,
     roster: (&Roster, &Store),
     sender: &Sender,
-) -> Result<(), Error> {
+) -> Result<()> {
     let form = (Layout::of(&sender.directory().settings), sender.spacing());
     let all = channels.values_mut().flatten();
     if alert.merge {
@@ -104,9 +104,14 @@ pub fn measure(
         all.for_each(|(_, it)| it.bytes = [(it.others.len() * each) as u32, 0]);
         return Ok(());
     }
-    let size = |text: &str| Ok(Size::new(outbox::encode(alert.content(text.into()))?, form));
-    let mut sizes: Vec<_> = alert.all_texts().map(size).collect::<Result<_, Error>>()?;
-    let texts = sizes.len();
+    let size = |text| {
+        Ok(Size::new(
+            outbox::encode(alert.content_of_text(text))?,
+            form,
+        ))
+    };
+    let texts = alert.all_texts().count();
+    let mut sizes: Vec<_> = (0..texts).map(size).collect::<Result<_>>()?;
     for (part, it) in all {
         let (size, showing) = (&mut sizes[part % texts], it.cohorts.len() + it.others.len());
         it.bytes = [showing, it.members.len()].map(|records| size.bytes(records) as u32);
@@ -119,7 +124,7 @@ fn notice_bytes(
     notice: &Stored,
     (roster, store): (&Roster, &Store),
     (layout, spacing): (Layout, Spacing),
-) -> Result<usize, Error> {
+) -> Result<usize> {
     let (sent_ms, mut sizes) = (notice.content(String::new()).sent_ms, Vec::new());
     let people = notice
         .unsaved()
@@ -141,18 +146,14 @@ pub fn bytes(texts: &BTreeMap<usize, Recipients>) -> [usize; 2] {
 }
 
 /// Signs for the few channels that can least wait, on up to `threads` threads.
-pub fn refill(
-    sender: &mut Sender,
-    source: &Source,
-    threads: usize,
-    now_ms: u64,
-) -> Result<(), Error> {
+pub fn refill(sender: &mut Sender, source: &Source, threads: usize, now_ms: u64) -> Result<()> {
     let channels = (PIECE_COLUMNS / sender.pace().lanes.max(1)).max(2) * threads;
     let run = |refill: Refill| refill.run(source, &mut fresh::rng());
     sender.refill(channels, now_ms, |refills, priority| {
-        let packed: Result<Vec<_>, Error> = match priority {
+        let packed: Result<Vec<_>> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),
+            _ if threads::simulated_uptime_ms().is_some() => refills.into_iter().map(run).collect(),
             _ => run_on_signers(refills, source),
         };
         source.write_ahead(packed?.concat())
@@ -161,7 +162,7 @@ pub fn refill(
 
 /// This thread reads each channel's rows while the signers work on the ones before. Signers that read
 /// their own spend half their time waking each other for the store.
-fn run_on_signers(refills: Vec<Refill>, source: &Source) -> Result<Vec<Vec<Exposure>>, Error> {
+fn run_on_signers(refills: Vec<Refill>, source: &Source) -> Result<Vec<Vec<Exposure>>> {
     let sealed = &Mutex::new(Vec::new());
     threads::signers().in_place_scope(|scope| {
         refills.into_iter().try_for_each(|refill| {

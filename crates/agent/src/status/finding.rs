@@ -20,7 +20,6 @@ pub enum Concern {
     /// Programs know it by the name that it got for record format 1.
     #[serde(rename = "long_records")]
     OldFormat,
-    Committee,
     SecondCopy,
     Clock,
     NoRelays,
@@ -42,8 +41,11 @@ pub enum Concern {
     BackupStale,
     BackupFailed,
     Deputies,
+    Tokens,
     Replies,
     UnreadDrops,
+    Following,
+    ToPassOn,
 }
 
 impl Concern {

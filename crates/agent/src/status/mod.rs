@@ -34,6 +34,8 @@ pub struct Status {
     pub traffic: Traffic,
     pub people: u64,
     pub enrolled: u64,
+    /// Rises whenever anyone on the roster changes, even if those counts do not.
+    pub roster_edits: u64,
     /// Notifications that are accepted and not yet saved, scheduled ones included.
     pub queued: u64,
     pub scheduled: u64,

@@ -17,7 +17,7 @@ use super::slots::SLOT_BYTES;
 use super::tally::Tally;
 use super::vault::Vault;
 use super::{Lock, Store, file, staging};
-use crate::error::{Error, Refusal};
+use crate::error::{Error, Refusal, Result};
 
 const LABEL: &[u8; 16] = b"lantern backup 2";
 const TRAILER_BYTES: usize = 8 + 32 + 32 + LABEL.len();
@@ -70,7 +70,7 @@ struct Trailer {
 
 impl Store {
     /// All at once, for a store that nothing else waits for.
-    pub fn snapshot(&self) -> Result<Snapshot, Error> {
+    pub fn snapshot(&self) -> Result<Snapshot> {
         let mut copying = Copying::default();
         loop {
             if let Some(snapshot) = self.copy_slice(&mut copying)? {
@@ -80,7 +80,7 @@ impl Store {
     }
 
     /// The last slice gives the store as it is at that moment.
-    pub fn copy_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>, Error> {
+    pub fn copy_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>> {
         let outcome = self.try_slice(copying).or_else(|error| {
             let first = copying.first_error.get_or_insert(error);
             match copying.other_folders.is_empty() {
@@ -97,7 +97,7 @@ impl Store {
         let _left_until_the_next_start = self.watchers.sweep(&self.db);
     }
 
-    fn try_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>, Error> {
+    fn try_slice(&self, copying: &mut Copying) -> Result<Option<Snapshot>> {
         let (mut copy, place) = match copying.begun.take() {
             Some(begun) => *begun,
             None => {
@@ -125,7 +125,7 @@ impl Store {
     }
 
     /// In the store's own folder, or a shared one.
-    fn place_in(&self, shared: Option<PathBuf>) -> Result<Place, Error> {
+    fn place_in(&self, shared: Option<PathBuf>) -> Result<Place> {
         shared.as_deref().inspect(|it| staging::sweep(it));
         let locked = shared.map(|it| staging::stage_locked(&it)).transpose()?;
         let copy = staging::stage_beside(locked.as_ref().map_or(&self.path, |it| it.path()))?;
@@ -144,8 +144,8 @@ impl Store {
         dir: &Path,
         folder: &Path,
         lock: &Lock,
-        work: impl FnOnce(Self) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+        work: impl FnOnce(Self) -> Result<T>,
+    ) -> Result<T> {
         if let Err(error @ Error::AlreadyRunning) = Self::check_free(dir) {
             return Err(error);
         }
@@ -172,8 +172,8 @@ impl Store {
         dir: &Path,
         lock: &Lock,
         rekey: bool,
-        adjust: impl FnOnce(&Self, Option<u64>) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+        adjust: impl FnOnce(&Self, Option<u64>) -> Result<T>,
+    ) -> Result<T> {
         let restored = file::install(dir, |path| {
             let trailer = unpack(backup, path)?;
             let store = Self::open_file(path, lock)?;
@@ -205,7 +205,7 @@ impl Store {
 
 impl Snapshot {
     /// The backup, in a file that has no name. Fails if it could not be restored.
-    pub fn into_backup(self, made_ms: u64) -> Result<File, Error> {
+    pub fn into_backup(self, made_ms: u64) -> Result<File> {
         let path = self.place.copy.path();
         let copy = Store::as_it_is(file::connect(path)?, path, self.vault.clone());
         // The file may have lost a commit since the store last read it.
@@ -247,7 +247,7 @@ pub fn made_ms(file: &File) -> Option<u64> {
 }
 
 /// Copies the database in a backup to `path`.
-fn unpack(backup: &Path, path: &Path) -> Result<Option<Trailer>, Error> {
+fn unpack(backup: &Path, path: &Path) -> Result<Option<Trailer>> {
     let mut copy = OpenOptions::new().read(true).write(true).open(path)?;
     let length = io::copy(&mut File::open(backup)?, &mut copy)?;
     let (mut header, mut end) = ([0; 100], [0; TRAILER_BYTES]);

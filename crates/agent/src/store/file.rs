@@ -11,14 +11,15 @@ use rustix::fs::Access;
 use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 
+use super::vault::Vault;
 use super::{spares, staging};
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 pub(super) const NAME: &str = "agent.db";
 /// SQLite would apply any of these to a new database of the same name.
 const SIDE_FILES: [&str; 2] = ["agent.db-wal", "agent.db-journal"];
 
-pub fn find(dir: &Path) -> Result<PathBuf, Error> {
+pub fn find(dir: &Path) -> Result<PathBuf> {
     let path = dir.join(NAME);
     match path.metadata().map_err(|it| it.kind()) {
         Ok(_) => Ok(path),
@@ -28,7 +29,7 @@ pub fn find(dir: &Path) -> Result<PathBuf, Error> {
 }
 
 /// Lets `make` fill an empty file, which becomes the database of `dir` only if it succeeds.
-pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T, Error>) -> Result<T, Error> {
+pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     if find(dir).is_ok() {
         return Err(Error::Exists(dir.into()));
@@ -44,10 +45,9 @@ pub fn install<T>(dir: &Path, make: impl FnOnce(&Path) -> Result<T, Error>) -> R
     let file = staging::stage(dir)?;
     let made = make(file.path())?;
     file.as_file().sync_all()?;
-    match file.persist_noclobber(dir.join(NAME)) {
-        Err(it) if it.error.kind() == ErrorKind::AlreadyExists => Err(Error::Exists(dir.into())),
-        Err(it) => Err(it.error.into()),
-        Ok(_) => Ok(File::open(dir)?.sync_all().map(|()| made)?),
+    match lantern_protocol::files::name_new(file, &dir.join(NAME)) {
+        Err(it) if it.kind() == ErrorKind::AlreadyExists => Err(Error::Exists(dir.into())),
+        named => Ok(named.map(|()| made)?),
     }
 }
 
@@ -77,7 +77,7 @@ pub(super) fn copy(dir: &Path, folder: &Path) -> io::Result<(TempPath, Vec<Named
 /// With a rollback journal, all that is committed is in the one file, and the journal is emptied
 /// at each commit. One flipped bit in a write-ahead log silently drops every later commit: see
 /// journal/agent-damage.md.
-pub fn connect(path: &Path) -> Result<Connection, Error> {
+pub fn connect(path: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let db =
         Connection::open_with_flags(path, flags).map_err(|error| {
@@ -105,7 +105,7 @@ pub fn connect(path: &Path) -> Result<Connection, Error> {
 }
 
 /// `what` is a table's name, or for the whole file the number of faults to stop at.
-pub fn check_integrity(db: &Connection, what: &str) -> Result<(), Error> {
+pub fn check_integrity(db: &Connection, what: &str) -> Result<()> {
     let sql = format!("PRAGMA integrity_check({what})");
     let verdict: String = db.query_row(&sql, [], |row| row.get(0))?;
     (verdict == "ok").then_some(()).ok_or(Error::Unreadable)
@@ -123,4 +123,28 @@ pub(super) fn delete_rows(db: &Connection, places: RangeInclusive<i64>) -> rusql
 pub(super) fn write_row(db: &Connection, place: i64, sealed: &[u8]) -> rusqlite::Result<()> {
     let sql = "INSERT INTO rows VALUES (?1, ?2) ON CONFLICT DO UPDATE SET sealed = ?2";
     db.prepare_cached(sql)?.execute((place, sealed)).map(drop)
+}
+
+pub(super) fn wrapped_key(db: &Connection) -> Result<Vec<u8>> {
+    let wrapped = db.query_row("SELECT * FROM vault", [], |row| row.get(0));
+    wrapped.or(Err(Error::Unreadable))
+}
+
+pub(super) fn sound_table(db: &Connection) -> Option<&'static str> {
+    (spares::ROW_TABLES.into_iter()).find(|table| is_sound(db, table))
+}
+
+/// SQLite's own check does not read the end of a long row.
+pub(super) fn is_sound(db: &Connection, table: &str) -> bool {
+    let read_all = format!("SELECT max(sealed) FROM {table}");
+    check_integrity(db, table).is_ok() && db.query_row(&read_all, [], |_| Ok(())).is_ok()
+}
+
+pub(super) fn seal_row(
+    db: &Connection,
+    vault: &Vault,
+    place: i64,
+    plain: Vec<u8>,
+) -> rusqlite::Result<()> {
+    write_row(db, place, &vault.seal(&place.to_be_bytes(), plain))
 }

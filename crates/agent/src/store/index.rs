@@ -3,29 +3,21 @@
 //! The tally has a sum of it too, which each start checks. From then on it is held in memory, since a
 //! search of the file could not tell a write that was lost from an id that was never used.
 
-use std::collections::BTreeMap;
-
-use rusqlite::Connection;
-
 use super::Store;
-use super::vault::Vault;
-use crate::error::Error;
-
-pub(super) const TAG_TABLES: [&str; 2] = ["alert_tags", "spare_tags"];
-
-pub(super) type Tag = [u8; 16];
-pub(super) type Tags = BTreeMap<Tag, i64>;
+use super::lineage::rehash;
+use super::tags::{TAG_TABLES, Tags, key, overwrite, sum, term, unite, visit};
+use crate::error::Result;
 
 impl Store {
-    pub fn index_alert(&self, id: u64, number: u32) -> Result<(), Error> {
+    pub fn index_alert(&self, id: u64, number: u32) -> Result<()> {
         self.set_tag(&self.alert_tag(id), Some(number.into()))
     }
 
-    pub fn unindex_alert(&self, id: u64) -> Result<(), Error> {
+    pub fn unindex_alert(&self, id: u64) -> Result<()> {
         self.set_tag(&self.alert_tag(id), None)
     }
 
-    fn set_tag(&self, tag: &[u8], number: Option<i64>) -> Result<(), Error> {
+    fn set_tag(&self, tag: &[u8], number: Option<i64>) -> Result<()> {
         let term = |it: Option<i64>| it.map_or(0, |it| term(&self.vault, tag, it));
         self.load_index()?;
         self.write(&|db| {
@@ -44,14 +36,14 @@ impl Store {
         })
     }
 
-    pub fn alert_number(&self, id: u64) -> Result<Option<u32>, Error> {
+    pub fn alert_number(&self, id: u64) -> Result<Option<u32>> {
         self.load_index()?;
         let number = self.proof.borrow().tag(key(&self.alert_tag(id)));
         Ok(number.map(|it| it as u32))
     }
 
     /// From a copy that adds up, or else from both, with the first on top.
-    fn load_index(&self) -> Result<(), Error> {
+    fn load_index(&self) -> Result<()> {
         self.read_tally()?;
         if self.proof.borrow().tags.is_some() {
             return Ok(());
@@ -70,17 +62,17 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn has_whole_index(&self) -> Result<bool, Error> {
+    pub(super) fn has_whole_index(&self) -> Result<bool> {
         Ok(self.index_adds_up(TAG_TABLES[0])? || self.index_adds_up(TAG_TABLES[1])?)
     }
 
-    fn index_adds_up(&self, table: &str) -> Result<bool, Error> {
+    fn index_adds_up(&self, table: &str) -> Result<bool> {
         self.read_tally()?;
         self.read(|db| Ok(sum(db, &self.vault, table)? == self.proof.borrow().tally.index))
     }
 
     /// A copy that adds up replaces one that does not. If neither does, all their tags are kept.
-    pub(super) fn reconcile_index(&self) -> Result<(), Error> {
+    pub(super) fn reconcile_index(&self) -> Result<()> {
         let [first, second] = TAG_TABLES;
         self.load_index()?;
         // A full disk can leave it for another start.
@@ -106,48 +98,9 @@ impl Store {
             }
         }
     }
-}
 
-pub(super) fn sum(db: &Connection, vault: &Vault, table: &str) -> rusqlite::Result<u64> {
-    let mut sum = 0u64;
-    visit(db, table, |tag, number| {
-        sum = sum.wrapping_add(term(vault, tag, number));
-    })?;
-    Ok(sum)
-}
-
-/// A flipped bit can give a tag or a number any type.
-fn visit(db: &Connection, table: &str, mut visit: impl FnMut(&[u8], i64)) -> rusqlite::Result<()> {
-    let mut statement = db.prepare(&format!("SELECT tag, alert FROM {table}"))?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
-        let (tag, number) = (row.get_ref(0)?.as_blob(), row.get_ref(1)?.as_i64());
-        visit(tag.unwrap_or_default(), number.unwrap_or(i64::MAX));
+    fn alert_tag(&self, id: u64) -> Vec<u8> {
+        let first = self.tag("alert index", &id.to_be_bytes())[..16].to_vec();
+        (self.lineage.index_keys.iter()).fold(first, |tag, key| rehash(key, &tag))
     }
-    Ok(())
-}
-
-/// Only a damaged tag has another length.
-fn key(tag: &[u8]) -> Tag {
-    tag.try_into().unwrap_or_default()
-}
-
-/// Gives each copy the tags that only the other has.
-pub(super) fn unite(db: &Connection) -> rusqlite::Result<()> {
-    let [first, second] = TAG_TABLES;
-    db.execute_batch(&format!(
-        "INSERT OR IGNORE INTO {first} SELECT * FROM {second};
-         INSERT OR IGNORE INTO {second} SELECT * FROM {first}"
-    ))
-}
-
-fn overwrite(db: &Connection, from: &str, to: &str) -> rusqlite::Result<()> {
-    db.execute_batch(&format!(
-        "DELETE FROM {to}; INSERT OR IGNORE INTO {to} SELECT * FROM {from}"
-    ))
-}
-
-/// The number's complement is no row's place.
-fn term(vault: &Vault, tag: &[u8], number: i64) -> u64 {
-    vault.term(!number, tag)
 }

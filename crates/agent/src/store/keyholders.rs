@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::slots::{self, Recipient};
 use super::vault::{Key, Salt, Vault};
-use super::{Lock, Row, Store, Table, unless_damaged};
-use crate::error::Error;
+use super::{Lock, Store, Table, row};
+use crate::error::Result;
 
 /// Row 0 of its table is the keyholders.
 const UNLOCKS: u32 = 1;
@@ -70,13 +70,8 @@ pub struct Unlock {
 #[derive(Serialize, Deserialize)]
 struct Unlocks(Vec<Unlock>);
 
-impl Row for Keyholders {
-    const TABLE: Table = Table::Keyholders;
-}
-
-impl Row for Unlocks {
-    const TABLE: Table = Table::Keyholders;
-}
+row!(Keyholders, Keyholders);
+row!(Unlocks, Keyholders);
 
 impl Keyholder {
     pub fn can_unlock(&self) -> bool {
@@ -165,7 +160,7 @@ impl Keyholders {
     }
 
     /// Seals a new key for all who may unlock. Without the owner's `lock`, it takes her last.
-    pub(super) fn wrap(&mut self, vault: &Vault, lock: Option<&Lock>) -> Result<Vec<u8>, Error> {
+    pub(super) fn wrap(&mut self, vault: &Vault, lock: Option<&Lock>) -> Result<Vec<u8>> {
         self.is_key_due = false;
         match lock {
             Some(lock) if self.deputies.is_empty() => {
@@ -187,17 +182,17 @@ impl Keyholders {
 
 impl Store {
     /// If the row is damaged, there are no deputies.
-    pub fn keyholders(&self) -> Result<Keyholders, Error> {
+    pub fn keyholders(&self) -> Result<Keyholders> {
         Ok(self.stored_keyholders()?.unwrap_or_default())
     }
 
     /// `None` for a store that has never had any.
-    pub fn stored_keyholders(&self) -> Result<Option<Keyholders>, Error> {
-        Ok(unless_damaged(self.find(0))?.flatten())
+    pub fn stored_keyholders(&self) -> Result<Option<Keyholders>> {
+        self.sound(0)
     }
 
     /// For a state that may be from before a removal.
-    pub fn suspend_deputies(&self) -> Result<(), Error> {
+    pub fn suspend_deputies(&self) -> Result<()> {
         let Some(mut holders) = self.stored_keyholders()? else {
             return Ok(());
         };
@@ -210,12 +205,12 @@ impl Store {
     }
 
     /// Whether the file has slots, and no longer says whose.
-    pub(super) fn has_stray_slots(&self) -> Result<bool, Error> {
+    pub(super) fn has_stray_slots(&self) -> Result<bool> {
         Ok(slots::are_in(&self.wrapped_key()?) && self.keyholders()?.wrapped.is_none())
     }
 
     /// A full disk can leave it for another start.
-    pub(super) fn mend_slots(&self) -> Result<(), Error> {
+    pub(super) fn mend_slots(&self) -> Result<()> {
         if let Some(wrapped) = self.keyholders()?.wrapped {
             let sql = "UPDATE vault SET wrapped_key = ?1 WHERE wrapped_key IS NOT ?1";
             let _unwritten = self.write(&|db| db.execute(sql, [&wrapped]).map(drop));
@@ -224,13 +219,15 @@ impl Store {
     }
 
     /// The latest first.
-    pub fn unlocks(&self) -> Result<Vec<Unlock>, Error> {
-        let found = unless_damaged(self.find::<Unlocks>(UNLOCKS))?;
-        Ok(found.flatten().map(|it| it.0).unwrap_or_default())
+    pub fn unlocks(&self) -> Result<Vec<Unlock>> {
+        Ok(self
+            .sound::<Unlocks>(UNLOCKS)?
+            .map(|it| it.0)
+            .unwrap_or_default())
     }
 
     /// An agent that has never had a deputy keeps no such record.
-    pub fn note_unlock(&self, unlock: Unlock) -> Result<(), Error> {
+    pub fn note_unlock(&self, unlock: Unlock) -> Result<()> {
         if self.stored_keyholders()?.is_none() {
             return Ok(());
         }

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::stamp::{History, Stamps, Veil};
-use super::{Row, Store, Table};
-use crate::{Error, now_ms};
+use super::{Store, row};
+use crate::{Result, now_ms};
 
 /// Each mark costs a sync.
 const MARK_PAUSE: Duration = Duration::from_millis(500);
@@ -18,9 +18,7 @@ const REMEMBERED_MARKS: usize = 4096;
 #[derive(Serialize, Deserialize)]
 struct Mark(u64);
 
-impl Row for Mark {
-    const TABLE: Table = Table::Mark;
-}
+row!(Mark, Mark);
 
 /// Row 0 of its table is the mark, and row 1 the witness's.
 const CHANGE_OF_KEY: u32 = 2;
@@ -31,9 +29,7 @@ struct ChangeOfKey {
     earlier: Vec<Veil>,
 }
 
-impl Row for ChangeOfKey {
-    const TABLE: Table = Table::Mark;
-}
+row!(ChangeOfKey, Mark);
 
 impl Store {
     pub fn folder(&self) -> std::path::PathBuf {
@@ -41,7 +37,7 @@ impl Store {
     }
 
     /// From now on the store is in doubt until relays have been heard.
-    pub fn begin_stamps(&mut self) -> Result<Arc<Stamps>, Error> {
+    pub fn begin_stamps(&mut self) -> Result<Arc<Stamps>> {
         let found = super::unless_damaged(self.find::<Mark>(0))?;
         let mark = found.map_or_else(now_ms, |mark| mark.map_or(0, |it| it.0));
         let stamps = Stamps {
@@ -60,7 +56,7 @@ impl Store {
     }
 
     /// After a change of key, so that the old one reads no later mark.
-    pub(super) fn renew_veils(&self) -> Result<(), Error> {
+    pub(super) fn renew_veils(&self) -> Result<()> {
         if let Some(stamps) = &self.stamps {
             let veils = self.veils()?;
             *stamps.veils.lock() = veils;
@@ -69,9 +65,9 @@ impl Store {
     }
 
     /// One for each change of key, the latest last.
-    fn veils(&self) -> Result<Vec<Veil>, Error> {
-        let found = super::unless_damaged(self.find::<ChangeOfKey>(CHANGE_OF_KEY))?;
-        let Some(ChangeOfKey { mark, mut earlier }) = found.flatten() else {
+    fn veils(&self) -> Result<Vec<Veil>> {
+        let Some(ChangeOfKey { mark, mut earlier }) = self.sound::<ChangeOfKey>(CHANGE_OF_KEY)?
+        else {
             return Ok(Vec::new());
         };
         let key = self.key_for("stamp", &[]).into();
@@ -80,7 +76,7 @@ impl Store {
     }
 
     /// Takes a mark that no copy from before has. The store's own stays, since it may be in doubt.
-    pub(super) fn mark_change_of_key(&self) -> Result<(), Error> {
+    pub(super) fn mark_change_of_key(&self) -> Result<()> {
         let earlier = self.veils()?;
         let latest = self.marked_ms()?.max(earlier.last().map(|it| it.mark));
         let mark = latest.unwrap_or(0) + 1;
@@ -88,9 +84,8 @@ impl Store {
     }
 
     /// When the store was last known to have changed.
-    pub fn marked_ms(&self) -> Result<Option<u64>, Error> {
-        let found = super::unless_damaged(self.find::<Mark>(0))?;
-        Ok(found.flatten().map(|it| it.0))
+    pub fn marked_ms(&self) -> Result<Option<u64>> {
+        Ok(self.sound::<Mark>(0)?.map(|it| it.0))
     }
 
     /// Whether a later state of this store may exist, or is known to.
@@ -132,22 +127,19 @@ impl Store {
         !self.is_in_doubt() && self.history(|it| it.tried.is_none_or(is_due)) == Some(true)
     }
 
-    pub fn mark(&self) -> Result<(), Error> {
+    pub fn mark(&self) -> Result<()> {
         self.mark_after(|| Ok(()))
     }
 
     /// A transaction that takes the mark along, which saves that its own syncs.
-    pub fn marked_transaction(
-        &self,
-        work: impl FnOnce() -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    pub fn marked_transaction(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         match self.is_in_doubt() {
             true => self.transaction(work),
             false => self.mark_after(work),
         }
     }
 
-    fn mark_after(&self, work: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
+    fn mark_after(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
         let Some(mark) = self.history(|it| it.next()) else {
             return self.transaction(work);
         };
@@ -163,7 +155,7 @@ impl Store {
     }
 
     /// A review accounts for all that was lost before now.
-    pub fn write_off_losses(&self) -> Result<(), Error> {
+    pub fn write_off_losses(&self) -> Result<()> {
         self.mark()?;
         self.history(|it| {
             it.marks.drain(..it.marks.len() - 1);

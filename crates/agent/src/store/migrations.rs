@@ -5,10 +5,13 @@
 mod alerts;
 mod from_0_5;
 mod from_0_6;
+mod from_0_7;
+mod frozen;
 mod people;
 mod roles;
 mod rows;
 mod series;
+mod whole;
 
 use std::sync::Arc;
 
@@ -18,10 +21,11 @@ use rusqlite_migration::{HookResult, M, Migrations};
 
 use super::spares;
 use super::vault::{self, Vault};
-use crate::error::Error;
-use rows::{ALERTS, PEOPLE, rewrite};
+use crate::error::{Error, Result};
+use frozen::{ALERTS, PEOPLE};
+use rows::rewrite;
 
-pub(super) const LATEST: u32 = 13;
+pub(super) const LATEST: u32 = 14;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -35,8 +39,13 @@ const FORMAT_9: &str =
 ///
 /// Releases with one copy of the number wrote only 1, 2 and 5. Any other that is one bit from one of
 /// those is that one, damaged. Taken at its word, it would have the wrong steps rewrite every row.
-pub fn format(db: &Connection) -> Result<u32, Error> {
-    match (stated_format(db)?, spares::exist(db)?) {
+/// Likewise, 14 is one bit from three formats whose stores say what they are in their second copy.
+pub fn format(db: &Connection) -> Result<u32> {
+    let stated = match (stated_format(db)?, spares::format_before_14(db)) {
+        (14, Some(real @ (6 | 10 | 12))) => return Ok(real),
+        (stated, _) => stated,
+    };
+    match (stated, spares::exist(db)?) {
         (0, _) | (3, false) => Err(Error::Unreadable),
         (9, false) => Ok(1),
         (5, false) if db.table_exists(None, "open_alerts")? => Ok(1),
@@ -52,7 +61,7 @@ fn stated_format(db: &Connection) -> rusqlite::Result<u32> {
     db.pragma_query_value(None, "user_version", |row| row.get(0))
 }
 
-pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
+pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<()> {
     let stated = stated_format(db)?;
     if (1..=LATEST).contains(&stated) && format(db)? != stated {
         db.pragma_update(None, "user_version", format(db)?)?;
@@ -60,7 +69,7 @@ pub fn apply(db: &mut Connection, vault: &Arc<Vault>) -> Result<(), Error> {
     apply_through(db, vault, LATEST)
 }
 
-pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Result<(), Error> {
+pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Result<()> {
     let hook = |step: fn(&Transaction, &Vault) -> HookResult| {
         let vault = vault.clone();
         move |db: &Transaction| step(db, &vault)
@@ -79,6 +88,7 @@ pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Re
         M::up_with_hook("", hook(to_format_11)),
         M::up_with_hook("", hook(from_0_5::convert)),
         M::up_with_hook("", hook(from_0_6::convert)),
+        M::up_with_hook("", hook(from_0_7::convert)),
     ];
     let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
@@ -184,6 +194,26 @@ mod tests {
     fn a_flipped_bit_in_an_older_stores_format_changes_none_of_its_steps() {
         let converted = |stated| converted(5, stated).unwrap();
         assert_eq!([4, 7, 13].map(converted), [converted(5); 3]);
+    }
+
+    /// The format of a store with two copies of it, once `damage` is done.
+    fn format_after(real: u32, damage: &str) -> u32 {
+        let mut db = Connection::open_in_memory().unwrap();
+        apply_through(&mut db, &Vault::generate().into(), real).unwrap();
+        db.execute("INSERT INTO vault VALUES (x'00')", []).unwrap();
+        spares::complete(&db).unwrap();
+        db.execute_batch(damage).unwrap();
+        format(&db).unwrap()
+    }
+
+    #[test]
+    fn a_flipped_bit_between_12_and_14_is_put_right_in_either_copy() {
+        assert_eq!(format_after(12, "PRAGMA user_version = 14"), 12);
+        for bit in 0..7 {
+            let flip = format!("(format | {0}) - (format & {0})", 1 << bit);
+            let damage = format!("UPDATE spare_vault SET format = {flip}");
+            assert_eq!(format_after(14, &damage), 14);
+        }
     }
 
     #[test]

@@ -14,12 +14,10 @@ use std::ops::RangeInclusive;
 
 use rusqlite::Connection;
 
-use super::index::{Tag, Tags};
-use super::spares::{self, ROW_TABLES, Sound};
-use super::tally::{self, Tally};
-use super::vault::{self, Vault};
-use super::{Store, file, slots};
-use crate::error::Error;
+use super::spares::{self, ROW_TABLES};
+use super::tags::{Tag, Tags};
+use super::tally::Tally;
+use super::vault::Vault;
 
 /// By place.
 type Terms = BTreeMap<i64, u64>;
@@ -30,7 +28,7 @@ pub(super) struct Proof {
     pub tally: Tally,
     /// Otherwise the file is to be read again.
     pub is_current: bool,
-    tables: BTreeMap<u8, Terms>,
+    pub tables: BTreeMap<u8, Terms>,
     /// The index of alerts, once it has been read.
     pub tags: Option<Tags>,
     /// The terms and tags that the open transaction has replaced, and what it has added to the index's sum.
@@ -40,6 +38,14 @@ pub(super) struct Proof {
 }
 
 impl Proof {
+    pub fn new(tally: Tally) -> Self {
+        Self {
+            tally,
+            is_current: true,
+            ..Self::default()
+        }
+    }
+
     pub fn set_term(&mut self, place: i64, term: Option<u64>) {
         let old = self.replace(place, term);
         self.replaced.push((place, old));
@@ -115,157 +121,6 @@ impl Proof {
         };
         self.tally.replace(table, old, term);
         old
-    }
-}
-
-impl Store {
-    pub(super) fn read_tally(&self) -> Result<(), Error> {
-        self.read(|db| {
-            let mut proof = self.proof.borrow_mut();
-            if !proof.is_current {
-                *proof = Proof {
-                    tally: Tally::read(db, &self.vault, &proof.tally)?,
-                    is_current: true,
-                    ..Proof::default()
-                };
-            }
-            Ok(())
-        })
-    }
-
-    pub(super) fn prove(&self, table: u8) -> Result<(), Error> {
-        self.read_tally()?;
-        let mut proof = self.proof.borrow_mut();
-        if proof.tables.contains_key(&table) {
-            return Ok(());
-        }
-        let expected = proof.tally.sum(table);
-        let terms = self.read(|db| Ok(find_terms(db, &self.vault, table, expected)?))?;
-        let found = sum(terms.values().copied());
-        if found != expected {
-            proof.tally.is_lost = true;
-            proof.tally.replace(table, Some(expected), Some(found));
-        }
-        proof.tables.insert(table, terms);
-        Ok(())
-    }
-
-    pub(super) fn prove_all(&self) -> Result<(), Error> {
-        (1..=u8::MAX).try_for_each(|table| self.prove(table))
-    }
-
-    /// The row that has this term, or `None` if it is ruined. If the disk has since put an older one
-    /// in its place, the store must be proved again.
-    pub(super) fn true_row(&self, place: i64, term: u64) -> Result<Option<Sound>, Error> {
-        let open = |sealed: &[u8]| self.vault.open(&place.to_be_bytes(), sealed);
-        let is_true = |sealed: &[u8]| self.vault.term(place, sealed) == term;
-        let whole = |sealed: &[u8]| is_true(sealed).then(|| open(sealed))?;
-        self.read(|db| {
-            if let Some(sealed) = spares::copy(db, ROW_TABLES[0], place)?
-                && let Some(plain) = whole(&sealed)
-            {
-                return Ok(Some(Sound { sealed, plain }));
-            }
-            let copies = Vec::from_iter(spares::copies(db, place)?.into_iter().flatten());
-            let found = (copies.iter()).find_map(|it| Some((it.clone(), whole(it)?)));
-            match found.or_else(|| copies.iter().find_map(|it| vault::mend(it, whole))) {
-                Some((sealed, plain)) => {
-                    self.mend_later(place);
-                    Ok(Some(Sound { sealed, plain }))
-                }
-                None if copies.iter().any(|it| is_true(it) || open(it).is_none()) => Ok(None),
-                None => Err(Error::Unreadable),
-            }
-        })
-    }
-
-    /// A write in mid-scan could send a scan of a broken tree round for ever.
-    fn mend_later(&self, place: i64) {
-        if self.to_mend.borrow_mut().insert(place) {
-            self.note_mended();
-        }
-    }
-
-    /// Puts the true rows in both copies, where reads have found one wrong.
-    pub fn write_mended(&self) -> Result<(), Error> {
-        let places = self.to_mend.borrow().clone();
-        if places.is_empty() {
-            return Ok(());
-        }
-        self.prove_all()?;
-        self.transaction(|| {
-            places.into_iter().try_for_each(|place| {
-                let Some(term) = self.proof.borrow().term(place) else {
-                    // If that is the tally, the commit writes it again.
-                    return self.write(&|db| file::delete_rows(db, place..=place));
-                };
-                (self.true_row(place, term)?).map_or(Ok(()), |sound| {
-                    self.write(&|db| file::write_row(db, place, &sound.sealed))
-                })
-            })
-        })?;
-        self.to_mend.take();
-        Ok(())
-    }
-
-    /// Proves the whole store, and mends both copies unless the disk is full. It reads the whole file.
-    pub fn reconcile(&self) -> Result<(), Error> {
-        self.prove_all()?;
-        for place in self.read(|db| Ok(spares::differing(db)?))? {
-            let term = self.proof.borrow().term(place);
-            match term {
-                Some(term) if self.true_row(place, term)?.is_none() => {}
-                _ => self.mend_later(place),
-            }
-        }
-        self.reconcile_index()?;
-        self.mend_slots()?;
-        // The first copy of the key has opened the store. A stale second would open with an old passphrase.
-        let key = self.wrapped_key()?;
-        if slots::is_whole(&key) {
-            let sql = "UPDATE spare_vault SET wrapped_key = ?1 WHERE wrapped_key IS NOT ?1";
-            let _unwritten = self.write(&|db| db.execute(sql, [&key]).map(drop));
-        }
-        let _unwritten = self.write_mended();
-        self.fault().map_or(Ok(()), Err)
-    }
-
-    /// The places of the rows that neither open nor can be mended.
-    pub(super) fn ruined_places(&self) -> Result<Vec<i64>, Error> {
-        let mut ruined = Vec::new();
-        for table in 1..=u8::MAX {
-            self.scan_plain(table, 0, |place, plain| {
-                ruined.extend(plain.is_none().then_some(place));
-                std::ops::ControlFlow::Continue(())
-            })?;
-        }
-        Ok(ruined)
-    }
-
-    /// As far as the tables that have been used show. [`Self::reconcile`] uses them all.
-    pub fn has_lost_write(&self) -> Result<bool, Error> {
-        self.read_tally()?;
-        Ok(self.proof.borrow().tally.is_lost)
-    }
-
-    pub(super) fn note_lost_write(&self) -> Result<(), Error> {
-        self.read_tally()?;
-        self.proof.borrow_mut().tally.is_lost = true;
-        Ok(())
-    }
-
-    /// Once a review has been asked for. What was kept is the store from here on.
-    pub fn forget_lost_write(&self) -> Result<(), Error> {
-        self.prove_all()?;
-        self.proof.borrow_mut().tally.is_lost = false;
-        let written = self.write_tally();
-        self.proof.borrow_mut().tally.is_lost = written.is_err();
-        written
-    }
-
-    /// Makes a commit of a transaction that changes no row. The commit fills the tally in.
-    pub(super) fn write_tally(&self) -> Result<(), Error> {
-        self.write(&|db| file::write_row(db, tally::PLACE, &[]))
     }
 }
 

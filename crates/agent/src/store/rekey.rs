@@ -2,56 +2,16 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
-
-use super::index::TAG_TABLES;
 use super::keyholders::Keyholders;
+use super::lineage::{LINEAGE, NewKey, rehash};
+use super::tags::TAG_TABLES;
 use super::vault::{self, Vault};
-use super::{Lock, Row, Store, Table, file, spares};
-use crate::error::Error;
-
-/// Row 0 of its table is the device's key.
-pub(super) const LINEAGE: u32 = 1;
-
-/// What outlasts a change of key, since the values that were hashed are gone. It opens nothing.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Lineage {
-    /// `None` while the store has its first key.
-    tag_key: Option<Zeroizing<[u8; 32]>>,
-    /// The index of alerts is not sealed, so each change hashes it once more, with one of these.
-    index_keys: Vec<Zeroizing<[u8; 32]>>,
-}
-
-pub(super) struct NewKey {
-    vault: Arc<Vault>,
-    lineage: Lineage,
-    wrapped: Vec<u8>,
-}
-
-impl Row for Lineage {
-    const TABLE: Table = Table::Keys;
-}
+use super::{Lock, Store, file, spares};
+use crate::error::{Error, Result};
 
 impl Store {
-    /// A keyed hash that stays the same across restarts, restores and changes of key.
-    pub fn tag(&self, purpose: &str, value: &[u8]) -> [u8; 32] {
-        let key = self.lineage.tag_key.as_ref();
-        vault::tag(key.unwrap_or(self.vault.tag_key()), purpose, value)
-    }
-
-    /// A key that changes with the store's.
-    pub fn key_for(&self, purpose: &str, value: &[u8]) -> [u8; 32] {
-        self.vault.tag(purpose, value)
-    }
-
-    pub(super) fn alert_tag(&self, id: u64) -> Vec<u8> {
-        let first = self.tag("alert index", &id.to_be_bytes())[..16].to_vec();
-        (self.lineage.index_keys.iter()).fold(first, |tag, key| rehash(key, &tag))
-    }
-
     /// Gives the store a new key, which the owner's `lock` opens. Deputies keep their passphrases.
-    pub fn rekey(mut self, lock: &Lock) -> Result<Self, Error> {
+    pub fn rekey(mut self, lock: &Lock) -> Result<Self> {
         self.make_sound()?;
         self.change_key(self.stored_keyholders()?, Some(lock), |_| Ok(()))?;
         // Otherwise the next start does it.
@@ -60,7 +20,7 @@ impl Store {
     }
 
     /// If the list of deputies is lost, so that none could be removed, all are. It takes the owner's `lock`.
-    pub fn drop_stray_slots(&mut self, lock: &Lock) -> Result<(), Error> {
+    pub fn drop_stray_slots(&mut self, lock: &Lock) -> Result<()> {
         if lock.deputy().is_some() || !self.has_stray_slots()? {
             return Ok(());
         }
@@ -72,8 +32,8 @@ impl Store {
     pub fn rekey_for(
         &mut self,
         holders: Keyholders,
-        also: impl FnOnce(&Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        also: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
         // The disk may have lost a write since the store was proved, and new sums would hide that.
         let had_lost = self.has_lost_write()?;
         self.proof.borrow_mut().is_current = false;
@@ -86,7 +46,7 @@ impl Store {
     }
 
     /// Every row is about to be taken at its word.
-    fn make_sound(&self) -> Result<(), Error> {
+    fn make_sound(&self) -> Result<()> {
         self.check_structure()?;
         self.reconcile()?;
         self.write_mended()
@@ -96,8 +56,8 @@ impl Store {
         &mut self,
         mut holders: Option<Keyholders>,
         lock: Option<&Lock>,
-        also: impl FnOnce(&Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        also: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
         let (vault, index_key) = (Arc::new(Vault::generate()), vault::random_key());
         let mut lineage = self.lineage.clone();
         (lineage.tag_key).get_or_insert_with(|| self.vault.tag_key().clone());
@@ -137,7 +97,7 @@ impl Store {
     }
 
     /// After a fault, takes whichever key the file turns out to have.
-    pub(super) fn settle_key(&mut self) -> Result<(), Error> {
+    fn settle_key(&mut self) -> Result<()> {
         let Some(new) = &self.unsettled else {
             return Ok(());
         };
@@ -148,6 +108,12 @@ impl Store {
         self.unsettled = None;
         Ok(())
     }
+
+    /// Lifts the fault for an owner who reads everything again.
+    pub fn clear_fault(&mut self) {
+        self.lift_fault();
+        let _another_fault = self.settle_key();
+    }
 }
 
 /// A row that does not open stays as it is, and so is still reported.
@@ -156,11 +122,7 @@ fn reseal(db: &rusqlite::Connection, old: &Vault, new: &Vault) -> rusqlite::Resu
     let places = places.query_map([], |row| row.get(0))?;
     for place in places.collect::<Result<Vec<i64>, _>>()? {
         if let Some(sound) = spares::choose(old, place, &spares::copies(db, place)?) {
-            file::write_row(
-                db,
-                place,
-                &new.seal(&place.to_be_bytes(), sound.plain.to_vec()),
-            )?;
+            file::seal_row(db, new, place, sound.plain.to_vec())?;
         }
     }
     Ok(())
@@ -176,8 +138,4 @@ fn rehash_index(db: &rusqlite::Connection, table: &str, key: &[u8; 32]) -> rusql
     let mut insert = db.prepare(&format!("INSERT OR REPLACE INTO {table} VALUES (?, ?)"))?;
     (entries.iter())
         .try_for_each(|(tag, alert)| insert.execute((rehash(key, tag), alert)).map(drop))
-}
-
-fn rehash(key: &[u8; 32], tag: &[u8]) -> Vec<u8> {
-    vault::tag(key, "alert index", tag)[..16].to_vec()
 }

@@ -8,19 +8,20 @@ mod reach;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
 use rusqlite::Connection;
 
-use super::index::TAG_TABLES;
+use super::file::{is_sound, sound_table};
+use super::lineage::LINEAGE;
+use super::opening::{newest_key, wrapped_keys};
 use super::spares::{self, ROW_TABLES};
+use super::tags::TAG_TABLES;
 use super::vault::Vault;
-use super::{Lock, Store, file, migrations, rekey, slots, staging, tally};
-use crate::error::Error;
-pub(super) use first_page::check_first_page;
+use super::{Lock, Store, file, migrations, slots, staging, tally};
+use crate::error::{Error, Result};
 use reach::Copier;
 
 /// The first format that has a tally.
@@ -31,8 +32,8 @@ impl Store {
     pub fn salvage(
         dir: &Path,
         lock: &Lock,
-        adjust: impl FnOnce(&Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        adjust: impl FnOnce(&Self) -> Result<()>,
+    ) -> Result<()> {
         let path = file::find(dir)?;
         let (db, _copy) = first_page::most_readable(&path)?;
         let (vault, mut wrapped) = newest_key(&db, lock)?;
@@ -43,10 +44,7 @@ impl Store {
     }
 
     /// For a running agent that keeps failing to read part of its file. It refuses to lose a row.
-    pub fn rebuild(
-        &mut self,
-        adjust: impl FnOnce(&Self) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    pub fn rebuild(&mut self, adjust: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
         self.reconnect()?;
         self.clear_fault();
         if self.check_structure().is_ok() {
@@ -67,7 +65,7 @@ impl Store {
     }
 
     /// If it fails, so does every read and write, which must not go to a file that has lost its name.
-    fn reconnect(&mut self) -> Result<(), Error> {
+    fn reconnect(&mut self) -> Result<()> {
         self.db = Connection::open_in_memory()?;
         self.db = file::connect(&self.path)?;
         Ok(())
@@ -78,8 +76,8 @@ fn replace_file(
     old: &Connection,
     path: &Path,
     (vault, wrapped): (Arc<Vault>, &[u8]),
-    adjust: impl FnOnce(&Store) -> Result<(), Error>,
-) -> Result<(), Error> {
+    adjust: impl FnOnce(&Store) -> Result<()>,
+) -> Result<()> {
     let (dir, format) = (path.with_file_name("."), migrations::format(old)?);
     let copy = staging::stage(&dir)?;
     let mut db = file::connect(copy.path())?;
@@ -104,7 +102,7 @@ fn replace_file(
         new.note_lost_write()?;
     }
     new.reconcile()?;
-    new.lineage = new.find(rekey::LINEAGE)?.unwrap_or_default();
+    new.lineage = new.find(LINEAGE)?.unwrap_or_default();
     new.transaction(|| adjust(&new).and_then(|()| new.write_tally()))?;
     drop(new);
     copy.persist(path).map_err(|it| it.error)?;
@@ -112,12 +110,7 @@ fn replace_file(
 }
 
 /// A sound copy goes first, and fills the gaps in a broken one.
-fn copy_rows(
-    from: &Connection,
-    to: &Connection,
-    vault: &Vault,
-    tables: &[&str],
-) -> Result<(), Error> {
+fn copy_rows(from: &Connection, to: &Connection, vault: &Vault, tables: &[&str]) -> Result<()> {
     let mut tables = Vec::from_iter(tables.iter().map(|it| (*it, is_sound(from, it))));
     tables.sort_by_key(|(_, is_sound)| !is_sound);
     to.execute("DELETE FROM rows", [])?;
@@ -137,40 +130,7 @@ fn copy_rows(
     Ok(())
 }
 
-fn sound_table(db: &Connection) -> Option<&'static str> {
-    (ROW_TABLES.into_iter()).find(|table| is_sound(db, table))
-}
-
-/// SQLite's own check does not read the end of a long row.
-fn is_sound(db: &Connection, table: &str) -> bool {
-    let read_all = format!("SELECT max(sealed) FROM {table}");
-    file::check_integrity(db, table).is_ok() && db.query_row(&read_all, [], |_| Ok(())).is_ok()
-}
-
-/// Of the keys that `lock` opens in the two copies, that of the latest commit, and its copy.
-///
-/// A deputy whom either copy refuses is refused, since the other may be from before her removal.
-pub(super) fn newest_key(db: &Connection, lock: &Lock) -> Result<(Vault, Vec<u8>), Error> {
-    let (mut opened, mut failure) = (Vec::new(), Error::Unreadable);
-    for wrapped in wrapped_keys(db) {
-        match slots::unwrap(&wrapped, lock) {
-            Ok(vault) => opened.push((vault, wrapped)),
-            Err(wrong @ Error::WrongPassphrase) if lock.deputy().is_some() => return Err(wrong),
-            Err(wrong @ Error::WrongPassphrase) => failure = wrong,
-            Err(_) => {}
-        }
-    }
-    let age = |(vault, _): &(Vault, _)| Reverse(tally::last_commit(db, vault));
-    opened.into_iter().min_by_key(age).ok_or(failure)
-}
-
-pub(super) fn wrapped_keys(db: &Connection) -> impl Iterator<Item = Vec<u8>> {
-    ["vault", "spare_vault"].into_iter().filter_map(|table| {
-        (db.query_row(&format!("SELECT * FROM {table}"), [], |row| row.get(0))).ok()
-    })
-}
-
-fn copy_tags(from: &Connection, to: &Connection, table: &str) -> Result<(), Error> {
+fn copy_tags(from: &Connection, to: &Connection, table: &str) -> Result<()> {
     for order in ["ASC", "DESC"] {
         let mut statement = from.prepare(&format!("SELECT * FROM {table} ORDER BY tag {order}"))?;
         let tags = statement.query_map([], |row| <(Vec<u8>, i64)>::try_from(row))?;

@@ -7,7 +7,7 @@ use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use serde::{Deserialize, Serialize};
 
 use super::vault::{self, DAMAGED_KEY, Key, Lock, SALT_BYTES, Salt, Vault, WRAPPED_BYTES};
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 /// The salt, a one-time public key, and the sealed store key.
 const BODY_BYTES: usize = WRAPPED_BYTES + 32;
@@ -51,7 +51,7 @@ pub(super) fn is_whole(wrapped: &[u8]) -> bool {
 }
 
 /// Opens a wrapped key of either form.
-pub(super) fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Vault, Error> {
+pub(super) fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Vault> {
     let slots = match (wrapped.split_at_checked(SLOT_BYTES), lock.deputy()) {
         (None, None) => return Vault::unwrap(wrapped, lock),
         (None, Some(_)) => &[],

@@ -48,13 +48,19 @@ pub(super) fn complete(db: &Connection) -> rusqlite::Result<()> {
     transaction.commit()
 }
 
+/// From 14 on it is negated, so that no flipped bit makes it look like an older store's.
 pub(super) fn note_format(db: &Connection, format: u32) -> rusqlite::Result<()> {
+    let format = i64::from(format) * if format < 14 { 1 } else { -1 };
     let sql = "UPDATE spare_vault SET format = ?1 WHERE format != ?1";
     db.execute(sql, [format]).map(drop)
 }
 
 /// The second copy of the format's number.
 pub(super) fn format(db: &Connection) -> Option<u32> {
+    (db.query_row("SELECT abs(format) FROM spare_vault", [], |row| row.get(0))).ok()
+}
+
+pub(super) fn format_before_14(db: &Connection) -> Option<u32> {
     (db.query_row("SELECT format FROM spare_vault", [], |row| row.get(0))).ok()
 }
 
@@ -88,7 +94,10 @@ pub(super) fn visit(
     mut visit: impl FnMut(i64, &[u8]),
 ) -> rusqlite::Result<()> {
     let sql = format!("SELECT place, sealed FROM {copy} WHERE place BETWEEN ? AND ?");
-    let (mut statement, places) = (db.prepare_cached(&sql)?, super::places(table, 0..=u32::MAX));
+    let (mut statement, places) = (
+        db.prepare_cached(&sql)?,
+        super::table::places(table, 0..=u32::MAX),
+    );
     let mut rows = statement.query([places.start(), places.end()])?;
     while let Some(row) = rows.next()? {
         // A broken tree can give others too.

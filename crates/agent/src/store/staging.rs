@@ -81,10 +81,10 @@ pub fn save(bytes: &mut impl Read, path: &Path, overwrite: bool) -> io::Result<(
     let mut file = stage_locked(&folder)?;
     io::copy(bytes, &mut file)?;
     file.as_file().sync_all()?;
-    match overwrite {
-        true => file.persist(path)?,
-        false => file.persist_noclobber(path)?,
-    };
+    if !overwrite {
+        return files::name_new(file, path);
+    }
+    file.persist(path)?;
     File::open(folder)?.sync_all()
 }
 

@@ -9,7 +9,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::vault::Vault;
-use super::{file, index, spares};
+use super::{file, spares, tags};
 
 /// In no table, so that no sum covers it. It has two copies, like any row.
 pub(super) const PLACE: i64 = 0;
@@ -50,7 +50,7 @@ impl Tally {
 
     pub fn write(&self, db: &Connection, vault: &Vault) -> rusqlite::Result<()> {
         let plain = postcard::to_stdvec(self).expect("it is plain data");
-        file::write_row(db, PLACE, &vault.seal(&PLACE.to_be_bytes(), plain))?;
+        file::seal_row(db, vault, PLACE, plain)?;
         db.pragma_update(None, HEADER, self.header())
     }
 
@@ -62,7 +62,7 @@ impl Tally {
                 self.replace(table, None, Some(vault.term(place, sealed)));
             })?;
         }
-        self.index = index::sum(db, vault, index::TAG_TABLES[0])?;
+        self.index = tags::sum(db, vault, tags::TAG_TABLES[0])?;
         Ok(())
     }
 

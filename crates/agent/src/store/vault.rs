@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 /// The second recommended option of RFC 9106, section 4.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
@@ -57,7 +57,7 @@ impl Lock {
     }
 
     /// A passphrase that is being chosen.
-    pub fn new_passphrase(passphrase: &str) -> Result<Self, Error> {
+    pub fn new_passphrase(passphrase: &str) -> Result<Self> {
         Err(Error::Invalid(match passphrase.nfc().count() {
             ..MIN_PASSPHRASE_CHARS => {
                 format!("a passphrase needs at least {MIN_PASSPHRASE_CHARS} characters")
@@ -188,7 +188,7 @@ impl Vault {
         (wrapped.get(..WRAPPED_BYTES)).is_some_and(|body| with_checksum(body.into()) == wrapped)
     }
 
-    pub fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Self, Error> {
+    pub fn unwrap(wrapped: &[u8], lock: &Lock) -> Result<Self> {
         let checked = |bytes: &[u8]| {
             let body = bytes.get(..WRAPPED_BYTES)?.to_vec();
             // Format 1 has no checksum, and its key is needed to migrate it.

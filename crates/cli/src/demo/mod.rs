@@ -2,6 +2,7 @@
 //!
 //! After founding, every step is a command that a user could type.
 
+mod questions;
 mod relay_view;
 mod web;
 
@@ -17,17 +18,23 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use lantern_agent::http::Endpoint;
 use lantern_agent::{Agent, Lock};
-use lantern_cluster::{Cluster, Plan, catch_interrupts, folder};
+use lantern_cluster::{Cluster, Plan, catch_interrupts, folder, within};
 use lantern_federation::change::Reads;
 use lantern_phone::{Alert, Phone};
 use lantern_protocol::Directories;
+
+use self::questions::Questions;
 
 const MEMBERS: [&str; 3] = ["ada", "bashir", "chen"];
 const TEXT: &str = "The marshal is expected at 14 Alder Street at seven. Please come to the steps.";
 /// The demo's keys protect nothing, and are deleted with its folder.
 const PASSPHRASE: &str = "lantern demo passphrase";
+/// With much fewer, a whole page is smaller than an encrypted answer, and phones read that.
+const CHANNELS: u16 = 16;
 /// How long any one step may take.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long relays may take to write a question to disk.
+const STORING: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -36,7 +43,7 @@ pub struct Args {
     #[arg(long)]
     once: bool,
     /// Whom the federation's pace is sized for.
-    #[arg(long, default_value = "whole")]
+    #[arg(long, default_value = "light")]
     pace_for: Reads,
     /// The member's app, as `cargo run -p build-app` leaves it. It is served if it is there.
     #[arg(long, value_name = "FOLDER", default_value = "dist/app")]
@@ -58,7 +65,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (directories, mut served) = (folder::directories(root.path()), Ok(()));
     let plan = match args.pace_for {
         Reads::Whole => Plan::small(1),
-        Reads::Light => Plan::small(1).light(),
+        Reads::Light => Plan {
+            lanes: vec![CHANNELS],
+            ..Plan::small(1).light()
+        },
     };
     let cluster = Cluster::found_with(&lantern, root.path(), plan, |first| {
         served = (web.iter()).try_for_each(|it| it.serve(&args.app, &directories, first));
@@ -128,11 +138,15 @@ impl Demo<'_> {
         );
         view.print(alert.page)?;
         if directory.layout.is_some() {
-            println!(
-                "\n   At the light pace each column is a channel, and a phone gets two of each page. It asked for them\n   \
-                 in {0} shares, each to another relay, and only all {0} together could tell which they are.",
-                directory.fewest_colluders()
-            );
+            println!("\n5. What the relays know of the three phones' questions:\n");
+            let all =
+                || Some(Questions::read(&self.cluster)).filter(|it| it.count() >= MEMBERS.len());
+            match within(STORING, all) {
+                Some(questions) => questions.print(directory.settings.pace),
+                None => println!(
+                    "   They have stored none to show, as they do not on a disk with under 2 GiB free."
+                ),
+            }
         }
         if !once {
             self.invite_user()?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use lantern_federation::change::{Fit, Kbit, Recovery, Tuning};
+use lantern_federation::change::{Address, Kbit, Recovery, Tuning};
 use lantern_federation::request::read;
 use lantern_federation::{Change, Folder};
 use lantern_protocol::{OrganizerId, RelayId};
@@ -65,20 +65,16 @@ pub enum Command {
         /// Its uplink, if that differs from the federation's --fit-mbit.
         #[arg(long, value_name = "MBIT_PER_S")]
         uplink: Option<Kbit>,
+        /// Where browsers reach it. A new relay does not inherit the old one's.
+        #[arg(long, value_name = "URL")]
+        web_address: Option<Address>,
         #[command(flatten)]
         how: How,
     },
-    /// Change the pace or whom it is for, the selection, the budget, retention, a relay's uplink or the addresses for browsers.
+    /// Change the pace or whom it is for, the budget, retention, a relay's uplink or the addresses for browsers.
     Set {
         #[command(flatten)]
         tuning: Tuning,
-        #[command(flatten)]
-        how: How,
-    },
-    /// Move a federation of an earlier release to the current records. Upgrade phones, relays and agents first.
-    Upgrade {
-        #[command(flatten)]
-        fit: Fit,
         #[command(flatten)]
         how: How,
     },
@@ -149,10 +145,13 @@ impl Command {
                 relay,
                 request,
                 uplink,
+                web_address,
                 how,
-            } => (Change::ReplaceRelay(relay, read(&request)?, uplink), how),
+            } => (
+                Change::ReplaceRelay(relay, read(&request)?, uplink, web_address),
+                how,
+            ),
             Self::Set { tuning, how } => (Change::Set(tuning), how),
-            Self::Upgrade { fit, how } => (Change::Upgrade(fit), how),
             Self::Withdraw { version, how } => (Change::Withdraw(version), how),
             Self::RotateKey { how } => (Change::RotateKey, how),
             Self::RecoveryKey { file, present, how } => {
@@ -172,7 +171,7 @@ pub fn run(folder: &Folder, offline: bool, command: Command) -> Result<()> {
         let next = Change::Set(tuning.clone()).preview(&session.survey, how.delay_s)?;
         paces::compare(&next);
         let displaced = session.survey.directories.at(next.activation);
-        if let Err(unanswered) = tuning.check_retention(Some(displaced)) {
+        if let Err(unanswered) = tuning.check_retention(displaced) {
             // She may think for long, and a revocation must not wait for the folder.
             drop(session);
             tuning.retention_days = Some(paces::ask_retention(&next)?.ok_or(unanswered)?);

@@ -6,6 +6,7 @@ use lantern_protocol::costs::{self, DAY_S, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
 use lantern_protocol::sizing::MIN_COLUMNS;
 use lantern_protocol::{Directory, OrganizerEntry, egress, sizing};
+use lantern_subscription::encrypted::Cost;
 
 use super::{describe, paces};
 
@@ -37,8 +38,8 @@ pub fn print(directory: &Directory, members: Option<u64>) {
 pub fn print_fit(directory: &Directory) {
     let (settings, _) = &sizing::fitted(&directory.settings, &directory.relays);
     let is_light = directory.layout.is_some();
-    if let Some((filled, mbit)) = costs::uplink_filled(directory).zip(settings.uplink_mbit) {
-        let what = if is_light { "Light reads" } else { "Pages" };
+    if let Some((filled, mbit)) = Cost::uplink_filled(directory).zip(settings.uplink_mbit) {
+        let what = if is_light { "Phones' answers" } else { "Pages" };
         println!(
             "{what} fill {:.0}% of a relay's {mbit} Mbit/s.",
             filled * 100.0
@@ -123,8 +124,15 @@ fn print_row(what: &str, unit: &str, quiet: Option<f64>, peak: f64) {
 fn print_subscribing(directory: &Directory) {
     let settings = &directory.settings;
     let row = |what, unit, value| print_row(what, unit, None, value);
+    if let Some(encrypted) = Cost::of(directory, 1) {
+        row(
+            "A phone of one or two organizers",
+            "MB a day",
+            encrypted.bytes_a_day as f64 / 1e6,
+        );
+    }
     row(
-        "A phone of one or two organizers",
+        "Such a phone with light reads",
         "MB a day",
         costs::phone_bytes_a_day(settings) / 1e6,
     );
@@ -133,12 +141,19 @@ fn print_subscribing(directory: &Directory) {
         "MB a day",
         costs::whole_bytes_a_day(settings) / 1e6,
     );
-    if let Some(sent) = costs::relay_bytes_per_s(directory) {
+    if let Some(sent) = Cost::relay_bytes_per_s(directory) {
         row("A relay's uplink, with headers", "Mbit/s", sent * 8.0 / 1e6);
         row(
             "A relay's traffic, likewise",
             "GB a day",
             sent * DAY_S / 1e9,
+        );
+    }
+    if let Some(it) = Cost::of_relay(directory) {
+        row(
+            "A relay's memory for phones' questions",
+            "GB",
+            it.memory_bytes / 1e9,
         );
     }
     row(

@@ -151,7 +151,7 @@ fn layout(before: &Directory, after: &Directory) -> Vec<String> {
     let mut lines = Vec::new();
     if before.settings.pace_for != after.settings.pace_for {
         lines.push(format!(
-            "the {} pace gives way to the {} one; phones ask their members before, and each reads on once it has her word",
+            "the {} pace gives way to the {} one; phones ask their members before, unless they can read on with no more trust or data than she agreed to",
             pace_name(before),
             pace_name(after)
         ));
@@ -256,7 +256,6 @@ pub fn uplink(relay: &RelayEntry) -> String {
 fn settings(before: &Directory, after: &Directory) -> Vec<String> {
     let [was, is] = [before, after].map(|directory| {
         let mut settings = directory.settings.clone();
-        settings.selection = Some(directory.selection());
         // It has a line of its own.
         settings.pace_for = PaceFor::Whole;
         serde_json::to_value(settings).expect("settings are plain data")

@@ -32,10 +32,17 @@ pub fn run(
         confirm,
     }: Args,
 ) -> Result<()> {
+    let not_light = founding.settle_pace(folder);
     let first = preview(folder, &founding)?;
     paces::compare(&first);
-    if founding.tuning.check_retention(None).is_err() {
-        founding.tuning.retention_days = paces::ask_retention(&first)?;
+    if let Some(why) = not_light {
+        println!("This federation gets the whole pace, because {why}.\n");
+    }
+    if founding.check_retention(&first).is_err() {
+        founding.tuning.retention_days = match confirm.yes {
+            true => Some(0),
+            false => paces::ask_retention(&first)?,
+        };
     }
     let directory = found(folder, &founding, |doubts| confirm.despite(doubts))?;
     println!("Signed {}.", folder.path(1).display());

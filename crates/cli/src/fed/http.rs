@@ -4,12 +4,13 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
 
-use lantern_federation::network::{Connection, Network, Report, Unheard};
+use lantern_federation::network::{Connection, Network, Report, Site, Unheard};
 use lantern_phone::Client;
 use lantern_protocol::{
     Bucket, CertifiedPage, LastContact, PageNumber, Pass, PublicKey, RelayEntry, SignedDirectory,
     clock,
 };
+use lantern_relay::visit;
 
 use crate::terminal::plain;
 
@@ -35,6 +36,14 @@ impl Network for Http {
         std::thread::scope(|scope| {
             (0..count).for_each(|index| _ = scope.spawn(move || job(index)))
         });
+    }
+
+    fn visit(&self, url: &str, site: Site) -> Result<(), Unheard> {
+        let outcome = match site {
+            Site::Relay(id) => visit::relay(id, url, None),
+            Site::App(first) => visit::app(url, first),
+        };
+        outcome.map_err(|error| unheard(format!("{error:#}")))
     }
 
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {

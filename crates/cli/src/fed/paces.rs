@@ -7,13 +7,14 @@ use lantern_federation::change::both_paces;
 use lantern_protocol::Directory;
 use lantern_protocol::costs::{self, Waits};
 use lantern_protocol::egress::{AgentTraffic, figure};
+use lantern_subscription::encrypted::Cost;
 
 use super::describe;
 
 /// A row's cell, if the directory says enough.
 type Cell = fn(&Directory) -> Option<String>;
 
-const ROWS: [(&str, Cell); 9] = [
+const ROWS: [(&str, Cell); 11] = [
     ("A page", |it| {
         let (columns, gap) = (it.settings.pace, seconds(costs::page_ms(&it.settings)));
         Some(format!("{columns} columns every {gap}"))
@@ -26,21 +27,30 @@ const ROWS: [(&str, Cell); 9] = [
         Some(seconds(Waits::of(it).roster_ms))
     }),
     ("A phone reads", |it| {
+        let whole = costs::whole_bytes_a_day(&it.settings);
+        let bytes = Cost::of(it, 1).map_or(whole, |it| it.bytes_a_day as f64);
+        Some(format!("{} MB a day", figure(bytes / 1e6)))
+    }),
+    ("The same, if it saves data", |it| {
         let bytes = costs::phone_bytes_a_day(&it.settings);
         Some(format!("{} MB a day", figure(bytes / 1e6)))
     }),
     ("A relay's uplink", |it| {
         Some(format!(
             "{} Mbit/s",
-            figure(costs::relay_bytes_per_s(it)? * 8e-6)
+            figure(Cost::relay_bytes_per_s(it)? * 8e-6)
         ))
     }),
     ("Of what the links carry, that is", |it| {
-        Some(format!("{:.0}%", costs::uplink_filled(it)? * 100.0))
+        Some(format!("{:.0}%", Cost::uplink_filled(it)? * 100.0))
     }),
     ("A relay's disk grows by", |it| {
         let bytes = costs::disk_bytes_a_day(it, it.settings.pace);
         Some(format!("{} GB a day", figure(bytes / 1e9)))
+    }),
+    ("Its memory for phones' questions", |it| {
+        let needed = Cost::of_relay(it).map(|it| format!("{} GB", figure(it.memory_bytes / 1e9)));
+        needed.or(Some("none".into()))
     }),
     ("The largest agent's upload", |it| {
         let uploads = it
@@ -103,11 +113,11 @@ pub fn print_what_shows(light: &Directory) {
         );
     }
     println!(
-        "At the light pace, {count} of this federation's {} relays would have to collude:
-  - Any {count} of a bucket's {replicas} replicas, acting together, learn which organizers and channels each phone there
-    follows. That can track a member of several organizers across addresses. If they also receive an alert to a
-    whole group, they learn which addresses probably got it too. They cannot tell any other alert from cover.
-  - Whoever holds the federation's key can appoint such a majority. Fewer learn nothing of who notified whom or when.
+        "At the light pace phones read encrypted, so all relays together do not learn which organizers a phone follows. But:
+  - If the two relays that answer a phone both lie, they can withhold an alert. They cannot forge one.
+  - A member may choose light reads, to save data. Then {count} of this federation's {} relays would have to collude:
+    any {count} of her bucket's {replicas} replicas together learn which organizers and channels she follows. Whoever
+    holds the federation's key can appoint such a majority.
   - The network, or a relay, can see that a phone follows more than two organizers, and about how many.
   - A recipient's wait tells her that others in her channel, of up to about {} people, were sent something.",
         light.relays.len(),

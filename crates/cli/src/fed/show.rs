@@ -2,14 +2,11 @@
 
 use anyhow::Result;
 use lantern_federation::{Folder, Network, Survey, ids, sync};
-use lantern_protocol::{Directory, RelayId, committee, sizing};
+use lantern_protocol::{Directory, RelayId, old};
 
 use super::http::Http;
 use super::{cost, describe};
 use crate::terminal::{plain, time};
-
-pub const UPGRADE_NOTICE: &str = "Careful: this federation has an earlier release's format, so upgraded \
-    agents hold their alerts. Once phones, relays and agents are upgraded, run `lantern fed upgrade`.";
 
 pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
     let held = folder.directories()?;
@@ -26,7 +23,7 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
 
     let timeline = Vec::from_iter(public.current_and_coming(survey.now_ms()));
     list(timeline[0]);
-    if !timeline[0].is_on_a_committee() {
+    if !timeline[0].settings.has_old_records() {
         cost::print(timeline[0], members);
     }
     for [before, planned] in timeline.array_windows() {
@@ -41,11 +38,8 @@ pub fn run(folder: &Folder, offline: bool, members: Option<u64>) -> Result<()> {
         );
         describe::print_version(directories, signed.version);
     }
-    if timeline[timeline.len() - 1].settings.record_format < sizing::FORMAT {
-        println!("\n{UPGRADE_NOTICE}");
-    }
-    if timeline[timeline.len() - 1].is_on_a_committee() {
-        println!("\nCareful: {}.", committee::RETIRED);
+    if timeline[timeline.len() - 1].settings.has_old_records() {
+        println!("\nCareful: {}.", old::UPGRADE_STEP);
     }
     if let Some(stale) = sync::staleness(&held, directories) {
         println!("\nThis is what the relays hold. Careful: {stale}.");

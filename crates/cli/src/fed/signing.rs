@@ -93,6 +93,10 @@ fn print_remark(remark: &Remark, survey: &Survey) {
         Remark::RestartRelay(relay) => println!(
             "Relay {relay} takes its new ports by itself when the change takes effect. If it moves to another machine, or is told where to listen, its volunteer must restart it then."
         ),
+        Remark::NoWebAddress(relay) => println!(
+            "Careful: relay {relay} has no web address, so the member's app cannot reach it. Give it one with \
+             `lantern fed set --web-address {relay}=URL`."
+        ),
         Remark::KeepRunning(relay) => {
             println!("Keep relay {relay} running until `lantern fed rebalance` has finished.")
         }
@@ -112,19 +116,6 @@ fn print_remark(remark: &Remark, survey: &Survey) {
              --back-to {back_to} --list-again {id}.",
             terminal::plain(name)
         ),
-        Remark::EstimatedLanes(unsure) => {
-            println!(
-                "The directory lists no roster sizes, so these lanes are estimates. To make an organizer's exact, she stops her \
-             agent, runs `lantern org request --name NAME --roster N` and starts it again, and you pass that file to \
-             `lantern fed resize-organizer ID`."
-            );
-            if !unsure.is_empty() {
-                println!(
-                    "Do that for organizers {}. They had the most lanes that anyone could, so their rosters may be several times larger or smaller than estimated.",
-                    ids(unsure)
-                );
-            }
-        }
         Remark::EstimatedRosters(organizers) => println!(
             "Organizers {} were listed with no roster size, so their channels were estimated from their lanes. \
              To give one hers exactly, pass a new request of hers to `lantern fed resize-organizer ID`.",

@@ -7,7 +7,6 @@ use lantern_federation::health::Health;
 use lantern_federation::{Folder, ids};
 
 use super::http::Http;
-use super::show::UPGRADE_NOTICE;
 use crate::terminal::{plain, time};
 
 #[derive(clap::Args)]
@@ -98,7 +97,7 @@ fn print(health: &Health) {
         );
     }
     if health.has_old_records {
-        println!("\n{UPGRADE_NOTICE}");
+        println!("\nCareful: {}.", lantern_protocol::old::UPGRADE_STEP);
     }
 }
 

@@ -6,6 +6,7 @@ mod set;
 mod show;
 mod way_back;
 mod who;
+mod whom;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
-use lantern_phone::{Choice, EntryId, Error, Member, Phone};
+use lantern_phone::{EntryId, Error, Member, Phone};
 use lantern_protocol::founding::address::app_of_link;
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
@@ -23,6 +24,7 @@ use run::{NOT_CURRENT, Run};
 use set::Set;
 use way_back::WayBack;
 use who::Answer;
+use whom::Whom;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,9 +55,8 @@ enum Command {
         invitation: Vec<String>,
         #[command(flatten)]
         who: Answer,
-        /// At the light pace, read every channel. That trusts nobody, and takes far more data.
-        #[arg(long)]
-        whole_reads: bool,
+        #[command(flatten)]
+        reads: pace::Joining,
         #[command(flatten)]
         way: WayBack,
     },
@@ -72,34 +73,43 @@ enum Command {
     /// Follow the bucket and print alerts as they arrive.
     Run(Run),
     /// Print every alert, newest first.
-    Inbox,
+    Inbox {
+        /// Print those that came during a block instead.
+        #[arg(long)]
+        blocked: bool,
+    },
     /// Say whether the phone is current and enrolled. Exits with 3 if it is not.
     Status,
     /// Answer a change of the federation's pace, or change how this phone reads at the light pace.
     Agree { way: pace::Way },
-    /// Be warned when an organizer's computer is off. For the organizer herself, or a colleague.
+    /// Have this phone warn when an organizer's computer is off. For the organizer herself, or a colleague.
     Watch { organizer: OrganizerId },
     /// Stop those warnings.
     Unwatch { organizer: OrganizerId },
-    /// Skip the alerts that an organizer sends from now on. She cannot tell.
+    /// Keep an organizer's alerts out of the inbox. `inbox --blocked` has them, and she cannot tell.
     Block(Blocker),
     /// Show an organizer's alerts again from now on.
     Unblock(Blocker),
     /// Leave an organizer, post the code that marks you as opted out, and print it.
     Leave {
         organizer: OrganizerId,
-        /// Only this one of the people who share the phone, by the number that `status` gives.
-        #[arg(long, value_name = "N")]
-        enrolment: Option<u32>,
+        #[command(flatten)]
+        whom: Whom,
         #[command(flatten)]
         way: WayBack,
     },
     /// Erase alerts from this phone, by the ids that `inbox` gives.
     Delete {
-        #[arg(required_unless_present = "all")]
+        #[arg(required_unless_present_any = ["all", "blocked"], conflicts_with_all = ["all", "blocked", "Whom"])]
         ids: Vec<EntryId>,
-        #[arg(long, conflicts_with = "ids")]
+        /// Erase all, with those that came during a block.
+        #[arg(long)]
         all: bool,
+        /// Erase just those that came during a block.
+        #[arg(long)]
+        blocked: bool,
+        #[command(flatten)]
+        whom: Whom,
     },
     /// Mute alerts, set quiet hours, delete old alerts or use a proxy. Prints what is set.
     Set(Set),
@@ -115,17 +125,14 @@ enum Command {
 #[derive(clap::Args)]
 struct Blocker {
     organizer: OrganizerId,
-    /// Only for this one of the people who share the phone, by the number that `status` gives.
-    #[arg(long, value_name = "N")]
-    enrolment: Option<u32>,
+    #[command(flatten)]
+    whom: Whom,
 }
 
 impl Blocker {
-    fn set_blocked(&self, phone: &mut Phone, blocked: bool) -> Result<(), Error> {
-        match self.enrolment {
-            Some(enrolment) => phone.set_blocked_for(self.organizer, enrolment, blocked),
-            None => phone.set_blocked(self.organizer, blocked),
-        }
+    fn set_blocked(&self, phone: &mut Phone, blocked: bool) -> anyhow::Result<()> {
+        eprintln!("{}", self.whom.set_blocked(phone, self.organizer, blocked)?);
+        Ok(())
     }
 }
 
@@ -136,12 +143,12 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             federation,
             invitation,
             who,
-            whole_reads,
+            reads,
             way,
         } => {
             let text = invitation.join(" ");
             let invitation = text.parse().map_err(Error::Invitation)?;
-            let mut phone = open_to_join(
+            let (mut phone, date_ms) = open_to_join(
                 &dir,
                 federation.as_deref(),
                 app_of_link(&text),
@@ -149,14 +156,14 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
                 &way,
             )?;
             let who = who.or_ask(&phone.candidates(&invitation), json)?;
-            if whole_reads {
-                phone.agree(Choice::WholeReads)?;
-            }
+            reads.choice().map_or(Ok(()), |it| phone.agree(it))?;
             pace::tell(&phone.pace_with(invitation.organizer()));
             way.choose(&mut phone)?;
             let joined = phone.join_as(&invitation, who)?;
             let posted = way_back::post(&mut phone, [joined.reply.to_string()])[0];
             show::joined(out, &joined, posted, &phone.status().pace, json)?;
+            // She has joined, even if this cannot be stored.
+            _ = date_ms.map(|it| phone.date_join(it));
         }
         Command::Identify {
             organizer,
@@ -164,8 +171,17 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             who,
         } => open()?.identify(organizer, enrolment, who.given().context("give an answer")?)?,
         Command::Run(run) => return run.follow(&dir, json),
-        Command::Inbox if json => show::json(out, &open()?.inbox())?,
-        Command::Inbox => show::inbox(out, &open()?)?,
+        Command::Inbox { blocked } => {
+            let phone = open()?;
+            let entries = match blocked {
+                true => phone.blocked_alerts(),
+                false => phone.inbox(),
+            };
+            match json {
+                true => show::json(out, &entries)?,
+                false => show::inbox(out, &phone.status(), &entries)?,
+            }
+        }
         Command::Status => {
             let phone = open()?;
             let (status, postings) = (phone.status(), phone.postings());
@@ -191,27 +207,30 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         Command::Unblock(who) => who.set_blocked(&mut open()?, false)?,
         Command::Leave {
             organizer,
-            enrolment,
+            whom,
             way,
         } => {
             let mut phone = open()?;
             way.choose(&mut phone)?;
-            let left = phone.leave(organizer, enrolment)?;
+            let left = whom.leave(&mut phone, organizer)?;
             let posted = way_back::post(&mut phone, left.iter().map(|it| it.code.clone()));
-            show::left(out, &left, &posted, json)?;
+            show::left(out, &left, &posted, phone.status().shared, json)?;
             if !json && !left.is_empty() {
                 show::staying(&phone, organizer);
             }
         }
-        Command::Delete { mut ids, all } => {
+        Command::Delete {
+            mut ids,
+            all,
+            blocked,
+            whom,
+        } => {
             let mut phone = open()?;
-            ids.extend(
-                phone
-                    .inbox()
-                    .iter()
-                    .filter(|_| all)
-                    .map(|it| it.alert.entry_id()),
-            );
+            if ids.is_empty() {
+                let mut entries = phone.blocked_alerts();
+                entries.extend(phone.inbox().into_iter().filter(|_| all && !blocked));
+                ids = whom.select(&phone, &entries)?;
+            }
             let deleted = json!({ "deleted": phone.delete(&ids)? });
             answer(&deleted, json, |it| format!("Deleted: {}.", it["deleted"]))?;
         }
@@ -224,6 +243,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
                 |it: &Value| format!("The phone has directory {}.", it["directory_version"]);
             answer(&held, json, describe)?;
             (phone.status().pace.question).inspect(|it| eprintln!("{}", pace::question(it)));
+            (phone.status().pace.notice).inspect(|it| eprintln!("{}", pace::notice(it)));
         }
         Command::Evidence { out } => write_evidence(&open()?, &out)?,
     }
@@ -236,17 +256,18 @@ fn open_to_join(
     app: Option<String>,
     invitation: &Invitation,
     way: &WayBack,
-) -> anyhow::Result<Phone> {
+) -> anyhow::Result<(Phone, Option<u64>)> {
     let mut held = match Phone::open(dir) {
         Err(Error::NoPhone(_)) => None,
         phone => Some(phone?),
     };
     // A join by hand asks nobody.
     held.iter_mut().try_for_each(|it| way.choose(it))?;
-    let directories = match (federation, app) {
-        (Some(folder), _) => Some(DirectoryStore::new(folder).load()?),
-        (None, Some(app)) => Phone::look_up(held.as_ref(), invitation, &app)?,
-        (None, None) => None,
+    let (directories, date_ms) = match (federation, app) {
+        (Some(folder), _) => (Some(DirectoryStore::new(folder).load()?), None),
+        (None, Some(app)) => Phone::look_up(held.as_ref(), invitation, &app)?
+            .map_or((None, None), |it| (Some(it.directories), it.date_ms)),
+        (None, None) => (None, None),
     };
     let mut phone = match held {
         None => {
@@ -260,7 +281,7 @@ fn open_to_join(
         Some(phone) => phone,
     };
     directories.map_or(Ok(()), |newer| phone.add_directories(&newer))?;
-    Ok(phone)
+    Ok((phone, date_ms))
 }
 
 fn write_evidence(phone: &Phone, folder: &Path) -> anyhow::Result<()> {

@@ -6,6 +6,8 @@ use crate::terminal::time;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Way {
+    /// At the light pace, read only your organizers' channels. No relay learns which, but two liars can withhold an alert.
+    EncryptedReads,
     /// At the light pace, read only your organizers' channels. It trusts a majority of your bucket's relays.
     LightReads,
     /// At the light pace, read every channel. It trusts nobody, and takes far more data.
@@ -17,6 +19,7 @@ pub enum Way {
 impl From<Way> for Choice {
     fn from(way: Way) -> Self {
         match way {
+            Way::EncryptedReads => Self::EncryptedReads,
             Way::LightReads => Self::LightReads,
             Way::WholeReads => Self::WholeReads,
             Way::WholePace => Self::WholePace,
@@ -24,19 +27,32 @@ impl From<Way> for Choice {
     }
 }
 
-/// Tells one who is joining what that agrees to, and how to refuse. The default pace needs no telling.
+/// The way that one who is joining may name.
+#[derive(clap::Args)]
+#[group(multiple = false)]
+pub struct Joining {
+    /// At the light pace, save data. A majority of your bucket's relays could then learn whom you follow.
+    #[arg(long)]
+    light_reads: bool,
+    /// At the light pace, read every channel. That trusts nobody, and takes far more data.
+    #[arg(long)]
+    whole_reads: bool,
+}
+
+impl Joining {
+    pub fn choice(&self) -> Option<Choice> {
+        let light = self.light_reads.then_some(Choice::LightReads);
+        light.or(self.whole_reads.then_some(Choice::WholeReads))
+    }
+}
+
+/// Tells one who is joining what that agrees to, and what else she can have. The whole pace has no choices.
 pub fn tell(status: &PaceStatus) {
     let others = [status.next, status.earlier, status.question]
         .into_iter()
         .flatten();
-    let mut paces = others.chain([status.now]);
-    if paces.clone().count() > 1 || status.now.light.is_some() {
+    if others.count() > 0 || status.now.light.is_some() {
         all(status).iter().for_each(|it| eprintln!("{it}"));
-    }
-    if paces.any(|it| it.choice == Some(Choice::LightReads)) {
-        eprintln!(
-            "To refuse light reads, run `lantern member agree whole-reads` before `lantern member run`."
-        );
     }
 }
 
@@ -44,6 +60,7 @@ pub fn tell(status: &PaceStatus) {
 pub fn all(status: &PaceStatus) -> Vec<String> {
     let mut lines = agreed(status);
     lines.extend(status.question.as_ref().map(question));
+    lines.extend(status.notice.as_ref().map(notice));
     lines
 }
 
@@ -65,14 +82,10 @@ pub fn agreed(status: &PaceStatus) -> Vec<String> {
             )
         }));
     let describe = |(start, pace): (String, &Pace)| {
-        Some(match pace.choice? {
-            Choice::LightReads => format!(
-                "{start} {}\n`lantern member agree whole-reads` trusts nobody, and takes {}.",
-                light(pace)?,
-                data(pace.whole_bytes_a_day)
-            ),
-            Choice::WholePace | Choice::WholeReads => format!("{start} {}", whole(pace)),
-        })
+        let choice = pace.choice?;
+        let others = (choices_at(pace).iter()).filter(|it| **it != choice);
+        let others = others.filter_map(|it| Some(format!("\n{}", answer(pace, *it)?)));
+        Some(format!("{start} {}", terms(pace, choice)?) + &String::from_iter(others))
     };
     paces.filter_map(describe).collect()
 }
@@ -91,15 +104,80 @@ pub fn question(pace: &Pace) -> String {
     };
     let news = match pace.behind_cache {
         true => {
-            news + " A cache cannot serve light reads. Run without `--cache`, or agree to whole reads."
+            news + " A cache cannot serve light reads or encrypted ones. Run without `--cache`, or agree to whole reads."
         }
         false => news,
     };
-    let answer = |way, what| format!("\n  `lantern member agree {way}` reads {what}");
-    match light(pace) {
-        Some(light) => news + &answer("light-reads", light) + &answer("whole-reads", whole(pace)),
-        None => news + &answer("whole-pace", whole(pace)),
+    news + &answers(pace)
+}
+
+pub fn notice(pace: &Pace) -> String {
+    let from = time(pace.from_ms);
+    let news = match pace.has_begun {
+        true if pace.has_ended => {
+            "some earlier pages are at another pace. Of those, it reads".into()
+        }
+        true => format!("the way that this phone reads changed at {from}. It now reads"),
+        false => format!("the way that this phone reads changes at {from}. From then on, it reads"),
+    };
+    let terms = pace.choice.and_then(|it| terms(pace, it));
+    format!(
+        "NOTE: {news} {} Your word covers that data, so no alert waits for you. To end this note, choose a way:{}",
+        terms.unwrap_or_default(),
+        answers(pace)
+    )
+}
+
+fn choices_at(pace: &Pace) -> &'static [Choice] {
+    match pace.light {
+        Some(_) => &[
+            Choice::EncryptedReads,
+            Choice::LightReads,
+            Choice::WholeReads,
+        ],
+        None => &[Choice::WholePace],
     }
+}
+
+fn answers(pace: &Pace) -> String {
+    let lines = choices_at(pace).iter().filter_map(|it| answer(pace, *it));
+    lines.map(|it| format!("\n{it}")).collect()
+}
+
+fn answer(pace: &Pace, choice: Choice) -> Option<String> {
+    let way = match choice {
+        Choice::EncryptedReads => "encrypted-reads",
+        Choice::LightReads => "light-reads",
+        Choice::WholeReads => "whole-reads",
+        Choice::WholePace => "whole-pace",
+    };
+    Some(format!(
+        "  `lantern member agree {way}` reads {}",
+        terms(pace, choice)?
+    ))
+}
+
+/// `None` if that pace does not offer it.
+fn terms(pace: &Pace, choice: Choice) -> Option<String> {
+    match choice {
+        Choice::EncryptedReads => encrypted(pace),
+        Choice::LightReads => light(pace),
+        Choice::WholePace | Choice::WholeReads => Some(whole(pace)),
+    }
+}
+
+fn encrypted(pace: &Pace) -> Option<String> {
+    let (terms, data) = pace.encrypted.map(|it| (it, data(it.bytes_a_day)))?;
+    let what = match terms.reads_whole {
+        true => format!(
+            "the whole bucket, on {data}, until the federation is so large that an encrypted question saves data"
+        ),
+        false => format!("only your organizers' channels, by an encrypted question, on {data}"),
+    };
+    Some(format!(
+        "{what}. No relay learns which organizers you follow, nor do all together. \
+         If both of the two relays that answer your question lie, they can withhold an alert."
+    ))
 }
 
 fn light(pace: &Pace) -> Option<String> {

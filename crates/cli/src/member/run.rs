@@ -31,11 +31,6 @@ pub struct Run {
     /// Seconds between the simulated wake-up pushes of `--reads doze` and `light-doze`.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     wake_every: u64,
-    /// Ignored, like the next. A phone that is started as under release 0.5.0 must go on running.
-    #[arg(long, hide = true)]
-    tick_ms: Option<u64>,
-    #[arg(long, hide = true)]
-    columns: Option<u8>,
     /// Stop once the phone is current. Exits with 3 if it is cut off instead.
     #[arg(long)]
     once: bool,
@@ -44,10 +39,8 @@ pub struct Run {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Mode {
     /// Get each page as it is published. At the light pace, `agree` decides whether it is read whole.
+    #[value(alias = "whole")]
     Stream,
-    /// Its earlier name.
-    #[value(hide = true)]
-    Whole,
     /// Ask for the whole bucket page by page.
     Poll,
     /// Read only at each wake-up.
@@ -63,9 +56,11 @@ impl Run {
         let (reads, cache) = (self.reads(), self.cache);
         let mut phone = Phone::open(dir)?;
         let agreed = phone.status().pace;
-        if let (Some(Mode::Whole | Mode::Poll), Some(Choice::LightReads))
-        | (Some(Mode::Light | Mode::LightDoze), Some(Choice::WholeReads)) =
-            (self.reads, agreed.now.choice)
+        if let (Some(Mode::Poll), Some(Choice::LightReads | Choice::EncryptedReads))
+        | (
+            Some(Mode::Light | Mode::LightDoze),
+            Some(Choice::WholeReads | Choice::EncryptedReads),
+        ) = (self.reads, agreed.now.choice)
         {
             eprintln!("At the light pace, --reads says only when to read.");
             pace::agreed(&agreed)
@@ -124,7 +119,7 @@ impl Run {
         let every = Duration::from_secs(self.wake_every);
         match self.reads {
             None if self.cache.is_some() => Reads::Poll,
-            None | Some(Mode::Stream | Mode::Whole) => Reads::Stream,
+            None | Some(Mode::Stream) => Reads::Stream,
             Some(Mode::Poll) => Reads::Poll,
             Some(Mode::Doze) => Reads::Doze { every },
             Some(Mode::Light) => Reads::Light(Light::default()),

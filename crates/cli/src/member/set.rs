@@ -49,6 +49,9 @@ impl Set {
                 set.proxy = proxy;
             }
         })?;
+        if !json && phone.status().shared {
+            eprintln!("These settings are for everyone who shares this phone.");
+        }
         let set = phone.preferences();
         let proxy = set.proxy.as_deref().map(Proxy::from_str).transpose()?;
         let fields = json!({

@@ -93,6 +93,7 @@ fn event_json(event: &Event) -> Value {
             "watched": watched,
         }),
         Event::PaceQuestion(pace) => json!({ "event": "pace_question", "pace": pace }),
+        Event::PaceNotice(pace) => json!({ "event": "pace_notice", "pace": pace }),
         Event::CannotStore { cause } => json!({ "event": "cannot_store", "cause": cause }),
         Event::Stored => json!({ "event": "stored" }),
         Event::WrongClock { ahead_ms } => json!({ "event": "wrong_clock", "ahead_ms": ahead_ms }),
@@ -169,6 +170,10 @@ impl Events {
         match event {
             _ if self.json => json(out, &event_json(event)),
             Event::Shown(entry) => alert(out, entry),
+            Event::Silent(entry) if entry.repeat => {
+                let name = plain(&entry.alert.organizer_name);
+                writeln!(out, "The same alert has also come from {name}.")
+            }
             Event::Silent(entry) => {
                 let name = plain(&entry.alert.organizer_name);
                 writeln!(out, "Silenced: an alert from {name} is in the inbox.")
@@ -187,6 +192,7 @@ impl Events {
                 ..
             } => computer(out, organizer_name, *off_since_ms, *watched),
             Event::PaceQuestion(it) => writeln!(out, "{}", pace::question(it)),
+            Event::PaceNotice(it) => writeln!(out, "{}", pace::notice(it)),
             Event::CannotStore { cause } => writeln!(
                 out,
                 "CANNOT STORE: {cause}. Alerts still come, and go to the inbox once there is room."
@@ -260,6 +266,7 @@ pub fn left(
     out: &mut impl Write,
     left: &[Left],
     posted: &[Option<PostingState>],
+    is_shared: bool,
     as_json: bool,
 ) -> io::Result<()> {
     let each = left.iter().zip(posted);
@@ -274,10 +281,10 @@ pub fn left(
             "That spare enrolment is put aside, and you have not left: alerts come as before. To leave, give no `--enrolment`, or that person's first."
         );
     }
-    let mut codes = Vec::from_iter(each);
-    codes.dedup_by_key(|(it, _)| &it.code);
-    codes.into_iter().try_for_each(|(it, state)| {
-        eprintln!("You have left. {}", advice(*state));
+    let each = Vec::from_iter(each);
+    (each.chunk_by(|one, next| one.0.code == next.0.code)).try_for_each(|ended| {
+        let (whom, (it, state)) = (for_all(ended.iter().map(|it| it.0), is_shared), ended[0]);
+        eprintln!("You have left{whom}. {}", advice(*state));
         writeln!(out, "{}", it.code)
     })
 }
@@ -287,11 +294,12 @@ pub fn staying(phone: &Phone, organizer: OrganizerId) {
     let hers = phone.status().organizers.into_iter();
     for it in hers
         .filter(|it| it.id == organizer)
-        .flat_map(|it| it.enrolments)
+        .flat_map(|it| it.people)
     {
         eprintln!(
-            "Enrolment {0} stays on this phone. To end it too, leave with `--enrolment {0}`.",
-            it.number
+            "Enrolment {0}{1} stays on this phone. To end it too, leave with `--enrolment {0}`.",
+            it.number,
+            for_whom(&it.person)
         );
     }
 }
@@ -319,20 +327,36 @@ pub fn with(
     object
 }
 
-pub fn inbox(out: &mut impl Write, phone: &Phone) -> io::Result<()> {
-    let status = phone.status();
-    freshness(out, &status)?;
-    warnings(out, &status)?;
-    let entries = phone.inbox();
+pub fn inbox(out: &mut impl Write, status: &Status, entries: &[InboxEntry]) -> io::Result<()> {
+    freshness(out, status)?;
+    warnings(out, status)?;
+    blocks(out, status)?;
     if entries.is_empty() {
         writeln!(out, "No alerts.")?;
     }
     entries.iter().try_for_each(|entry| alert(out, entry))
 }
 
+fn blocks(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    for organizer in &status.organizers {
+        for it in organizer.people.iter().filter(|it| it.blocked) {
+            let (name, whom) = (plain(&organizer.name), super::who::whom(it));
+            writeln!(out, "{name} is blocked for {whom}.")?;
+        }
+    }
+    match status.blocked_alerts {
+        0 => Ok(()),
+        count => writeln!(
+            out,
+            "Blocked alerts: {count}. `lantern member inbox --blocked` prints them."
+        ),
+    }
+}
+
 pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
     freshness(out, status)?;
     warnings(out, status)?;
+    blocks(out, status)?;
     let Status {
         directory_version,
         bucket,
@@ -362,7 +386,8 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
         for it in &organizer.enrolments {
             let (whom, state) = (for_whom(&it.person), self::state(it.state));
             let blocked = if it.blocked { " (blocked)" } else { "" };
-            let same = it.same_as.map(|it| format!(", same person as {it}"));
+            let same = it.same_as.filter(|_| !it.renewal);
+            let same = same.map(|it| format!(", same person as {it}"));
             writeln!(
                 out,
                 "    Enrolment {}{whom}: {state}{}{blocked}",
@@ -370,19 +395,25 @@ pub fn status(out: &mut impl Write, status: &Status) -> io::Result<()> {
                 same.unwrap_or_default()
             )?;
         }
-        leave_codes(out, &organizer.left)?;
+        leave_codes(out, &organizer.left, status.shared)?;
     }
     Ok(())
 }
 
 /// Enrolments that ended together share a code, and one person may have had several of them.
-fn leave_codes(out: &mut impl Write, left: &[Left]) -> io::Result<()> {
+fn leave_codes(out: &mut impl Write, left: &[Left], is_shared: bool) -> io::Result<()> {
     for ended in left.chunk_by(|one, next| one.code == next.code) {
-        let names = BTreeSet::from_iter(ended.iter().filter_map(|it| it.person.clone()));
-        let whom = for_whom(&names.into_iter().reduce(|all, it| format!("{all}, {it}")));
+        let whom = for_all(ended.iter(), is_shared);
         writeln!(out, "    Code to opt out{whom}: {}", ended[0].code)?;
     }
     Ok(())
+}
+
+fn for_all<'a>(left: impl Iterator<Item = &'a Left>, is_shared: bool) -> String {
+    let left = left.filter(|it| is_shared || it.person.is_some());
+    let names =
+        BTreeSet::from_iter(left.map(|it| super::who::called(it.person.as_deref(), it.enrolment)));
+    for_whom(&names.into_iter().reduce(|all, it| format!("{all}, {it}")))
 }
 
 pub fn state(state: EnrolmentState) -> &'static str {
@@ -415,6 +446,9 @@ fn freshness(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     if let Some(it) = &status.pace.question {
         writeln!(out, "{}", pace::question(it))?;
+    }
+    if let Some(it) = &status.pace.notice {
+        writeln!(out, "{}", pace::notice(it))?;
     }
     if status.overflowed {
         writeln!(out, "{OVERFLOW}")?;
@@ -664,10 +698,23 @@ fn alert(out: &mut impl Write, entry: &InboxEntry) -> io::Result<()> {
     ];
     let said = |(what, ms): (&str, Option<u64>)| Some(format!(", {what} {}", time(ms?)));
     let times: String = times.into_iter().filter_map(said).collect();
+    let from = alert.passed_on.as_ref().map_or("from", |_| "passed on by");
     writeln!(
         out,
-        "\n{marks}{kind} {what} from {name} (verified){whom}, sent {sent}{times}, id {id}"
+        "\n{marks}{kind} {what} {from} {name} (verified){whom}, sent {sent}{times}, id {id}"
     )?;
+    if let Some(it) = &alert.passed_on {
+        let writer =
+            (it.writer_name.as_deref()).map_or("an organizer who is not listed".into(), plain);
+        writeln!(
+            out,
+            "{name} says that it is from {writer}. This phone cannot check that."
+        )?;
+    }
+    if !entry.also_from.is_empty() {
+        let names = Vec::from_iter(entry.also_from.iter().map(|it| plain(&it.organizer_name)));
+        writeln!(out, "It also came from {}.", names.join(", "))?;
+    }
     if entry.original_may_follow {
         writeln!(
             out,
@@ -712,11 +759,14 @@ fn a_joint_leave_code_is_listed_once_with_all_whom_it_is_for() {
         organizer: OrganizerId(0),
         person: person.map(String::from),
         code: code.into(),
+        enrolment: 1,
     });
-    let mut out = Vec::new();
-    leave_codes(&mut out, &left).unwrap();
-    assert_eq!(
-        String::from_utf8(out).unwrap(),
-        "    Code to opt out for Ana, Ben: JOINT\n    Code to opt out: OTHER\n"
-    );
+    for (is_shared, other) in [(false, ""), (true, " for the person of enrolment 1")] {
+        let mut out = Vec::new();
+        leave_codes(&mut out, &left, is_shared).unwrap();
+        assert_eq!(
+            String::from_utf8(out).unwrap(),
+            format!("    Code to opt out for Ana, Ben: JOINT\n    Code to opt out{other}: OTHER\n")
+        );
+    }
 }

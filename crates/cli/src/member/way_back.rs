@@ -44,7 +44,7 @@ pub fn advice(state: Option<PostingState>) -> &'static str {
             "Relays hold your code for the organizer, so you need not carry it. If she has not had it in a week, give it to her:"
         }
         Some(PostingState::Waiting) => {
-            "No relay could be reached yet. `lantern member run` keeps trying, or you can give the organizer this code:"
+            "Too few relays could be reached yet. `lantern member run` keeps trying, or you can give the organizer this code:"
         }
         Some(PostingState::Refused) => {
             "The relays would not take your code. Give it to the organizer:"

@@ -74,10 +74,15 @@ fn ask(
     bail!("nothing was done")
 }
 
-fn whom(enrolment: &EnrolmentStatus) -> String {
-    match &enrolment.person {
+pub fn whom(enrolment: &EnrolmentStatus) -> String {
+    called(enrolment.person.as_deref(), enrolment.number)
+}
+
+/// By her name, or by her enrolment's number if the organizer has given none.
+pub fn called(name: Option<&str>, number: u32) -> String {
+    match name {
         Some(name) => crate::terminal::plain(name),
-        None => format!("the person of enrolment {}", enrolment.number),
+        None => format!("the person of enrolment {number}"),
     }
 }
 
@@ -88,6 +93,7 @@ fn the_question_is_put_until_it_has_an_answer_that_was_offered() {
         person: Some("Ana".into()),
         state: lantern_phone::EnrolmentState::Removed,
         same_as: None,
+        renewal: false,
         may_be: None,
         blocked: false,
     }];

@@ -16,7 +16,7 @@ use lantern_protocol::clock::now_ms;
 use super::audience::Whom;
 use super::show;
 use super::time::When;
-use crate::terminal::{answer, remark};
+use crate::terminal::{answer, plain, remark};
 
 /// At a terminal, an alert to this many people is confirmed first.
 const LARGE_AUDIENCE: u64 = 100;
@@ -39,8 +39,23 @@ pub enum Command {
     Edit(Edit),
     /// Stop what is unsent of an alert, or fail if nothing is. What is saved cannot be taken back: correct it.
     Cancel { alert: AlertId },
+    /// Give today's values to those for whom a merged alert is held, and send it to them.
+    Release(Release),
     /// Send a scheduled alert that fell due before this device took over, and waits for your word.
     Renew { alert: AlertId },
+}
+
+#[derive(clap::Args)]
+pub struct Release {
+    alert: AlertId,
+    /// Only for these people, whose values are replaced even if it has some.
+    ids: Vec<String>,
+    /// Refuse if anything has changed since `sent` showed this plan.
+    #[arg(long, value_name = "PLAN", conflicts_with = "ids")]
+    confirm: Option<String>,
+    /// At a terminal, do not show who is held and ask first.
+    #[arg(long)]
+    yes: bool,
 }
 
 #[derive(clap::Args)]
@@ -61,9 +76,15 @@ pub struct Send {
     /// Go ahead of your other alerts. An urgent alert's correction always does.
     #[arg(long)]
     urgent: bool,
+    /// Ask the organizers who follow you to pass it on to their members. A correction of such an alert always does.
+    #[arg(long)]
+    pass_on: bool,
     /// Fill in {{name}}, {{id}} and {{FIELD}} for each person. This makes a large alert slower.
     #[arg(long)]
     merge: bool,
+    /// Correct it with today's values, and not with those that it was confirmed with.
+    #[arg(long, requires = "corrects")]
+    new_values: bool,
     /// Send later: a time such as "2030-05-01 09:00", local unless a zone follows, or a wait such as 2h.
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
@@ -76,10 +97,13 @@ pub struct Send {
     /// Sending twice with one key sends once.
     #[arg(long)]
     key: Option<String>,
+    /// When this correction was first written, as for --at. A repeat after a restore then undoes no later one.
+    #[arg(long, value_name = "TIME", value_parser = When::parse_unix_ms, requires = "corrects")]
+    written: Option<u64>,
     /// Show what would be sent, and send nothing.
     #[arg(long)]
     preview: bool,
-    /// Do not ask before sending to 100 people or more.
+    /// Do not ask before sending to 100 people or more, or an alert to pass on.
     #[arg(long)]
     yes: bool,
     /// Wait until the alert ends. Fails unless it was saved for everyone.
@@ -105,6 +129,12 @@ pub struct Edit {
     kind: Option<Kind>,
     #[arg(long)]
     merge: bool,
+    /// Whether the organizers who follow you are to pass it on.
+    #[arg(long, value_name = "true|false")]
+    pass_on: Option<bool>,
+    /// Merge today's values, and not those that it was confirmed with.
+    #[arg(long)]
+    new_values: bool,
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
     at: Option<When>,
     #[arg(long, value_name = "TIME", value_parser = When::parse)]
@@ -138,6 +168,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
         }
         Command::Edit(args) => return edit(args, client, json),
         Command::Renew { alert } => vec![client.post(&format!("alerts/{alert}/renew"), &())?],
+        Command::Release(args) => vec![release(&args, client)?],
         Command::Cancel { alert } => return cancel(client, alert, json),
     };
     alerts
@@ -148,6 +179,18 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
 
 fn status(client: &Client, alert: AlertId) -> Result<AlertStatus> {
     Ok(client.get(&format!("alerts/{alert}"), &())?)
+}
+
+fn release(args: &Release, client: &Client) -> Result<AlertStatus> {
+    let (alert, mut plan) = (args.alert, args.confirm.clone());
+    if plan.is_none() && args.ids.is_empty() && !args.yes && stdin().is_terminal() {
+        let seen = status(client, alert)?;
+        let held = seen.held.ok_or_else(|| anyhow!("it is held for nobody"))?;
+        confirm(&plain(&format!("Held for {held}.")))?;
+        plan = seen.release_plan;
+    }
+    let query = plan.map_or(String::new(), |it| format!("?confirm={it}"));
+    Ok(client.post(&format!("alerts/{alert}/release{query}"), &args.ids)?)
 }
 
 fn cancel(client: &Client, alert: AlertId, json: bool) -> Result<ExitCode> {
@@ -189,14 +232,17 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         !args.yes && stdin().is_terminal(),
         draft.texts.is_some() || !draft.to.filters().is_empty(),
     );
-    if asks || by_field {
+    // A script's token opens no preview.
+    if !client.is_script() && (asks || by_field || (draft.merge && draft.corrects.is_some())) {
         let preview: Preview = client.post("previews", &draft)?;
-        if asks && preview.recipients >= LARGE_AUDIENCE {
-            confirm(&preview)?;
+        if asks && (preview.recipients >= LARGE_AUDIENCE || preview.pass_on) {
+            confirm(&show::preview(&preview))?;
             draft.confirm = Some(preview.plan);
         } else if by_field {
             // A value that she did not think of is seen even when nothing is asked.
             remark(&show::preview(&preview));
+        } else {
+            warn_of_kept_values(&preview);
         }
     }
     let accepted: Accepted = client.post("alerts", &draft).map_err(|error| match error {
@@ -205,6 +251,9 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         ),
         error => error.into(),
     })?;
+    if args.wait && accepted.was_saved.is_none() {
+        warn_of_unreached(&accepted);
+    }
     ensure!(
         !args.wait || accepted.was_saved != Some(false),
         "alert {} was not saved for everyone, and has been erased",
@@ -225,9 +274,10 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         let times = show::times(later, status.and_then(|it| it.expires_ms));
         let printed = answer(&accepted, json, |it| {
             format!(
-                "Alert {} {word}, for {}.{times}",
+                "Alert {} {word}, for {}.{times}{}",
                 it.alert,
-                show::count(it.recipients)
+                show::count(it.recipients),
+                show::unreached(&it.unreached)
             )
         });
         warn_if_unprinted(printed, accepted.alert);
@@ -250,6 +300,10 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
     }
 }
 
+fn warn_of_kept_values(preview: &Preview) {
+    show::kept_values(preview).lines().skip(1).for_each(remark);
+}
+
 /// The exit code still says what became of the alert.
 fn warn_if_unprinted(printed: Result<()>, alert: AlertId) {
     if let Err(error) = printed {
@@ -259,8 +313,8 @@ fn warn_if_unprinted(printed: Result<()>, alert: AlertId) {
     }
 }
 
-fn confirm(preview: &Preview) -> Result<()> {
-    eprint!("{}\nSend it? [y/N] ", show::preview(preview));
+fn confirm(shown: &str) -> Result<()> {
+    eprint!("{shown}\nSend it? [y/N] ");
     let reply = stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(is_yes(&reply), "nothing was sent");
     Ok(())
@@ -286,6 +340,9 @@ impl Send {
                 "Warning: the original has several texts. Without --text-for, everyone gets this one.",
             );
         }
+        let variants = texts.iter().flat_map(|it| &it.variants).map(|it| &it.text);
+        let has_fields = variants.chain([&self.text]).any(|it| it.contains("{{"));
+        let merge = self.merge || (has_fields && original.is_some_and(|it| it.merge));
         let corrects = self.corrects;
         let to = self.whom.audience()?;
         let to = to.or(corrects.map(Audience::RecipientsOf));
@@ -294,12 +351,16 @@ impl Send {
         Ok(Draft {
             key: self.key.clone(),
             new_key: false,
+            written_ms: self.written,
             to: to.expect("the arguments name an audience"),
             kind,
             urgent: self.urgent,
             text: self.text.clone(),
             texts,
-            merge: self.merge,
+            merge,
+            new_values: self.new_values,
+            pass_on: self.pass_on,
+            passes_on: None,
             send_ms,
             expires_ms,
             send_in_ms,
@@ -329,6 +390,8 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
         text: args.text.unwrap_or(old.text),
         texts: args.whom.texts(old.texts.filter(|_| !args.one_text))?,
         merge: args.merge || old.merge,
+        new_values: args.new_values,
+        pass_on: args.pass_on.unwrap_or(old.pass_on),
         send_ms,
         expires_ms,
         send_in_ms,
@@ -338,9 +401,24 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     };
     ensure!(!has_passed(&draft), "that time has passed");
     warn_of_fields(&draft);
+    if draft.merge && !draft.new_values {
+        let preview = client.post(&format!("alerts/{}/previews", args.alert), &draft)?;
+        warn_of_kept_values(&preview);
+    }
     let accepted: Accepted = client.put(&format!("alerts/{}", args.alert), &draft)?;
+    warn_of_unreached(&accepted);
     answer(&status(client, accepted.alert)?, json, show::alert)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// For commands whose answer is the alert's progress, which does not have this.
+fn warn_of_unreached(accepted: &Accepted) {
+    if !accepted.unreached.is_empty() {
+        let lines = show::unreached(&accepted.unreached);
+        remark(&format!(
+            "Warning: it does not reach all that it names.{lines}"
+        ));
+    }
 }
 
 fn warn_of_fields(draft: &Draft) {

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use lantern_agent::http::Client;
-use lantern_agent::{Answer, Answers, Departure, DepartureKind, Label, Upsert, Upserted};
+use lantern_agent::{
+    Answer, Answers, Departure, DepartureKind, Differing, Label, Upsert, Upserted,
+};
 
 use crate::terminal::{answer, plain};
 
@@ -27,13 +29,13 @@ pub struct Args {
     /// Whoever loses a group or a value that a scheduled alert names has left it, unless it is renamed.
     #[arg(long)]
     left: bool,
-    /// Alerts that are still to go keep the merged values that this changes, as a ballot's code should.
+    /// Alerts that are still to go keep their merged values, as they do unless you say otherwise.
     #[arg(long)]
     keep_values: bool,
-    /// They take the new values instead, as after a mistake.
+    /// They take the values that this changes, where they had the old ones, as after a mistake.
     #[arg(long, conflicts_with = "keep_values")]
     new_values: bool,
-    /// As --keep-values, for this field alone.
+    /// As --keep-values, for this field alone. It also says that a list's new column is not this field.
     #[arg(long, value_name = "FIELD")]
     keep_field: Vec<String>,
 }
@@ -93,10 +95,32 @@ impl Args {
         )
     }
 
-    /// The route that takes people with these answers, and with values for these fields.
-    pub fn route(&self, fields: &[String]) -> String {
-        format!("people?{}", self.answers().naming(fields).to_query())
+    /// The route that takes people with these answers.
+    pub fn route(&self) -> String {
+        format!("people?{}", self.answers().to_query())
     }
+}
+
+/// What to say after a change to the roster that alerts have not taken.
+pub fn differing(counts: &Upserted) -> String {
+    let note = |Differing {
+                    alert,
+                    alerts,
+                    people,
+                }| {
+        let (which, verb) = match alerts {
+            1 => (format!("Alert {alert} is"), "keeps the values that it was"),
+            _ => (
+                format!("Alert {alert} and {} more are", alerts - 1),
+                "keep the values that they were",
+            ),
+        };
+        format!(
+            "\n{which} still to go, and {verb} confirmed with. For {} those differ from this, or are missing. `lantern org release {alert}` fills in what is missing from today's roster, and with ids after it replaces those people's values. `lantern org edit {alert} --new-values` replaces all of a scheduled alert's.",
+            super::show::count(people)
+        )
+    };
+    counts.differing.map(note).unwrap_or_default()
 }
 
 pub fn rename(command: Rename, client: &Client, json: bool) -> Result<()> {
@@ -106,9 +130,9 @@ pub fn rename(command: Rename, client: &Client, json: bool) -> Result<()> {
         Rename::Field { old, new } => args.renamings.rename_field = vec![old, new],
         Rename::Value { field, old, new } => args.renamings.rename_value = vec![field, old, new],
     }
-    let counts: Upserted = client.post(&args.route(&[]), &Vec::<Upsert>::new())?;
+    let counts: Upserted = client.post(&args.route(), &Vec::<Upsert>::new())?;
     answer(&counts, json, |it| {
-        format!("Renamed for {} people.", it.updated)
+        format!("Renamed for {} people.{}", it.updated, differing(it))
     })
 }
 
@@ -135,17 +159,12 @@ pub fn describe(departures: &[Departure]) -> Vec<String> {
             ),
             None => String::new(),
         };
-        let may_be_renamed = it.kind != DepartureKind::Merged || !it.candidates.is_empty();
-        let renamed = (may_be_renamed && it.renamed_to.is_none()).then(|| {
+        let renamed = it.renamed_to.is_none().then(|| {
             format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}.{merged}")
         });
         let alert = format!("  The alert is {}: {}", it.alert.id, it.alert.text);
         let options = match it.kind {
             DepartureKind::Lost => "  If they have left it, add `--left`.".into(),
-            DepartureKind::Merged => {
-                "  To send the old values, add `--keep-values`. For the new, add `--new-values`."
-                    .into()
-            }
             DepartureKind::Unlisted => {
                 format!("  If the new column is something else, add `--keep-field {old}`.")
             }

@@ -20,6 +20,10 @@ use crate::terminal::{answer, plain};
 /// How many entries of each list are shown before an import.
 const PREVIEWED: u64 = 10_000;
 const CHOOSE: &str = "Name each with --field, --name, --groups, --opt-out or --skip.";
+const BLOCKS: &str = "Name a block by its first row, with --keep-rows ROW or --skip-rows ROW; \
+    or all with --keep-doubtful-rows or --skip-doubtful-rows.";
+const STATUSES: &str = "Answer with --send-if COLUMN=VALUE or --opt-out-if COLUMN=VALUE, or with --field COLUMN. \
+    A preview lists them all.";
 const DECIDE: &str = "Decide with --same-person ID, which keeps the phone, or --new-person ID, which removes the earlier holder; \
     or for all with --renamed same or --renamed new.";
 
@@ -75,6 +79,11 @@ fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> R
     let report = client.upload(&format!("{route}?{}", options.to_query()), file);
     progress.finish_and_clear();
     report.map_err(|error| match error.to_string() {
+        text if text.contains("keep such rows") => anyhow!("{}. {BLOCKS}", plain(&text)),
+        text if text.contains("each such value") => anyhow!("{}. {STATUSES}", plain(&text)),
+        text if text.contains("that row alone") => {
+            anyhow!("{}. Name it with --skip-rows ROW.", plain(&text))
+        }
         text if text.contains("same person") => anyhow!("{}. {DECIDE}", plain(&text)),
         text if text.contains("each such column") => anyhow!("{}. {CHOOSE}", plain(&text)),
         text if text.contains("choose the id") => anyhow!("{}. Name it with --id.", plain(&text)),
@@ -86,6 +95,7 @@ fn upload(client: &Client, preview: bool, options: &Options, file: Vec<u8>) -> R
 fn confirm(preview: Report) -> Result<String> {
     if let Some(problem) = &preview.problem {
         eprintln!("{}", lines(preview.skipped_because.clone()));
+        eprintln!("{}", lines(describe_doubts(&preview)));
         eprintln!("{}", lines(describe_renamed(&preview)));
         eprintln!("{}", lines(answers::describe(&preview.departures)));
         bail!(plain(problem));
@@ -123,6 +133,12 @@ fn describe(report: &Report, preview: bool) -> String {
             report.repeats,
             report.skipped
         ));
+        lines.extend(
+            super::answers::differing(&changes)
+                .lines()
+                .skip(1)
+                .map(String::from),
+        );
         lines.extend(preview.then(|| "This was a preview. Nothing has changed.".into()));
         if preview && report.problem.is_none() {
             lines.push(format!(
@@ -132,6 +148,7 @@ fn describe(report: &Report, preview: bool) -> String {
         }
     } else {
         lines.extend(report.skipped_because.iter().map(|it| format!("  {it}")));
+        lines.extend(describe_doubts(report));
     }
     self::lines(lines)
 }
@@ -178,6 +195,7 @@ fn describe_file(report: &Report) -> Vec<String> {
             .iter()
             .map(|it| format!("Skipped {it}")),
     );
+    lines.extend(describe_doubts(report));
     let unread = "Cells that cannot be read, and change nothing";
     lines.extend(section(unread, &report.unread, String::clone));
     if report.opted_out > 0 {
@@ -186,6 +204,29 @@ fn describe_file(report: &Report) -> Vec<String> {
             "Opted out, and neither invited nor sent to: {count}"
         ));
     }
+    lines
+}
+
+/// The questions about rows and statuses, with her answers or the options that give them.
+fn describe_doubts(report: &Report) -> Vec<String> {
+    let mut lines = section("Rows that may not be members", &report.blocks, |it| {
+        let answer = match it.keep {
+            Some(true) => "kept as people".into(),
+            Some(false) => "skipped".into(),
+            None => format!("add --keep-rows {0} or --skip-rows {0}", it.first_row),
+        };
+        format!("{}: {answer}", it.text)
+    });
+    lines.extend((!report.statuses.is_empty()).then(|| "Statuses that are not certain:".into()));
+    lines.extend(report.statuses.iter().map(|it| {
+        let value = format!("{}={}", it.column, it.value).replace('\'', r"'\''");
+        let answer = match it.opts_out {
+            Some(true) => "opted out".into(),
+            Some(false) => "gets alerts".into(),
+            None => format!("add --send-if '{value}' or --opt-out-if '{value}'"),
+        };
+        format!("  {} has {it} ({} in all): {answer}", it.column, it.rows)
+    }));
     lines
 }
 

@@ -4,6 +4,8 @@ mod alerts;
 mod answers;
 mod audience;
 mod deputies;
+mod export;
+mod following;
 mod import;
 mod passphrase;
 mod people;
@@ -14,6 +16,7 @@ mod show;
 mod status;
 mod text;
 mod time;
+mod tokens;
 mod upkeep;
 mod word;
 
@@ -21,7 +24,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use lantern_agent::http::{Client, ClientError};
+use lantern_agent::http::ClientError;
 
 use crate::terminal::{plain, remark};
 
@@ -61,9 +64,13 @@ enum Command {
     #[command(flatten)]
     Alerts(alerts::Command),
     #[command(flatten)]
+    Following(following::Command),
+    #[command(flatten)]
     Upkeep(upkeep::Command),
     #[command(flatten)]
     Deputies(deputies::Command),
+    /// List, make, renew or revoke lasting tokens for scripts.
+    Tokens(tokens::Args),
 }
 
 pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
@@ -71,17 +78,19 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
         Command::Setup(command) => setup::run(command, &dir),
         Command::Service(command) => service::run(command, &dir),
         Command::Status => status::run(&dir, json),
-        Command::Import(args) => import::run(&args, &Client::open(&dir)?, json),
-        Command::People(command) => people::run(command, &Client::open(&dir)?, json),
-        Command::Alerts(command) => alerts::run(command, &Client::open(&dir)?, json),
-        Command::Upkeep(command) => upkeep::run(command, &Client::open(&dir)?, json),
+        Command::Import(args) => import::run(&args, &tokens::client(&dir)?, json),
+        Command::People(command) => people::run(command, &tokens::client(&dir)?, json),
+        Command::Alerts(command) => alerts::run(command, &tokens::client(&dir)?, json),
+        Command::Upkeep(command) => upkeep::run(command, &tokens::client(&dir)?, json),
+        Command::Following(command) => following::run(command, &tokens::client(&dir)?, json),
         Command::Deputies(command) => deputies::run(command, &dir, json),
+        Command::Tokens(args) => tokens::run(args, &tokens::client(&dir)?, json),
     };
     outcome.or_else(
         |error| match (error.downcast_ref(), error.downcast_ref::<std::io::Error>()) {
             (Some(ClientError::Problem(problem)), _) => {
                 remark(&format!("lantern: {}", plain(&problem.error)));
-                if problem.status == 403 && problem.refusal.is_none() {
+                if problem.error == lantern_agent::Error::Forbidden.to_string() {
                     remark("A deputy unlocked the agent. As its owner, run `lantern org unlock`.");
                 }
                 for line in answers::describe(&problem.departures) {

@@ -270,8 +270,7 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
             );
         }
     }
-    let fields = Vec::from_iter(args.field.iter().map(|it| it.0.clone()));
-    let route = args.answers.route(&fields);
+    let route = args.answers.route();
     let counts = edit(client, &args.id, args.naming, &route, |person| {
         if let Some(id) = args.new_id {
             person.id = id;
@@ -291,7 +290,9 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
             .retain(|name| !left.contains(&group_key(name)));
     })?;
     let word = if counts.added > 0 { "Added" } else { "Updated" };
-    answer(&counts, json, |_| format!("{word}."))
+    answer(&counts, json, |it| {
+        format!("{word}.{}", super::answers::differing(it))
+    })
 }
 
 fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Alerts and people, in words.
 
-use lantern_agent::{AlertStatus, Named, Preview, State, Tally, any_of};
+use lantern_agent::{AlertStatus, Named, Preview, State, Tally, Unreached, any_of};
 use lantern_protocol::clock::now_ms;
 
 use crate::terminal::{plain, time};
@@ -33,6 +33,7 @@ pub fn times(send_ms: Option<u64>, expires_ms: Option<u64>) -> String {
 
 pub fn preview(preview: &Preview) -> String {
     let pace = match preview.estimated_ms {
+        _ if preview.error.is_some() => "It would not go".into(),
         Some(ms) if preview.yields => format!(
             "About {} s, unless other alerts of yours go first",
             ms.div_ceil(1000)
@@ -69,9 +70,17 @@ pub fn preview(preview: &Preview) -> String {
     )
 }
 
-/// Whom a mix leaves out, and who gets which text.
+/// A line for each reason why something that an alert names leads to no recipient.
+pub fn unreached(all: &[Unreached]) -> String {
+    String::from_iter(all.iter().map(|it| format!("\n{}", plain(&it.text))))
+}
+
+/// What stands in its way, whom it leaves out, and who gets which text.
 fn readers(preview: &Preview) -> String {
-    let mut lines = String::new();
+    let refused = (preview.error.iter()).map(|it| format!("\nIt would be refused: {}.", plain(it)));
+    let mut lines =
+        String::from_iter(refused) + &unreached(&preview.unreached) + &kept_values(preview);
+    lines += &followers(preview);
     if preview.left_out > 0 {
         lines += &format!("\nIt leaves out {} as you asked.", count(preview.left_out));
     }
@@ -100,6 +109,21 @@ fn readers(preview: &Preview) -> String {
     }
 }
 
+/// How many organizers follow her, and whether they will pass this on.
+fn followers(preview: &Preview) -> String {
+    let (all, reached) = (preview.followers, preview.followers_reached);
+    let follow = match all {
+        1 => "1 organizer follows you".into(),
+        _ => format!("{all} organizers follow you"),
+    };
+    match (preview.pass_on, all, reached) {
+        (false, _, 0) => String::new(),
+        (false, ..) => format!("\n{follow}. Without --pass-on, none passes this on."),
+        (true, 0, _) => "\nNo organizer follows you, so nobody passes this on.".into(),
+        (true, ..) => format!("\n{follow}. It goes to {reached} of them, to pass on."),
+    }
+}
+
 fn tallies(values: &[Tally]) -> String {
     let worded = |it: &Tally| format!("{} {}", any_of(std::slice::from_ref(&it.value)), it.people);
     plain(&Vec::from_iter(values.iter().map(worded)).join(", "))
@@ -116,6 +140,24 @@ fn texts(status: &AlertStatus) -> String {
         format!("\n  {}, {}:{}", plain(&who), count(*people), quoted(text))
     };
     all.zip(&status.readers).map(worded).collect()
+}
+
+pub fn held(status: &AlertStatus) -> Option<String> {
+    let (people, id) = (status.held.as_ref()?, status.alert);
+    let confirm = (status.release_plan.iter()).map(|it| format!(" --confirm {it}"));
+    let confirm = String::from_iter(confirm);
+    Some(plain(&format!(
+        "Held for {people}. Once this shows the right values on the roster, send it to them with `lantern org release {id}{confirm}`."
+    )))
+}
+
+/// A line each for those for whom an edit or a correction has no values, or others than today's.
+pub fn kept_values(preview: &Preview) -> String {
+    let held = (preview.held.iter()).map(|it| format!("It will be held for {it}."));
+    let differing = preview.differing.iter().map(|it| {
+        format!("It has the values that the alert was confirmed with, which are not today's for {it}. For today's, add --new-values.")
+    });
+    String::from_iter(held.chain(differing).map(|it| format!("\n{}", plain(&it))))
 }
 
 pub fn alert(status: &AlertStatus) -> String {
@@ -135,7 +177,7 @@ pub fn alert(status: &AlertStatus) -> String {
         status.to.mix().map(|it| format!("To {it}.")),
         (!status.missing.is_empty()).then(|| {
             format!(
-                "It names what people no longer have: {}.",
+                "It names what nobody has, or some no longer have: {}.",
                 status.missing.join(", ")
             )
         }),
@@ -154,12 +196,21 @@ pub fn alert(status: &AlertStatus) -> String {
                 status.alert
             )
         }),
-        status.held.as_ref().map(|it| format!("Held for {it}.")),
-        (status.dropped > 0)
-            .then(|| format!("{} lost their phone before it went.", count(status.dropped))),
+        held(status),
+        (status.dropped > 0).then(|| {
+            format!(
+                "{} had no phone by the time it went.",
+                count(status.dropped)
+            )
+        }),
         status
             .unsure
             .then(|| format!("Up to {} more may have it.", status.may_have)),
+        status
+            .pass_on
+            .then(|| "It is marked to be passed on.".into()),
+        (status.passes_on)
+            .map(|it| format!("It passes on an alert of organizer {}.", it.writer().0)),
         status.corrects.map(|it| format!("It corrects {it}.")),
         status.corrected_by.map(|it| format!("Corrected by {it}.")),
         (status

@@ -22,6 +22,11 @@ impl When {
         read(text.trim(), Timestamp::now(), zone)
     }
 
+    pub fn parse_unix_ms(text: &str) -> Result<u64> {
+        let (unix_ms, _) = Self::split(Some(Self::parse(text)?));
+        unix_ms.context("give a time, and not a wait")
+    }
+
     /// As a time, or else as a wait.
     pub fn split(when: Option<Self>) -> (Option<u64>, Option<u64>) {
         match when {

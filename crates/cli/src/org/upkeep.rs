@@ -4,11 +4,9 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lantern_agent::http::{Client, Erasure};
-use lantern_agent::{
-    AlertDecision, AlertId, Decisions, InvitationDecision, Preferences, Review, save_file,
-};
+use lantern_agent::{AlertDecision, AlertId, Decisions, InvitationDecision, Preferences, Review};
 use lantern_protocol::clock::now_ms;
 use serde_json::Value;
 
@@ -30,12 +28,9 @@ pub enum Command {
         #[arg(long, value_name = "DAYS")]
         erase_after_days: Option<u16>,
     },
-    /// Write the roster or the sent history to a new .xlsx file, which no passphrase protects.
-    Export {
-        #[arg(value_parser = ["people", "alerts"])]
-        what: String,
-        to: PathBuf,
-    },
+    /// Write the roster, invitations or the sent history to a new .xlsx file, which no passphrase protects.
+    #[command(subcommand)]
+    Export(super::export::Command),
     /// Erase sent alerts from this computer. Phones keep them.
     Erase {
         #[arg(required_unless_present = "older_than_days")]
@@ -80,22 +75,7 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
             backup_folder,
             erase_after_days,
         } => settings(client, backup_folder, erase_after_days, json)?,
-        Command::Export { what, to } => {
-            let is_workbook = to
-                .extension()
-                .is_some_and(|it| it.eq_ignore_ascii_case("xlsx"));
-            ensure!(
-                is_workbook,
-                "an export is a workbook, so end its name with .xlsx"
-            );
-            let mut workbook = client.download(&format!("exports/{what}"))?;
-            save_file(&mut workbook, &to, false)
-                .with_context(|| format!("cannot create {}", to.display()))?;
-            println!(
-                "Saved {}. Guard it, or delete it when you are done.",
-                to.display()
-            );
-        }
+        Command::Export(what) => super::export::run(what, client)?,
         Command::Erase {
             alerts,
             older_than_days,
@@ -166,6 +146,9 @@ fn describe_review(review: &Option<Review>) -> String {
     }
     lines.push(format!("\nOpen alerts: {}", review.alerts_total));
     lines.extend(review.alerts.iter().map(show::alert));
+    lines.extend(review.undated.iter().map(|it| {
+        format!("{it} was written offline, and another copy of this agent may have changed that alert before or since. Use --send {it} only if it is the last word.")
+    }));
     lines.push(format!(
         "\nUnanswered invitations: {}",
         review.invitations_total

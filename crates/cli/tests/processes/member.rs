@@ -3,6 +3,7 @@
 mod pace;
 mod people;
 mod subscribed;
+mod upgrade;
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -18,7 +19,7 @@ use lantern_phone::{Client, Phone};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{LANTERN, command, create_agent, printed, within};
+use crate::support::{LANTERN, assert_fails, command, create_agent, printed, within};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -82,8 +83,10 @@ impl World {
 
     fn enrol(&self, organizer: &str, person: &str, phone: &str) {
         let invitation = self.run(&format!("org invite --dir {organizer} {person}"));
+        let is_light = self.cluster.federation().directory.layout.is_some();
+        let way = if is_light { "--light-reads" } else { "" };
         let reply = self.run(&format!(
-            "member join --by-hand --federation directories --dir {phone} --someone-else {invitation}"
+            "member join --by-hand {way} --federation directories --dir {phone} --someone-else {invitation}"
         ));
         self.run(&format!("org accept --dir {organizer} {reply}"));
     }
@@ -243,6 +246,13 @@ fn a_member_has_two_organizers_blocks_one_and_replaces_her_phone() {
             .run("member status --dir phone")
             .contains("Organizer 1 (blocked)")
     );
+    let blocked = || world.run("member inbox --blocked --dir phone");
+    within(TIMEOUT, || blocked().contains("| Unwanted").then_some(())).expect("it is kept");
+    assert!(!world.run("member inbox --dir phone").contains("Unwanted"));
+    assert_eq!(
+        world.run("member delete --blocked --dir phone"),
+        "Deleted: 1."
+    );
     drop(phone);
 
     world.enrol("org0", "ada", "new-phone");
@@ -353,6 +363,21 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
             .contains("(verified) for Ben Obi")
     );
 
+    for unnamed in ["leave 0", "block 0", "unblock 0", "delete --all"] {
+        let refused = world.attempt(&format!("member {unnamed} --dir phone"));
+        assert_fails(
+            refused,
+            "--enrolment 1 for Ada Obi, --enrolment 2 for Ben Obi",
+        );
+    }
+    world.run("org send --dir org0 --to ben His");
+    phone.next("alert");
+    world.run("member block 0 --everyone --dir phone");
+    world.run("member unblock 0 --enrolment 2 --dir phone");
+    let status = world.run("member status --dir phone");
+    assert!(status.contains("is blocked for Ada Obi") && !status.contains("blocked for Ben"));
+    world.run("member unblock 0 --enrolment 1 --dir phone");
+
     world.run("org remove --dir org0 ada");
     assert_eq!(phone.next("enrolment")["state"], "removed");
     let code = world.run("member leave --dir phone 0 --enrolment 2");
@@ -369,8 +394,12 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
     let id = shown[0]["id"].as_str().unwrap();
     let delete = format!("member delete --dir phone {id}");
     assert!(!world.attempt(&delete).status.success());
-    assert_eq!(world.run(&format!("{delete}-1")), "Deleted: 1.");
-    assert_eq!(world.texts("phone"), ["On-Friday"]);
+    assert_eq!(world.run(&format!("{delete}-2")), "Deleted: 1.");
+    assert_eq!(
+        world.run("member delete --all --enrolment 2 --dir phone"),
+        "Deleted: 1."
+    );
+    assert_eq!(world.texts("phone"), ["On-Monday"]);
     assert_eq!(world.run(&delete), "Deleted: 1.");
     drop(phone);
     world.run("member run --once --dir phone");

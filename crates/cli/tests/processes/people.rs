@@ -106,7 +106,8 @@ fn nothing_passes_to_the_next_tenant_though_the_last_had_no_phone_left() {
 #[test]
 fn a_phone_or_an_opt_out_passes_to_no_name_unasked_by_way_of_none() {
     let her = Organizer::start();
-    her.import("id,name\nbare,\n4B,\n5A,Okafor\n", "").unwrap();
+    her.import("id,name\nbare,\n4B,\n5A,Okafor\n", "--keep-rows 3")
+        .unwrap();
     her.enrol("4B");
     her.run("opt-out 5A");
     her.run("remove 5A");
@@ -114,7 +115,7 @@ fn a_phone_or_an_opt_out_passes_to_no_name_unasked_by_way_of_none() {
     for id in ["4B", "5A"] {
         her.refuses(&format!("add {id} --name Lopez"), "--renamed same");
     }
-    let preview = her.preview("id,name\nbare,Li\n4B,Lopez\n5A,Berg\n", "");
+    let preview = her.preview("id,name\nbare,Li\n4B,Lopez\n5A,Berg\n", "keep_rows=2");
     assert_eq!(preview.renamed.count, 2);
     her.run("add bare --name Li");
 }

@@ -14,7 +14,7 @@ use lantern_agent::http::Endpoint;
 use lantern_cluster::{Family, ReservedPort};
 use lantern_phone::{Client, Phone};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Changes, Directories, DirectoryStore, Identity, RecordFormat};
+use lantern_protocol::{Changes, Directories, DirectoryStore, Identity, Settings};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -25,6 +25,7 @@ const SCHEDULED: &str = "Scheduled before the upgrade";
 
 /// A release's files, and today's processes on them.
 struct Stores {
+    release: &'static str,
     /// The release is older than 0.3.0, and its archive holds less.
     has_long_records: bool,
     family: Family,
@@ -33,7 +34,7 @@ struct Stores {
 }
 
 impl Stores {
-    fn of(release: &str) -> Self {
+    fn of(release: &'static str) -> Self {
         let root = crate::support::folder();
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores");
         let mut tar = Command::new("tar");
@@ -45,6 +46,7 @@ impl Stores {
             anchor_in_place(&root.path().join(format!("r{relay}/data/shard-0")));
         }
         Self {
+            release,
             has_long_records: ["0.1.0", "0.2.0"].contains(&release),
             family: Family::new().unwrap(),
             ports: Vec::new(),
@@ -111,6 +113,20 @@ impl Stores {
             phone.add_directories(&directories).unwrap();
         }
         directories
+    }
+
+    /// Signs the settings and lanes that release 0.7.0's `fed upgrade` gave this archive.
+    fn move_to_format_4(&self) {
+        let all: Value = serde_json::from_str(include_str!("../stores/format-4.json")).unwrap();
+        let (settings, lanes): (Settings, Vec<u16>) =
+            serde_json::from_value(all[self.release].clone()).unwrap();
+        let store = DirectoryStore::new(self.path("federation/directories"));
+        let last = store.load().unwrap().latest().clone();
+        let mut next = last.successor(last.settings.round_at(now_ms() + 2000));
+        next.settings = settings;
+        (next.organizers.iter_mut().zip(lanes)).for_each(|(entry, lanes)| entry.lanes = lanes);
+        let key = Identity::load(&self.path("federation/federation.key")).unwrap();
+        store.save(&next.sign(&key).unwrap()).unwrap();
     }
 
     fn start_agent(&self, name: &str) -> Child {
@@ -272,48 +288,22 @@ fn a_correction_marks_the_old_series(stores: &Stores, agent: &str) {
     assert_eq!(marks, [right[0]["alert"].as_str().unwrap().parse().ok(); 2]);
 }
 
-/// Returns once every replica is whole and current.
-fn all_say_that_the_committee_must_go(stores: &Stores) {
-    let status = || command(&stores.root, "fed status --json").output().unwrap();
-    let is_whole = |it: &Value| it["shards"][0]["missing"] == json!([]);
-    let whole = || {
-        serde_json::from_slice(&status().stdout)
-            .ok()
-            .filter(is_whole)
-    };
-    let health = within(TIMEOUT, whole).expect("whole replicas");
-    assert_eq!(status().status.code(), Some(3));
-    let relays = health["relays"].as_array().unwrap().iter();
-    let words = relays.map(|it| it["warnings"].to_string());
-    for said in words.chain([health["problems"].to_string(), stores.run("fed show")]) {
-        assert!(said.contains("lantern fed set --selection rota"), "{said}");
-    }
-}
-
-fn alerts_wait_for_the_upgrade(stores: &Stores, agent: &str, is_on_a_committee: bool) {
+fn alerts_wait_for_the_upgrade(stores: &Stores, agent: &str) {
+    const STEP: &str = "`lantern fed upgrade` with release 0.7.0";
     let problems = stores.status(agent)["problems"].to_string();
-    assert!(problems.contains("long_records") && problems.contains("lantern fed upgrade"));
-    assert!(stores.run("fed show").contains("agents hold"));
-    if !stores.has_long_records {
-        stores.run("fed recover recovery.key --in 2");
-    }
+    assert!(problems.contains("long_records") && problems.contains(STEP));
+    assert!(stores.run("fed show").contains(STEP));
+    let output = |line| command(&stores.root, line).output().unwrap();
+    assert!(String::from_utf8_lossy(&output("fed status").stdout).contains(STEP));
+    assert_fails(output("fed set --retention-days 9"), STEP);
     assert!(!stores.has_sent_scheduled(agent));
-    // The two steps go in either order, and pages need only this one.
-    let leave_committee = || stores.run("fed set --selection rota --in 2");
-    if is_on_a_committee && agent == "ana" {
-        leave_committee();
-        stores.run("fed publish");
-        stores.wait_for("fed status --relays");
-    }
-    let changes = stores.run("fed upgrade --in 2");
-    assert!(
-        changes.contains("record_format") && !changes.contains("is now"),
-        "{changes}"
-    );
-    if is_on_a_committee && agent != "ana" {
-        leave_committee();
-    }
+    stores.move_to_format_4();
     stores.run("fed publish");
+    within(TIMEOUT, || stores.has_sent_scheduled(agent).then_some(())).expect(SCHEDULED);
+    if !stores.has_long_records {
+        let back = output("fed recover recovery.key --back-to 1 --in 2");
+        assert_fails(back, "go back to a later version");
+    }
 }
 
 fn the_federation_carries_on(mut stores: Stores, agent: &str) {
@@ -332,11 +322,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     let relays = &directories.latest().relays;
     let start = |id| stores.start(&format!("relay --dir r{id} run"));
     let mut processes: Vec<_> = relays.iter().map(|relay| start(relay.id)).collect();
-    let is_on_a_committee = directories.latest().is_on_a_committee();
-    match is_on_a_committee {
-        true => all_say_that_the_committee_must_go(&stores),
-        false => stores.wait_for("fed status --relays"),
-    }
+    stores.wait_for("fed status --relays");
     let replicas = &directories.latest().shards[0];
     for relay in relays.iter().filter(|it| replicas.contains(&it.id)) {
         let mut client = Client::new(relay, TIMEOUT);
@@ -361,7 +347,7 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
         assert_eq!(stores.log_in(agent, "Bo", "a second pair of hands"), "200");
     }
     let saved = || stores.has_sent_scheduled(agent).then_some(());
-    let is_old = directories.latest().settings.record_format != RecordFormat::Revised;
+    let is_old = directories.latest().settings.has_old_records();
     if !is_old {
         within(TIMEOUT, saved).expect(SCHEDULED);
     }
@@ -371,8 +357,9 @@ fn the_federation_carries_on(mut stores: Stores, agent: &str) {
     assert!(printed(again.unwrap()).contains(r#""repeat":true"#));
     org("send --all Held");
     if is_old {
-        alerts_wait_for_the_upgrade(&stores, agent, is_on_a_committee);
-    } else {
+        alerts_wait_for_the_upgrade(&stores, agent);
+    }
+    if !stores.has_long_records {
         stores.run("fed recover recovery.key --in 2");
         stores.run("fed publish");
     }

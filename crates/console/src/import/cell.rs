@@ -26,7 +26,7 @@ pub fn is_marked_fault(cell: &str) -> bool {
     cell.starts_with(FAULT_MARK)
 }
 
-/// An error such as `#REF!`, a formula in place of its result, or a column too narrow for its number.
+/// An error such as `#REF!`, a formula in place of its result, or a number that lost digits to a narrow column.
 pub fn is_fault(cell: &str) -> bool {
     if let Some(rest) = cell.strip_prefix('#') {
         let is_shouted = !rest.contains(|it: char| it.is_lowercase() || it.is_whitespace());
@@ -38,8 +38,43 @@ pub fn is_fault(cell: &str) -> bool {
     } else if let Some(rest) = cell.strip_prefix('=') {
         rest.starts_with(|it: char| it.is_ascii_alphanumeric() || "($'".contains(it))
     } else {
-        is_marked_fault(cell) || cell == "NaN" || cell.strip_prefix("Err:").is_some_and(is_number)
+        is_marked_fault(cell)
+            || is_rounded(cell)
+            || cell == "NaN"
+            || cell.strip_prefix("Err:").is_some_and(is_number)
     }
+}
+
+/// As `4.47701E+11`, which is how a spreadsheet saves a long number unless its column is text.
+pub fn is_rounded(cell: &str) -> bool {
+    let number = cell.trim_start_matches('-');
+    let parts =
+        (number.starts_with(|it: char| it.is_ascii_digit())).then(|| number.split_once(['E', 'e']));
+    // With neither a point nor a sign, as `4E11`, it is a code.
+    parts.flatten().is_some_and(|(digits, power)| {
+        is_number(power.trim_start_matches('+'))
+            && digits.split(['.', ',']).all(is_number)
+            && (power.starts_with('+') || !is_number(digits))
+    })
+}
+
+/// Whether `new` is what a spreadsheet leaves of the code `old` by taking it for a number: its last
+/// digits are zeros, or its leading zeros or plus sign are gone, or it has separators.
+pub fn is_worn(old: &str, new: &str) -> bool {
+    if let Some(digits) = whole_number(new).filter(|it| it != new && old.len() > 6) {
+        return digits == old || is_worn(old, &digits);
+    }
+    if old == new || old.len() < 4 || !is_number(new) || !is_number(old.trim_start_matches('+')) {
+        return false;
+    }
+    let whole = old.trim_start_matches(['+', '0']);
+    let zeros = new.len() - new.trim_end_matches('0').len();
+    // Numbers of up to eleven digits are shown whole.
+    let is_near = || {
+        let [old, new] = [whole, new].map(|it| it.parse::<u128>().ok());
+        Some(old?.abs_diff(new?) < 10_u128.checked_pow(zeros as u32)?)
+    };
+    whole == new || (whole.len() > 11 && is_near() == Some(true))
 }
 
 /// Exports write 007 as `="007"` or `'007` to keep its zeros, and guard `+44` and `-73.2` alike.
@@ -70,15 +105,11 @@ pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
     let id = whole_number(id).unwrap_or_else(|| id.into());
     let word = simplify(&id);
     match digits {
+        _ if is_rounded(&id) => Err(format!(
+            "a spreadsheet has rounded its id to {}, as it does unless the column is text",
+            quote(&id)
+        )),
         _ if is_fault(cell) => Err(format!("its id is {}", fault(cell))),
-        _ if (id.contains("E+") || id.contains("e+"))
-            && id.replace(',', ".").parse::<f64>().is_ok() =>
-        {
-            Err(format!(
-                "a spreadsheet has rounded its id to {}, as it does unless the column is text",
-                quote(&id)
-            ))
-        }
         _ if word.is_empty() || is_among(&word, NO_ID) || is_placeholder(&id) => {
             Err(format!("it has {} in place of an id", quote(&id)))
         }
@@ -90,6 +121,10 @@ pub fn id(cell: &str, digits: Option<u8>) -> Result<String, String> {
 pub fn fault(cell: &str) -> String {
     match cell == UNCALCULATED || cell.starts_with('=') {
         true => "a formula that was never calculated".into(),
+        false if is_rounded(cell) || whole_number(cell).is_some() => format!(
+            "{}, which a spreadsheet has rounded or reformatted, as it does unless the column is text",
+            quote(cell)
+        ),
         false => format!(
             "the spreadsheet error {}",
             quote(cell.trim_start_matches(FAULT_MARK))

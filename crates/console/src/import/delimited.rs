@@ -47,6 +47,7 @@ pub fn read(file: &[u8], choices: Choices) -> Result<Table, Error> {
 
 /// The one that gives the widest row of headings, or else the most rows of one width.
 fn find_separator(text: &str, choices: Choices) -> Result<char, Error> {
+    let text = &text[..text.floor_char_boundary(2 * MAX_ROW_BYTES)];
     let mut scores = SEPARATORS.map(|separator| {
         // The rows up to a fault count, and it ranks above a separator that never occurs, so that
         // the fault is what gets reported.
@@ -68,6 +69,7 @@ fn find_separator(text: &str, choices: Choices) -> Result<char, Error> {
 }
 
 fn parse(text: &str, separator: char, most_rows: usize, table: &mut Table) -> Result<(), Error> {
+    let text = &*quotes::close_up(text, separator);
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(separator as u8)
         .has_headers(false)

@@ -15,10 +15,8 @@ pub enum Error {
     Ambiguous(String),
     #[error("row {0}: {1}; correct it, or choose to skip bad rows")]
     BadRow(u32, String),
-    #[error(
-        "row {0}: {1}; correct it, or choose to keep doubtful rows as people or to skip bad rows"
-    )]
-    DoubtfulRow(u32, String),
+    #[error("{0}; choose whether to keep such rows as people or to skip them")]
+    DoubtfulRows(String),
     #[error(transparent)]
     Agent(#[from] lantern_agent::Error),
 }

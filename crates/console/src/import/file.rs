@@ -2,6 +2,7 @@
 
 use lantern_agent::{Group, Roles};
 
+use super::blocks::OnRoster;
 use super::options::Choices;
 use super::{Error, List, MAX_FILE_BYTES, Options, Report, delimited, layout, workbook};
 
@@ -14,7 +15,23 @@ pub fn read(
     roles: &Roles,
     report: &mut Report,
 ) -> Result<List, Error> {
-    let choices = Choices { options, roles };
+    read_onto(
+        file,
+        Choices { options, roles },
+        groups,
+        &|_| Ok(false),
+        report,
+    )
+}
+
+/// The same, with no question about rows whose people are on the roster already.
+pub(super) fn read_onto(
+    file: impl AsRef<[u8]>,
+    choices: Choices,
+    groups: &[Group],
+    on_roster: OnRoster,
+    report: &mut Report,
+) -> Result<List, Error> {
     let table = match file.as_ref() {
         bytes if bytes.len() > MAX_FILE_BYTES => return Err(Error::file_too_large()),
         bytes @ [b'P', b'K', 3, 4, ..] => workbook::read(bytes, choices, &mut report.sheets)?,
@@ -28,5 +45,5 @@ pub fn read(
     };
     drop(file);
     let layout = layout::Layout::find(&table, choices, report)?;
-    List::gather(table, layout, choices, groups, report)
+    List::gather(table, layout, choices, groups, on_roster, report)
 }

@@ -7,21 +7,36 @@ use lantern_agent::{Meaning, group_key};
 use super::options::Choices;
 
 // Each list is as `simplify` leaves a heading.
-const EMAILS: &str = "email emailaddress";
+const EMAILS: &str = "email emailaddress correo correoelectronico";
 const GROUPS: &str = "group groups tag tags taglist usertags can2usertags labels \
     grupo grupos groupe groupes gruppe gruppen";
 const OPT_OUTS: &str =
-    "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact";
-const OPT_INS: &str = "subscribed optin optedin";
-const OWN_STATUSES: &str = "status subscriptionstatus subscriberstatus can2subscriptionstatus";
-/// Parts of headings and values that speak of leaving a list, and of joining one.
-const OUT_STEMS: &str = "optout optedout optsout optingout unsub donot dontcontact noalert notsub \
-    nonsub notopted noconsent nocontact withdrawn withdrew";
-/// These have such a part, and mean something else.
-const FALSE_ALARMS: &str = "unsubsid unsubmit unsubstant notsubmit notsubsid nocontactyet";
-/// What else one may consent or subscribe to.
-const OTHER_CONSENTS: &str = "photo video film paid amount price";
-const IN_STEMS: &str = "subscri optin optedin consent";
+    "optout optedout isoptout unsubscribed unsubtime unsubscribedat donotcontact nocontactar";
+const OPT_INS: &str = "subscribed optin optedin suscrito suscrita";
+const OWN_STATUSES: &str = "status subscriptionstatus subscriberstatus can2subscriptionstatus \
+    statut estado estatus estadodesuscripcion estadodelasuscripcion";
+/// Parts of headings that may speak of consent. They only raise a question.
+const SENSES: [(Sense, &str); 3] = [
+    (
+        Sense::OptOut,
+        "optout optedout optsout optingout unsub donot dontcontact noalert notsub nonsub notopted \
+         noconsent nocontact withdrawn withdrew blocklist blacklist suppress debaja bounce \
+         cleantime emaildisabled",
+    ),
+    (Sense::OptIn, "subscri suscri optin optedin consent"),
+    (Sense::Status, "status estado marketing permis"),
+];
+/// Over a column of yes and no, these may be about consent, either way round.
+const MESSAGES: &str = "contact alert text sms mail messag newsletter dnc gdpr rgpd aviso comunica \
+    recib autoriz baja";
+/// What else one may have a status in, or consent to. One that is missing here costs a question.
+const OTHER_MATTERS: &str =
+    "marital civil housing tenancy employment payment pago paid amount price photo video film";
+/// Parts of headings over remarks.
+const REMARKS: &str = "note nota comment coment remark observ motivo";
+/// Under these, "baja" means low or the ground floor. One that is missing here costs a question.
+const LEVELS: &str =
+    "planta piso floor direcc domicil address nivel level priori categor zona grupo group";
 /// Parts of headings that speak of a name, which may be a person's.
 const NAME_STEMS: &str = "name naam nombre apellido cognom sobrenome family household";
 /// Whole headings, less their spaces, whose columns do not say who someone is. One that is missing
@@ -38,14 +53,12 @@ const WHEREABOUTS: &str = "ip ipaddress latitude longitude lat lon lng coordinat
 
 /// How a column says that someone has opted out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Consent {
+pub enum Sense {
     /// By a yes or a date.
     OptOut,
     /// By a no.
     OptIn,
-    /// By a blank, among boxes that are ticked.
-    Ticks,
-    /// By a word such as "unsubscribed", among any others.
+    /// By a word such as "unsubscribed".
     Status,
 }
 
@@ -77,7 +90,8 @@ pub fn usual_id_rank(heading: &str) -> Option<u8> {
     match () {
         () if is_plain_id(heading) => Some(1),
         () if is_for_ids(heading) => Some(2),
-        () => is_among(&simplify(heading), EMAILS).then_some(4),
+        () if is_among(&simplify(heading), EMAILS) => Some(4),
+        () => is_among(&simplify(heading), "dni nif dninie").then_some(5),
     }
 }
 
@@ -118,11 +132,6 @@ pub fn speaks_of_a_name(heading: &str) -> bool {
     has_stem(heading, NAME_STEMS)
 }
 
-pub fn speaks_of_leaving(text: &str) -> bool {
-    let rest = (FALSE_ALARMS.split(' ')).fold(simplify(text), |text, it| text.replace(it, " "));
-    OUT_STEMS.split(' ').any(|it| rest.contains(it))
-}
-
 /// Its values do not say who the row's person is. Punctuation counts: "Street / name" is two things.
 pub fn is_impersonal(heading: &str) -> bool {
     let heading = (heading.to_lowercase()).replace(|it: char| it.is_whitespace() || it == '_', "");
@@ -146,7 +155,7 @@ pub fn is_opt_out(heading: &str) -> bool {
     is_among(&heading, OPT_OUTS) || is_among(&heading, OPT_INS)
 }
 
-pub fn is_status(heading: &str) -> bool {
+fn is_status(heading: &str) -> bool {
     simplify(heading).ends_with("status")
 }
 
@@ -155,15 +164,32 @@ pub fn is_own_status(heading: &str) -> bool {
     is_among(&simplify(heading), OWN_STATUSES)
 }
 
+pub fn speaks_of_messages(heading: &str) -> bool {
+    has_stem(heading, MESSAGES)
+}
+
+pub fn is_for_remarks(heading: &str) -> bool {
+    has_stem(heading, REMARKS)
+}
+
+pub fn is_for_levels(heading: &str) -> bool {
+    has_stem(heading, LEVELS)
+}
+
 pub fn is_about_something_else(heading: &str) -> bool {
-    has_stem(heading, OTHER_CONSENTS) && !speaks_of_leaving(heading)
+    has_stem(heading, OTHER_MATTERS) && sense(heading) != Some(Sense::OptOut)
 }
 
 /// Which way round a column of opt-outs is, if its heading says.
-pub fn sense(heading: &str) -> Option<Consent> {
-    match () {
-        () if speaks_of_leaving(heading) => Some(Consent::OptOut),
-        () => has_stem(heading, IN_STEMS).then_some(Consent::OptIn),
+pub fn sense(heading: &str) -> Option<Sense> {
+    match simplify(heading).as_str() {
+        "baja" | "inactive" | "inactivo" => Some(Sense::OptOut),
+        "active" | "activo" | "enabled" => Some(Sense::OptIn),
+        _ if is_own_status(heading) => Some(Sense::Status),
+        _ => SENSES
+            .iter()
+            .find(|it| has_stem(heading, it.1))
+            .map(|it| it.0),
     }
 }
 

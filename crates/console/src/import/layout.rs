@@ -6,10 +6,8 @@ use lantern_agent::{Choice, EXPORT_HEADINGS, Meaning, Roles, group_key, is_withi
 
 use super::assigned::{self, Assigned, Source};
 use super::cell::{self, FAULT_MARK};
-use super::consent::{self, has_opted_out};
-use super::headings::{self, Consent, id_rank};
+use super::headings::{self, id_rank};
 use super::options::Choices;
-use super::rows::is_code;
 use super::table::{Row, STATUS_HEADING, Table};
 use super::{Column, Role};
 use super::{Error, Report, TOP_ROWS, quote};
@@ -46,8 +44,8 @@ pub struct Layout {
     pub field_names: Vec<String>,
     /// An export's column of the fields that have none of their own.
     pub other_fields: Option<usize>,
-    /// The columns that can say that someone has opted out.
-    pub consents: Vec<(usize, Consent)>,
+    /// Each column's heading as the file has it, which may be blank or another's too.
+    pub given: Vec<String>,
     pub sources: Vec<Source>,
 }
 
@@ -88,65 +86,31 @@ impl Layout {
             .is_some();
         let fellows = assigned.fellows_of_answers(is_known, choices);
         assigned.choose(choices)?;
-        let (names, mut sources) = (assigned.names, assigned.sources);
+        let (names, sources) = (assigned.names, assigned.sources);
         report.names = Vec::from_iter(names.iter().map(|it| columns[*it].heading.clone()));
         let headed = header.map_or(columns.len(), Row::filled_width);
-        let ids = Vec::from_iter((0..columns.len()).filter(|it| columns[*it].role == Role::Id));
-        let is_id = |it: &str| is_code(it) || (options.keep_doubtful_rows && !it.is_empty());
-        let people = (table.rows().skip(first))
-            .filter(|row| !row.is_lone() || ids.iter().any(|it| is_id(row.cell(*it))));
         let mut questions = Vec::new();
         for (index, column) in columns.iter_mut().enumerate() {
             let full = table.rows().skip(first).filter(|row| !row.is_lone());
             let mut cells = full.map(|row| row.cell(index));
-            let answers = people.clone().map(|row| row.cell(index));
             let is_again = |it: usize| match export {
                 Some(_) => given(it) == given(index) && !EXPORT_HEADINGS.contains(&given(it)),
                 None => group_key(given(it)) == group_key(given(index)),
             };
             let contest = assigned::contest(column, is_known, choices.roles)
                 .filter(|_| sources[index] == Source::Guessed && export.is_none());
-            let question = match headings::sense(given(index)) {
+            let question = match () {
                 _ if let Some(question) = contest => question,
                 _ if export.is_none() && fellows.contains(&index) => {
                     "may have the role that you gave to another column"
                 }
                 _ if column.example.is_empty() => continue,
-                _ if sources[index] == Source::Remembered
-                    && usual_consent(given(index), column.role).is_some_and(|consent| {
-                        (cells.clone())
-                            .any(|it| has_opted_out(cell::value(it), consent) == Some(true))
-                    }) =>
-                {
-                    "says who has opted out"
-                }
-                _ if column.role == Role::OptOut
-                    && !is_settled(answers.clone(), sources[index])
-                    && consent::of_column(answers.clone(), given(index)) == Consent::Ticks
-                    && answers.clone().any(cell::is_placeholder) =>
-                {
-                    "may opt out everyone whose box is not ticked, or whose cell is blank"
-                }
                 _ if sources[index] != Source::Guessed => continue,
                 _ if index >= headed && cells.any(|it| !it.is_empty()) => {
                     "has values and no heading"
                 }
                 _ if !given(index).is_empty() && (0..index).any(is_again) => {
                     "has the heading of an earlier column"
-                }
-                _ if column.role == Role::Field
-                    && export.is_none()
-                    && opts_out_of_something(cells.clone(), given(index)) =>
-                {
-                    "may say who has opted out"
-                }
-                Some(_)
-                    if column.role == Role::Field
-                        && export.is_none()
-                        && !headings::is_about_something_else(given(index))
-                        && opts_out_by_sense(answers, given(index)) =>
-                {
-                    "may say who has opted out"
                 }
                 _ => continue,
             };
@@ -166,17 +130,6 @@ impl Layout {
                 questions.join(", and ")
             )));
         }
-        let consent = |index: usize| match columns[index].role {
-            Role::OptOut => {
-                let cells = table.rows().skip(first).map(|row| row.cell(index));
-                Some(chosen_consent(cells, given(index), sources[index]))
-            }
-            Role::Field if export.is_none() && sources[index] == Source::Guessed => {
-                headings::is_own_status(given(index)).then_some(Consent::Status)
-            }
-            _ => None,
-        };
-        let consents = Vec::from_iter((0..columns.len()).filter_map(|it| Some((it, consent(it)?))));
         let is_spare = |it: &usize| columns[*it].role == Role::Field && export.is_none();
         let rank = |it: usize| Some((headings::spare_name_rank(&columns[it].heading)?, it));
         let spare_names = BTreeSet::from_iter((0..columns.len()).filter(is_spare).filter_map(rank));
@@ -184,10 +137,6 @@ impl Layout {
             let known = choices.roles.find(given(index));
             options.name.is_empty() && known.is_some_and(|it| it.meaning == Meaning::NamePart)
         };
-        // A column with no heading is known only by its place, which says nothing of another file.
-        for index in (0..columns.len()).filter(|it| given(*it).is_empty()) {
-            sources[index] = Source::Guessed;
-        }
         Ok(Self {
             first,
             header_row: report.header_row,
@@ -204,7 +153,7 @@ impl Layout {
             is_export: export.is_some(),
             field_names,
             other_fields: other_fields.filter(|it| columns[*it].role == Role::Field),
-            consents,
+            given: Vec::from_iter((0..columns.len()).map(|it| given(it).into())),
             sources,
         })
     }
@@ -236,8 +185,10 @@ impl Layout {
         for index in others.chain(self.names.iter().copied()) {
             let (Column { heading, role, .. }, source) =
                 (&self.columns[index], self.sources[index]);
+            // A column with no heading is known only by its place, which says nothing of another file.
+            let is_hers = source != Source::Guessed && !self.given[index].is_empty();
             // The next guess at the ids may differ, once another list has been imported.
-            if source != Source::Guessed || (*role == Role::Id && self.header_row > 0) {
+            if is_hers || (*role == Role::Id && self.header_row > 0) {
                 let (key, role) = (group_key(heading), *role);
                 choices.push(Choice { key, role });
             }
@@ -253,60 +204,6 @@ impl Layout {
         }
         roles.lists.set(assigned::keys(&self.columns), choices);
     }
-}
-
-/// How the column would say who has opted out, if this role did not stand in the way.
-fn usual_consent(heading: &str, role: Role) -> Option<Consent> {
-    match role {
-        Role::Skip | Role::Field if headings::is_opt_out(heading) => headings::sense(heading),
-        Role::Skip | Role::Field => headings::is_own_status(heading).then_some(Consent::Status),
-        _ => None,
-    }
-}
-
-/// Whether she has said that a blank is a no. A remembered choice may be of a file that had none.
-fn is_settled<'a>(cells: impl Iterator<Item = &'a str>, source: Source) -> bool {
-    source == Source::Chosen || (source == Source::Remembered && consent::has_boxes(cells))
-}
-
-/// How a column of opt-outs says so. Where a status has words such as "unsubscribed", its other
-/// words are no refusal.
-fn chosen_consent<'a>(
-    mut cells: impl Iterator<Item = &'a str> + Clone,
-    heading: &str,
-    source: Source,
-) -> Consent {
-    let usual = match consent::of_column(cells.clone(), heading) {
-        Consent::Ticks if !is_settled(cells.clone(), source) => Consent::OptIn,
-        usual => usual,
-    };
-    let is_out = |it, consent| has_opted_out(cell::value(it), consent) == Some(true);
-    let has_words = headings::is_status(heading)
-        && cells.clone().any(|it| is_out(it, Consent::Status))
-        && cells.all(|it| is_out(it, Consent::Status) || !is_out(it, usual));
-    if has_words { Consent::Status } else { usual }
-}
-
-/// Whether this is the status of something else, which someone has left.
-fn opts_out_of_something<'a>(mut cells: impl Iterator<Item = &'a str>, heading: &str) -> bool {
-    headings::is_status(heading)
-        && !headings::is_own_status(heading)
-        && cells.any(|it| has_opted_out(cell::value(it), Consent::Status) != Some(false))
-}
-
-/// Whether a cell would opt someone out if its column were taken at its word, and not as it is.
-fn opts_out_by_sense<'a>(mut cells: impl Iterator<Item = &'a str> + Clone, heading: &str) -> bool {
-    let sense = consent::of_column(cells.clone(), heading);
-    let is_number = |it: &str| it.contains(char::is_numeric) && !it.contains(char::is_alphabetic);
-    let is_amount = |it: &str| is_number(it) && has_opted_out(it, sense).is_none();
-    // Under "Subscription", a 0 or a blank among such numbers is no refusal.
-    let has_amounts = sense != Consent::OptOut && cells.clone().any(is_amount);
-    cells.any(|cell| {
-        let is_out = |sense| has_opted_out(cell::value(cell), sense) == Some(true);
-        is_out(sense)
-            && !(has_amounts && (is_number(cell) || cell.is_empty()))
-            && !(headings::is_own_status(heading) && is_out(Consent::Status))
-    })
 }
 
 fn header<'a>(table: &'a Table, choices: Choices) -> Result<Option<Row<'a>>, Error> {

@@ -7,9 +7,8 @@ use lantern_agent::{Listed, Person, Stage, is_within, name_key};
 
 use super::layout::Layout;
 use super::list::field_key;
-use super::rows::{is_prose, reads_as_a_name};
 use super::table::Table;
-use super::{Entry, List, consent, headings};
+use super::{Entry, List, headings, statuses};
 
 /// The rows that show what the columns hold.
 const SAMPLE: usize = 40;
@@ -55,6 +54,12 @@ impl Contents {
 }
 
 impl List {
+    /// Whether many in the file have one value of this field, as they do their steward's address.
+    pub(super) fn is_shared(&self, field: &str) -> bool {
+        let column = self.columns.get(&field_key(&self.layout, field));
+        column.is_some_and(|it| self.contents.is_category[*it])
+    }
+
     /// What the roster and the row call her, if they may mean two people.
     pub(super) fn doubt(
         &self,
@@ -124,21 +129,33 @@ impl List {
 
 /// With a key that is the same for its spellings.
 fn mark(value: &str) -> Option<(Mark, String)> {
-    if value.contains('@') {
-        return Some((Mark::Email, name_key(value)));
+    match contact_key(value) {
+        Some(key) if value.contains('@') => Some((Mark::Email, key)),
+        Some(key) => Some((Mark::Phone, key)),
+        None => {
+            (may_be_a_part(value) && ends_as_a_name(value)).then(|| (Mark::Name, name_key(value)))
+        }
     }
-    if may_be_a_part(value) && reads_as_a_name(value) {
-        return Some((Mark::Name, name_key(value)));
+}
+
+/// For an email address or a phone number, the same for its spellings.
+pub fn contact_key(value: &str) -> Option<String> {
+    if value.contains('@') {
+        return Some(name_key(value));
     }
     let digits = value.replace(['+', '-', '(', ')', ' '], "");
     let end = digits.get(digits.len().checked_sub(PHONE_DIGITS)?..)?;
-    super::cell::is_number(&digits).then(|| (Mark::Phone, end.into()))
+    super::cell::is_number(&digits).then(|| end.into())
+}
+
+/// A remark's last word has no capital.
+fn ends_as_a_name(value: &str) -> bool {
+    !(value.split_whitespace().next_back()).is_some_and(|it| it.chars().all(char::is_lowercase))
 }
 
 fn may_be_a_part(value: &str) -> bool {
     value.split_whitespace().count() <= MOST_WORDS
         && !value.contains(|it: char| it.is_numeric() || it == '@')
-        && !is_prose(value)
         && may_be_a_name(value)
 }
 
@@ -152,5 +169,5 @@ fn may_be_a_name(value: &str) -> bool {
     } else {
         1
     };
-    words.filter(is_word).count() >= least && !consent::is_yes_or_no(value)
+    words.filter(is_word).count() >= least && !statuses::is_yes_or_no(value)
 }

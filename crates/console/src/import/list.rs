@@ -1,19 +1,21 @@
 //! Rows as people.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key, name_key};
 use string_interner::{DefaultStringInterner, Symbol};
 
 use super::Role;
+use super::blocks::{Blocks, Fate, OnRoster};
+use super::cut_codes::CutCodes;
 use super::groups::{self, Spellings};
 use super::layout::Layout;
 use super::likeness::Contents;
 use super::options::Choices;
-use super::rows::{Kind, Survey};
+use super::rows::{Aside, Survey};
+use super::statuses::{self, Statuses};
 use super::table::{Row, Table};
-use super::{Error, MAX_GROUPS, Options, Report, cell, consent, headings, quote};
+use super::{Doubt, Error, MAX_GROUPS, Options, Report, cell, form, headings, quote};
 
 const SAMPLE: usize = 5;
 
@@ -29,12 +31,14 @@ pub struct List {
     /// The columns of the id, the name or groups that are kept as fields too.
     pub(super) copied: Vec<usize>,
     pub(super) contents: Contents,
+    cut_codes: CutCodes,
     index: Index,
 }
 
 #[derive(Default)]
 struct Index {
     spellings: Spellings,
+    statuses: Statuses,
     /// Numbered in the file's order.
     ids: DefaultStringInterner,
     /// For each id, the index of its first row.
@@ -43,6 +47,10 @@ struct Index {
     repeats: HashMap<usize, Vec<u32>>,
     /// The number of the first bad row that was skipped.
     bad_row: Option<u32>,
+    /// The question about the first skipped row whose opt-out would be lost.
+    lost_opt_out: Option<String>,
+    /// The first number that a spreadsheet has rounded, in words.
+    rounded: Option<String>,
     /// The numbers of rows that were taken for notes, by what each has under the id's heading.
     notes: HashMap<String, u32>,
     /// The keys of the names of those who opt out, by [`id_key`].
@@ -68,6 +76,7 @@ impl List {
         layout: Layout,
         Choices { options, roles, .. }: Choices,
         known: &[Group],
+        on_roster: OnRoster,
         report: &mut Report,
     ) -> Result<Self, Error> {
         let is_detail = headings::is_detail(&layout.columns[layout.id].heading);
@@ -75,14 +84,20 @@ impl List {
             copied: Vec::from_iter(is_detail.then_some(layout.id)),
             columns: columns(&layout),
             contents: Contents::of(&table, &layout),
+            cut_codes: CutCodes::of(&table, &layout),
             roles: roles.clone(),
             table,
             layout,
             options: options.clone(),
             index: Index::default(),
         };
-        list.index = list.index(known, report)?;
+        let (survey, mut answered) = (Survey::of(&list.table, &list.layout), roles.clone());
+        let blocks = Blocks::of(&survey, options, on_roster, report)?;
+        let index = list.index(&survey, &blocks, known, &mut answered, report)?;
+        let settled = (blocks.check(&survey)).and(statuses::check(&report.statuses));
+        (list.index, list.roles) = (index, answered);
         if list.index.ids.is_empty() {
+            settled?;
             return Err(Error::Unreadable(
                 "there is nobody below the headings".into(),
             ));
@@ -103,7 +118,11 @@ impl List {
             super::movers::note_headings(&mut list, roles, &known);
         }
         for entry in list.entries() {
-            let person = entry?.person;
+            let person = match entry {
+                Ok(entry) => entry.person,
+                // An answer may take away the row that is at fault.
+                Err(error) => return settled.and(Err(error)),
+            };
             if report.sample.len() < SAMPLE {
                 report.sample.push(person.clone());
             }
@@ -112,15 +131,41 @@ impl List {
             }
         }
         report.people = list.index.ids.len() as u64;
-        Ok(list)
+        settled?;
+        if let Some(question) = list.index.lost_opt_out.take() {
+            return Err(Error::Ambiguous(question));
+        }
+        // It may stand for a new code, and last month's would then be sent in its place.
+        match (list.index.rounded.take()).filter(|_| !options.skip_rounded_numbers) {
+            None => Ok(list),
+            Some(cell) => Err(Error::Ambiguous(format!(
+                "{cell}; export the list again, or choose to skip rounded numbers, so that people \
+                 keep the values that they have"
+            ))),
+        }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Result<Entry, Error>> {
         (0..self.index.ids.len()).map(|id| self.entry(id))
     }
 
+    /// Those whose first row opts out. An export says it of each by herself.
+    pub(super) fn opted_out(&self) -> impl Iterator<Item = Result<Entry, Error>> {
+        let is_out = |it: &usize| {
+            !self.layout.is_export && self.index.statuses.opts_out(self.first_row(*it))
+        };
+        (0..self.index.ids.len())
+            .filter(is_out)
+            .map(|it| self.entry(it))
+    }
+
     pub(super) fn has(&self, id: &str) -> bool {
         self.index.ids.get(id).is_some()
+    }
+
+    /// The index of the person who has this id.
+    pub(super) fn find(&self, id: &str) -> Option<usize> {
+        self.index.ids.get(id).map(Symbol::to_usize)
     }
 
     /// The first row of the person at this index.
@@ -135,7 +180,7 @@ impl List {
 
     /// What one row says by itself.
     pub(super) fn read(&self, row: Row) -> Result<Entry, Error> {
-        (self.describe(row, self.spellings())).map_err(|it| Error::BadRow(row.number, it))
+        (self.describe(row, &self.index)).map_err(|it| Error::BadRow(row.number, it))
     }
 
     pub(super) fn spellings(&self) -> &Spellings {
@@ -177,37 +222,66 @@ impl List {
     }
 
     /// Reads on past a row that stops the import, so that she is shown all that one answer settles.
-    fn index(&self, known: &[Group], report: &mut Report) -> Result<Index, Error> {
+    fn index(
+        &self,
+        survey: &Survey,
+        blocks: &Blocks,
+        known: &[Group],
+        roles: &mut Roles,
+        report: &mut Report,
+    ) -> Result<Index, Error> {
         let (layout, options) = (&self.layout, &self.options);
-        let (survey, mut index) = (Survey::of(&self.table, layout, known), Index::default());
+        let body = self.table.rows().enumerate().skip(layout.first);
+        let mut entries = Vec::new();
+        entries.try_reserve(body.len())?;
+        for (at, row) in body.filter(|it| survey.aside(it.1).is_none()) {
+            survey.check_headings(row)?;
+            entries.push((at as u32, blocks.at(at).is_none_or(|it| it.is_read())));
+        }
+        let rows = (entries.iter()).map(|(at, is_read)| (self.table.row(*at as usize), *is_read));
+        let mut index = Index {
+            statuses: Statuses::read(layout, rows, options, roles, report)?,
+            ..Index::default()
+        };
         known.iter().for_each(|it| index.spellings.settle(&it.name));
         let mut stop = None;
         for (at, row) in self.table.rows().enumerate() {
-            let kind = match (at + 1).cmp(&layout.first) {
-                Ordering::Less => survey.kind_above(row),
-                Ordering::Equal => survey.check_quotes(row).map(|()| None)?,
-                Ordering::Greater => Some(survey.kind(row)?),
+            if at + 1 >= layout.first {
+                survey.check_quotes(row)?;
+            }
+            let mut note = || {
+                let id = cell::id(row.cell(layout.id), options.id_digits);
+                index.notes.extend(id.ok().map(|id| (id, row.number)));
             };
-            let kind = match kind {
-                None => continue,
-                Some(Kind::MayBeNote(_) | Kind::Uneven(_)) if options.keep_doubtful_rows => {
-                    Kind::Person
+            // Whether an opt-out in it may never reach the one whose it is.
+            let mut is_lost = false;
+            let (mut reason, is_bad) = match (survey.aside(row), blocks.at(at)) {
+                _ if at + 1 == layout.first => continue,
+                (Some(Aside::Title), _) if row.is_lone() => continue,
+                (Some(aside), _) => {
+                    note();
+                    (aside.reason(row), false)
                 }
-                Some(kind) => kind,
-            };
-            let (is_note, is_asked) = (
-                matches!(kind, Kind::Aside(_) | Kind::MayBeNote(_)),
-                !matches!(kind, Kind::Aside(_))
-                    && (at >= layout.first || options.header_row.is_none()),
-            );
-            let question = match kind {
-                Kind::MayBeNote(_) | Kind::Uneven(_) => Error::DoubtfulRow,
-                _ => Error::BadRow,
-            };
-            let mut reason = match kind {
-                Kind::Aside(why) | Kind::MayBeNote(why) | Kind::Uneven(why) | Kind::Bad(why) => why,
-                Kind::Person => match self.describe(row, &index.spellings) {
-                    Err(why) => why,
+                (_, Some(block)) if !block.is_read() => {
+                    if block.fate == Fate::PassedOver {
+                        note();
+                    }
+                    is_lost = true;
+                    if block.doubt == Doubt::Width {
+                        index.bad_row.get_or_insert(row.number);
+                    } else if let Ok(entry) = self.describe(row, &index) {
+                        // A former member may still be on the roster.
+                        index.note_opt_out(&entry);
+                        // Nobody has looked at its id, which may be a member's, mistyped.
+                        is_lost = block.fate == Fate::PassedOver;
+                    }
+                    (block.reason(row), false)
+                }
+                _ => match survey
+                    .flaw(row)
+                    .map_or_else(|| self.describe(row, &index), Err)
+                {
+                    Err(why) => (why, true),
                     Ok(entry) => {
                         self.note_person(row, &entry, &mut index, report);
                         index.add(entry.person, at, known.len() + MAX_GROUPS)?;
@@ -215,47 +289,70 @@ impl List {
                     }
                 },
             };
-            let is_out = |(column, consent): &(usize, _)| {
-                consent::has_opted_out(row.cell(*column), *consent) == Some(true)
-            };
-            if is_asked && layout.consents.iter().any(is_out) {
+            let is_asked = at >= layout.first || options.header_row.is_none();
+            if (is_lost || is_bad) && self.may_opt_out(row, &index) {
+                if is_asked && !options.skip_rows.contains(&row.number) {
+                    index.lost_opt_out.get_or_insert_with(|| {
+                        format!(
+                            "row {} may opt someone out, but {reason}; correct it, or opt her out \
+                             by hand and skip that row alone",
+                            row.number
+                        )
+                    });
+                }
                 reason += ", and skipping it loses its opt-out";
             }
-            match is_note {
-                true => {
-                    let id = cell::id(row.cell(layout.id), options.id_digits);
-                    index.notes.extend(id.ok().map(|id| (id, row.number)));
-                }
-                false => drop(index.bad_row.get_or_insert(row.number)),
-            }
             report.skip(|| format!("row {}: {reason}", row.number));
-            if is_asked && !options.skip_bad_rows {
-                let (_, _, _, count) = stop.get_or_insert((question, row.number, reason, 0));
-                *count += 1;
+            if is_bad {
+                index.bad_row.get_or_insert(row.number);
+            }
+            if is_bad && is_asked && !options.skip_bad_rows {
+                stop.get_or_insert((row.number, reason, 0)).2 += 1;
             }
         }
         match stop {
             None => Ok(index),
-            Some((question, row, reason, 1)) => Err(question(row, reason)),
-            Some((question, row, reason, count)) => Err(question(
+            Some((row, reason, 1)) => Err(Error::BadRow(row, reason)),
+            Some((row, reason, count)) => Err(Error::BadRow(
                 row,
                 format!("{reason} (a preview lists all {count} rows that stop the import)"),
             )),
         }
     }
 
+    /// For a row that is skipped. A total may count those who have opted out.
+    fn may_opt_out(&self, row: Row, index: &Index) -> bool {
+        let width = (self.table.separator).map_or(row.width(), |_| self.layout.columns.len());
+        !row.filled().next().is_some_and(form::is_label) && index.statuses.may_opt_out(row, width)
+    }
+
+    fn is_fault(&self, row: Row, column: usize) -> bool {
+        let cell = row.cell(column);
+        match row.is_exported() {
+            true => cell::is_marked_fault(cell),
+            false => cell::is_fault(cell) || self.cut_codes.has(column, cell),
+        }
+    }
+
+    /// For the report, of a cell that says nothing.
+    pub(super) fn describe_unread(&self, row: Row, column: usize) -> String {
+        let heading = quote(&self.layout.columns[column].heading);
+        let fault = cell::fault(row.cell(column));
+        format!("row {}: {heading} is {fault}", row.number)
+    }
+
     fn note_person(&self, row: Row, entry: &Entry, index: &mut Index, report: &mut Report) {
         let person = &entry.person;
         for column in &entry.unread {
-            let heading = quote(&self.layout.columns[*column].heading);
-            let fault = cell::fault(row.cell(*column));
-            (report.unread).add(|| format!("row {}: {heading} is {fault}", row.number));
+            report.unread.add(|| self.describe_unread(row, *column));
+            let cell = row.cell(*column);
+            let is_rounded = cell::is_rounded(cell) || self.cut_codes.has(*column, cell);
+            if index.rounded.is_none() && is_rounded {
+                index.rounded = Some(self.describe_unread(row, *column));
+            }
         }
         report.repeats += u64::from(index.ids.get(&person.id).is_some());
-        if entry.opted_out {
-            let names = index.opt_outs.entry(id_key(&person.id)).or_default();
-            names.insert(name_key(&person.name));
-        }
+        index.note_opt_out(entry);
         for column in self.layout.with_role(Role::Groups) {
             let given = groups::split(cell::value(row.cell(column)));
             let keys = given.iter().map(|it| group_key(it));
@@ -267,7 +364,7 @@ impl List {
     fn value<'a>(&self, row: Row<'a>, column: usize) -> &'a str {
         let has_groups = self.layout.columns[column].role == Role::Groups;
         match cell::value(row.cell(column)) {
-            _ if is_fault(row, column) => "",
+            _ if self.is_fault(row, column) => "",
             _ if row.is_exported() => row.cell(column),
             value if cell::is_placeholder(value) => "",
             value if has_groups && headings::same(value, "none") => "",
@@ -290,10 +387,10 @@ impl List {
         all.map(|it| spellings.of(&it)).collect()
     }
 
-    fn describe(&self, row: Row, spellings: &Spellings) -> Result<Entry, String> {
+    fn describe(&self, row: Row, index: &Index) -> Result<Entry, String> {
         let (layout, is_exported) = (&self.layout, row.is_exported());
         let (columns, names) = (&layout.columns, layout.names_in(row));
-        let is_unread = |it: &usize| columns[*it].role != Role::Skip && is_fault(row, *it);
+        let is_unread = |it: &usize| columns[*it].role != Role::Skip && self.is_fault(row, *it);
         let unread = Vec::from_iter((0..columns.len()).filter(is_unread));
         if let Some(column) = unread.iter().find(|it| row.cell(**it) == cell::UNSHOWN) {
             return Err(format!(
@@ -304,7 +401,13 @@ impl List {
         }
         let value = |column| self.value(row, column);
         let id = match (value(layout.id), self.options.id_digits) {
+            _ if row.cell(layout.id).is_empty() => {
+                return Err(format!("it has no {}", quote(&columns[layout.id].heading)));
+            }
             (id, None) if is_exported && !id.is_empty() => id.into(),
+            _ if self.cut_codes.has(layout.id, row.cell(layout.id)) => {
+                return Err(format!("its id is {}", cell::fault(row.cell(layout.id))));
+            }
             (_, digits) => cell::id(row.cell(layout.id), digits)?,
         };
         let field = |column: &usize| {
@@ -336,35 +439,16 @@ impl List {
                 _ => Vec::from_iter(words).join(" "),
             },
             fields,
-            groups: self.all_groups(groups, spellings),
+            groups: self.all_groups(groups, &index.spellings),
             id,
         };
         person.check().map_err(|error| error.to_string())?;
-        let mut opted_out = false;
-        for (column, consent) in layout.consents.iter().filter(|it| !unread.contains(&it.0)) {
-            let (heading, value) = (&columns[*column].heading, value(*column));
-            opted_out |= consent::has_opted_out(value, *consent).ok_or_else(|| {
-                let how = match consent {
-                    headings::Consent::Status => ", unless you choose that as a field",
-                    _ => "",
-                };
-                let (value, heading) = (quote(value), quote(heading));
-                format!("{value} is neither yes nor no, under {heading}{how}")
-            })?;
-        }
         Ok(Entry {
             person,
-            opted_out,
+            opted_out: index.statuses.opts_out(row),
             is_name_unread: names.iter().any(|it| unread.contains(it)),
             unread,
         })
-    }
-}
-
-fn is_fault(row: Row, column: usize) -> bool {
-    match row.is_exported() {
-        true => cell::is_marked_fault(row.cell(column)),
-        false => cell::is_fault(row.cell(column)),
     }
 }
 
@@ -388,6 +472,18 @@ pub(super) fn field_key(layout: &Layout, name: &str) -> String {
 }
 
 impl Index {
+    fn note_opt_out(
+        &mut self,
+        Entry {
+            person, opted_out, ..
+        }: &Entry,
+    ) {
+        if *opted_out {
+            let names = self.opt_outs.entry(id_key(&person.id)).or_default();
+            names.insert(name_key(&person.name));
+        }
+    }
+
     fn add(&mut self, person: Person, row: usize, most_groups: usize) -> Result<(), Error> {
         person
             .groups

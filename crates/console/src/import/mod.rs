@@ -2,25 +2,27 @@
 //!
 //! A file becomes a `table` (by `delimited` or `workbook`), its headings become a `layout`, its
 //! `rows` become a `list` of people, and `roster` compares that with the agent's. All that differs
-//! is written, or nothing is. A guess may only raise a question: reading then stops with the row, the
-//! value and the option that settles it.
+//! is written, or nothing is. docs/import.md has the rules. Where they do not decide, the organizer is
+//! asked: about `blocks` of rows, about `statuses`, about a column's role, or about who someone is.
 
 mod assigned;
+mod blocks;
 mod cell;
 mod column;
-mod consent;
 mod containment;
+mod cut_codes;
 mod dates;
 mod delimited;
 mod differences;
 mod error;
 mod file;
-mod gaps;
+mod form;
 mod groups;
 mod headings;
 mod id_column;
 mod identity;
 mod layout;
+mod leavers;
 mod likeness;
 mod limits;
 mod list;
@@ -34,7 +36,7 @@ mod report;
 mod roster;
 mod routes;
 mod rows;
-mod sections;
+mod statuses;
 mod table;
 mod update;
 mod workbook;
@@ -48,5 +50,8 @@ pub use limits::{MAX_COLUMNS, MAX_FILE_BYTES, MAX_GROUPS, MAX_ROWS};
 use limits::{MAX_ROW_BYTES, TOP_ROWS};
 pub use list::{Entry, List};
 pub use options::{Options, Repeats};
-pub use report::{Cause, Counted, CutOff, Difference, Missing, Rename, Report, Unforeseen, Update};
+pub use report::{
+    Block, Cause, Counted, CutOff, Difference, Doubt, Missing, Rename, Report, Status, Unforeseen,
+    Update,
+};
 pub(crate) use routes::routes;

@@ -67,12 +67,31 @@ pub struct Options {
     /// Which row wins when two give one id different details.
     #[arg(long)]
     pub repeats: Option<Repeats>,
-    /// Leave out rows that cannot be read or are in doubt, instead of stopping.
-    #[arg(long)]
-    pub skip_bad_rows: bool,
-    /// Read as people the rows that may be notes, or have another number of cells than the headings.
+    /// People with this status get alerts. It is remembered.
+    #[arg(long, value_name = "COLUMN=VALUE")]
+    pub send_if: Vec<String>,
+    /// People with this status are opted out. It is remembered.
+    #[arg(long, value_name = "COLUMN=VALUE")]
+    pub opt_out_if: Vec<String>,
+    /// The doubtful rows that begin with this one are people.
+    #[arg(long, value_name = "ROW")]
+    pub keep_rows: Vec<u32>,
+    /// The doubtful rows that begin with this one are not members. It also skips a bad row that may
+    /// opt someone out.
+    #[arg(long, value_name = "ROW")]
+    pub skip_rows: Vec<u32>,
+    /// All other doubtful rows are people.
     #[arg(long)]
     pub keep_doubtful_rows: bool,
+    /// No other doubtful rows are members.
+    #[arg(long, conflicts_with = "keep_doubtful_rows")]
+    pub skip_doubtful_rows: bool,
+    /// Leave out rows that cannot be read, or are unlike the members', instead of stopping.
+    #[arg(long)]
+    pub skip_bad_rows: bool,
+    /// Go on past numbers such as 4.47701E+11. People keep the values that they have.
+    #[arg(long)]
+    pub skip_rounded_numbers: bool,
     /// Write numeric ids with this many digits, restoring zeros that a spreadsheet dropped.
     #[arg(long, value_name = "N")]
     pub id_digits: Option<u8>,

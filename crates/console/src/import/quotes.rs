@@ -1,9 +1,11 @@
 //! In a CSV file one stray quotation mark can join several cells, or several rows, into one.
 
+use std::borrow::Cow;
+
 use csv::StringRecord;
 
 use super::layout::Layout;
-use super::rows::{Survey, shape};
+use super::rows::Survey;
 use super::table::Row;
 use super::{Error, cell, quote};
 
@@ -15,6 +17,46 @@ fn joins_rows(row: u32, cell: &str) -> Error {
          cell, save the list as xlsx or ods",
         quote(cell)
     ))
+}
+
+/// The text without the spaces before quoted cells, as in `1, "Li, Bo"`, where the parser would take
+/// the marks for part of the value.
+pub fn close_up(text: &str, separator: char) -> Cow<'_, str> {
+    let is_space = |it: char| it != separator && matches!(it, ' ' | '\t' | '\u{a0}');
+    let is_edge = |it: Option<char>| it.is_none_or(|it| it == separator || BREAKS.contains(&it));
+    let (mut closed, mut copied, mut from) = (String::new(), 0, 0);
+    while let Some(open) = text[from..].find('"').map(|it| from + it) {
+        let before = text[..open].trim_end_matches(is_space);
+        from = open + 1;
+        if !is_edge(before.chars().next_back()) {
+            continue;
+        }
+        let Some(end) = closing_mark(text, from) else {
+            break;
+        };
+        let is_whole = is_edge(text[end + 1..].trim_start_matches(is_space).chars().next());
+        if before.len() == open {
+            from = end + 1;
+        } else if is_whole {
+            closed += &text[copied..before.len()];
+            (copied, from) = (open, end + 1);
+        }
+    }
+    match copied {
+        0 => text.into(),
+        _ => (closed + &text[copied..]).into(),
+    }
+}
+
+/// The first mark from here on that is not doubled.
+fn closing_mark(text: &str, mut from: usize) -> Option<usize> {
+    loop {
+        let mark = from + text[from..].find('"')?;
+        if !text[mark + 1..].starts_with('"') {
+            return Some(mark);
+        }
+        from = mark + 2;
+    }
 }
 
 /// Fails if a ditto mark has opened a cell of this row, which is `written` so in the file. `widest`
@@ -133,7 +175,7 @@ impl<'a> Survey<'a> {
             _ if separators == 0 => false,
             _ if is_who || (count > 1 && in_row == (count + 1) * in_one_row) => true,
             Some(cell) => {
-                let is_id = self.shapes.contains_key(&shape(cell::value(cell.trim())));
+                let is_id = self.ids.fits(cell::value(cell.trim()));
                 is_id
                     && (in_row >= 2 * in_one_row
                         || (row.width() < *headed && next.contains(separator)))

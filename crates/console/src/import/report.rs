@@ -30,7 +30,11 @@ pub struct Report {
     /// Rows that describe nobody, and the reasons for the first of them.
     pub skipped: u64,
     pub skipped_because: Vec<String>,
-    /// Cells that hold an error or a formula with no result. The roster keeps what it has for them.
+    /// Rows that may not be members.
+    pub blocks: Counted<Block>,
+    /// The values that are not certain to let alerts through, or to opt out.
+    pub statuses: Vec<Status>,
+    /// Cells that hold an error, a formula with no result or a rounded number. The roster keeps what it has for them.
     pub unread: Counted<String>,
     /// How many of the file's people each group has.
     pub groups: BTreeMap<String, u64>,
@@ -70,6 +74,41 @@ pub struct Counted<T> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub first_row: u32,
+    pub last_row: u32,
+    pub doubt: Doubt,
+    /// Its rows, its first cells and the doubt, in words.
+    pub text: String,
+    /// `None` until she has said.
+    pub keep: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// They are like the members, and follow a gap.
+    Gap,
+    /// Their ids have another form.
+    Form,
+    /// They lack details that everyone above has.
+    Blanks,
+    /// They have another number of cells than the headings.
+    Width,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub column: String,
+    pub value: String,
+    /// How many rows have it.
+    pub rows: u64,
+    pub first_row: u32,
+    /// `None` until she has said, now or at an earlier import.
+    pub opts_out: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unforeseen {
     /// `added`, `changed` or `removed`.
     pub what: String,
@@ -95,10 +134,12 @@ pub struct Difference {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rename {
     pub id: String,
-    /// `None`, with no `old` name, for someone who opted out and of whom no more is known.
+    /// `None` for someone who opted out and was removed. She has an `old` name only if that is all they share.
     pub old_id: Option<String>,
     pub old: String,
     pub new: String,
+    /// The earlier person has opted out.
+    pub opted_out: bool,
     pub decision: Option<Renamed>,
 }
 
@@ -130,8 +171,19 @@ impl fmt::Display for Rename {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [id, old, new] = [&self.id, &self.old, &self.new].map(|it| quote(it));
         match &self.old_id {
+            None if !self.old.is_empty() => {
+                write!(
+                    f,
+                    "someone called {old} opted out and was removed, and the file has {id} for {new}"
+                )
+            }
             None => write!(f, "someone opted out under the id {id}, which is now {new}"),
             Some(same) if *same == self.id => write!(f, "the id {id} was {old} and is now {new}"),
+            Some(other) if self.opted_out => write!(
+                f,
+                "{old} opted out under the id {}, and the file has {id} for {new}",
+                quote(other)
+            ),
             Some(other) => write!(
                 f,
                 "the roster has {} for {old}, and the file has {id} for {new}",
@@ -141,11 +193,21 @@ impl fmt::Display for Rename {
     }
 }
 
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &*self.value {
+            "" => write!(f, "a blank in row {}", self.first_row),
+            value => write!(f, "{} in row {}", quote(value), self.first_row),
+        }
+    }
+}
+
 impl Report {
     pub(super) fn new(options: &Options) -> Self {
         let from = options.from.unwrap_or(0);
         let window = from..from.saturating_add(options.listed.unwrap_or(LISTED).min(MOST_LISTED));
         Self {
+            blocks: Counted::of(&window),
             unread: Counted::of(&window),
             added: Counted::of(&window),
             updates: Counted::of(&window),

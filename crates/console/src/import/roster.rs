@@ -3,18 +3,19 @@
 //! An id says whom a row is about only while the name stays. Otherwise the organizer says.
 
 use lantern_agent::{
-    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, PeopleQuery, Person, Regrouping, Renamed,
-    Roles, Stage, group_key, name_key,
+    Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, Named, PeopleQuery, Person, Regrouping,
+    Renamed, Roles, Stage, group_key, name_key,
 };
 
 use super::differences::{describe, describe_newcomer};
 use super::identity::Twins;
+use super::leavers::Leavers;
 use super::list::{Entry, List};
 use super::movers::Movers;
 use super::others::own_value;
 use super::previews::{Plan, Previews};
 use super::report::{Cause, Counted, CutOff, Missing, Rename, Unforeseen, Update};
-use super::{Error, Report, Role, id_column, quote};
+use super::{Error, Report, id_column, quote};
 
 /// People who are held unpacked at one time.
 pub(super) const SLICE: usize = 4_000;
@@ -41,6 +42,7 @@ struct Comparison<'a> {
     /// For each of the file's people, whether she has been found on the roster.
     is_known: Vec<bool>,
     twins: Twins,
+    leavers: Leavers,
     movers: Movers<'a>,
     /// New people under old ids, who take room too.
     successors: u64,
@@ -66,12 +68,7 @@ pub async fn import(
     list.keep_fields(agent, &earlier).await?;
     list.end_other_ids(agent, some.total, report.people).await?;
     let (list, columns) = (&list, &list.layout.columns);
-    let fields = list
-        .layout
-        .with_role(Role::Field)
-        .map(|it| &list.layout.field_names[it]);
-    let answers = list.options.answers.clone().unwrap_or_default();
-    let answers = answers.naming(fields).0;
+    let answers = list.options.answers.clone().unwrap_or_default().0;
     let mut regrouping = agent.regrouping(answers.clone()).await?;
     regrouping.set_roles(list.roles.clone());
     regrouping.set_headings(&list.layout.field_names);
@@ -93,6 +90,7 @@ pub async fn import(
         decided,
         undecided: None,
         twins: Twins::default(),
+        leavers: Leavers::of(agent, list).await?,
         successors: 0,
     };
     if let Some(import) = &mut it.import
@@ -122,9 +120,18 @@ pub async fn import(
     check_whole(list, report, undecided)?;
     regrouped?;
     if let Some(import) = import {
-        import.commit_answering(answers).await?;
+        report.changes.differing = import.commit_answering(answers).await?.differing;
     }
     Ok(())
+}
+
+pub async fn has_all(agent: &Agent, ids: &mut dyn Iterator<Item = String>) -> Result<bool, Error> {
+    loop {
+        let known = agent.details((&mut *ids).take(SLICE).collect()).await?;
+        if known.len() < SLICE || known.iter().any(Option::is_none) {
+            return Ok(known.iter().all(Option::is_some));
+        }
+    }
 }
 
 impl Comparison<'_> {
@@ -165,13 +172,17 @@ impl Comparison<'_> {
         while entries.peek().is_some() {
             let slice: Vec<Entry> = entries.by_ref().take(SLICE).collect::<Result<_, _>>()?;
             let ids = slice.iter().map(|it| it.person.id.clone()).collect();
-            for (known, entry) in self.agent.details(ids).await?.into_iter().zip(slice) {
+            for (known, mut entry) in self.agent.details(ids).await?.into_iter().zip(slice) {
                 self.is_known[index] = known.is_some();
                 found += u64::from(known.is_some());
                 match known {
                     Some(known) => {
-                        let after = self.list.update(&known.person, &entry)?;
+                        let after = self.updated(&known, &mut entry, index)?;
                         let is_new = self.ask_about(&known, &entry, &after) == Renamed::New;
+                        // Someone who opted out may have moved to the flat that gives this id.
+                        let hers = |it: &Named| name_key(&it.name) == name_key(&entry.person.name);
+                        entry.opted_out |=
+                            is_new && self.leavers.like(&entry.person).is_some_and(hers);
                         self.update(known, entry, (!is_new).then_some(after))?;
                     }
                     None => self.twins.note(&entry.person.id, index),
@@ -181,6 +192,20 @@ impl Comparison<'_> {
             self.push().await?;
         }
         Ok(found)
+    }
+
+    /// What becomes of her, if the file's person at `index` is she.
+    fn updated(
+        &mut self,
+        known: &Listed,
+        entry: &mut Entry,
+        index: usize,
+    ) -> Result<Person, Error> {
+        let (list, row) = (self.list, self.list.first_row(index));
+        for column in list.drop_worn(&known.person, entry) {
+            self.report.unread.add(|| list.describe_unread(row, column));
+        }
+        list.update(&known.person, entry)
     }
 
     /// Goes through those on the roster whose ids are not in the file.
@@ -218,8 +243,8 @@ impl Comparison<'_> {
     /// The file's person at `index` has another form of her id.
     fn respell(&mut self, known: Listed, index: usize) -> Result<(), Error> {
         self.is_known[index] = true;
-        let entry = self.list.entry(index)?;
-        let after = self.list.update(&known.person, &entry)?;
+        let mut entry = self.list.entry(index)?;
+        let after = self.updated(&known, &mut entry, index)?;
         match self.ask_about(&known, &entry, &after) {
             Renamed::Same => self.update(known, entry, Some(after)),
             Renamed::New => {
@@ -241,11 +266,23 @@ impl Comparison<'_> {
                 ..Person::with_id(it.person.id.clone())
             };
             let arrivals = self.agent.arrivals(slice.iter().map(named).collect());
-            for (arrival, entry) in arrivals.await?.into_iter().zip(slice) {
+            for (mut arrival, mut entry) in arrivals.await?.into_iter().zip(slice) {
                 let Person { id, name, .. } = &entry.person;
+                let leaver = match (arrival, self.leavers.like(&entry.person)) {
+                    (Arrival::OptedOut | Arrival::Undecided, _) => None,
+                    (_, Some(her)) => Some((Some(her.id.clone()), her.name.clone())),
+                    (Arrival::Namesake, None) => Some((None, name.clone())),
+                    (Arrival::Willing, None) => None,
+                };
+                if let Some((old_id, old)) = leaver {
+                    let names = [old, name.clone()];
+                    arrival = Arrival::Willing;
+                    entry.opted_out = entry.opted_out
+                        || self.ask((old_id.as_ref(), true), id, names, true) == Renamed::Same;
+                }
                 match arrival {
                     Arrival::Undecided
-                        if self.ask(None, id, [String::new(), name.clone()], true)
+                        if self.ask((None, true), id, [String::new(), name.clone()], true)
                             == Renamed::New =>
                     {
                         self.add(entry, Change::Replace, false)?
@@ -297,7 +334,6 @@ impl Comparison<'_> {
         };
         let opts_out = entry.opted_out && !was_out;
         self.report.opted_out += u64::from(was_out || opts_out);
-        let may_release = entry.unread.is_empty() && self.regrouping.may_release();
         let mut after = match same {
             Some(after) => after,
             None => self.list.newcomer(before, entry)?,
@@ -309,8 +345,6 @@ impl Comparison<'_> {
         after.check()?;
         if after == *before && !opts_out && !is_successor {
             self.report.changes.unchanged += 1;
-            self.changes
-                .extend(may_release.then_some(Change::Put(after)));
             return Ok(());
         }
         self.report.changes.updated += 1;
@@ -341,7 +375,7 @@ impl Comparison<'_> {
         if known.opted_out {
             return self.keep(&known);
         }
-        if self.list.opts_out(&known.person) {
+        if self.list.opts_out(&known.person) || self.opts_out_under_new_id(&known.person) {
             self.keep(&known)?;
             self.report.opted_out += 1;
             self.cut_off(&known, Cause::OptedOut);
@@ -372,6 +406,16 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Whether a new id that opts out, and has her address or phone number, is hers.
+    fn opts_out_under_new_id(&mut self, person: &Person) -> bool {
+        let is_new = |it: &&Named| self.list.find(&it.id).is_some_and(|it| !self.is_known[it]);
+        let Some(Named { id, name }) = self.leavers.like(person).filter(is_new).cloned() else {
+            return false;
+        };
+        let names = [person.name.clone(), name];
+        self.ask((Some(&person.id), false), &id, names, true) == Renamed::Same
+    }
+
     fn cut_off(&mut self, known: &Listed, cause: Cause) {
         if known.stage != Stage::NotInvited {
             let cut_off = CutOff {
@@ -396,14 +440,19 @@ impl Comparison<'_> {
         let may_be_same =
             !(is_moved && is_named && name_key(&before.name) != name_key(&after.name));
         let names = doubt.unwrap_or_else(|| [before.name.clone(), after.name.clone()]);
-        self.ask(Some(&before.id), &after.id, names, may_be_same)
+        self.ask(
+            (Some(&before.id), known.opted_out),
+            &after.id,
+            names,
+            may_be_same,
+        )
     }
 
     /// Notes the question. Until it has an answer nothing is written, and the preview goes on as
     /// for the same person. One answer for all makes her so only if she `may_be_same`.
     fn ask(
         &mut self,
-        old_id: Option<&String>,
+        (old_id, opted_out): (Option<&String>, bool),
         id: &String,
         [old, new]: [String; 2],
         may_be_same: bool,
@@ -421,6 +470,7 @@ impl Comparison<'_> {
             old_id: old_id.cloned(),
             old,
             new,
+            opted_out,
             decision,
         };
         if decision.is_some() {

@@ -15,8 +15,10 @@ use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::blocks::OnRoster;
+use super::options::Choices;
 use super::previews::Previews;
-use super::{Error, MAX_FILE_BYTES, Options, Report, roster};
+use super::{Error, MAX_FILE_BYTES, Options, Report, file, roster};
 
 /// An upload that stalls would keep out every other.
 const UPLOAD_IDLE: Duration = Duration::from_secs(15);
@@ -70,7 +72,13 @@ impl Importer {
         // On a thread of its own, an import also finishes when its caller hangs up.
         let work = tokio::task::spawn_blocking(move || {
             let (mut previews, mut report) = (lock, Report::new(&options));
-            let list = super::read(file, &options, &groups, &roles, &mut report);
+            let choices = Choices {
+                options: &options,
+                roles: &roles,
+            };
+            let on_roster: OnRoster =
+                &|ids| Handle::current().block_on(roster::has_all(&self.agent, ids));
+            let list = file::read_onto(file, choices, &groups, on_roster, &mut report);
             let outcome = Handle::current().block_on(async {
                 roster::import(&self.agent, list?, write, &mut report, &mut previews).await
             });

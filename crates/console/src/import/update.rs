@@ -3,9 +3,31 @@
 use lantern_agent::{Meaning, Person, group_key, is_within};
 
 use super::list::field_key;
-use super::{Entry, Error, List, Role, headings};
+use super::{Entry, Error, List, Role, cell, headings};
 
 impl List {
+    /// Takes out of the entry what a spreadsheet has made of her own codes, and returns those columns.
+    pub(super) fn drop_worn(&self, before: &Person, entry: &mut Entry) -> Vec<usize> {
+        let mut worn = Vec::<usize>::new();
+        let codes =
+            (before.fields.iter()).filter(|it| it.1.ends_with(|it: char| it.is_ascii_digit()));
+        for (field, old) in codes.filter(|it| entry.person.fields.get(it.0) != Some(it.1)) {
+            let column = self.columns.get(&field_key(&self.layout, field));
+            worn.extend(column.filter(|it| {
+                let new = entry.person.fields.get(&self.layout.field_names[**it]);
+                **it != self.layout.id && new.is_some_and(|new| cell::is_worn(old, new))
+            }));
+        }
+        for column in &worn {
+            entry
+                .person
+                .fields
+                .remove(&self.layout.field_names[*column]);
+        }
+        entry.unread.extend(&worn);
+        worn
+    }
+
     /// What becomes of her. What the file does not say is kept.
     pub fn update(&self, before: &Person, entry: &Entry) -> Result<Person, Error> {
         let (person, layout) = (&entry.person, &self.layout);

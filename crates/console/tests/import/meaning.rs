@@ -1,6 +1,6 @@
 //! Cells and rows that look like values and people, and are not.
 
-use crate::support::{KEEP, SKIP, assert_stops, people, read, report};
+use crate::support::{DROP, KEEP, ROWS, STATUS, assert_stops, people, read, report};
 
 #[test]
 fn a_placeholder_opts_nobody_out_and_a_real_date_does() {
@@ -13,7 +13,10 @@ fn a_placeholder_opts_nobody_out_and_a_real_date_does() {
         00/01/00|1/0/00|12/30/99|1/1/70|01.01.0001|12:00:00 AM|30-Dec-99|01/01/04 00:00";
     for value in placeholders.split('|') {
         assert!(!opts_out("Unsubscribed at", value), "{value}");
-        assert!(value == "0.0" || !opts_out("Subscribed", value), "{value}");
+        let subscribed = format!("id,Subscribed\n1,\"{value}\"\n2,yes\n");
+        if value != "0.0" {
+            assert_stops(subscribed, "", "has a blank in row 2");
+        }
     }
     let dates = "2030-01-05 00:00:00|5/1/30|5 janv. 2030|May 2030|3rd of May|1893801600|47488|1.0|yes, 3 May|\
         2030-01-05T10:00:00.123+01:00|Tue, 05 Feb 2030 10:00:00 GMT|10:05 01/02/2030|5. März 2030|\
@@ -22,24 +25,15 @@ fn a_placeholder_opts_nobody_out_and_a_real_date_does() {
         assert!(opts_out("Unsubscribed at", value), "{value}");
     }
     assert!(!opts_out("Opted out", "no (3/5/2030)"));
-    assert!(!opts_out("Opted out", "no (asked 3/5/2030)"));
     for heading in ["Subscribed", "Status"] {
         assert!(opts_out(heading, "Unsubscribed (3 May 2026)"), "{heading}");
     }
-    assert_stops(
-        "id,Status\n1,wants to unsubscribe\n",
-        "",
-        "neither yes nor no",
-    );
+    assert_stops("id,Status\n1,wants to unsubscribe\n", "", STATUS);
     let remarks = "2|ask again in 2030|flat 3|22:00-07:00|9-5, Mon-Fri|12:30|31/02/2030|\
         07700 900 123|1 2 3 times|no longer, since 3/5/2030|yes?|10:00 to 12:00|2-4, 6|\
-        no (unsubscribed 3/5/2030)|12345678|3pm|2030-31";
+        no (unsubscribed 3/5/2030)|no (asked 3/5/2030)|12345678|3pm|2030-31";
     for unclear in remarks.split('|') {
-        assert_stops(
-            format!("id,Opted out\n1,\"{unclear}\"\n"),
-            "",
-            "neither yes nor no",
-        );
+        assert_stops(format!("id,Opted out\n1,\"{unclear}\"\n"), "", STATUS);
     }
 }
 
@@ -66,26 +60,19 @@ fn numbered_notes_below_a_table_are_a_question() {
     ] {
         for note in notes {
             let file = format!("{top}\n{note}\n");
-            assert_stops(&file, "", "skip bad rows");
-            assert_eq!(people(&file, SKIP), people(top, ""), "{file}");
+            assert_stops(&file, "", "skip");
+            assert_eq!(people(&file, DROP), people(top, ""), "{file}");
             let lines = note.lines().filter(|it| !it.is_empty()).count();
-            assert_eq!(report(&file, SKIP).skipped, lines as u64);
+            assert_eq!(report(&file, DROP).skipped, lines as u64);
         }
         let no_gap = format!("{top}{}\n", notes[0]);
-        assert_stops(&no_gap, "", "may be a note");
-        assert_eq!(people(&no_gap, SKIP), people(top, ""), "{no_gap}");
-        assert_stops(format!("{top}\nNotes:\n103,Cy Dale\n"), "", "may be a note");
+        assert_stops(&no_gap, "", ROWS);
+        assert_eq!(people(&no_gap, DROP), people(top, ""), "{no_gap}");
     }
     let goes_on = "id,name,flat\n7,Ana,1A\n\nNotes:\n8,Bo,2A\n9,Cy,\n\n\
-        South:\n1,Di de la Cruz,\n10,Friends of the library,3A\n";
-    assert_eq!(people(goes_on, "").len(), 5);
-    // Words like a note's, beside nothing but a number, are not skipped on a guess.
-    let bare = goes_on.replace("library,3A", "library,");
-    assert_stops(&bare, "", "may be a note");
-    assert_eq!(people(&bare, KEEP).len(), 5);
-    let noted = goes_on.replace("Notes:\n", "Notes:\n1,Rent is per month\n");
-    assert_stops(&noted, "", "may be a note");
-    assert_eq!(people(&noted, SKIP).len(), 5);
+        South:\n1,Di de la Cruz,\n10,Friends of the library,\n";
+    assert_stops(goes_on, "", ROWS);
+    assert_eq!(people(goes_on, KEEP).len(), 5);
     assert_eq!(people("id,name\nMB,Ana\nNB,Bo\nNC,Cy\n", "").len(), 3);
 }
 
@@ -116,7 +103,7 @@ fn rows_that_are_added_to_an_export_are_read_like_any_others() {
     let file = "id,name,groups,opted out,Lantern status,Status\n\
         Total,Ana  Ruiz,,no,enrolled,Do not contact\n 12 ,Bo  Li,,,,NULL\n\nNotes:\n1,Rent is per month\n";
     assert_eq!(
-        people(file, SKIP),
+        people(file, &format!("keep_rows=3&{DROP}")),
         ["Total/Ana  Ruiz/Status=Do not contact", "12/Bo Li"]
     );
 }

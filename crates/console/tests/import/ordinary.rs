@@ -1,6 +1,6 @@
 //! Lists that need no question.
 
-use crate::support::{assert_stops, people};
+use crate::support::{ROWS, assert_stops, people};
 
 const TOP: &str = "ID,Name,Flat,Phone,Notes\n1,Ana Ruiz,3B,555,a key\n2,Bo Li,1A,556,none\n";
 
@@ -25,34 +25,32 @@ fn a_person_whose_details_are_like_headings_is_a_person() {
 }
 
 #[test]
-fn a_person_with_few_details_or_below_a_gap_is_a_person() {
+fn a_person_with_few_details_is_a_person() {
     for row in [
         "3,cy dunn,4B,,",
         "3,Jan ter Horst,,,",
         "3,Marie du Pont,4B,,",
         "3,Rhys ap Owen,,,",
-        "\n3,Di Wu,,,",
-        "\n10,Di Wu,,,",
+        "10,Di Wu,,,",
     ] {
         assert_eq!(people(format!("{TOP}{row}\n"), "").len(), 3, "{row}");
     }
     for (list, id) in [
         (
-            "Flat,Name\nFlat 1,Ana Ruiz\n\nFlat 2,Bo Li\nFlat 3,Cy Dale",
+            "Flat,Name\nFlat 1,Ana Ruiz\nFlat 2,Bo Li\nFlat 3,Cy Dale",
             "Flat",
         ),
-        ("Name,Block\nAna Ruiz,Elm\n\nBo Li,Oak\nCy Dale,Oak", "Name"),
+        ("Name,Block\nAna Ruiz,Elm\nBo Li,Oak\nCy Dale,Oak", "Name"),
     ] {
         assert_eq!(people(list, &format!("id={id}")).len(), 3, "{list}");
     }
-    let mixed =
-        "ID,Name,Hearing,Tags\nH1,Ana,3 May,a\nH2,Bo,4 May,a\nH3,Cy,5 May,b\nada,,1 June,\n";
-    assert_eq!(people(mixed, "").len(), 4);
-    for first in [0, 500] {
-        let newer = String::from_iter((first..first + 30).map(|it| format!("T{it},Di Wu,,a\n")));
-        assert_eq!(people(format!("{mixed}{newer}"), "").len(), 34);
-    }
-    assert_stops(format!("{TOP}\n3,Total Members,,,\n"), "", "may be a note");
+    let full = format!("{TOP}3,Cy Dale,2C,557,none\n");
+    assert_eq!(people(format!("{full}4,Di Wu,,,\n"), "").len(), 4);
+    assert_eq!(
+        people(format!("{full}9,Di Wu,,,\n12,Ed Fox,5A,559,\n"), "").len(),
+        5
+    );
+    assert_stops(format!("{full}999,Fire Brigade,,,\n"), "", ROWS);
 }
 
 #[test]
@@ -75,11 +73,11 @@ fn titles_and_a_separator_after_every_row_change_nothing() {
 }
 
 #[test]
-fn only_words_about_leaving_are_taken_for_opt_outs() {
+fn a_status_or_consent_in_another_matter_is_a_field() {
     for (heading, value) in [
         ("Housing status", "Unsubsidized"),
-        ("Status", "Unsubmitted"),
-        ("Status", "No contact yet"),
+        ("Marital status", "Single"),
+        ("Estado civil", "Casada"),
         ("Photo consent", "no"),
         ("Subscription paid", "no"),
         ("Last withdrawal", "3 May 2030"),
@@ -90,7 +88,7 @@ fn only_words_about_leaving_are_taken_for_opt_outs() {
     assert_eq!(people("id,Subscription\n1,0\n2,12.50\n", "").len(), 2);
     for unclear in ["No contact", "unsub", "may unsubscribe"] {
         let list = format!("id,Status\n1,{unclear}\n");
-        assert_stops(&list, "", "choose that as a field");
+        assert_stops(&list, "", "only a field");
         assert_eq!(
             people(list, "field=Status"),
             [format!("1//Status={unclear}")]
@@ -111,14 +109,35 @@ fn checkboxes_are_read_and_their_unused_rows_are_nobody() {
     for (ticked, unticked) in [("checked", ""), ("TRUE", "FALSE")] {
         let unused = format!(",,{unticked},{unticked}\n");
         let list = format!(
-            "ID,Name,Opted out,Paid\n1,Ana,{ticked},\n{unused}2,Bo Li,{unticked},\n{unused}"
+            "ID,Name,Opted out,Paid\n1,Ana,{ticked},\n2,Bo Li,{unticked},\n{unused}{unused}"
         );
         assert_eq!(people(list, ""), ["1/Ana/opted out", "2/Bo Li"]);
     }
 }
 
 #[test]
-fn a_detail_that_runs_on_to_the_next_row_heads_nothing() {
-    let list = format!("{TOP},,,,no dogs\n3,Cy Dale,2C,557,none\n");
-    assert_eq!(people(list, "").len(), 3);
+fn a_clean_list_in_spanish_asks_nothing() {
+    for id in [
+        "Número de socio",
+        "Nº de socia",
+        "N.º socio",
+        "Núm. de afiliado",
+        "ID de miembro",
+    ] {
+        let list = format!(
+            "{id};Nombre;Apellidos;Correo electrónico;Grupo;Estado\n\
+             7;Inés;Muñoz Gil;ines@example.org;Norte;Activa\n8;José;Peña;;Sur;activo\n"
+        );
+        assert_eq!(people(list, "")[1], "8/José Peña/Estado=activo/Sur");
+    }
+    assert_eq!(
+        people("DNI;Nombre\n12345678Z;Inés\n", ""),
+        ["12345678Z/Inés"]
+    );
+    let by_address = "Nombre y apellidos,Correo,Suscrito\nInés Gil,i@example.org,Sí\nJosé Peña,j@example.org,No\n";
+    let expected = [
+        "i@example.org/Inés Gil",
+        "j@example.org/José Peña/opted out",
+    ];
+    assert_eq!(people(by_address, ""), expected);
 }

@@ -2,7 +2,7 @@
 
 use rust_xlsxwriter::Workbook;
 
-use crate::support::{KEEP, SKIP, assert_stops, people, read, report};
+use crate::support::{DROP, KEEP, ROWS, SKIP, STATUS, assert_stops, people, read, report};
 
 const TOP: &str = "Member no,First name,Last name,Group,Flat,Rent\n\
     007,Ana,Ruiz,North,3B,612\n012,Bo,Li,South,1A,700\n045,Cy,Dale,,2C,540\n";
@@ -13,7 +13,7 @@ fn a_row_of_another_width_is_a_question() {
     for row in [
         "2,Bo,1,250.00,4 May,",
         "2,Bo,4 May,",
-        "2, \"Li, Bo\", 5, 4 May,",
+        "2, Li, Bo, 5, 4 May,",
     ] {
         assert_stops(format!("{head}{row}\n"), "", "row 3: ");
     }
@@ -75,7 +75,8 @@ fn a_column_that_may_hold_opt_outs_is_never_ignored() {
         people(joined, "opt_out=Opt-in status"),
         ["1/", "2//opted out"]
     );
-    let skipped = report("id,name,opted out\n1,Ana,no\nTBC,Bo,yes\n", SKIP);
+    let file = "id,name,opted out\n1,Ana,no\nTBC,Bo,yes\n";
+    let skipped = report(file, &format!("{SKIP}&skip_rows=3"));
     assert!(skipped.skipped_because[0].contains("loses its opt-out"));
 }
 
@@ -91,26 +92,24 @@ fn a_note_of_two_cells_is_no_person_and_a_person_is_no_note() {
     for note in notes {
         let file = format!("{TOP},,,,,\n{note},,,,\n");
         assert_stops(&file, "", "row 6: ");
-        assert_eq!(people(&file, SKIP), people(TOP, ""));
+        assert_eq!(people(&file, DROP), people(TOP, ""));
     }
     for note in ["12,Rent,April,,,", "2027,Rents go up,ask,Maria,or,Jo"] {
-        assert_stops(format!("{TOP}\n{note}\n"), "", "may be a note");
+        assert_stops(format!("{TOP}\n{note}\n"), "", ROWS);
     }
     let late = |id| {
         format!("{TOP},,,,,\nNotes:,,,,,\nRent is per month,,,,,\n{id},Siti,binti Ali,North,,\n")
     };
-    assert_eq!(people(late("046"), "")[3], "046/Siti binti Ali/North");
-    assert_stops(late("504"), "", "may be a note");
+    assert_stops(late("046"), "", ROWS);
+    assert_eq!(people(late("046"), KEEP)[3], "046/Siti binti Ali/North");
+    assert_stops(late("504"), "", ROWS);
     for note in [
         "Revised,3 January",
-        "\nSecretary,Maria",
         "Rent,goes up soon",
+        "\nSecretary,Maria",
+        "Total,2",
     ] {
-        assert_stops(
-            format!("id,name\nada,Ada\nbo,Bo\n{note}\n"),
-            "",
-            "may be a note",
-        );
+        assert_stops(format!("id,name\nada,Ada\nbo,Bo\n{note}\n"), "", ROWS);
     }
 }
 
@@ -285,7 +284,7 @@ fn what_may_be_an_opt_out_is_a_question() {
         "Do not text",
         "Not subscribed",
     ] {
-        assert_stops(format!("id,Status\n1,{status}\n"), "", "neither yes nor no");
+        assert_stops(format!("id,Status\n1,{status}\n"), "", STATUS);
     }
     for list in [
         "id,UnsubFlag\n1,yes\n",
@@ -300,9 +299,9 @@ fn what_may_be_an_opt_out_is_a_question() {
 #[test]
 fn a_separator_after_every_row_hides_no_shift() {
     let one = "ID,Name,Flat\n1,Ana Ruiz,3B,\n2,Li, Bo,\n3,Cy Dunn,2C,\n";
-    assert_stops(one, "", "row 3: it has 4 cells");
+    assert_stops(one, "", "row 3: “2, Li, Bo” has 4 cells");
     let all = "ID,Name,Flat,Notes\n1,Ruiz, Ana,3B,\n2,Li, Bo,1A,\n";
-    assert_stops(all, "", "row 2: it has 5 cells");
+    assert_stops(all, "", "rows 2 to 3: “1, Ruiz, Ana” has 5 cells");
     let typed = "ID, Name, Flat\n1, Ana Ruiz, 3B,\n2, Bo Li, 1A,\n";
     assert_eq!(people(typed, "").len(), 2);
 }
@@ -310,36 +309,5 @@ fn a_separator_after_every_row_hides_no_shift() {
 #[test]
 fn a_total_in_capitals_below_a_gap_is_a_question() {
     let list = "ID,Name,Flat,Rent\n1,Ana Ruiz,3B,500\n2,Bo Li,1A,600\n\n12,Paid Up,,\n";
-    assert_stops(list, "", "may be a note");
-}
-
-#[test]
-fn a_box_that_is_not_ticked_under_subscribed_is_a_question() {
-    let list = "id,Name,Subscribed\n1,Ana,checked\n2,Bo Li,\n";
-    assert_stops(list, "", "whose box is not ticked");
-    assert_stops(format!("{list}3,Cy,yes\n"), "", "whose box is not ticked");
-    let chosen = people(list, "opt_out=Subscribed");
-    assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
-    assert_eq!(people("id,Name,Subscribed\n1,Ana,checked\n", ""), ["1/Ana"]);
-}
-
-#[test]
-fn a_blank_under_subscribed_is_a_question_where_nothing_else_says_no() {
-    for yes in ["x", "Yes", "TRUE", "1", "sí", "subscribed", "3 May 2030"] {
-        for blank in ["", "-"] {
-            let list = format!("id,Name,Subscribed\n1,Ana,{yes}\n2,Bo Li,{blank}\n");
-            assert_stops(&list, "", "whose box is not ticked");
-            let chosen = people(&list, "opt_out=Subscribed");
-            assert_eq!(chosen, ["1/Ana", "2/Bo Li/opted out"]);
-            assert_eq!(people(&list, "skip=Subscribed"), ["1/Ana", "2/Bo Li"]);
-        }
-    }
-    let bare = "Email,Subscribed\na@example.org,checked\nb@example.org,\n";
-    assert_stops(bare, "", "whose box is not ticked");
-    let with_no = "id,Name,Subscribed\n1,Ana,yes\n2,Bo Li,\n3,Cy,no\n";
-    assert_eq!(people(with_no, ""), ["1/Ana", "2/Bo Li", "3/Cy/opted out"]);
-    let unread = "id,Name,Subscribed\n1,Ana,x\n2,Bo Li,#N/A\n";
-    assert_eq!(people(unread, "opt_out=Subscribed"), ["1/Ana", "2/Bo Li"]);
-    let timed = "id,Name,OPTIN_TIME\n1,Ana,2030-05-03\n2,Bo Li,\n";
-    assert_eq!(people(timed, "")[1], "2/Bo Li");
+    assert_stops(list, "", ROWS);
 }

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 
 use lantern_console::import::{MAX_COLUMNS, MAX_FILE_BYTES, MAX_GROUPS, MAX_ROWS};
 
-use crate::support::{SKIP, assert_stops, people, read, report};
+use crate::support::{KEEP, ROWS, SKIP, STATUS, assert_stops, people, read, report};
 
 const TIDY: &str = "Member ID,Name,Flat,Groups\n007,Inés Muñoz,3B,north\n012,Chen Wei,,north\n";
 const TIDY_PEOPLE: [&str; 2] = ["007/Inés Muñoz/Flat=3B/north", "012/Chen Wei/north"];
@@ -73,10 +73,10 @@ fn a_group_spelled_in_several_ways_is_one_group() {
 
 #[test]
 fn repeats_add_up_unless_they_disagree() {
-    let file = "id,name,flat,group\n1,Ana,,a\n\n1,,3B,b\n";
+    let file = "id,name,flat,group\n1,Ana,,a\n1,,3B,b\n";
     assert_eq!(people(file, ""), ["1/Ana/flat=3B/a/b"]);
     let file = format!("{file}1,Bo,3B,\n").replace('\n', "\r\n");
-    assert_stops(&file, "", "rows 2 and 5 both have the id “1”, with “Ana”");
+    assert_stops(&file, "", "rows 2 and 4 both have the id “1”, with “Ana”");
     assert_eq!(people(&file, "repeats=first"), ["1/Ana/flat=3B/a/b"]);
     assert_eq!(people(&file, "repeats=last"), ["1/Bo/flat=3B"]);
 }
@@ -93,7 +93,7 @@ fn a_bad_row_is_named_or_skipped_by_choice() {
             "=A3+1,Bo,,",
             "its id is a formula that was never calculated",
         ),
-        ("01", "“01” may be a note or a person"),
+        ("01", "“01” lacks details"),
         ("8\",Al,1A,", "“8\"” has a stray quotation mark"),
         (
             "8,\"Al,1A\",north",
@@ -156,6 +156,16 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
             (format!("{top}{note}\n{bottom}"), 3),
             (format!("{TIDY}\n{note}\n"), 5),
         ] {
+            // A note of one cell is a gap.
+            let answer = if row == 3 && answer.is_empty() {
+                KEEP
+            } else {
+                answer
+            };
+            let answer = &match answer == SKIP && row == 3 {
+                true => format!("{SKIP}&keep_rows=4"),
+                false => answer.into(),
+            };
             assert_eq!(read(&file, "").is_ok(), answer.is_empty(), "{file}");
             assert_eq!(people(&file, answer), TIDY_PEOPLE, "{file}");
             let reasons = report(&file, answer).skipped_because;
@@ -171,26 +181,18 @@ fn notes_and_section_headings_are_named_and_are_not_people() {
         ["a@example.org/", "b.c@example.org/"]
     );
     assert_eq!(
-        people(format!("{TIDY}\n,Printed by Maria,,\n"), ""),
+        people(format!("{TIDY}\n,Printed by Maria,,\n"), SKIP),
         TIDY_PEOPLE
     );
-    assert_stops(
-        format!("{TIDY}\n2,,,\n"),
-        "",
-        "“2” may be a note or a person",
-    );
-    assert_stops(
-        "id,name\nada,Ada\nNotes,\nbo,Bo\n",
-        "",
-        "“Notes” may be a note",
-    );
+    assert_stops(format!("{TIDY}\n2,,,\n"), "", ROWS);
+    assert_stops("id,name\nada,Ada\nNotes,\nbo,Bo\n", "", "is under “Notes”");
 }
 
 #[test]
 fn a_person_with_an_odd_row_is_not_taken_for_a_note() {
     let file = format!("{TIDY}013,,,\nFlat 9,Bo,,\nada,Ada,,\n#14,Cy,,\n\n015,Di,,\n");
     assert_eq!(
-        people(file, "")[2..],
+        people(file, KEEP)[2..],
         ["013/", "Flat 9/Bo", "ada/Ada", "#14/Cy", "015/Di"]
     );
     let by_name = "Name,Flat\nAna Ruiz,3B\nMaria de la Cruz,1A\nCher,2\n";
@@ -322,11 +324,7 @@ fn a_column_can_say_who_has_opted_out() {
     for (file, options) in files {
         assert_eq!(people(file, options), ["1/", "2//opted out"], "{file}");
     }
-    assert_stops(
-        "id,Opted out\n1,ask her\n",
-        "",
-        "“ask her” is neither yes nor no",
-    );
+    assert_stops("id,Opted out\n1,ask her\n", "", STATUS);
 }
 
 #[test]

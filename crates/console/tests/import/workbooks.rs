@@ -8,7 +8,7 @@ use rust_xlsxwriter::{ExcelDateTime, Format, Workbook};
 use zip::write::SimpleFileOptions;
 use zip::{ZipArchive, ZipWriter};
 
-use crate::support::{assert_stops, people, read, report};
+use crate::support::{KEEP, assert_stops, people, read, report};
 
 const ODS_SHEETS: &str = r#"
 <style:style style:name="off"><style:table-properties table:display="false"/></style:style>
@@ -229,7 +229,6 @@ fn numbers_are_read_as_their_format_shows_them() {
         (1_500.0, r#"0,"k""#, "2k"),
         (3.0, r#""Flat "@"#, "Flat 3"),
         (12.0, r#""No. "000"#, "No. 012"),
-        (12_345.0, "0.00E+00", "1.23E+04"),
     ];
     let short_date = (
         43528.0,
@@ -309,12 +308,12 @@ fn texts_are_read_in_every_form_that_xlsx_has() {
     let rich = r#"<r><t>Ch</t></r><r><rPr><b/></rPr><t>&#101;n_x0020_&amp;_x005F_x0041_</t></r><rPh><t>hint</t></rPh>"#;
     let file = edited("sharedStrings.xml", "<t>Chen</t>", rich);
     assert_eq!(
-        people(file, "")[1],
+        people(file, KEEP)[1],
         "447700900123/Chen &_x0041_/Due=0.3/north"
     );
     let row = r#"<row><c/><c t="inlineStr"><is><t>13</t></is></c><c t="str"><f>A1</f><v>Bo</v></c><c t="b"><v>1</v></c></row></sheetData>"#;
     assert_eq!(
-        people(edited("sheet2.xml", "</sheetData>", row), "")[3],
+        people(edited("sheet2.xml", "</sheetData>", row), KEEP)[3],
         "13/Bo/Due=TRUE"
     );
 }
@@ -330,8 +329,11 @@ fn a_formula_with_no_result_is_not_a_value() {
     for (cell, words) in cells {
         let row = format!("<row><c/><c><v>13</v></c><c><v>5</v></c>{cell}</row></sheetData>");
         let file = edited("sheet2.xml", "</sheetData>", &row);
-        assert_eq!(people(&file, "")[3], "13/5");
-        assert!(report(&file, "").unread.first[0].contains(words), "{cell}");
+        assert_eq!(people(&file, KEEP)[3], "13/5");
+        assert!(
+            report(&file, KEEP).unread.first[0].contains(words),
+            "{cell}"
+        );
     }
 }
 

@@ -14,7 +14,8 @@ use lantern_protocol::founding::Request;
 use lantern_protocol::{Directories, Directory, OrganizerId, RelayId};
 pub use pacing::{Pacing, Reads, both_paces};
 pub use recovery::Recovery;
-pub use tuning::{Chosen, Fit, Kbit, Tuning};
+pub use tuning::{Fit, Kbit, Tuning};
+pub use web::Address;
 
 use crate::doubt::Doubt;
 use crate::error::Error;
@@ -24,7 +25,7 @@ use crate::outline::Outline;
 use crate::repair::{self, Mending, Scope};
 use crate::survey::Survey;
 use crate::timeline::Timeline;
-use crate::{notice, plan};
+use crate::{browsers, notice, plan};
 
 /// Time to carry a version to a machine that is online, and publish it.
 pub(crate) const ORDINARY_DELAY_S: u32 = 120;
@@ -40,10 +41,8 @@ pub enum Change {
     ResizeOrganizer(OrganizerId, Request),
     AddRelays(Vec<Request>, Option<Kbit>),
     RetireRelays(Vec<RelayId>),
-    ReplaceRelay(RelayId, Request, Option<Kbit>),
+    ReplaceRelay(RelayId, Request, Option<Kbit>, Option<Address>),
     Set(Tuning),
-    /// To the current record format.
-    Upgrade(Fit),
     /// One step of a rebalance.
     Step,
     /// What she asked for, and what was found.
@@ -180,11 +179,17 @@ impl Change {
                 relays::add(&mut next, requests, *uplink, outline)?
             }
             Self::RetireRelays(ids) => relays::retire(&mut next, ids, outline)?,
-            Self::ReplaceRelay(id, request, uplink) => {
-                relays::replace(&mut next, *id, (request, *uplink), outline)?
+            Self::ReplaceRelay(id, request, uplink, web_address) => {
+                relays::replace(&mut next, *id, (request, *uplink), outline)?;
+                let mut relays = next.relays.iter_mut();
+                if let Some((relay, address)) = relays
+                    .find(|it| it.card == request.card)
+                    .zip(web_address.as_ref())
+                {
+                    relay.web_address.clone_from(&address.0);
+                }
             }
             Self::Set(tuning) => tuning.retune(&mut next, outline)?,
-            Self::Upgrade(fit) => fit.upgrade(&mut next, outline)?,
             Self::Step => relays::step(&mut next, outline)?,
             Self::Repair(_, mendings) => repair::mend(&mut next, mendings, outline),
             Self::RotateKey | Self::NameRecoveryKey { .. } => {}
@@ -206,6 +211,8 @@ impl Change {
             }
             Self::Recover(recovery) => return recovery.versions(outline),
         }
+        let before = directories.at(next.activation);
+        (outline.remarks).extend(browsers::newcomers_unserved(before, &next));
         Ok(plan::followed_by_plans(directories, next))
     }
 }

@@ -135,7 +135,7 @@ fn sized(next: &Directory, id: OrganizerId, request: &Request) -> Result<Organiz
     request::organizer(id, request, |roster| {
         (
             sizing::lanes(&whole.settings, roster),
-            next.settings.listed_roster(roster),
+            Some(next.settings.listed_roster(roster)),
         )
     })
 }
@@ -157,7 +157,7 @@ fn succeeding(
 /// listed, or two versions would give her exact number away.
 fn count_in(settings: &mut Settings, request: &Request, counted: u32) {
     if let Role::Organizer { roster, .. } = request.role {
-        let more = (settings.listed_roster(roster).unwrap_or(roster)).saturating_sub(counted);
+        let more = settings.listed_roster(roster).saturating_sub(counted);
         settings.members = settings.members.map(|it| it.saturating_add(more.into()));
     }
 }

@@ -12,7 +12,7 @@ const LONGEST_PAGE_S: f64 = 60.0;
 #[derive(Clone, Debug, clap::Args, Default, PartialEq)]
 pub struct Pacing {
     /// Whom the pace is sized for. A change has a week's notice, in which phones ask their members
-    /// [at founding: whole].
+    /// [at founding: light, unless the other options or the relays rule it out].
     #[arg(long)]
     pub pace_for: Option<Reads>,
     /// At the light pace, the time between two pages: a whole number of rounds. Costs fall, and waits
@@ -25,8 +25,8 @@ pub struct Pacing {
 pub enum Reads {
     /// Each phone reads its whole bucket, and trusts nobody for privacy.
     Whole,
-    /// Each phone reads only its organizers' channels. A majority of its bucket's replicas, acting
-    /// together, could tell which.
+    /// Each phone reads only its organizers' channels, by an encrypted question. Alerts are far quicker,
+    /// and relays need more disk and memory.
     Light,
 }
 

@@ -8,12 +8,11 @@ use std::path::PathBuf;
 
 use lantern_protocol::{Directory, OrganizerEntry, OrganizerId, RelayEntry, Round};
 
-use super::Fit;
 use crate::doubt::{Doubt, Remark};
 use crate::error::Error;
+use crate::notice;
 use crate::outline::Outline;
 use crate::timeline::Timeline;
-use crate::{committee, notice};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Recovery {
@@ -49,10 +48,11 @@ impl Recovery {
         {
             return Err(Error::NoSuchId);
         }
+        if self.back_to.is_some() && restored.settings.has_old_records() {
+            return Err(Error::BackToOldRecords(restored.version));
+        }
         let mut first = restored.taking_effect(from);
-        let mut past = trusted.effective();
-        past.retain(|it| it.version <= restored.version);
-        self.keep_what_cannot_go_back(&past, &mut first, current, outline)?;
+        self.keep_replicas(&mut first, current, outline);
         keep_pace(&mut first, current, outline);
 
         let doubtful = Vec::from_iter(directories.iter().skip(last as usize).map(|it| {
@@ -82,14 +82,8 @@ impl Recovery {
         Ok(rounds.into_iter().map(version).collect())
     }
 
-    /// Pages have moved on, whoever signed for it: to other replicas, to the rota, and to new records.
-    fn keep_what_cannot_go_back(
-        &self,
-        past: &[&Directory],
-        next: &mut Directory,
-        current: &Directory,
-        outline: &mut Outline,
-    ) -> Result<(), Error> {
+    /// Pages have moved on to other replicas, whoever signed for it.
+    fn keep_replicas(&self, next: &mut Directory, current: &Directory, outline: &mut Outline) {
         let is_as_now = |relay: &RelayEntry| {
             let place = |it: &RelayEntry| {
                 (
@@ -123,13 +117,6 @@ impl Recovery {
             }
         } else {
             (outline.doubts).push(Doubt::RelaysGoBack(differing.into_iter().collect()));
-        }
-        if !current.is_on_a_committee() {
-            committee::leave(next);
-        }
-        match next.settings.record_format < current.settings.record_format {
-            true => Fit::default().move_to_current_format(past, next).map(drop),
-            false => Ok(()),
         }
     }
 }

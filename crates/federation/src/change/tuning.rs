@@ -3,14 +3,10 @@
 use std::str::FromStr;
 
 use lantern_protocol::sizing::MIN_COLUMNS;
-use lantern_protocol::{
-    Budget, Directory, OrganizerId, PaceFor, RecordFormat, RelayEntry, RelayId, Settings, sizing,
-};
+use lantern_protocol::{Budget, Directory, PaceFor, RelayEntry, RelayId, Settings, sizing};
 
-use super::organizers::replaced_in;
 use super::pacing::{Pacing, Reads};
 use super::web::Web;
-use crate::committee;
 use crate::doubt::Remark;
 use crate::error::Error;
 use crate::outline::Outline;
@@ -33,13 +29,11 @@ pub struct Tuning {
     /// At the whole pace, the columns in a page, in place of what the peak and the uplink give.
     #[arg(long)]
     pub pace: Option<u16>,
-    /// Takes a federation that an earlier release left on a committee to the rota.
-    #[arg(long)]
-    pub selection: Option<Chosen>,
     /// The privacy budget. Above 0, quiet days are cheaper and surges show [at founding: 0].
     #[arg(long)]
     pub epsilon: Option<f64>,
-    /// Days for which relays keep pages; 0 is for ever. The light pace needs an answer [at founding: 0].
+    /// Days for which relays keep pages; 0 is for ever. A change to the light pace needs an answer [at
+    /// founding: 0, but it asks if that takes a relay over 10 GB a day].
     #[arg(long)]
     pub retention_days: Option<u16>,
     #[command(flatten)]
@@ -54,12 +48,6 @@ pub struct Fit {
     /// The phones that the uplinks must carry [at founding: the rosters' total].
     #[arg(long)]
     pub members: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
-pub enum Chosen {
-    /// Organizers take turns, so nothing shows who sends, even to all relays and an organizer together.
-    Rota,
 }
 
 /// An uplink, which is typed in Mbit/s.
@@ -110,71 +98,6 @@ impl Fit {
         };
         settings.pace = fitting_pace(&assumed, relays, wanted);
     }
-
-    /// Moves a federation of an earlier release to the current records.
-    pub(super) fn upgrade(
-        &self,
-        directory: &mut Directory,
-        outline: &mut Outline,
-    ) -> Result<(), Error> {
-        // An earlier release could plan a change of device. That cannot be withdrawn, and so follows.
-        // So does a plan that only leaves a committee.
-        let only_leaves = |plan: &Directory| {
-            let mut rota = directory.taking_effect(plan.activation);
-            committee::leave(&mut rota);
-            directory.is_on_a_committee()
-                && rota.settings == plan.settings
-                && rota.organizers == plan.organizers
-        };
-        let is_sized = |it: &&Directory| {
-            replaced_in(outline.directories(), it.activation).is_none() && !only_leaves(it)
-        };
-        let mut plans = outline
-            .effective()
-            .filter(|it| it.activation > outline.from);
-        if let Some(plan) = plans.rfind(is_sized) {
-            return Err(Error::PlannedBeforeUpgrade(plan.version));
-        }
-        if directory.settings.record_format >= sizing::FORMAT {
-            return Err(Error::Upgraded);
-        }
-        let past = outline
-            .effective()
-            .filter(|it| it.activation <= outline.from);
-        let unsure = self.move_to_current_format(&Vec::from_iter(past), directory)?;
-        outline.remarks.extend(assumed_members(&directory.settings));
-        outline.remarks.push(Remark::EstimatedLanes(unsure));
-        Ok(())
-    }
-
-    /// Columns that have the current shape already keep their width, pace and budget. Lanes are sized again.
-    /// Returns the organizers whose lanes may be far from right.
-    pub(crate) fn move_to_current_format(
-        &self,
-        past: &[&Directory],
-        directory: &mut Directory,
-    ) -> Result<Vec<OrganizerId>, Error> {
-        let estimates = crate::lanes::estimated_rosters(past, directory);
-        keeping_proportions(directory, |settings, relays| {
-            let is_reshaped = settings.record_format < RecordFormat::Bundled;
-            if is_reshaped {
-                settings.shorten_records();
-                settings.budget = settings.budget.map(|it| Budget::new(it.epsilon_milli));
-            }
-            settings.record_format = sizing::FORMAT;
-            if is_reshaped || self.fit_mbit.is_some() || self.members.is_some() {
-                self.apply(settings, relays, settings.pace);
-            }
-            Ok(())
-        })?;
-        let all = estimates.iter().map(|it| u64::from(it.roster)).sum();
-        let mut unsure = Vec::new();
-        for (entry, estimate) in directory.organizers.iter_mut().zip(estimates) {
-            entry.lanes = sizing::lanes_among(&directory.settings, estimate.roster, all);
-            unsure.extend(estimate.is_open.then_some(entry.id));
-        }
-        Ok(unsure)
-    }
 }
 
 fn assumed_members(settings: &Settings) -> Option<Remark> {
@@ -202,7 +125,7 @@ fn keeping_proportions(
     }
     let pace = directory.settings.pace;
     // Lanes that take turns are parts of the pace already, and must match those of later organizers.
-    let take_turns = !directory.is_on_a_committee() && directory.total_lanes() > pace.into();
+    let take_turns = directory.total_lanes() > pace.into();
     for entry in &mut directory.organizers {
         let lanes = match take_turns {
             true => u32::from(entry.lanes),
@@ -231,9 +154,6 @@ impl Tuning {
         {
             return Err(Error::PacePlanned(plan.version));
         }
-        if self.selection.is_some() {
-            committee::leave(directory);
-        }
         if self.pacing.pace_for == Some(Reads::Whole) {
             directory.pace_for_whole();
         }
@@ -258,9 +178,8 @@ impl Tuning {
     }
 
     /// The light pace takes many times the disk, so whoever turns to it must say how long pages are kept.
-    pub fn check_retention(&self, displaced: Option<&Directory>) -> Result<(), Error> {
-        let turns_light = self.pacing.pace_for == Some(Reads::Light)
-            && displaced.is_none_or(|it| it.layout.is_none());
+    pub fn check_retention(&self, displaced: &Directory) -> Result<(), Error> {
+        let turns_light = self.pacing.pace_for == Some(Reads::Light) && displaced.layout.is_none();
         match turns_light && self.retention_days.is_none() {
             true => Err(Error::NoRetention),
             false => Ok(()),

@@ -37,7 +37,7 @@ pub struct Web {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Address(Option<String>);
+pub struct Address(pub(super) Option<String>);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct RelayAddress(RelayId, Address);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::{Hash, RelayId, Round};
 
-use crate::network::Dispute;
+use crate::network::{Dispute, SavedPage};
 
 /// One round of the shard as a replica serves it, verified.
 #[derive(Clone, Debug)]
@@ -74,12 +74,12 @@ pub fn examine<E>(
     Ok(finding)
 }
 
-/// If anyone serves pages of rounds after `now`, the round before those.
-pub fn last_true_round<E>(
+/// If anyone serves pages of rounds after `now`, the number of the first, and the round before it.
+pub fn first_after<E>(
     now: Round,
     accounts: &[Account],
     mut fetch: impl FnMut(RelayId, u64) -> Result<Served, E>,
-) -> Result<Option<Round>, E> {
+) -> Result<Option<(u64, Round)>, E> {
     let Some(Account { relay, held, .. }) = accounts.iter().max_by_key(|it| it.held.end) else {
         return Ok(None);
     };
@@ -91,7 +91,23 @@ pub fn last_true_round<E>(
             round => (low, last) = (middle + 1, round),
         }
     }
-    Ok((low < held.end).then_some(last))
+    Ok((low < held.end).then_some((low, last)))
+}
+
+/// The first page that has taken a saved one's number, by the word of two replicas. Each names one that is
+/// `forgotten`, and all that came in its place are of later rounds.
+pub fn first_replaced<E>(
+    forgotten: &[SavedPage],
+    accounts: &[Account],
+    mut fetch: impl FnMut(RelayId, u64) -> Result<Served, E>,
+) -> Result<Option<u64>, E> {
+    let mut firsts = Vec::new();
+    for saved in forgotten {
+        let later = first_after(saved.round, accounts, &mut fetch)?;
+        firsts.push(later.map_or(saved.page, |it| it.0.min(saved.page)));
+    }
+    firsts.sort_unstable();
+    Ok(firsts.get(1).copied())
 }
 
 /// The first round that the two serve differently, and the relays that signed both.
@@ -231,6 +247,23 @@ mod tests {
             [None, None, None, None, Some((0, 2, 0))],
         );
         assert_eq!(examine(&alarmed, served(u64::MAX)).unwrap().first_void, 50);
+    }
+
+    #[test]
+    fn a_forgotten_page_voids_from_the_first_of_a_later_round_by_two_replicas_word() {
+        let saved = |page, round| SavedPage {
+            page,
+            round: Round(round),
+        };
+        let (honest, false_claim) = (saved(70, 40), saved(0, 0));
+        for (claims, first) in [
+            (&[false_claim][..], None),
+            (&[false_claim, honest], Some(41)),
+            (&[saved(500, 40); 2], Some(41)),
+        ] {
+            let found = first_replaced(claims, &accounts([90; 5], [None; 5]), served(u64::MAX));
+            assert_eq!(found, Ok(first));
+        }
     }
 
     #[test]

@@ -26,7 +26,7 @@ use crate::timeline::Timeline;
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Scope {
     /// The shard to repair even if it only makes no pages [default: every shard whose replicas differ,
-    /// whose pages are from the future, or whose majority is gone].
+    /// whose pages are from the future, or whose majority is gone or has lost its disks].
     pub shard: Option<Shard>,
     /// Relays that are gone for good, or lie. Pages that only they hold become void.
     #[arg(long, value_name = "ID", num_args = 1..)]
@@ -173,14 +173,22 @@ fn examine_shard(
         .round_at(survey.now_ms().max(network.now_ms()));
     let ahead = match health::is_ahead(survey, shard, now) {
         true => {
-            evidence::last_true_round(now, &accounts, |relay, number| sources.fetch(relay, number))?
+            evidence::first_after(now, &accounts, |relay, number| sources.fetch(relay, number))?
         }
         false => None,
     };
-    let differ =
-        finding.fork.is_some() || ahead.is_some() || accounts.iter().any(|it| it.dispute.is_some());
+    let ahead = ahead.map(|(_, last_true)| last_true);
+    let forgotten = Vec::from_iter(sources.replicas.values().filter_map(|it| it.forgotten));
+    let fetch = |relay, number| sources.fetch(relay, number);
+    let replaced = evidence::first_replaced(&forgotten, &accounts, fetch)?;
+    finding.first_void = replaced.into_iter().fold(finding.first_void, u64::min);
+    let differ = finding.fork.or(replaced).is_some()
+        || ahead.is_some()
+        || accounts.iter().any(|it| it.dispute.is_some());
     let is_stopped = health::shard_health(survey, shard).stopped.is_some();
-    if !(differ || is_stopped && (scope.shard.is_some() || survey.is_stranded(shard))) {
+    let awaits_repair = sources.replicas.values().any(|it| it.awaits_repair);
+    let is_due = scope.shard.is_some() || awaits_repair || survey.is_stranded(shard);
+    if !(differ || is_stopped && is_due) {
         let mut alarmed = accounts.iter().map(|it| it.relay);
         return match alarmed.find(|it| !sources.replicas.contains_key(it)) {
             Some(follower) => Err(Error::ForkUnshown(shard, follower)),
@@ -204,8 +212,6 @@ fn examine_shard(
             Some(successor) => Error::AwaitsSuccessor(shard, successor),
             None => Error::AwaitsRelays(shard, silent),
         });
-    } else if !differ && directory.is_on_a_committee() {
-        return Err(Error::OnACommittee);
     }
 
     // A lone replica that has restarted must hear from another relay, with a repair or without.
@@ -256,8 +262,8 @@ fn examine_shard(
     };
     Ok(Some(Mending {
         is_ahead: ahead.is_some(),
-        may_void_more: sources.replicas.values().any(|it| it.awaits_repair),
-        is_lost: finding.first_void < finding.end && !is_forked,
+        may_void_more: awaits_repair,
+        is_lost: finding.first_void < finding.end && !is_forked || replaced.is_some(),
         repair,
         finding,
         silent,

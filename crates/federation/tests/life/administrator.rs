@@ -9,9 +9,7 @@ use lantern_federation::rebalance::{self, Next};
 use lantern_federation::repair::Scope;
 use lantern_federation::{Change, Doubt, Error, Folder, Session, Survey, repair, sync};
 use lantern_local_federation::founding::{self, Local};
-use lantern_protocol::{
-    Directory, DirectoryStore, Identity, Keys, RecordFormat, Settings, Shard, sizing,
-};
+use lantern_protocol::{Directory, DirectoryStore, Identity, Keys, Settings, Shard, sizing};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -32,6 +30,8 @@ pub struct Administrator {
     pub devices: Vec<Identity>,
     /// Whether she agrees to cut a notice short.
     is_hasty: bool,
+    /// Whether she minds losing a revocation's last ten seconds without a question.
+    pub counts_on_delays: bool,
     wires: Arc<Wires>,
     root: tempfile::TempDir,
 }
@@ -49,7 +49,7 @@ impl Administrator {
     pub fn new(seed: u64, has_paces: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let relays = [2, 3, 4, 5, 5, 5, 6, 8][rng.random_range(0..8)];
-        let is_old = rng.random_ratio(1, 8);
+        let has_early_fields = rng.random_ratio(1, 8);
         let mut settings = Settings {
             buckets: 16,
             shards: rng.random_range(1..4),
@@ -59,8 +59,7 @@ impl Administrator {
         if seed.is_multiple_of(2) {
             settings.replicas = [1, 3, 3, 5, 6][usize::from(relays.min(6)) - 2];
         }
-        if is_old {
-            settings.set_columns(RecordFormat::Long, settings.column_bytes);
+        if has_early_fields {
             settings.parcel_buckets = Some(1);
         }
         let addresses = Vec::from_iter((0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2"))));
@@ -78,7 +77,7 @@ impl Administrator {
             recovery: Some(recovery.public_key()),
             ..first.keys()
         });
-        if has_paces && !is_old && first.settings.replicas > 1 && rng.random_bool(0.5) {
+        if has_paces && !has_early_fields && first.settings.replicas > 1 && rng.random_bool(0.5) {
             first.lay_out(2, lantern_protocol::CHANNEL_MEMBERS).unwrap();
         }
         let first = first.sign(&federation).unwrap();
@@ -91,12 +90,10 @@ impl Administrator {
             mishaps: StdRng::seed_from_u64(!seed),
             thinks_s: 0,
             is_hasty: seed.is_multiple_of(3),
+            counts_on_delays: false,
             devices,
-            diary: vec![format!(
-                "{relays} relays hold {:?}; old: {is_old}",
-                first.shards
-            )],
-            wires: Arc::new(Wires(Cluster::new(first, is_old, keys).into())),
+            diary: vec![format!("{relays} relays hold {:?}", first.shards)],
+            wires: Arc::new(Wires(Cluster::new(first, keys).into())),
             copy: 0,
             rng,
             root,
@@ -180,10 +177,6 @@ impl Administrator {
         }
         self.diary
             .push(format!("  signed up to {}", after.latest().version));
-        require(
-            !(self.cluster().is_old && session.survey.has_relays_time()),
-            "it signs what the relays that it hears cannot read",
-        )?;
         let first = paces::heralded(&amendment, now, &before, &after)?;
         if session.survey.has_relays_time() || offline {
             let waits = !matches!(change, Change::ReplaceOrganizer(..));
@@ -195,8 +188,9 @@ impl Administrator {
                 asked_ms = paces::with_next_layout(asked_ms, &before);
             }
             let is_amiss = error_ms < -5_000 || !self.cluster().has_new_pages();
+            let is_excused = !waits || (is_urgent && !self.counts_on_delays);
             let may_be_early =
-                is_amiss && (is_urgent || !waits || amendment.doubts.contains(&Doubt::LosesDelay));
+                is_amiss && (is_excused || amendment.doubts.contains(&Doubt::LosesDelay));
             match shuts_out && !offline {
                 true => rules::shuts_out_in_time(asked_ms, may_be_early, first)?,
                 false => rules::timed(&change, asked_ms, offline, &before, first)?,
@@ -214,7 +208,7 @@ impl Administrator {
             error,
             Error::NoSuchId | Error::Revoked(_) | Error::OnlyPlanned(..) | Error::NoSuchVersion
         ) || matches!(error, Error::Rival(_) | Error::KeyReplaced(..));
-        let is_excused = !is_urgent || is_hers || self.cluster().is_old;
+        let is_excused = !is_urgent || is_hers;
         require(is_excused, "a revocation or a recovery is refused").map(|()| false)
     }
 
@@ -370,7 +364,6 @@ impl Administrator {
     pub fn tidy_up(&mut self) -> Verdict {
         self.diary.push("tidy up".into());
         self.discard();
-        self.cluster().is_old = false;
         self.cluster().is_split = false;
         self.cluster().fetches_left = None;
         self.cluster().wait_for_plans();
@@ -397,7 +390,6 @@ impl Administrator {
         *self.cluster() = cluster.clone();
         self.fetch()?;
         self.sign(crate::whims::recover(self, None), Some(0), false)?;
-        self.sign(Change::Upgrade(Default::default()), Some(0), false)?;
         self.repair(None, 0)?;
         self.wait(15);
         // Plans that take effect while their newcomers are dead can leave a shard no voters. One that

@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 use lantern_federation::network::{Connection, Network, Report, Unheard};
 use lantern_protocol::{
     Bucket, Certificate, CertifiedPage, Directories, Directory, Hash, Header, Identity,
-    LastContact, Page, PageNumber, Pass, PublicKey, RecordFormat, RelayEntry, RelayId, Release,
-    Round, Shard, SignedDirectory,
+    LastContact, Page, PageNumber, Pass, PublicKey, RelayEntry, RelayId, Release, Round, Shard,
+    SignedDirectory,
 };
 use serde_json::json;
 
@@ -20,8 +20,6 @@ pub struct Cluster {
     pub published: Directories,
     /// Relays and agents that do not run. All others do, from when they are first listed.
     pub down: BTreeSet<PublicKey>,
-    /// The relays run release 0.2.0, and take no version that this one signs.
-    pub is_old: bool,
     pub shards: Vec<Group>,
     /// How far the administrator's clock is ahead.
     pub her_error_ms: i64,
@@ -63,7 +61,7 @@ impl Group {
 }
 
 impl Cluster {
-    pub fn new(first: SignedDirectory, is_old: bool, keys: Vec<Identity>) -> Self {
+    pub fn new(first: SignedDirectory, keys: Vec<Identity>) -> Self {
         let group = |voters: &Vec<RelayId>| Group {
             voters: voters.clone(),
             blank: Vec::new(),
@@ -81,7 +79,6 @@ impl Cluster {
             fetches_left: None,
             is_split: false,
             keys: Arc::new(keys.into_iter().map(|it| (it.public_key(), it)).collect()),
-            is_old,
         };
         cluster.wait(1);
         cluster
@@ -102,8 +99,7 @@ impl Cluster {
     }
 
     pub fn can_send(&self, organizer: &PublicKey) -> bool {
-        let is_short = self.in_force().settings.record_format != RecordFormat::Long;
-        !self.down.contains(organizer) && (self.is_old || is_short)
+        !self.down.contains(organizer)
     }
 
     fn are_most_up(&self, relays: &[RelayId], but: &[RelayId]) -> bool {
@@ -260,9 +256,6 @@ impl Cluster {
     }
 
     fn take(&mut self, next: &SignedDirectory) -> Result<(), Unheard> {
-        if self.is_old && next.settings.parcel_buckets.is_none() {
-            return Err(Unheard("the directory is damaged".into()));
-        }
         let is_new = self.published.add(next.clone());
         if is_new.map_err(|error| Unheard(error.to_string()))? {
             for repair in &next.repairs {
@@ -309,23 +302,18 @@ impl Cluster {
                 "role": if is_blank { "recovering" } else { "follower" },
                 "current": self.has_majority(shard) && !is_blank,
                 "page_directory": newest.map(|it| it.0), "last_round": newest.map(|it| it.1),
-                "missing_pages": (!self.is_old).then_some(0),
+                "missing_pages": 0,
                 "dissenters": Vec::from_iter(liar),
                 "dispute": liar.map(|liar| json!({"page": group.log.len(), "hash": told, "sent_by": liar})),
             }))
         };
         let shards = directory.settings.all_shards().zip(&self.shards);
-        let release = if self.is_old {
-            "0.2.0"
-        } else {
-            env!("CARGO_PKG_VERSION")
-        };
         let agents = directory.organizers.iter();
         let peers = directory.relays.iter().filter(|it| Some(it.id) != me);
         let peers = Vec::from_iter(peers.map(|it| (it.id, self.contact(&it.card.signing))));
         json!({
-            "peers": (!self.is_old).then_some(peers),
-            "release": release, "clock_ms": self.now_ms, "problems": [],
+            "peers": peers,
+            "release": env!("CARGO_PKG_VERSION"), "clock_ms": self.now_ms, "problems": [],
             "agents": agents.filter(|it| !self.down.contains(&it.card.signing)).count(),
             "shards": Vec::from_iter(shards.filter_map(replica)),
         })
@@ -344,6 +332,10 @@ impl Network for Wires {
 
     fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
         (0..count).for_each(job);
+    }
+
+    fn visit(&self, _: &str, _: lantern_federation::network::Site) -> Result<(), Unheard> {
+        unreachable!("no life lists a web address")
     }
 
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_> {
@@ -370,8 +362,7 @@ impl Connection for Wire<'_> {
 
     fn organizers(&mut self, pass: &Pass) -> Result<Vec<(PublicKey, LastContact)>, Unheard> {
         self.with(|cluster| {
-            let is_taken =
-                !cluster.is_old && pass.is_from(&cluster.published.latest().keys().signing);
+            let is_taken = pass.is_from(&cluster.published.latest().keys().signing);
             let keys = cluster
                 .in_force()
                 .organizers

@@ -20,7 +20,10 @@ use rayon::prelude::*;
 const COMMANDS: usize = 40;
 
 fn live(seed: u64, has_paces: bool) -> Result<(), (String, Vec<String>)> {
-    let mut life = Administrator::new(seed, has_paces);
+    live_as(Administrator::new(seed, has_paces), has_paces)
+}
+
+fn live_as(mut life: Administrator, has_paces: bool) -> Result<(), (String, Vec<String>)> {
     let lived = (0..COMMANDS).try_for_each(|_| {
         if has_paces && life.rng.random_bool(0.5) {
             paces::act(&mut life)?;
@@ -40,6 +43,20 @@ fn no_order_of_commands_makes_things_worse_unasked() {
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn nor_does_any_while_paces_and_layouts_change() {
     live_many(true);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: revocation-comes-early")]
+fn a_revocation_takes_effect_when_she_asked_unless_she_agreed() {
+    for seed in 0..60 {
+        let mut life = Administrator::new(seed, false);
+        life.counts_on_delays = true;
+        if let Err((rule, _)) = live_as(life, false) {
+            assert_eq!(rule, "a revocation loses its delay unasked");
+            panic!("open bug: revocation-comes-early, with seed {seed}");
+        }
+    }
 }
 
 fn live_many(has_paces: bool) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lantern_federation::bridge::is_bridge;
-use lantern_federation::change::{Chosen, Reads, Tuning};
+use lantern_federation::change::{Reads, Tuning};
 use lantern_federation::{Amendment, Change, Doubt, Remark};
 use lantern_protocol::founding::{Request, Role};
 use lantern_protocol::{Directories, Directory, PaceFor, Round};
@@ -25,7 +25,7 @@ pub fn act(life: &mut Administrator) -> Verdict {
                 .choose(rng)
                 .copied();
             if rng.random_ratio(4, 5) {
-                (tuning.selection, tuning.epsilon) = (Some(Chosen::Rota), Some(0.0));
+                tuning.epsilon = Some(0.0);
             }
             tuning.retention_days = Some(7);
             Change::Set(tuning)

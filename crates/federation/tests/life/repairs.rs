@@ -11,7 +11,7 @@ use crate::cluster::Wires;
 fn pages_that_a_new_replica_has_only_followed_are_called_lost_and_not_built_on() {
     let mut clusters = (0..).map(|seed| Administrator::new(seed, false).cluster().clone());
     let mut cluster = clusters
-        .find(|it| !it.is_old && it.in_force().settings.replicas >= 4)
+        .find(|it| it.in_force().settings.replicas >= 4)
         .unwrap();
     (0..8).for_each(|_| cluster.wait(10));
     let newcomer = cluster.in_force().replicas(Shard(0))[0];

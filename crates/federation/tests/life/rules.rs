@@ -73,8 +73,6 @@ pub fn signed(
         )?;
     }
     let (was, is) = (before.at(Round(u64::MAX)), after.at(Round(u64::MAX)));
-    let stays_upgraded = before.at(now).settings.record_format <= is.settings.record_format;
-    require(stays_upgraded, "a change goes back to the old records")?;
     let stays_closed = is.oldest_named >= before.at(now).oldest_named;
     require(
         stays_closed,

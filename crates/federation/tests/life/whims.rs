@@ -124,10 +124,9 @@ fn change(life: &mut Administrator, held: &Directories) -> Change {
             let count = rng.random_range(1..4);
             Change::RetireRelays(relays.sample(rng, count).copied().collect())
         }
-        12..14 => Change::ReplaceRelay(relay, machine(rng), None),
+        12..14 => Change::ReplaceRelay(relay, machine(rng), None, None),
         14..17 => Change::Set(tuning(rng)),
-        17..20 => Change::Withdraw(recent),
-        20 => Change::Upgrade(Default::default()),
+        17..21 => Change::Withdraw(recent),
         21 => Change::RotateKey,
         22 => recover(life, None),
         _ => {
@@ -186,10 +185,6 @@ fn fault(life: &mut Administrator) {
             let liar: RelayId = directory.shards[0][0];
             cluster.shards[0].liar = Some(liar);
             format!("relay {liar} lies")
-        }
-        (8, ..) => {
-            cluster.is_old = false;
-            "the relays are upgraded".into()
         }
         _ => {
             let back = cluster.down.iter().copied().choose(rng);

@@ -219,7 +219,9 @@ impl Follower {
                     now_ms,
                 );
                 self.words.add(&self.directories, shard, word);
-                let others = directory.relays.iter().filter(|it| it.id != self.me);
+                let serves = |id| is_followed(directory) || directory.replicas(shard).contains(id);
+                let others =
+                    (directory.relays.iter()).filter(|it| it.id != self.me && serves(&it.id));
                 (self.outputs)
                     .extend(others.map(|it| Output::Send(it.id, shard, Message::Word(word))));
             }

@@ -3,16 +3,22 @@
 //! Networks take turns. A fetch that begins takes along all that wait for any of its pages, so a crowd
 //! shares its scans, and then stays together as it works back through the same pages.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lantern_feed::Network;
 use lantern_protocol::Bucket;
-use lantern_subscription::frames::MAX_FETCH_PAGES;
+use lantern_subscription::encrypted::timetable;
+use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES};
 use lantern_subscription::partner_frames::Ticket;
+
+use super::room::Tally;
+use super::turns::Turns;
 
 /// Fetches that take longer leave the window, so that those of a slow partner hold up no others.
 pub(super) const LEASE_MS: u64 = 2000;
+/// An encrypted scan may wait for its departure, and each bucket's next block is wanted after so long.
+const RUNS_LEASE_MS: u64 = timetable::STEP_MS;
 /// Fetches that are sent to the back between two looks at the clock.
 const MOST_PUT_OFF: usize = 1024;
 
@@ -20,27 +26,30 @@ const MOST_PUT_OFF: usize = 1024;
 pub(super) struct Backlog {
     /// Those under way that no other took along.
     most_leaders: usize,
+    most_of_a_network: usize,
+    lease_ms: u64,
     waiting: BTreeMap<Ticket, Waiting>,
     by_turn: BTreeSet<(u64, Ticket)>,
     by_page: BTreeSet<(Bucket, u64, Ticket)>,
-    /// Of the fetch that began last, and of each network's next.
-    turn: u64,
-    turns: HashMap<Network, u64>,
+    turns: Turns,
     running: BTreeMap<Ticket, Lease>,
     answers: u64,
-    leaders: usize,
+    leaders: Tally,
     put_off: usize,
 }
 
 struct Waiting {
     turn: u64,
+    network: Network,
     bucket: Bucket,
     pages: Range<u64>,
+    answers: u64,
 }
 
 struct Lease {
     answers: u64,
-    is_leader: bool,
+    /// The network of a leader.
+    leads: Option<Network>,
     until_ms: u64,
 }
 
@@ -48,32 +57,55 @@ impl Backlog {
     pub fn new(most_leaders: usize) -> Self {
         Self {
             most_leaders,
+            most_of_a_network: usize::MAX,
+            lease_ms: LEASE_MS,
             waiting: BTreeMap::new(),
             by_turn: BTreeSet::new(),
             by_page: BTreeSet::new(),
-            turn: 0,
-            turns: HashMap::new(),
+            turns: Turns::default(),
             running: BTreeMap::new(),
             answers: 0,
-            leaders: 0,
+            leaders: Tally::default(),
             put_off: 0,
         }
     }
 
-    pub fn add(&mut self, ticket: Ticket, (bucket, network): (Bucket, Network), pages: Range<u64>) {
-        let next = self.turns.entry(network).or_default();
-        let turn = self.turn.max(*next);
-        *next = turn + (pages.end - pages.start);
+    /// For scans that replicas put in order themselves. They can share only those that they know of, so only a network
+    /// that wants many different ones is held back.
+    pub fn of_runs() -> Self {
+        Self {
+            most_of_a_network: MAX_FETCHES,
+            lease_ms: RUNS_LEASE_MS,
+            ..Self::new(usize::MAX)
+        }
+    }
+
+    /// Each page counts for `units` answers.
+    pub fn add(
+        &mut self,
+        ticket: Ticket,
+        (bucket, network): (Bucket, Network),
+        (pages, units): (Range<u64>, usize),
+    ) {
+        let answers = (pages.end - pages.start) * units as u64;
+        let turn = self.turns.take(network, answers);
         self.by_turn.insert((turn, ticket));
         self.by_page.insert((bucket, pages.start, ticket));
         self.waiting.insert(
             ticket,
             Waiting {
                 turn,
+                network,
                 bucket,
                 pages,
+                answers,
             },
         );
+    }
+
+    /// Whether none waits to begin.
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
     }
 
     /// Whether it waits, runs or has done neither.
@@ -81,7 +113,7 @@ impl Backlog {
         self.stop_waiting(ticket);
         if let Some(lease) = self.running.remove(&ticket) {
             self.answers -= lease.answers;
-            self.leaders -= usize::from(lease.is_leader);
+            (lease.leads.into_iter()).for_each(|it| self.leaders.subtract(it, 1));
         }
     }
 
@@ -91,8 +123,7 @@ impl Backlog {
         for ticket in Vec::from_iter(over.map(|(ticket, _)| *ticket)) {
             self.remove(ticket);
         }
-        self.turns
-            .retain(|_, next| *next > self.turn && !self.waiting.is_empty());
+        self.turns.trim(self.waiting.is_empty());
     }
 
     /// Those that begin now, each group in order of page, while fewer than `window` answers are under way.
@@ -105,11 +136,12 @@ impl Backlog {
     ) -> Vec<Ticket> {
         let mut begun = Vec::new();
         while self.answers < window
-            && self.leaders < self.most_leaders
+            && self.leaders.total < self.most_leaders
             && let Some((&(turn, leader), &(last, _))) =
                 self.by_turn.first().zip(self.by_turn.last())
         {
-            if !is_ready(leader) {
+            let network = self.waiting[&leader].network;
+            if !is_ready(leader) || self.leaders.of(network) >= self.most_of_a_network {
                 if self.put_off >= MOST_PUT_OFF.min(self.waiting.len()) {
                     break;
                 }
@@ -121,7 +153,7 @@ impl Backlog {
                     .and_modify(|it| it.turn = last + 1);
                 continue;
             }
-            self.turn = turn;
+            self.turns.serve(turn);
             let Waiting { bucket, pages, .. } = &self.waiting[&leader];
             let from = (
                 *bucket,
@@ -138,37 +170,33 @@ impl Backlog {
             group.sort_by_key(|it| self.waiting[it].pages.start);
             for ticket in group {
                 let answers = self.stop_waiting(ticket);
-                let (is_leader, until_ms) = (ticket == leader, now_ms + LEASE_MS);
+                let (leads, until_ms) = (
+                    (ticket == leader).then_some(network),
+                    now_ms + self.lease_ms,
+                );
                 self.running.insert(
                     ticket,
                     Lease {
                         answers,
-                        is_leader,
+                        leads,
                         until_ms,
                     },
                 );
                 self.answers += answers;
                 begun.push(ticket);
             }
-            self.leaders += 1;
+            self.leaders.add(network, 1);
         }
         begun
     }
 
-    /// Returns how many pages it waited for.
+    /// Returns how many answers it waited for.
     fn stop_waiting(&mut self, ticket: Ticket) -> u64 {
-        self.waiting.remove(&ticket).map_or(
-            0,
-            |Waiting {
-                 turn,
-                 bucket,
-                 pages,
-             }| {
-                self.by_turn.remove(&(turn, ticket));
-                self.by_page.remove(&(bucket, pages.start, ticket));
-                pages.end - pages.start
-            },
-        )
+        self.waiting.remove(&ticket).map_or(0, |it| {
+            self.by_turn.remove(&(it.turn, ticket));
+            self.by_page.remove(&(it.bucket, it.pages.start, ticket));
+            it.answers
+        })
     }
 }
 
@@ -182,7 +210,7 @@ mod tests {
         backlog.add(
             Ticket(ticket),
             (Bucket(0), Network(network)),
-            128 * block..128 * (block + 1),
+            (128 * block..128 * (block + 1), 1),
         );
     }
 
@@ -204,6 +232,19 @@ mod tests {
         let mut begun = backlog.begin(0, WINDOW, |_| true);
         begun.sort();
         assert_eq!(begun, [0, 2, 4].map(Ticket));
+    }
+
+    #[test]
+    fn a_network_has_few_encrypted_scans_under_way_but_may_share_any() {
+        let mut backlog = Backlog::of_runs();
+        (0..100).for_each(|ticket| add(&mut backlog, ticket, 0, ticket.into()));
+        assert_eq!(backlog.begin(0, WINDOW, |_| true).len(), MAX_FETCHES);
+        backlog.handle_time(LEASE_MS);
+        add(&mut backlog, 500, 1, 50);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true), [50, 500].map(Ticket));
+        backlog.remove(Ticket(0));
+        backlog.handle_time(LEASE_MS);
+        assert_eq!(backlog.begin(0, WINDOW, |_| true).len(), 1);
     }
 
     #[test]

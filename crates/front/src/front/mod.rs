@@ -1,41 +1,53 @@
 //! Keeps phones' subscriptions, asks their partners for answers, and adds those up.
 //!
 //! `requests` takes what phones say and `partners` what partners do. Both begin and end `readings`,
-//! and `watch` does what is due by the clock.
+//! and `watch` does what is due by the clock. Light and encrypted subscriptions differ only in their `kind`, in
+//! `adding`, and in that a question needs `forwarding`.
 
 mod adding;
 mod backlog;
+mod buckets;
+mod entrance;
+mod forwarding;
+mod kind;
 mod overload;
 mod partners;
 mod readings;
 mod requests;
+mod room;
 mod stamping;
+mod turns;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use lantern_feed::Network;
-use lantern_protocol::{Bucket, LayoutId, RelayId, Shard};
+use lantern_protocol::{Bucket, Identity, RelayId, Shard};
 use lantern_subscription::frames::{Reply, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{ShareId, Ticket, ToPartner};
 use lantern_subscription::{Sealed, SignedKey, Terms};
 
-use crate::limits::{self, FULL, Fill};
-use crate::replica::{Layouts, Replica};
+use crate::Slots;
+use crate::limits::{UNREAD_BYTES, UNREAD_PAGES};
+use crate::replica::Layouts;
 use adding::Adding;
 use backlog::Backlog;
+use buckets::Followed;
+pub use entrance::CallerId;
+use entrance::Entrance;
+use forwarding::Forwarding;
+use kind::{Form, Kind};
+use overload::Overload;
+use room::{Room, Tally};
 use stamping::Stamping;
 
 /// Scans of the disk that one front has under way, whatever number of phones share each.
 const SCANS: usize = 8;
 
-/// The last quarter of the subscriptions is kept for networks with fewer than this.
-const FEW_SUBSCRIPTIONS: usize = 128;
-
 /// One connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PhoneId(u64);
+pub struct PhoneId(pub(crate) u64);
 
 #[derive(Debug, PartialEq)]
 pub enum Output {
@@ -45,6 +57,11 @@ pub enum Output {
     Fetched(PhoneId, Vec<Reply>),
     /// The front's own relay is one of them.
     Partner(RelayId, ToPartner),
+    /// A frame with a question's bytes, which yields the uplink to new pages and the link to all other frames.
+    /// Call [`Front::handle_forwarded`] once it is written.
+    Question(RelayId, ToPartner),
+    /// She may have her handshake. Call [`Front::handle_greeted`] once it begins.
+    LetIn(CallerId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,35 +86,38 @@ pub struct Cost {
 
 pub struct Front {
     me: RelayId,
-    most_subscriptions: usize,
-    /// When it last had no room for one.
-    refused_ms: Option<u64>,
-    phones: BTreeMap<PhoneId, Phone>,
-    subscriptions: BTreeMap<ShareId, Subscription>,
-    readings: BTreeMap<Ticket, Reading>,
+    identity: Identity,
+    entrance: Entrance,
+    room: Room,
+    phones: Slots<PhoneId, Phone>,
+    subscriptions: Slots<ShareId, Subscription>,
+    readings: Slots<Ticket, Reading>,
+    buckets: BTreeMap<Bucket, Followed>,
+    /// The readings that the clock looks at. Some may have ended.
+    watched: Vec<Ticket>,
     links: BTreeMap<RelayId, Link>,
+    /// Those that would take a question for a malformed frame.
+    questionless: BTreeSet<RelayId>,
     /// The partners that were heard when readings were last watched.
     heard: Vec<RelayId>,
     /// Phones that asked for keys while too few partners were heard, with the time at which they get what there is.
     awaiting_keys: BTreeMap<PhoneId, u64>,
-    /// Phones that asked for keys while the front was overloaded, each with the time.
-    queue: BTreeMap<PhoneId, u64>,
-    is_overloaded: bool,
+    overload: Overload,
     stamping: Stamping,
     recent: Backlog,
     scans: Backlog,
+    /// Encrypted scans.
+    runs: Backlog,
     /// The replicas that hold up a scan past its lease. They are asked for no more scans meanwhile, or all
     /// would grow too late to be used.
     overloaded: BTreeSet<RelayId>,
-    subscribed: Tally,
-    by_layout: HashMap<LayoutId, Tally>,
     /// Answers of fetches that have begun, and that their phones have not taken.
     untaken: Tally,
+    /// The bytes of questions that have begun to come.
+    uploading: Tally,
     layouts: Layouts,
     /// The latest version and the one in force, when last looked at.
     versions: (u32, u32),
-    /// When each bucket's next page is overdue.
-    overdue_at_ms: BTreeMap<Bucket, u64>,
     watched_at_ms: u64,
     phones_begun: u64,
     last_number: u32,
@@ -113,6 +133,10 @@ struct Phone {
     fetches: usize,
     /// What each [`Output::Fetched`] that is still to be written counts for in [`Front::untaken`].
     untaken: VecDeque<usize>,
+    /// What it counts for in [`Front::uploading`].
+    uploading: usize,
+    /// She has waited as a caller, and has not asked for keys since.
+    has_queued: bool,
     /// It gets no tick unasked before this.
     tick_at_ms: u64,
 }
@@ -121,7 +145,9 @@ struct Subscription {
     phone: PhoneId,
     sharing: SharingNumber,
     terms: Terms,
-    answer_bytes: usize,
+    kind: Kind,
+    /// What each of its new pages takes of the uplink.
+    wire_bytes: usize,
     /// The front itself is first.
     holders: Vec<Holder>,
     following: Following,
@@ -130,14 +156,24 @@ struct Subscription {
 
 struct Holder {
     relay: RelayId,
-    /// A partner's is kept for its next link.
+    /// A partner's is kept for its next link. The front's own relay needs none for a question.
     sealed: Option<Sealed>,
-    /// Whether it has gone on the present link.
-    is_sent: bool,
+    sent: Sent,
+    /// Whether it is to get the question's bytes, and not only their hash.
+    lacks_question: bool,
     /// Whether it has gone a second time, for the room that the partner keeps for small networks.
     is_urged: bool,
     /// Why sending it again is of no use.
     refusal: Option<Trouble>,
+}
+
+/// Whether a share has gone on the present link.
+#[derive(Clone, Copy, PartialEq)]
+enum Sent {
+    No,
+    /// It goes with the question's bytes, which wait for their turn or for the socket.
+    Forwarding,
+    Yes,
 }
 
 #[derive(Clone, Copy)]
@@ -153,18 +189,21 @@ struct Reading {
     phone: PhoneId,
     sharing: SharingNumber,
     bucket: Bucket,
-    answer_bytes: usize,
+    form: Form,
     adding: Adding,
     /// Since when it has waited: a fetch for its turn or its answers, and a following for a partner.
     since_ms: Option<u64>,
-    /// The published page that a following was last seen to lack, and since when.
-    lacks: Option<(u64, u64)>,
+    began_ms: u64,
+    /// Whether a following has had a page.
+    is_served: bool,
+    /// Whether it is in [`Front::watched`].
+    is_watched: bool,
     /// The replicas that the phone has been told of in this wait.
     named: Vec<RelayId>,
     /// The first page that a replica has refused, with which one and why.
-    stops: Option<(u64, (RelayId, Trouble))>,
+    stops: Option<Box<(u64, (RelayId, Trouble))>>,
     /// `None` for a following.
-    fetch: Option<Fetch>,
+    fetch: Option<Box<Fetch>>,
 }
 
 struct Fetch {
@@ -184,40 +223,16 @@ struct Link {
     is_outdated: bool,
     heard_at_ms: u64,
     answered_at_ms: u64,
-}
-
-/// How much of something each network holds.
-#[derive(Default)]
-struct Tally {
-    total: usize,
-    by_network: HashMap<Network, usize>,
-}
-
-impl Tally {
-    fn of(&self, network: Network) -> usize {
-        self.by_network.get(&network).copied().unwrap_or(0)
-    }
-
-    fn add(&mut self, network: Network, amount: usize) {
-        self.total += amount;
-        *self.by_network.entry(network).or_default() += amount;
-    }
-
-    fn subtract(&mut self, network: Network, amount: usize) {
-        self.total -= amount;
-        match self.of(network) - amount {
-            0 => self.by_network.remove(&network),
-            left => self.by_network.insert(network, left),
-        };
-    }
+    forwarding: Forwarding,
 }
 
 impl Holder {
-    fn new((relay, sealed): (RelayId, Sealed)) -> Self {
+    fn new(relay: RelayId, sealed: Option<Sealed>) -> Self {
         Self {
             relay,
-            sealed: Some(sealed),
-            is_sent: false,
+            sealed,
+            sent: Sent::No,
+            lacks_question: false,
             is_urged: false,
             refusal: None,
         }
@@ -225,29 +240,31 @@ impl Holder {
 }
 
 impl Front {
-    pub fn new(me: RelayId, most_subscriptions: usize) -> Self {
+    pub fn new(me: RelayId, identity: Identity, most_subscriptions: usize) -> Self {
         Self {
             me,
-            most_subscriptions,
-            refused_ms: None,
-            phones: BTreeMap::new(),
-            subscriptions: BTreeMap::new(),
-            readings: BTreeMap::new(),
+            identity,
+            entrance: Entrance::new(),
+            room: Room::new(most_subscriptions),
+            phones: Slots::default(),
+            subscriptions: Slots::default(),
+            readings: Slots::default(),
+            buckets: BTreeMap::new(),
+            watched: Vec::new(),
             links: BTreeMap::new(),
+            questionless: BTreeSet::new(),
             heard: Vec::new(),
             awaiting_keys: BTreeMap::new(),
-            queue: BTreeMap::new(),
-            is_overloaded: false,
+            overload: Overload::default(),
             stamping: Stamping::default(),
             recent: Backlog::new(usize::MAX),
             scans: Backlog::new(SCANS),
+            runs: Backlog::of_runs(),
             overloaded: BTreeSet::new(),
-            subscribed: Tally::default(),
-            by_layout: HashMap::new(),
             untaken: Tally::default(),
+            uploading: Tally::default(),
             layouts: Layouts::default(),
             versions: (0, 0),
-            overdue_at_ms: BTreeMap::new(),
             watched_at_ms: 0,
             phones_begun: 0,
             last_number: 0,
@@ -264,30 +281,6 @@ impl Front {
         }
     }
 
-    pub fn fill(&self, replica: &impl Replica) -> Fill {
-        let [each, all] = self.limits(replica);
-        let fullest = self
-            .by_layout
-            .values()
-            .map(|it| it.total)
-            .fold(0, usize::max);
-        let held = [(fullest, each), (self.subscribed.total, all)];
-        Fill::of(&held, self.refused_ms, replica)
-    }
-
-    fn is_small(&self, network: Network) -> bool {
-        self.subscribed.of(network) <= FEW_SUBSCRIPTIONS
-    }
-
-    /// On the subscriptions of one layout, and on all.
-    fn limits(&self, replica: &impl Replica) -> [usize; 2] {
-        let each = limits::subscriptions(self.most_subscriptions, replica);
-        [
-            each,
-            limits::long_shares(replica).min(limits::LAYOUTS * each),
-        ]
-    }
-
     /// A connection that has none may be closed for being idle.
     pub fn has_sharing(&self, phone: PhoneId) -> bool {
         self.phones
@@ -295,26 +288,43 @@ impl Front {
             .is_some_and(|it| !it.sharings.is_empty())
     }
 
+    /// What the phone may leave unread, beside her fetches. A following can start with several pages at once.
+    pub fn unread_bytes(&self, phone: PhoneId) -> usize {
+        let sharings = self
+            .phones
+            .get(&phone)
+            .into_iter()
+            .flat_map(|it| &it.sharings);
+        let subscriptions = sharings.map(|(_, share)| &self.subscriptions[share]);
+        let encrypted = subscriptions.filter(|it| it.kind.asked().is_some());
+        UNREAD_BYTES + UNREAD_PAGES * encrypted.map(|it| it.wire_bytes).sum::<usize>()
+    }
+
     /// What to send, in order.
     pub fn poll(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.outputs)
     }
 
-    /// One that names no subscription and no reading.
-    fn fresh_number(&mut self) -> u32 {
+    fn fresh_number(&mut self, is_free: impl Fn(&Self, u32) -> bool) -> u32 {
         loop {
             self.last_number = self.last_number.wrapping_add(1);
-            let number = self.last_number;
-            if !self.subscriptions.contains_key(&ShareId(number))
-                && !self.readings.contains_key(&Ticket(number))
-            {
-                return number;
+            if is_free(self, self.last_number) {
+                return self.last_number;
             }
         }
     }
 
     fn subscription(&mut self, share: ShareId) -> &mut Subscription {
         (self.subscriptions.get_mut(&share)).expect("a subscription outlasts all that names it")
+    }
+
+    fn reading(&mut self, ticket: Ticket) -> &mut Reading {
+        (self.readings.get_mut(&ticket)).expect("a subscription names only readings that last")
+    }
+
+    fn holder(&mut self, share: ShareId, relay: RelayId) -> Option<&mut Holder> {
+        let holders = &mut self.subscriptions.get_mut(&share)?.holders;
+        holders.iter_mut().find(|it| it.relay == relay)
     }
 
     fn phone(&mut self, phone: PhoneId) -> &mut Phone {
@@ -333,7 +343,8 @@ impl Front {
         fetch: Option<u64>,
         (relay, trouble): (RelayId, Trouble),
     ) -> Reply {
-        self.counts.refusals += u64::from(relay == self.me && trouble == FULL);
+        self.counts.refusals +=
+            u64::from(relay == self.me && matches!(trouble, Trouble::Full { .. }));
         self.counts.silences += u64::from(trouble == Trouble::Silent);
         Reply::Trouble {
             sharing,

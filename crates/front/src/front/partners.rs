@@ -1,14 +1,16 @@
 //! What the front hears from its partners, any of which may lie.
 
+use std::hint::black_box;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lantern_protocol::{Bucket, RelayId};
-use lantern_subscription::frames::Trouble;
-use lantern_subscription::partner_frames::{Batch, ShareId, Ticket, ToFront, ToPartner};
+use lantern_subscription::frames::{MAX_RUN_PAGES, Trouble};
+use lantern_subscription::partner_frames::{Batch, Halves, ShareId, Ticket, ToFront, ToPartner};
 
-use super::adding::Facts;
-use super::{Following, Front, Link, Output, Subscription};
+use super::adding::{About, Facts, Miscut, Part};
+use super::{Following, Front, Link, Output, Sent, Subscription};
 use crate::Replica;
 
 /// The pages by which one replica may be ahead of another in a following.
@@ -24,6 +26,7 @@ impl Front {
             is_outdated: false,
             heard_at_ms: replica.now().ms,
             answered_at_ms: 0,
+            forwarding: Default::default(),
         };
         self.links.insert(partner, link);
         self.heard.push(partner);
@@ -31,7 +34,7 @@ impl Front {
             it.adding.owed_by(partner).is_some() && it.fetch.as_ref().is_none_or(|it| it.has_begun)
         });
         for (ticket, share) in Vec::from_iter(owed.map(|(ticket, it)| (*ticket, it.share))) {
-            self.send_shares(share);
+            self.send_shares(share, None, replica);
             self.ask(ticket, partner);
         }
     }
@@ -43,6 +46,14 @@ impl Front {
             .and_modify(|it| it.is_outdated = true);
     }
 
+    /// Whether the partner that is about to link knows the frames of encrypted reads. It does unless this says otherwise.
+    pub fn handle_vouching(&mut self, partner: RelayId, vouches: bool) {
+        match vouches {
+            true => self.questionless.remove(&partner),
+            false => self.questionless.insert(partner),
+        };
+    }
+
     /// Its phones are told at the next [`Self::handle_time`].
     pub fn handle_unlinked(&mut self, partner: RelayId) {
         if self.links.remove(&partner).is_some() {
@@ -50,9 +61,9 @@ impl Front {
                 .subscriptions
                 .values_mut()
                 .flat_map(|it| &mut it.holders);
-            holders
-                .filter(|it| it.relay == partner)
-                .for_each(|it| (it.is_sent, it.is_urged) = (false, false));
+            holders.filter(|it| it.relay == partner).for_each(|it| {
+                (it.sent, it.lacks_question, it.is_urged) = (Sent::No, false, false)
+            });
         }
     }
 
@@ -81,19 +92,44 @@ impl Front {
                 answers,
             }) => {
                 link.answered_at_ms = link.heard_at_ms;
-                let facts = facts
-                    .filter(|_| partner == self.me)
-                    .map(|(header, body_hash)| Arc::new((header, body_hash, link.heard_at_ms)));
-                let each = answers.len().checked_div(tickets.len()).unwrap_or(0).max(1);
-                for (ticket, answer) in tickets.into_iter().zip(answers.chunks(each)) {
-                    if let Err(causes) =
-                        self.add((partner, ticket), (page, facts.as_ref()), answer, replica)
-                    {
-                        self.stop(ticket, &causes, replica);
-                    }
-                }
+                let (at_ms, facts) = (link.heard_at_ms, facts.filter(|_| partner == self.me));
+                let about = facts.map(|(header, body_hash)| About::Page(header, body_hash));
+                let facts = about.map(|about| Arc::new(Facts { at_ms, about }));
+                let parts = shared_out(&tickets, &answers)
+                    .map(|(ticket, it)| (ticket, Part::Masked(it, facts.as_ref())));
+                self.add_all(partner, page..page.saturating_add(1), parts, replica);
             }
-            ToFront::Borrow { .. } if partner != self.me => {}
+            ToFront::Halves(_)
+            | ToFront::Recalled { .. }
+            | ToFront::Borrow { .. }
+            | ToFront::Crowded(_)
+                if partner != self.me => {}
+            ToFront::Crowded(word) => self.entrance.hear(word, replica.now().ms),
+            ToFront::Halves(Halves {
+                span,
+                tickets,
+                shared,
+                own,
+            }) => {
+                link.answered_at_ms = link.heard_at_ms;
+                // A copy, since a slice would keep every phone's halves for the slowest partner's sake.
+                let (pages, about) = (span.numbers(), About::Run(span, shared.to_vec().into()));
+                let facts = Arc::new(Facts {
+                    at_ms: link.heard_at_ms,
+                    about,
+                });
+                let parts = shared_out(&tickets, &own)
+                    .map(|(ticket, it)| (ticket, Part::Halves(it, &facts)));
+                self.add_all(partner, pages, parts, replica);
+            }
+            ToFront::Vouchers { pages, vouchers } => {
+                link.answered_at_ms = link.heard_at_ms;
+                let parts = (vouchers.iter()).map(|&(ticket, it)| (ticket, Part::Voucher(it)));
+                self.add_all(partner, pages, parts, replica);
+            }
+            ToFront::Recalled { question, bytes } => {
+                self.take_recalled(question, bytes, replica.now().ms)
+            }
             ToFront::Borrow {
                 lender,
                 bucket,
@@ -135,12 +171,36 @@ impl Front {
         )
     }
 
+    fn add_all<'a>(
+        &mut self,
+        partner: RelayId,
+        pages: Range<u64>,
+        parts: impl Iterator<Item = (Ticket, Part<'a>)> + Clone,
+        replica: &impl Replica,
+    ) {
+        // No reading is in the processor's caches. In a short loop, it waits for many at once.
+        let readings = parts
+            .clone()
+            .filter_map(|(ticket, _)| self.readings.get(&ticket));
+        black_box(
+            readings
+                .clone()
+                .fold(0, |all, it| all ^ it.began_ms ^ it.adding.whole_to()),
+        );
+        black_box(readings.fold(0, |all, it| all ^ it.adding.touch()));
+        for (ticket, part) in parts {
+            if let Err(causes) = self.add((partner, ticket), pages.clone(), part, replica) {
+                self.stop(ticket, &causes, replica);
+            }
+        }
+    }
+
     /// Fails with the causes for which the reading ends, which are none if it is finished.
     fn add(
         &mut self,
         (partner, ticket): (RelayId, Ticket),
-        (page, facts): (u64, Option<&Facts>),
-        answer: &[u8],
+        pages: Range<u64>,
+        part: Part,
         replica: &impl Replica,
     ) -> Result<(), Vec<(RelayId, Trouble)>> {
         let Some(reading) = self.readings.get_mut(&ticket) else {
@@ -149,11 +209,22 @@ impl Front {
         let Some(owed) = reading.adding.owed_by(partner) else {
             return Ok(());
         };
-        let is_asked = reading
-            .fetch
-            .as_ref()
-            .is_none_or(|it| it.has_begun && page < it.end);
-        if page != owed || page == u64::MAX || !is_asked || answer.len() != reading.answer_bytes {
+        let (page, count) = (pages.start, pages.end - pages.start);
+        let is_asked = match &reading.fetch {
+            Some(it) => {
+                it.has_begun && pages.end <= it.end && (1..=MAX_RUN_PAGES as u64).contains(&count)
+            }
+            None => count == 1,
+        };
+        let is_of_its_kind = match (reading.form.answer_bytes, part) {
+            (Some(bytes), Part::Masked(it, facts)) => {
+                it.len() == bytes.get() as usize && facts.is_some() == (partner == self.me)
+            }
+            (None, Part::Halves(..)) => true,
+            (None, Part::Voucher(_)) => partner != self.me,
+            _ => false,
+        };
+        if page != owed || !is_asked || !is_of_its_kind {
             return Err(vec![(partner, Trouble::Invalid)]);
         }
         if reading.fetch.is_none() && page - reading.adding.next >= MOST_AHEAD {
@@ -169,19 +240,30 @@ impl Front {
                     .collect(),
             });
         }
-        reading.adding.add(partner, answer, facts);
+        if let Err(Miscut) = reading.adding.add(partner, pages, part) {
+            return Err(reading
+                .adding
+                .partners()
+                .map(|it| (it, Trouble::Invalid))
+                .collect());
+        }
         if reading.fetch.is_none() {
             let replies = reading.adding.take(reading.sharing, true);
             if !replies.is_empty() {
-                (reading.since_ms, reading.named) = (None, Vec::new());
+                (reading.since_ms, reading.is_served) = (None, true);
+                reading.named.clear();
                 self.outputs.push(Output::Phone(reading.phone, replies));
             }
             reading.since_ms = reading.since_ms.or(reading.adding.answered_at_ms());
         }
+        if partner == self.me && !reading.is_watched {
+            // The page may be a borrowed one, which does not move the relay's end.
+            (self.buckets.entry(reading.bucket).or_default()).sweep_soon(replica.now().ms);
+        }
         let whole_to = reading.adding.whole_to();
-        match (&reading.fetch, reading.stops) {
+        match (&reading.fetch, reading.stops.as_deref()) {
             (Some(fetch), _) if whole_to == fetch.end => Err(Vec::new()),
-            (_, Some((page, cause))) if whole_to >= page => Err(vec![cause]),
+            (_, Some(&(page, cause))) if whole_to >= page => Err(vec![cause]),
             _ => Ok(()),
         }
     }
@@ -201,29 +283,22 @@ impl Front {
         {
             if page <= reading.adding.whole_to() {
                 self.stop(ticket, &[(partner, trouble)], replica);
-            } else if reading.stops.is_none_or(|(earlier, _)| page < earlier) {
-                reading.stops = Some((page, (partner, trouble)));
+            } else if reading
+                .stops
+                .as_ref()
+                .is_none_or(|earlier| page < earlier.0)
+            {
+                reading.stops = Some(Box::new((page, (partner, trouble))));
             }
         }
     }
 
-    /// Offers a share again without closing it, which asks for the room that is kept for small networks.
-    fn urge(&mut self, partner: RelayId, share: ShareId) {
-        self.send_shares(share);
-        let Subscription {
-            following, fetches, ..
-        } = &self.subscriptions[&share];
-        let mut tickets = fetches.clone();
-        tickets.retain(|it| {
-            self.readings[it]
-                .fetch
-                .as_ref()
-                .is_some_and(|it| it.has_begun)
-        });
-        if let Following::Yes(ticket) = following {
-            tickets.push(*ticket);
+    /// Offers a share again, and asks for all that the partner owes.
+    fn offer_again(&mut self, (share, partner): (ShareId, RelayId), replica: &impl Replica) {
+        self.send_shares(share, None, replica);
+        for ticket in self.begun_readings(share) {
+            self.ask(ticket, partner);
         }
-        tickets.into_iter().for_each(|it| self.ask(it, partner));
     }
 
     fn lose_holder(
@@ -236,42 +311,69 @@ impl Front {
         if partner == self.me {
             return self.unsubscribe(share, Some(trouble));
         }
-        let is_small = (self.subscriptions.get(&share))
-            .is_some_and(|it| self.is_small(self.phones[&it.phone].network));
-        let Some(Subscription {
-            phone,
-            sharing,
-            holders,
-            following,
-            fetches,
-            ..
-        }) = self.subscriptions.get_mut(&share)
+        let Some(&Subscription { phone, kind, .. }) = self.subscriptions.get(&share) else {
+            return;
+        };
+        let is_small = self.room.is_small(self.phones[&phone].network);
+        let Some(holder) = self
+            .holder(share, partner)
+            .filter(|it| it.sent == Sent::Yes)
         else {
             return;
         };
-        let Some(holder) = holders
-            .iter_mut()
-            .find(|it| it.relay == partner && it.is_sent)
-        else {
-            return;
-        };
-        let is_full = matches!(trouble, Trouble::Full { .. });
-        holder.is_sent = false;
-        holder.is_urged = is_full && is_small && !holder.is_urged;
+        holder.sent = Sent::No;
+        // Opening it again without closing it asks for the room that is kept for small networks.
+        holder.is_urged = matches!(trouble, Trouble::Full { .. }) && is_small && !holder.is_urged;
         if holder.is_urged {
-            return self.urge(partner, share);
+            return self.offer_again((share, partner), replica);
         }
+        let wants_bytes =
+            trouble == Trouble::Unasked && kind.asked().is_some() && !holder.lacks_question;
+        holder.lacks_question = wants_bytes;
         // It may be word of an earlier seed, and the partner may hold the one that replaced it.
         self.outputs
             .push(Output::Partner(partner, ToPartner::Close { share }));
-        holder.refusal = Some(trouble).filter(|_| !is_full);
-        let (asker, following, fetches) = ((*phone, *sharing), *following, fetches.clone());
+        match wants_bytes {
+            true => self.offer_again((share, partner), replica),
+            false => self.give_up_holder((share, partner), trouble, replica),
+        }
+    }
+
+    /// Stops the readings of a share that the partner does not hold.
+    pub(super) fn give_up_holder(
+        &mut self,
+        (share, partner): (ShareId, RelayId),
+        trouble: Trouble,
+        replica: &impl Replica,
+    ) {
+        if let Some(holder) = self.holder(share, partner) {
+            holder.refusal = Some(trouble).filter(|it| !matches!(it, Trouble::Full { .. }));
+        }
+        let Subscription {
+            phone,
+            sharing,
+            following,
+            ref fetches,
+            ..
+        } = self.subscriptions[&share];
+        let fetches = fetches.clone();
         match following {
             Following::Yes(ticket) => self.stop(ticket, &[(partner, trouble)], replica),
-            Following::No | Following::Stopped(_) => self.report(asker, (partner, trouble)),
+            Following::No | Following::Stopped(_) => {
+                self.report((phone, sharing), (partner, trouble))
+            }
         }
         for ticket in fetches {
             self.stop(ticket, &[(partner, trouble)], replica);
         }
     }
+}
+
+/// Each ticket with its equal part of the bytes.
+fn shared_out<'a>(
+    tickets: &'a [Ticket],
+    bytes: &'a [u8],
+) -> impl Iterator<Item = (Ticket, &'a [u8])> + Clone {
+    let each = bytes.len().checked_div(tickets.len()).unwrap_or(0).max(1);
+    tickets.iter().copied().zip(bytes.chunks(each))
 }

@@ -2,52 +2,81 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use lantern_protocol::RelayId;
 use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Reply, SharingNumber, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToPartner};
 
-use super::{Adding, Fetch, Following, Front, Output, PhoneId, Reading, Subscription};
+use super::{Adding, Fetch, Following, Front, Output, PhoneId, Reading, Sent, Subscription};
 use crate::Replica;
 use crate::limits::{self, FULL, RECENT_PAGES};
 
-/// Answers of fetches that are in memory for slow phones or slow partners: 120 MB.
-const UNTAKEN: usize = 1 << 18;
+/// The weight of fetched answers that may be in memory for slow phones or slow partners: 120 MB of light reads, or
+/// 660 MB of encrypted ones. A city's morning has half as many waiting for their departures.
+const UNTAKEN: usize = 1 << 19;
 /// The last quarter of those is kept for networks with no more than one phone can ask for.
-const FEW_UNTAKEN: usize = MAX_FETCHES * MAX_FETCH_PAGES as usize;
+const FEW_UNTAKEN: usize = 2 * MAX_FETCHES * MAX_FETCH_PAGES as usize;
 
 pub(super) type Asker = (PhoneId, SharingNumber);
 
 impl Front {
-    /// Gives each linked replica its share, unless it has that.
-    pub(super) fn send_shares(&mut self, share: ShareId) {
-        let Some(Subscription { terms, holders, .. }) = self.subscriptions.get_mut(&share) else {
+    /// Gives each linked replica its share, unless it has that. `bytes` are of a question that has just come.
+    pub(super) fn send_shares(
+        &mut self,
+        share: ShareId,
+        bytes: Option<Bytes>,
+        replica: &impl Replica,
+    ) {
+        let Some(Subscription {
+            terms,
+            kind,
+            holders,
+            ..
+        }) = self.subscriptions.get_mut(&share)
+        else {
             return;
         };
-        for holder in holders
+        let mut lacking = None;
+        let unsent = holders
             .iter_mut()
-            .filter(|it| !it.is_sent && it.refusal.is_none())
-        {
-            let sealed = match self.links.contains_key(&holder.relay) {
-                false => None,
-                true if holder.relay == self.me => holder.sealed.take(),
-                true => holder.sealed.clone(),
+            .filter(|it| it.sent == Sent::No && it.refusal.is_none());
+        for holder in unsent.filter(|it| self.links.contains_key(&it.relay)) {
+            let open = if holder.relay == self.me {
+                kind.open(share, *terms, holder.sealed.take(), bytes.clone())
+            } else if kind.asked().is_some() && self.questionless.contains(&holder.relay) {
+                holder.refusal = Some(Trouble::Lacking);
+                None
+            } else if holder.lacks_question {
+                (holder.sent, lacking) = (Sent::Forwarding, Some(holder.relay));
+                None
+            } else {
+                kind.open(share, *terms, holder.sealed.clone(), None)
             };
-            if let Some(sealed) = sealed {
-                holder.is_sent = true;
-                self.outputs.push(Output::Partner(
-                    holder.relay,
-                    ToPartner::Open {
-                        share,
-                        terms: *terms,
-                        sealed,
-                    },
-                ));
+            if let Some(open) = open {
+                holder.sent = Sent::Yes;
+                self.outputs.push(Output::Partner(holder.relay, open));
             }
+        }
+        if let Some(partner) = lacking {
+            self.forward((share, partner), bytes, replica.now().ms);
         }
     }
 
+    /// Those that its replicas are to answer.
+    pub(super) fn begun_readings(&self, share: ShareId) -> Vec<Ticket> {
+        let Subscription {
+            following, fetches, ..
+        } = &self.subscriptions[&share];
+        let mut tickets = fetches.clone();
+        tickets.retain(|it| (self.readings[it].fetch.as_ref()).is_some_and(|it| it.has_begun));
+        if let Following::Yes(ticket) = following {
+            tickets.push(*ticket);
+        }
+        tickets
+    }
+
     pub(super) fn follow(&mut self, share: ShareId, from: u64, replica: &impl Replica) {
-        let ticket = self.add_reading(share, from, None);
+        let ticket = self.add_reading((share, from), None, replica.now().ms);
         self.subscription(share).following = Following::Yes(ticket);
         self.ask_all(ticket, replica);
     }
@@ -76,7 +105,7 @@ impl Front {
             Ok(found) => found,
             Err(trouble) => {
                 let reply = self.trouble(sharing, Some(start), (self.me, trouble));
-                return self.end_fetch(asker, start..start, vec![reply]);
+                return self.end_fetch(asker, (start..start, 0), vec![reply]);
             }
         };
         let (end, is_scan) = (
@@ -86,31 +115,26 @@ impl Front {
         if end <= start {
             return self.end_fetch(
                 asker,
-                start..start,
+                (start..start, 0),
                 Vec::from_iter(self.tick(place.0, replica)),
             );
         }
-        let ticket = self.add_reading(
-            share,
-            start,
-            Some(Fetch {
-                asked,
-                end,
-                is_scan,
-                has_begun: false,
-            }),
-        );
-        self.readings
-            .entry(ticket)
-            .and_modify(|it| it.since_ms = Some(replica.now().ms));
+        let fetch = Fetch {
+            asked,
+            end,
+            is_scan,
+            has_begun: false,
+        };
+        let ticket = self.add_reading((share, start), Some(fetch), replica.now().ms);
         self.subscription(share).fetches.push(ticket);
         self.phone(phone).fetches += 1;
-        let backlog = if is_scan {
-            &mut self.scans
-        } else {
-            &mut self.recent
+        let kind = self.subscriptions[&share].kind;
+        let backlog = match (is_scan, kind.asked()) {
+            (false, _) => &mut self.recent,
+            (true, None) => &mut self.scans,
+            (true, Some(_)) => &mut self.runs,
         };
-        backlog.add(ticket, place, start..end);
+        backlog.add(ticket, place, (start..end, kind.units()));
     }
 
     /// Returns its subscription, and the bucket's next page.
@@ -132,6 +156,12 @@ impl Front {
     }
 
     pub(super) fn begin_fetches(&mut self, replica: &impl Replica) {
+        if [&self.recent, &self.scans, &self.runs]
+            .iter()
+            .all(|it| it.is_idle())
+        {
+            return;
+        }
         let (now_ms, window) = (replica.now().ms, limits::fetch_window(replica));
         let is_ready = |ticket| {
             let holders = &self.subscriptions[&self.readings[&ticket].share].holders;
@@ -140,9 +170,11 @@ impl Front {
                 .all(|it| !self.overloaded.contains(&it.relay))
         };
         let recent = self.recent.begin(now_ms, window, |_| true);
-        for ticket in [recent, self.scans.begin(now_ms, window, is_ready)].concat() {
+        let runs = self.runs.begin(now_ms, UNTAKEN as u64 / 2, |_| true);
+        for ticket in [recent, self.scans.begin(now_ms, window, is_ready), runs].concat() {
             let Some(Reading {
                 phone,
+                form,
                 adding,
                 since_ms,
                 fetch: Some(fetch),
@@ -158,7 +190,7 @@ impl Front {
             ) {
                 (fetch.has_begun, *since_ms) = (true, Some(now_ms));
                 self.untaken
-                    .add(network, (fetch.end - adding.next) as usize);
+                    .add(network, (fetch.end - adding.next) as usize * form.weight());
                 self.ask_all(ticket, replica);
             } else {
                 self.stop(ticket, &[(self.me, FULL)], replica);
@@ -178,6 +210,7 @@ impl Front {
             phone,
             sharing,
             bucket,
+            form,
             mut adding,
             fetch,
             ..
@@ -185,7 +218,7 @@ impl Front {
         else {
             return;
         };
-        let Some(Fetch { asked, .. }) = fetch else {
+        let Some(asked) = fetch.map(|it| it.asked) else {
             self.subscription(share).following = Following::Stopped(adding.next);
             for cause @ &(relay, trouble) in causes {
                 match trouble.ends_sharing(relay == self.me) {
@@ -204,16 +237,20 @@ impl Front {
         if causes.is_empty() && adding.next < asked.end {
             replies.extend(self.tick(bucket, replica));
         }
-        self.end_fetch((phone, sharing), asked.start..adding.next, replies);
+        self.end_fetch(
+            (phone, sharing),
+            (asked.start..adding.next, form.weight()),
+            replies,
+        );
     }
 
     pub(super) fn end_fetch(
         &mut self,
         (phone, sharing): Asker,
-        answered: Range<u64>,
+        (answered, weight): (Range<u64>, usize),
         mut replies: Vec<Reply>,
     ) {
-        let answers = (answered.end - answered.start) as usize;
+        let answers = (answered.end - answered.start) as usize * weight;
         self.untaken.add(self.phones[&phone].network, answers);
         self.phone(phone).untaken.push_back(answers);
         replies.push(Reply::Fetched { sharing, answered });
@@ -236,7 +273,7 @@ impl Front {
         let end = fetch.as_ref().map_or(NO_END, |it| it.end);
         let mut holders = self.subscriptions[&share].holders.iter();
         if let Some(start) = adding.owed_by(relay).filter(|start| *start < end)
-            && holders.any(|it| it.relay == relay && it.is_sent)
+            && holders.any(|it| it.relay == relay && it.sent == Sent::Yes)
         {
             self.outputs.push(Output::Partner(
                 relay,
@@ -252,7 +289,7 @@ impl Front {
     /// The phone hears at once of trouble that is known already.
     fn ask_all(&mut self, ticket: Ticket, replica: &impl Replica) {
         let share = self.readings[&ticket].share;
-        self.send_shares(share);
+        self.send_shares(share, None, replica);
         let holders = &self.subscriptions[&share].holders;
         let refusals = Vec::from_iter(
             holders
@@ -269,34 +306,39 @@ impl Front {
         }
     }
 
-    fn add_reading(&mut self, share: ShareId, from: u64, fetch: Option<Fetch>) -> Ticket {
-        let ticket = Ticket(self.fresh_number());
+    fn add_reading(
+        &mut self,
+        (share, from): (ShareId, u64),
+        fetch: Option<Fetch>,
+        now_ms: u64,
+    ) -> Ticket {
+        let ticket = Ticket(self.fresh_number(|it, number| it.readings.is_free(Ticket(number))));
         let Subscription {
             phone,
             sharing,
             terms,
-            answer_bytes,
+            kind,
             ref holders,
             ..
         } = self.subscriptions[&share];
         let adding = Adding::new(from, holders.iter().map(|it| it.relay));
-        let (bucket, since_ms, named) = (terms.bucket, None, Vec::new());
-        self.readings.insert(
-            ticket,
-            Reading {
-                share,
-                phone,
-                sharing,
-                bucket,
-                answer_bytes,
-                adding,
-                since_ms,
-                named,
-                lacks: None,
-                stops: None,
-                fetch,
-            },
-        );
+        let reading = Reading {
+            share,
+            phone,
+            sharing,
+            bucket: terms.bucket,
+            form: kind.form(),
+            adding,
+            since_ms: fetch.as_ref().map(|_| now_ms),
+            began_ms: now_ms,
+            is_served: false,
+            is_watched: false,
+            named: Vec::new(),
+            stops: None,
+            fetch: fetch.map(Box::new),
+        };
+        self.readings.insert(ticket, reading);
+        self.note_reading(ticket);
         ticket
     }
 
@@ -305,7 +347,10 @@ impl Front {
         let end = reading.fetch.as_ref().map_or(NO_END, |it| it.end);
         let has_begun = reading.fetch.as_ref().is_none_or(|it| it.has_begun);
         for holder in &self.subscriptions[&reading.share].holders {
-            if has_begun && holder.is_sent && reading.adding.owed_by(holder.relay) != Some(end) {
+            if has_begun
+                && holder.sent == Sent::Yes
+                && reading.adding.owed_by(holder.relay) != Some(end)
+            {
                 self.outputs
                     .push(Output::Partner(holder.relay, ToPartner::Cancel { ticket }));
             }
@@ -313,6 +358,7 @@ impl Front {
         if reading.fetch.is_some() {
             self.recent.remove(ticket);
             self.scans.remove(ticket);
+            self.runs.remove(ticket);
             self.subscription(reading.share)
                 .fetches
                 .retain(|it| *it != ticket);
@@ -320,7 +366,7 @@ impl Front {
             if has_begun {
                 self.untaken.subtract(
                     self.phones[&reading.phone].network,
-                    (end - reading.adding.next) as usize,
+                    (end - reading.adding.next) as usize * reading.form.weight(),
                 );
             }
         }

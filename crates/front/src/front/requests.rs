@@ -2,30 +2,38 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use lantern_feed::Network;
 use lantern_protocol::{Bucket, RelayId};
+use lantern_subscription::encrypted::{QuestionId, SLOT_COUNTS};
 use lantern_subscription::frames::{
     Held, MAX_NEWEST, MAX_SHARINGS, Reply, Request, SharingNumber, Trouble,
 };
 use lantern_subscription::partner_frames::{ShareId, ToPartner};
-use lantern_subscription::{Sealed, Terms, answer_bytes};
+use lantern_subscription::{SLOTS, Sealed, Terms};
 
-use super::{
-    Cost, FEW_SUBSCRIPTIONS, Following, Front, Holder, Output, Phone, PhoneId, Subscription, Tally,
-};
+use super::{Cost, Following, Front, Holder, Kind, Output, Phone, PhoneId, Sent, Subscription};
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US};
 use crate::replica::{Replica, holds};
+
+/// A question's hash and its number of slots, with its bytes if the phone has sent them.
+type Question = ((QuestionId, u8), Option<Bytes>);
 
 impl Front {
     /// A phone has connected.
     pub fn handle_phone(&mut self, bucket: Bucket, network: Network) -> PhoneId {
         self.phones_begun += 1;
+        while !self.phones.is_free(PhoneId(self.phones_begun)) {
+            self.phones_begun += 1;
+        }
         let phone = Phone {
             bucket,
             network,
             sharings: Vec::new(),
             fetches: 0,
             untaken: VecDeque::new(),
+            uploading: 0,
+            has_queued: false,
             tick_at_ms: 0,
         };
         self.phones.insert(PhoneId(self.phones_begun), phone);
@@ -37,8 +45,9 @@ impl Front {
         for (_, share) in sharings.into_iter().flatten() {
             self.unsubscribe(share, None);
         }
+        self.end_upload(id);
         self.awaiting_keys.remove(&id);
-        self.queue.remove(&id);
+        self.entrance.hang_up(id);
         if let Some(phone) = self.phones.remove(&id) {
             self.untaken
                 .subtract(phone.network, phone.untaken.iter().sum());
@@ -69,7 +78,23 @@ impl Front {
         };
         let (shares, more_us) = match request {
             Request::Subscribe { partners, .. } => (1 + partners.len() as u64, 0),
-            Request::Follow { from, newest, .. } => {
+            // Even one that is named by its hash may have to be read and decoded.
+            Request::Ask { slots, .. } => {
+                let slots = usize::from(*slots).clamp(SLOTS, SLOT_COUNTS[SLOT_COUNTS.len() - 1]);
+                ((slots / SLOTS) as u64, 0)
+            }
+            Request::Follow {
+                sharing,
+                from,
+                newest,
+            } => {
+                let subscription = self
+                    .share_of(phone, *sharing)
+                    .map(|it| &self.subscriptions[&it]);
+                let page_us = subscription.map_or(page_us, |it| {
+                    (page_us * it.kind.units() as u64)
+                        .max(2 * limits::uplink_us(it.wire_bytes, replica))
+                });
                 (0, page_us * pushed_pages(back(*from), *newest))
             }
             Request::Replace { sharing, .. } if let Ok(share) = self.share_of(phone, *sharing) => {
@@ -98,6 +123,7 @@ impl Front {
         if !self.phones.contains_key(&phone) {
             return;
         }
+        self.end_upload(phone);
         self.follow_directory(replica);
         let (sharing, outcome) = match request {
             Request::Keys => {
@@ -122,10 +148,28 @@ impl Front {
                 let holders = [(self.me, own)]
                     .into_iter()
                     .chain(partners)
-                    .map(Holder::new);
+                    .map(|(relay, sealed)| Holder::new(relay, Some(sealed)));
                 (
                     sharing,
-                    self.subscribe((phone, sharing), terms, holders.collect(), replica),
+                    self.subscribe((phone, sharing), (terms, None), holders.collect(), replica),
+                )
+            }
+            Request::Ask {
+                sharing,
+                terms,
+                question,
+                slots,
+                partner: (partner, seed),
+                bytes,
+            } => {
+                let mut holders =
+                    vec![Holder::new(self.me, None), Holder::new(partner, Some(seed))];
+                // She sends a question's bytes when it is new, so her partner has not seen it either.
+                holders[1].lacks_question = bytes.is_some();
+                let question = Some(((question, slots), bytes));
+                (
+                    sharing,
+                    self.subscribe((phone, sharing), (terms, question), holders, replica),
                 )
             }
             Request::Replace {
@@ -157,12 +201,15 @@ impl Front {
                     .map(|share| _ = self.pause(share)),
             ),
         };
-        match (outcome, self.share_of(phone, sharing)) {
-            (Ok(()), _) => {}
-            (Err(trouble), Ok(share)) if trouble.ends_sharing(true) => {
-                self.unsubscribe(share, Some(trouble))
-            }
-            (Err(trouble), _) => self.report((phone, sharing), (self.me, trouble)),
+        if let Err(trouble) = outcome {
+            self.refuse((phone, sharing), trouble);
+        }
+    }
+
+    pub(super) fn refuse(&mut self, (phone, sharing): (PhoneId, SharingNumber), trouble: Trouble) {
+        match self.share_of(phone, sharing) {
+            Ok(share) if trouble.ends_sharing(true) => self.unsubscribe(share, Some(trouble)),
+            _ => self.report((phone, sharing), (self.me, trouble)),
         }
     }
 
@@ -184,8 +231,9 @@ impl Front {
             held(replica, bucket),
         );
         let mut heard = Vec::from_iter(self.links.iter().filter_map(|(relay, link)| {
-            let is_behind =
-                (settings.shard_of(bucket)).is_none_or(|it| !link.level_shards.contains(&it));
+            let is_behind = self.overload.is_swamped(*relay)
+                || self.entrance.slow_partners.contains(relay)
+                || (settings.shard_of(bucket)).is_none_or(|it| !link.level_shards.contains(&it));
             let is_offered = self.hears(*relay, now.ms) && holds(replica, *relay, bucket);
             Some((
                 *relay != self.me,
@@ -214,7 +262,7 @@ impl Front {
     fn subscribe(
         &mut self,
         (phone, sharing): (PhoneId, SharingNumber),
-        terms: Terms,
+        (terms, question): (Terms, Option<Question>),
         holders: Vec<Holder>,
         replica: &impl Replica,
     ) -> Result<(), Trouble> {
@@ -242,40 +290,44 @@ impl Front {
             return Err(Trouble::NotReplica);
         }
         let directory = self.layouts.find(terms.layout, replica);
-        let answer_bytes = answer_bytes(&directory.ok_or(Trouble::Unopened)?.settings);
+        let directory = directory.ok_or(Trouble::Unopened)?;
+        let (question, bytes) = question.unzip();
+        let (kind, bytes) = (Kind::of(question, &directory.settings)?, bytes.flatten());
+        if (bytes.as_ref().zip(kind.asked())).is_some_and(|(bytes, it)| bytes.len() != it.bytes) {
+            return Err(Trouble::Invalid);
+        }
         if sharings.len() >= MAX_SHARINGS {
             return Err(FULL);
         }
-        let [each, all] = self.limits(replica);
-        let fits = |held: &Tally, limit| {
-            limits::fits((held.total, limit), (held.of(network), FEW_SUBSCRIPTIONS))
-        };
-        let of_layout = self.by_layout.entry(terms.layout).or_default();
-        if !fits(of_layout, each) || !fits(&self.subscribed, all) {
-            self.refused_ms = Some(replica.now().ms);
-            return Err(FULL);
+        // One who is served may change her partner, question or layout.
+        if self.overload.is_full && sharings.is_empty() {
+            return Err(self.room.refuse(replica.now().ms));
         }
-        of_layout.add(network, 1);
-        let (share, following, fetches) = (ShareId(self.fresh_number()), Following::No, Vec::new());
+        let wire_bytes = kind.wire_bytes(directory, limits::most_shares(replica));
+        (self.room).take((network, terms.layout), (kind.units(), wire_bytes), replica)?;
+        let share =
+            ShareId(self.fresh_number(|it, number| it.subscriptions.is_free(ShareId(number))));
+        let (following, fetches) = (Following::No, Vec::new());
         self.subscriptions.insert(
             share,
             Subscription {
                 phone,
                 sharing,
                 terms,
-                answer_bytes,
+                kind,
+                wire_bytes,
                 holders,
                 following,
                 fetches,
             },
         );
-        self.subscribed.add(network, 1);
-        if self.is_small(network) {
+        if self.room.is_small(network) {
             self.outputs
                 .push(Output::Partner(self.me, ToPartner::Urge { share }));
         }
         self.phone(phone).sharings.push((sharing, share));
-        self.send_shares(share);
+        self.note_subscription(phone, share, replica.now().ms);
+        self.send_shares(share, bytes, replica);
         Ok(())
     }
 
@@ -289,6 +341,7 @@ impl Front {
         let Subscription {
             phone,
             sharing,
+            kind,
             ref holders,
             ref fetches,
             ..
@@ -297,7 +350,8 @@ impl Front {
         let index = place(old)
             .filter(|index| *index > 0)
             .ok_or(Trouble::Invalid)?;
-        if place(new.0).is_some_and(|it| it != index) || !is_seed(&new.1) {
+        if kind.asked().is_some() || place(new.0).is_some_and(|it| it != index) || !is_seed(&new.1)
+        {
             return Err(Trouble::Invalid);
         }
         // What the old partner has added cannot be taken out again.
@@ -310,13 +364,13 @@ impl Front {
         let from = self.pause(share);
         let old = std::mem::replace(
             &mut self.subscription(share).holders[index],
-            Holder::new(new),
+            Holder::new(new.0, Some(new.1)),
         );
-        if old.is_sent {
+        if old.sent == Sent::Yes {
             self.outputs
                 .push(Output::Partner(old.relay, ToPartner::Close { share }));
         }
-        self.send_shares(share);
+        self.send_shares(share, None, replica);
         from.into_iter()
             .for_each(|from| self.follow(share, from, replica));
         for pages in fetches {
@@ -362,6 +416,8 @@ impl Front {
             phone,
             sharing,
             terms,
+            kind,
+            wire_bytes,
             ..
         }) = self.subscriptions.get(&share)
         else {
@@ -371,7 +427,7 @@ impl Front {
             .into_iter()
             .for_each(|it| self.report((phone, sharing), (self.me, it)));
         for holder in std::mem::take(&mut self.subscription(share).holders) {
-            if holder.is_sent {
+            if holder.sent == Sent::Yes {
                 self.outputs
                     .push(Output::Partner(holder.relay, ToPartner::Close { share }));
             }
@@ -379,14 +435,13 @@ impl Front {
         self.pause(share);
         for ticket in self.subscription(share).fetches.clone() {
             if let Some(pages) = self.take_back_fetch(ticket) {
-                self.end_fetch((phone, sharing), pages.start..pages.start, Vec::new());
+                self.end_fetch((phone, sharing), (pages.start..pages.start, 0), Vec::new());
             }
         }
         self.subscriptions.remove(&share);
         self.phone(phone).sharings.retain(|(_, it)| *it != share);
         let network = self.phones[&phone].network;
-        self.subscribed.subtract(network, 1);
-        (self.by_layout.entry(terms.layout)).and_modify(|it| it.subtract(network, 1));
+        (self.room).give_back((network, terms.layout), (kind.units(), wire_bytes));
     }
 }
 

@@ -1,14 +1,13 @@
 //! What the front does by the clock and the directory: naming silent partners, ticks and the end of sharings.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use lantern_protocol::{Bucket, RelayId, feed};
 use lantern_subscription::frames::{Reply, SILENT_WITHIN_MS, Trouble};
 use lantern_subscription::partner_frames::Ticket;
 
 use super::backlog::LEASE_MS;
-use super::{Front, Reading, Subscription};
+use super::{Front, Reading, Sent, Subscription};
 use crate::Replica;
 use crate::limits::{self, FULL};
 
@@ -21,6 +20,8 @@ const BUSY_MS: u64 = 500;
 const FOLLOWING_LIMIT_MS: u64 = 12_000;
 /// For a fetch's turn, and then for the answers of a scan.
 const FETCH_LIMIT_MS: u64 = 8000;
+/// The same for an encrypted scan, which takes a hundred times the arithmetic.
+const RUNS_LIMIT_MS: u64 = 30_000;
 /// After so long without a look at the clock, it is the front that was silent.
 const NAP_MS: u64 = 1500;
 
@@ -31,8 +32,9 @@ impl Front {
             .directories()
             .at_time(replica.now().unix_ms)
             .settings;
-        self.overdue_at_ms
-            .insert(bucket, replica.now().ms + feed::tick_after_ms(settings));
+        let (followed, now_ms) = (self.followed(bucket), replica.now().ms);
+        followed.overdue_at_ms = now_ms + feed::tick_after_ms(settings);
+        followed.note_end(replica.pages(bucket).map_or(0, |it| it.end), now_ms);
     }
 
     /// The relay has dropped pages of the bucket that a repair made void.
@@ -50,7 +52,7 @@ impl Front {
         for (phone, until_ms) in std::mem::take(&mut self.awaiting_keys) {
             self.offer_keys(phone, until_ms, replica);
         }
-        self.let_phones_in(replica);
+        self.watch_entrance(replica);
         self.pass_on_stamps(replica);
         if now.ms < self.watched_at_ms + WATCH_EVERY_MS {
             return;
@@ -61,12 +63,15 @@ impl Front {
                 .for_each(|it| it.heard_at_ms = now.ms);
             let waits = self.readings.values_mut().flat_map(|it| &mut it.since_ms);
             waits.for_each(|since_ms| *since_ms = now.ms);
+            self.buckets.values_mut().for_each(|it| it.forgive(now.ms));
         }
         self.watch_readings(replica);
-        self.is_overloaded = self.finds_overload(replica);
+        self.watch_questions(replica);
+        self.watch_overload(replica);
         self.send_ticks(replica);
         self.recent.handle_time(now.ms);
         self.scans.handle_time(now.ms);
+        self.runs.handle_time(now.ms);
         self.begin_fetches(replica);
     }
 
@@ -135,26 +140,23 @@ impl Front {
         let waited_ms = reading
             .since_ms
             .map_or(0, |since_ms| now_ms.saturating_sub(since_ms));
-        let limit_ms = |relay| match &reading.fetch {
-            Some(fetch) if !fetch.has_begun => u64::MAX,
-            Some(fetch) if fetch.is_scan || self.is_busy(relay, now_ms) => FETCH_LIMIT_MS,
-            Some(_) => SILENT_WITHIN_MS,
-            None if self.is_busy(relay, now_ms)
-                && self.is_level(relay, reading.bucket, replica) =>
-            {
-                SILENT_WITHIN_MS - 2 * WATCH_EVERY_MS
-            }
-            None => SILENT_WITHIN_MS / 2,
-        };
-        let silent = (reading.adding.awaited())
-            .filter(|it| !self.hears(*it, now_ms) || waited_ms >= limit_ms(*it));
+        let limit_ms = |relay| self.patience_ms(reading, relay, replica);
+        // A front that is slow itself cannot tell a partner's silence from its own.
+        let is_excused =
+            |relay| self.entrance.is_pressed(now_ms) && self.links.contains_key(&relay);
+        let is_gone = |relay| !self.hears(relay, now_ms) && !is_excused(relay);
+        let silent =
+            (reading.adding.awaited()).filter(|it| is_gone(*it) || waited_ms >= limit_ms(*it));
         let mut causes = Vec::from_iter(silent.map(|relay| (relay, Trouble::Silent)));
         causes.extend(is_left_behind(reading, replica).then_some((self.me, Trouble::Silent)));
         if let Some(fetch) = &reading.fetch {
             // No partner is blamed for a fetch that the front itself has not finished.
-            if waited_ms >= FETCH_LIMIT_MS.min(limit_ms(self.me))
-                && reading.adding.owed_by(self.me) < Some(fetch.end)
-            {
+            let is_unfinished = waited_ms >= fetch_limit_ms(reading).min(limit_ms(self.me))
+                && reading.adding.owed_by(self.me) < Some(fetch.end);
+            // Nor in a crowd, where fetches come last at every replica.
+            let is_crowded = self.entrance.is_crowded(now_ms) || self.entrance.is_pressed(now_ms);
+            let are_heard = !causes.is_empty() && causes.iter().all(|it| !is_gone(it.0));
+            if is_unfinished || is_crowded && are_heard {
                 causes = vec![(self.me, FULL)];
             }
         }
@@ -164,10 +166,36 @@ impl Front {
         let asker = (reading.phone, reading.sharing);
         causes.retain(|(relay, _)| !reading.named.contains(relay));
         for cause in causes {
-            self.readings
-                .entry(ticket)
-                .and_modify(|it| it.named.push(cause.0));
+            self.reading(ticket).named.push(cause.0);
             self.report(asker, cause);
+        }
+    }
+
+    /// How long a reading waits for a replica that is heard.
+    fn patience_ms(&self, reading: &Reading, relay: RelayId, replica: &impl Replica) -> u64 {
+        let now_ms = replica.now().ms;
+        let mut holders = self.subscriptions[&reading.share].holders.iter();
+        if holders.any(|it| it.relay == relay && it.sent == Sent::Forwarding) {
+            let is_stuck =
+                (self.links.get(&relay)).is_some_and(|it| it.forwarding.is_stuck(now_ms));
+            return if is_stuck && !self.entrance.is_pressed(now_ms) {
+                0
+            } else {
+                u64::MAX
+            };
+        }
+        // A replica can work on questions for a good while before it has anything to say.
+        let is_busy = reading.form.is_encrypted() || self.is_busy(relay, now_ms);
+        match &reading.fetch {
+            Some(fetch) if !fetch.has_begun => u64::MAX,
+            Some(fetch) if fetch.is_scan || self.is_busy(relay, now_ms) => fetch_limit_ms(reading),
+            Some(_) => SILENT_WITHIN_MS,
+            // A stand-in would be no quicker, and only add to the work.
+            None if self.entrance.is_pressed(now_ms) && relay != self.me => FOLLOWING_LIMIT_MS,
+            None if is_busy && self.is_level(relay, reading.bucket, replica) => {
+                SILENT_WITHIN_MS - 2 * WATCH_EVERY_MS
+            }
+            None => SILENT_WITHIN_MS / 2,
         }
     }
 
@@ -189,14 +217,14 @@ impl Front {
             };
             (it.since_ms).is_some_and(|since_ms| now_ms >= since_ms + least_ms)
         };
-        let doubtful = self
-            .readings
-            .iter()
-            .filter(|(_, it)| has_lost_one || is_late(it) || is_left_behind(it, replica));
+        self.sweep(has_lost_one, replica);
+        let is_doubtful = |it| has_lost_one || is_late(it) || is_left_behind(it, replica);
+        let doubtful = (self.watched.iter()).filter(|it| is_doubtful(&self.readings[it]));
         self.overloaded.clear();
-        for ticket in Vec::from_iter(doubtful.map(|(ticket, _)| *ticket)) {
+        for ticket in Vec::from_iter(doubtful.copied()) {
             self.watch_reading(ticket, replica);
             if let Some(it) = self.readings.get(&ticket)
+                && !it.form.is_encrypted()
                 && (it.fetch.as_ref()).is_some_and(|it| it.is_scan && it.has_begun)
                 && it.since_ms.is_some_and(|ms| ms + LEASE_MS <= now_ms)
             {
@@ -205,7 +233,7 @@ impl Front {
         }
     }
 
-    fn is_busy(&self, relay: RelayId, now_ms: u64) -> bool {
+    pub(super) fn is_busy(&self, relay: RelayId, now_ms: u64) -> bool {
         self.links
             .get(&relay)
             .is_some_and(|it| now_ms < it.answered_at_ms + BUSY_MS)
@@ -218,31 +246,33 @@ impl Front {
     }
 
     fn is_overdue(&self, bucket: Bucket, now_ms: u64) -> bool {
-        self.overdue_at_ms
-            .get(&bucket)
-            .is_none_or(|at_ms| *at_ms <= now_ms)
+        (self.buckets.get(&bucket)).is_none_or(|it| it.overdue_at_ms <= now_ms)
     }
 
     /// One in each round, to each phone that follows an overdue bucket and has all of its pages.
     fn send_ticks(&mut self, replica: &impl Replica) {
         let (now_ms, settings) = (replica.now().ms, &replica.directories().latest().settings);
-        let overdue = (0..settings.buckets)
-            .map(Bucket)
-            .filter(|it| self.is_overdue(*it, now_ms));
-        let overdue = overdue.take_while(|_| !self.readings.is_empty());
-        let ticks =
-            BTreeMap::from_iter(overdue.filter_map(|it| Some((it, self.tick(it, replica)?))));
-        for reading in self.readings.values().take_while(|_| !ticks.is_empty()) {
-            if let Some(tick @ Reply::Tick { next, .. }) = ticks.get(&reading.bucket)
-                && reading.fetch.is_none()
-                && reading.adding.next >= *next
-                && let Some(phone) = self.phones.get_mut(&reading.phone)
-                && phone.tick_at_ms <= now_ms
+        for (bucket, followed) in &self.buckets {
+            let is_wanted = !followed.followings.is_empty() && followed.overdue_at_ms <= now_ms;
+            let Some(tick @ Reply::Tick { next, .. }) =
+                is_wanted.then(|| self.tick(*bucket, replica)).flatten()
+            else {
+                continue;
+            };
+            for reading in followed
+                .followings
+                .iter()
+                .filter_map(|it| self.readings.get(it))
             {
-                phone.tick_at_ms =
-                    now_ms + u64::from(settings.round_ms).saturating_sub(WATCH_EVERY_MS);
-                self.outputs
-                    .push(super::Output::Phone(reading.phone, vec![tick.clone()]));
+                if reading.adding.next >= next
+                    && let Some(phone) = self.phones.get_mut(&reading.phone)
+                    && phone.tick_at_ms <= now_ms
+                {
+                    phone.tick_at_ms =
+                        now_ms + u64::from(settings.round_ms).saturating_sub(WATCH_EVERY_MS);
+                    self.outputs
+                        .push(super::Output::Phone(reading.phone, vec![tick.clone()]));
+                }
             }
         }
     }
@@ -252,6 +282,13 @@ impl Front {
         for share in Vec::from_iter(ended.map(|(share, _)| *share)) {
             self.unsubscribe(share, Some(trouble));
         }
+    }
+}
+
+fn fetch_limit_ms(reading: &Reading) -> u64 {
+    match reading.form.is_encrypted() && reading.fetch.as_ref().is_some_and(|it| it.is_scan) {
+        true => RUNS_LIMIT_MS,
+        false => FETCH_LIMIT_MS,
     }
 }
 

@@ -136,9 +136,8 @@ impl Partner {
             return;
         }
         let end = replica.pages(bucket).map_or(0, |held| held.end);
-        let spots = self
-            .spots
-            .range((Lane::New, bucket, end)..(Lane::New, bucket, NO_END));
+        let spots = (Lane::FOLLOWING.into_iter())
+            .flat_map(|lane| (self.spots).range((lane, bucket, end)..(lane, bucket, NO_END)));
         let mut wanted = BTreeSet::new();
         for (spot, readers) in spots.filter(|(it, _)| self.borrowed.get((bucket, it.2)).is_none()) {
             for (link, ticket) in readers {
@@ -217,13 +216,14 @@ impl Partner {
     }
 
     /// Lets the reading go on if its page has come, and ends it if that will not.
-    fn await_page(
+    pub(super) fn await_page(
         &mut self,
         reader @ (link, ticket): Reader,
         replica: &impl Replica,
     ) -> Option<()> {
         let reading = self.clients.get(&link)?.readings.get(&ticket)?;
-        let (bucket, pages, now_ms) = (reading.bucket, reading.pages.clone(), replica.now().ms);
+        let (bucket, now_ms) = (reading.bucket, replica.now().ms);
+        let pages = reading.lacks.unwrap_or(reading.pages.start)..reading.pages.end;
         let held = replica.pages(bucket).unwrap_or_default();
         let has_come = reading.is_early && pages.start < held.end;
         let until_ms =

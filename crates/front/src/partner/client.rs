@@ -1,26 +1,38 @@
 //! What a partner holds for one front.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashMapExt};
 use lantern_protocol::{Bucket, LayoutId, RelayId};
+use lantern_subscription::encrypted::QuestionId;
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{KeyId, Share, Terms};
 
+use super::answering::Asker;
 use super::borrowing::Borrowing;
 use super::job::{Lane, Spot, Unopened};
+use super::questions::Errand;
 
 pub(super) struct Client {
     pub front: RelayId,
-    pub shares: BTreeMap<ShareId, Held>,
+    pub shares: HashMap<ShareId, Held>,
     /// How many of those each layout has.
     pub by_layout: HashMap<LayoutId, usize>,
     /// Shares for which there was no room, and which the front has not closed.
     pub refused: BTreeSet<ShareId>,
-    pub readings: BTreeMap<Ticket, Reading>,
+    /// The same for those whose question was not here.
+    pub unasked: BTreeSet<ShareId>,
+    pub readings: HashMap<Ticket, Reading>,
     /// In order of arrival. Some may have been closed since.
     pub unopened: VecDeque<Unopened>,
+    /// The same for questions.
+    pub errands: VecDeque<Errand>,
+    /// For each question, its opens that have yet to end, and the recalls that wait for them.
+    pub opening: HashMap<QuestionId, (usize, usize)>,
+    /// The memory of its questions, decoded or not.
+    pub question_bytes: usize,
     /// Fetches that are at a spot, in order of arrival. Some may have ended since.
     pub fetches: BTreeMap<Lane, VecDeque<Ticket>>,
     pub borrowing: Borrowing,
@@ -36,18 +48,40 @@ pub(super) struct Client {
 
 pub(super) struct Held {
     pub terms: Terms,
-    pub key: KeyId,
-    /// `None` until it has been opened.
-    pub share: Option<Arc<Share>>,
+    /// `None` if nothing was sealed.
+    pub key: Option<KeyId>,
+    pub opened: Option<Opened>,
+    /// `None` for a light read's share.
+    pub question: Option<HeldQuestion>,
     pub tickets: Vec<Ticket>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct HeldQuestion {
+    /// No other open has it.
+    pub number: u64,
+    pub bytes: usize,
+}
+
+pub(super) enum Opened {
+    Share(Arc<Share>),
+    Question(Arc<Asker>),
 }
 
 pub(super) struct Reading {
     pub share: ShareId,
+    /// A light reading's, once it is open. Every page would otherwise look it up.
+    pub opened: Option<Arc<Share>>,
     pub lane: Lane,
     pub bucket: Bucket,
-    /// Those that no job has taken.
+    /// Those that no job has taken, or for an encrypted reading, that none has answered.
     pub pages: Range<u64>,
+    /// When an encrypted fetch began to wait for jobs.
+    pub since_ms: u64,
+    /// The number of the job that has an encrypted reading.
+    pub job: Option<u64>,
+    /// The page that its last such job did not find.
+    pub lacks: Option<u64>,
     /// Set when it first waits for a page that is not here.
     pub gives_up_ms: Option<u64>,
     /// A page that it needs was past the replica's newest, and may have come since its job looked.
@@ -64,11 +98,15 @@ impl Client {
     pub fn new(front: RelayId) -> Self {
         Self {
             front,
-            shares: BTreeMap::new(),
+            shares: HashMap::new(),
             by_layout: HashMap::new(),
             refused: BTreeSet::new(),
-            readings: BTreeMap::new(),
+            unasked: BTreeSet::new(),
+            readings: HashMap::new(),
             unopened: VecDeque::new(),
+            errands: VecDeque::new(),
+            opening: HashMap::new(),
+            question_bytes: 0,
             fetches: BTreeMap::new(),
             borrowing: Borrowing::default(),
             loans: VecDeque::new(),
@@ -80,15 +118,19 @@ impl Client {
 
     pub fn hold(&mut self, share: ShareId, held: Held) {
         *self.by_layout.entry(held.terms.layout).or_default() += 1;
+        self.question_bytes += held.question.map_or(0, |it| it.bytes);
         self.refused.remove(&share);
+        self.unasked.remove(&share);
         self.shares.insert(share, held);
     }
 
     pub fn close(&mut self, share: ShareId) {
         self.refused.remove(&share);
-        if let Some(Held { terms, tickets, .. }) = self.shares.remove(&share) {
-            self.by_layout.entry(terms.layout).and_modify(|it| *it -= 1);
-            tickets.iter().for_each(|it| _ = self.readings.remove(it));
+        self.unasked.remove(&share);
+        if let Some(held) = self.shares.remove(&share) {
+            (self.by_layout.entry(held.terms.layout)).and_modify(|it| *it -= 1);
+            self.question_bytes -= held.question.map_or(0, |it| it.bytes);
+            (held.tickets.iter()).for_each(|it| _ = self.readings.remove(it));
         }
     }
 
@@ -122,7 +164,7 @@ impl Client {
             .readings
             .get_mut(&ticket)
             .filter(|it| it.spot() == spot)?;
-        let share = self.shares.get(&reading.share)?.share.clone()?;
+        let share = reading.opened.clone()?;
         reading.pages.start += 1;
         Some((share, !reading.pages.is_empty()))
     }

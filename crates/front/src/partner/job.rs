@@ -1,12 +1,16 @@
 //! The partner's heavy work, which runs away from its state.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lantern_protocol::{BodyHash, Bucket, CertifiedPage, Directories, Header, SignedDirectory};
 use lantern_subscription::frames::Trouble;
 use lantern_subscription::partner_frames::{ShareId, Ticket};
 use lantern_subscription::{Sealed, SealingKey, Share, Table, Terms};
+
+use super::answering::{Answered, Block};
+use super::batches::Taken;
+use super::questions::{Errand, Finished, Store};
 
 /// Where readings wait for one job.
 pub(super) type Spot = (Lane, Bucket, u64);
@@ -15,26 +19,35 @@ pub(super) type Spot = (Lane, Bucket, u64);
 pub(super) type LinkId = u64;
 
 /// A kind of work. The kinds may run at once. So that pages stay in order, `New` and `Recent` must each
-/// run one job at a time. `Old` may run several, which are then of different buckets.
+/// run one job at a time. `Old` may run several, which are then of different buckets. The lanes of
+/// encrypted reads may run any number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// New pages, for those who follow.
     New,
+    /// The same for encrypted reads.
+    EncryptedNew,
     /// Opening sealed shares, and checking borrowed pages.
     Opening,
+    /// Decoding questions, and finding them in the store.
+    Asking,
     /// Fetches of the pages whose tables are worth keeping in memory, and loans.
     Recent,
+    EncryptedRecent,
     /// Scans of the disk.
     Old,
+    EncryptedOld,
 }
 
 /// A certified page, ready for sums.
 pub struct Prepared {
     /// Its wire form.
     pub(super) bytes: Bytes,
-    header: Header,
-    /// `None` at the whole pace.
-    table: Option<Table>,
+    pub(super) page: CertifiedPage,
+    /// The version that it names.
+    pub(super) directory: SignedDirectory,
+    /// For light reads. `None` at the whole pace.
+    table: OnceLock<Option<Table>>,
 }
 
 pub struct Job(pub(super) Work);
@@ -43,6 +56,8 @@ pub(super) enum Work {
     Open(LinkId, Vec<Unopened>),
     /// Readers are in order of their links. It has the page if that was borrowed.
     Sum(Spot, Vec<(Reader, Arc<Share>)>, Option<Arc<Prepared>>),
+    Errands(LinkId, Vec<Errand>, Store),
+    Answer(Bucket, Taken, Block),
     Check(LinkId, Unchecked),
     Lend(LinkId, (Bucket, u64)),
 }
@@ -75,6 +90,9 @@ pub(super) enum Outcome {
         refused: Vec<(Reader, Trouble)>,
     },
     Missing(Spot, Vec<Reader>),
+    Finished(LinkId, Vec<Finished>),
+    /// It fails with the first page that is missing.
+    Answered(Taken, Result<Answered, u64>),
     /// With the latest version that the check knew.
     Checked(LinkId, (Bucket, u64), Option<(Arc<Prepared>, u32)>),
     Read(LinkId, (Bucket, u64), Option<Bytes>),
@@ -88,27 +106,63 @@ pub(super) struct Sums {
 
 impl Lane {
     /// The most urgent first.
-    pub const ALL: [Self; 4] = [Self::New, Self::Opening, Self::Recent, Self::Old];
+    pub const ALL: [Self; 8] = [
+        Self::New,
+        Self::EncryptedNew,
+        Self::Opening,
+        Self::Asking,
+        Self::Recent,
+        Self::EncryptedRecent,
+        Self::Old,
+        Self::EncryptedOld,
+    ];
+    pub(super) const FOLLOWING: [Self; 2] = [Self::New, Self::EncryptedNew];
+
+    /// Whether its jobs answer new pages.
+    pub fn follows(self) -> bool {
+        Self::FOLLOWING.contains(&self)
+    }
+
+    /// Whether its jobs answer fetches.
+    pub fn fetches(self) -> bool {
+        self >= Self::Recent
+    }
+
+    pub(super) fn encrypted(self) -> Self {
+        match self {
+            Self::New => Self::EncryptedNew,
+            Self::Recent => Self::EncryptedRecent,
+            Self::Old => Self::EncryptedOld,
+            other => other,
+        }
+    }
 }
 
 impl Prepared {
     /// From the wire form of a page in the relay's own replica. `None` if it is damaged or void.
     pub fn of(bytes: Bytes, directories: &Directories) -> Option<Self> {
-        let page = CertifiedPage::decode(bytes.clone()).ok()?.page;
-        let (header, directory) = (page.header, directories.version(page.header.directory)?);
+        let page = CertifiedPage::decode(bytes.clone()).ok()?;
+        let header = page.page.header;
+        let directory = directories.version(header.directory)?.clone();
         let shard = directory.settings.shard_of(header.bucket)?;
         if directories.is_void(shard, header.number, header.directory) {
             return None;
         }
-        let table = match directory.layout {
-            Some(_) => Some(Table::of(&page, directory)?),
-            None => None,
-        };
-        Some(Self {
+        let settings = &directory.settings;
+        let fits = page.page.places.is_some()
+            && page.page.column_bytes == settings.column_bytes
+            && page.page.columns().len() == usize::from(settings.pace);
+        (fits || directory.layout.is_none()).then(|| Self {
             bytes,
-            header,
-            table,
+            page,
+            directory,
+            table: OnceLock::new(),
         })
+    }
+
+    fn table(&self) -> Option<&Table> {
+        let table = || Table::of(&self.page.page, &self.directory);
+        self.table.get_or_init(table).as_ref()
     }
 }
 
@@ -127,14 +181,14 @@ impl Unchecked {
 
 impl Job {
     /// `prepare` gives a page, or `None` if the relay lacks it.
-    pub fn run(self, prepare: impl FnOnce(Bucket, u64) -> Option<Arc<Prepared>>) -> Done {
+    pub fn run(self, mut prepare: impl FnMut(Bucket, u64) -> Option<Arc<Prepared>>) -> Done {
         Done(match self.0 {
             Work::Open(link, unopened) => {
-                let open = |it: Unopened| {
-                    let share = it.key.open(&it.directory, &it.terms, &it.sealed);
-                    (it, share)
-                };
-                Outcome::Opened(link, unopened.into_iter().map(open).collect())
+                let seals = Vec::from_iter(unopened.iter().map(|it| (&*it.key, &it.sealed)));
+                let shares = SealingKey::open_all(&seals, |place, it| {
+                    it.share(&unopened[place].directory, &unopened[place].terms)
+                });
+                Outcome::Opened(link, unopened.into_iter().zip(shares).collect())
             }
             Work::Sum(spot @ (_, bucket, page), readers, borrowed) => {
                 match borrowed.or_else(|| prepare(bucket, page)) {
@@ -149,6 +203,12 @@ impl Job {
                     None => Outcome::Missing(spot, readers.into_iter().map(|it| it.0).collect()),
                 }
             }
+            Work::Errands(link, errands, store) => {
+                Outcome::Finished(link, errands.into_iter().map(|it| it.run(&store)).collect())
+            }
+            Work::Answer(bucket, taken, block) => {
+                Outcome::Answered(taken, block.answer(|page| prepare(bucket, page)))
+            }
             Work::Check(link, page) => Outcome::Checked(link, page.place, page.check()),
             Work::Lend(link, place @ (bucket, page)) => Outcome::Read(
                 link,
@@ -160,10 +220,10 @@ impl Job {
 }
 
 fn sum(
-    Prepared { header, table, .. }: &Prepared,
+    page: &Prepared,
     readers: &[(Reader, Arc<Share>)],
 ) -> (Option<Sums>, Vec<(Reader, Trouble)>) {
-    let table = table.as_ref();
+    let (header, table) = (page.page.page.header, page.table());
     let trouble = Trouble::OtherLayout {
         page: header.number.0,
         directory: header.directory,

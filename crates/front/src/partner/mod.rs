@@ -2,32 +2,43 @@
 //!
 //! Readings wait at the page that they need, and one job answers all that are there, whichever fronts they
 //! came from. So a new page is one batch, and a scan takes along those that it passes.
+//! An encrypted subscription is held as a share is, and has lanes of its own for its heavier arithmetic.
 
+mod answering;
+mod batches;
+mod blocks;
 mod borrowing;
 mod client;
 mod job;
 mod keys;
 mod lending;
+mod questions;
 mod room;
+mod scans;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
-use lantern_protocol::{Bucket, Hash, Identity, RelayId};
+use lantern_protocol::{Bucket, Hash, Identity, RelayId, SignedDirectory};
 use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Trouble};
 use lantern_subscription::partner_frames::{Batch, MAX_BATCH, NO_END, ShareId, ToFront, ToPartner};
 use lantern_subscription::time::Stamp;
-use lantern_subscription::{Sealed, Terms};
+use lantern_subscription::{KeyId, Sealed, SealingKey, Terms};
 use rand::CryptoRng;
 
 use crate::limits::{self, FOLLOW_WITHIN, FULL, OPEN_US, RECENT_PAGES, STAMP_EVERY_MS};
-use crate::replica::{Layouts, Replica, holds};
+use crate::replica::{Layouts, Now, Replica, holds};
+use batches::Batches;
 use borrowing::Borrowed;
-use client::{Client, Held, Reading};
+use client::{Client, Held, Opened, Reading};
 pub use job::{Done, Job, Lane, Prepared};
 use job::{LinkId, Outcome, Reader, Spot, Sums, Unopened};
 use keys::Keyring;
+pub use questions::QuestionStore;
+use questions::{Offer, Questions};
+use scans::Scans;
 
 const HERE_EVERY_MS: u64 = 500;
 const SWEEP_EVERY_MS: u64 = 10_000;
@@ -51,6 +62,9 @@ pub struct Partner {
     spots: BTreeMap<Spot, Vec<Reader>>,
     /// The spots of followings whose page is here.
     due: VecDeque<Spot>,
+    questions: Questions,
+    batches: Batches,
+    scans: Scans,
     borrowed: Borrowed,
     /// Whether the last job of [`Lane::Recent`] was a loan.
     has_lent: bool,
@@ -59,6 +73,8 @@ pub struct Partner {
     scans_taken: u64,
     /// The buckets that have a job of [`Lane::Old`] running.
     scanning: BTreeSet<Bucket>,
+    /// At the last input.
+    now: Now,
     here_at_ms: u64,
     sweep_at_ms: u64,
     refusals: u64,
@@ -82,11 +98,15 @@ impl Partner {
             paid_at_us: BTreeMap::new(),
             spots: BTreeMap::new(),
             due: VecDeque::new(),
+            questions: Questions::default(),
+            batches: Batches::default(),
             borrowed: Borrowed::default(),
             has_lent: false,
             turn: Default::default(),
             scans_taken: 0,
             scanning: BTreeSet::new(),
+            scans: Scans::default(),
+            now: Now { ms: 0, unix_ms: 0 },
             here_at_ms: 0,
             sweep_at_ms: 0,
             refusals: 0,
@@ -128,7 +148,7 @@ impl Partner {
         let Some(link) = self.links.get(&front).copied() else {
             return;
         };
-        self.borrowed.trim(replica);
+        self.catch_up(replica);
         match frame {
             ToPartner::Heard => {}
             ToPartner::Urge { share } if front == self.me => {
@@ -140,7 +160,14 @@ impl Partner {
                 page,
                 bytes,
             } if front == self.me => self.take_loan(lender, (bucket, page), bytes, replica),
-            ToPartner::Urge { .. } | ToPartner::Borrowed { .. } => {}
+            ToPartner::Recall { question } if front == self.me => self.recall(link, question),
+            ToPartner::Crowded(word) if word.relay == front => {
+                self.outputs.push((self.me, ToFront::Crowded(word)))
+            }
+            ToPartner::Urge { .. }
+            | ToPartner::Borrowed { .. }
+            | ToPartner::Recall { .. }
+            | ToPartner::Crowded(_) => {}
             ToPartner::Lend { bucket, page } => self.take_request(
                 link,
                 (bucket, page),
@@ -159,6 +186,25 @@ impl Partner {
                     self.drop_share(link, share, trouble);
                 }
             }
+            ToPartner::OpenQuestion {
+                share,
+                terms,
+                question,
+                slots,
+                seed,
+                bytes,
+            } => {
+                let offer = Offer {
+                    terms,
+                    question,
+                    slots: slots.into(),
+                    seed,
+                    bytes,
+                };
+                if let Err(trouble) = self.open_question((link, share), offer, replica) {
+                    self.drop_share(link, share, trouble);
+                }
+            }
             ToPartner::Read {
                 ticket,
                 share,
@@ -174,15 +220,16 @@ impl Partner {
     /// The bucket has a new page.
     pub fn handle_page(&mut self, bucket: Bucket, replica: &impl Replica) {
         let end = replica.pages(bucket).map_or(0, |held| held.end);
-        let borrowed = self.borrowed.from(bucket, end);
-        let borrowed =
-            borrowed.filter_map(|page| self.spots.get_key_value(&(Lane::New, bucket, page)));
-        let held = self
-            .spots
-            .range((Lane::New, bucket, 0)..(Lane::New, bucket, end));
-        for (spot, _) in held.chain(borrowed) {
-            if !self.due.contains(spot) {
-                self.due.push_back(*spot);
+        for lane in Lane::FOLLOWING {
+            let borrowed = self.borrowed.from(bucket, end);
+            let borrowed = borrowed.filter_map(|it| self.spots.get_key_value(&(lane, bucket, it)));
+            let held = self.spots.range((lane, bucket, 0)..(lane, bucket, end));
+            for (spot, _) in held.chain(borrowed) {
+                if lane == Lane::EncryptedNew {
+                    self.batches.make_due(*spot);
+                } else if !self.due.contains(spot) {
+                    self.due.push_back(*spot);
+                }
             }
         }
     }
@@ -191,13 +238,15 @@ impl Partner {
     pub fn handle_time(&mut self, replica: &impl Replica, rng: &mut impl CryptoRng) {
         let now = replica.now();
         let has_erased_key = self.keys.rotate((self.me, &self.identity), replica, rng);
-        self.borrowed.trim(replica);
+        self.catch_up(replica);
+        self.review_batches();
         self.review_borrowing(replica);
         self.review_early_loans(replica);
         // A replica that catches up gets pages without publishing each.
         for bucket in 0..replica.directories().latest().settings.buckets {
-            let spots = (Lane::New, Bucket(bucket), 0)..(Lane::New, Bucket(bucket), NO_END);
-            if self.spots.range(spots).next().is_some() {
+            let spots = |lane| (lane, Bucket(bucket), 0)..(lane, Bucket(bucket), NO_END);
+            let is_followed = |lane| self.spots.range(spots(lane)).next().is_some();
+            if Lane::FOLLOWING.into_iter().any(is_followed) {
                 self.handle_page(Bucket(bucket), replica);
                 self.borrow_new_pages(Bucket(bucket), replica);
             }
@@ -216,7 +265,7 @@ impl Partner {
     }
 
     pub fn handle_done(&mut self, Done(outcome): Done, replica: &impl Replica) {
-        self.borrowed.trim(replica);
+        self.catch_up(replica);
         if let Outcome::Summed {
             spot: (Lane::Old, bucket, _),
             ..
@@ -227,6 +276,10 @@ impl Partner {
         }
         match outcome {
             Outcome::Missing(spot, readers) => self.take_back(spot, readers, replica),
+            Outcome::Answered(taken, answered) => self.take_answers(taken, answered, replica),
+            Outcome::Finished(link, errands) => {
+                (errands.into_iter()).for_each(|it| self.take_finished(link, it, replica))
+            }
             Outcome::Checked(link, place, page) => self.take_checked(link, place, page, replica),
             Outcome::Read(link, place, bytes) => self.lend(link, place, bytes),
             Outcome::Opened(link, shares) => {
@@ -237,21 +290,18 @@ impl Partner {
                     share,
                 ) in shares
                 {
-                    let held = (self.clients.get_mut(&link)).and_then(|it| it.shares.get_mut(&id));
+                    let held = (self.clients.get(&link)).and_then(|it| it.shares.get(&id));
                     // A front may have given that name to another share meanwhile.
-                    match (
-                        held.filter(|it| {
-                            (it.terms, it.key) == (terms, sealed.key) && it.share.is_none()
-                        }),
-                        share,
-                    ) {
+                    let is_it = |it: &&Held| {
+                        (it.terms, it.key) == (terms, Some(sealed.key))
+                            && it.opened.is_none()
+                            && it.question.is_none()
+                    };
+                    match (held.filter(is_it), share) {
                         (None, _) => {}
                         (Some(_), None) => self.drop_share(link, id, Trouble::Unopened),
-                        (Some(held), Some(share)) => {
-                            held.share = Some(share.into());
-                            for ticket in held.tickets.clone() {
-                                self.place((link, ticket), replica);
-                            }
+                        (Some(_), Some(it)) => {
+                            self.begin((link, id), Opened::Share(it.into()), replica)
                         }
                     }
                 }
@@ -276,6 +326,11 @@ impl Partner {
         }
     }
 
+    fn catch_up(&mut self, replica: &impl Replica) {
+        self.now = replica.now();
+        self.borrowed.trim(replica);
+    }
+
     fn client(&mut self, link: LinkId) -> &mut Client {
         self.clients.get_mut(&link).expect("each link has one")
     }
@@ -287,44 +342,65 @@ impl Partner {
         sealed: Sealed,
         replica: &impl Replica,
     ) -> Result<(), Trouble> {
-        let client @ &Client { front, .. } = &self.clients[&link];
-        let is_too_long = front != self.me && sealed.ciphertext.len() != Sealed::SEED_BYTES;
-        if terms.front.unwrap_or(self.me) != front || is_too_long || client.shares.contains_key(&id)
-        {
+        if self.clients[&link].front != self.me && sealed.ciphertext.len() != Sealed::SEED_BYTES {
             return Err(Trouble::Invalid);
         }
-        if !holds(replica, self.me, terms.bucket) || !holds(replica, front, terms.bucket) {
-            return Err(Trouble::NotReplica);
-        }
-        let key = self.keys.find(sealed.key).ok_or(Trouble::Unopened)?.clone();
-        let directory = self
-            .layouts
-            .find(terms.layout, replica)
-            .ok_or(Trouble::Unopened)?
-            .clone();
-        if !self.has_room(client, (id, terms.layout), replica) {
-            self.refused_ms = Some(replica.now().ms);
-            return Err(FULL);
-        }
-        self.charge(front, OPEN_US, replica.now().ms)?;
-        let (client, share, tickets) = (self.client(link), None, Vec::new());
+        let (key, directory) = self.admit((link, id), terms, (Some(sealed.key), false), replica)?;
+        let client = self.client(link);
         client.hold(
             id,
             Held {
                 terms,
-                key: sealed.key,
-                share,
-                tickets,
+                key: Some(sealed.key),
+                opened: None,
+                question: None,
+                tickets: Vec::new(),
             },
         );
         client.unopened.push_back(Unopened {
             id,
             terms,
             sealed,
-            key,
+            key: key.expect("a key was named"),
             directory,
         });
         Ok(())
+    }
+
+    /// The checks on any new share or question. Returns the key that it names, and a version with its layout.
+    fn admit(
+        &mut self,
+        (link, id): (LinkId, ShareId),
+        terms: Terms,
+        (key, is_question): (Option<KeyId>, bool),
+        replica: &impl Replica,
+    ) -> Result<(Option<Arc<SealingKey>>, SignedDirectory), Trouble> {
+        let client @ &Client { front, .. } = &self.clients[&link];
+        if terms.front.unwrap_or(self.me) != front || client.shares.contains_key(&id) {
+            return Err(Trouble::Invalid);
+        }
+        if !holds(replica, self.me, terms.bucket) || !holds(replica, front, terms.bucket) {
+            return Err(Trouble::NotReplica);
+        }
+        let key = key.map(|it| self.keys.find(it).cloned().ok_or(Trouble::Unopened));
+        let (key, directory) = (key.transpose()?, self.layouts.find(terms.layout, replica));
+        let directory = directory.ok_or(Trouble::Unopened)?.clone();
+        if !self.has_room(client, (id, terms.layout), is_question, replica) {
+            self.refused_ms = Some(replica.now().ms);
+            return Err(FULL);
+        }
+        self.charge(front, OPEN_US, replica.now().ms)?;
+        Ok((key, directory))
+    }
+
+    /// Lets the readings go on that waited for it to be opened.
+    fn begin(&mut self, (link, id): (LinkId, ShareId), opened: Opened, replica: &impl Replica) {
+        if let Some(held) = self.client(link).shares.get_mut(&id) {
+            held.opened = Some(opened);
+            for ticket in held.tickets.clone() {
+                self.place((link, ticket), replica);
+            }
+        }
     }
 
     fn read(
@@ -336,7 +412,7 @@ impl Partner {
     ) -> Result<(), Trouble> {
         let (client, now_ms) = (&self.clients[&link], replica.now().ms);
         // The front has been told, and asks again if it offers the share again.
-        if client.refused.contains(&share) {
+        if client.refused.contains(&share) || client.unasked.contains(&share) {
             return Ok(());
         }
         let held = client.shares.get(&share).ok_or(Trouble::Unopened)?;
@@ -345,7 +421,7 @@ impl Partner {
             || !follows && pages.end - pages.start > MAX_FETCH_PAGES
             || held.tickets.len() > MAX_FETCHES
             || client.readings.contains_key(&ticket)
-            || follows && (held.tickets.iter()).any(|it| client.readings[it].lane == Lane::New)
+            || follows && (held.tickets.iter()).any(|it| client.readings[it].lane.follows())
         {
             return Err(Trouble::Invalid);
         }
@@ -363,6 +439,7 @@ impl Partner {
             false if back <= RECENT_PAGES => (Lane::Recent, 0),
             false => (Lane::Old, 0),
         };
+        let lane = held.question.map_or(lane, |_| lane.encrypted());
         self.charge(
             client.front,
             limits::least_request_us(replica) + time_us,
@@ -373,8 +450,12 @@ impl Partner {
             ticket,
             Reading {
                 share,
+                opened: None,
                 lane,
                 bucket,
+                since_ms: 0,
+                job: None,
+                lacks: None,
                 gives_up_ms: None,
                 is_early: pages.end > end,
                 pages,
@@ -410,14 +491,23 @@ impl Partner {
     /// Puts a reading at its first page, once its share is open.
     fn place(&mut self, reader @ (link, ticket): Reader, replica: &impl Replica) -> Option<()> {
         let client = self.clients.get_mut(&link)?;
-        let reading = client.readings.get(&ticket)?;
-        client.shares.get(&reading.share)?.share.as_ref()?;
+        let reading = client.readings.get_mut(&ticket)?;
+        let opened = client.shares.get(&reading.share)?.opened.as_ref()?;
+        if let Opened::Share(share) = opened {
+            reading.opened = Some(share.clone());
+        }
         let spot @ (lane, bucket, _) = reading.spot();
-        if lane != Lane::New {
+        if matches!(opened, Opened::Question(_)) && lane.fetches() {
+            reading.since_ms = self.now.ms;
+            let goes_on = reading.lacks.is_some();
+            self.queue(reader, spot, goes_on);
+            return Some(());
+        }
+        if lane.fetches() {
             client.fetches.entry(lane).or_default().push_back(ticket);
         }
         self.spots.entry(spot).or_default().push(reader);
-        (lane == Lane::New).then(|| self.handle_page(bucket, replica))
+        (lane.follows()).then(|| self.handle_page(bucket, replica))
     }
 
     fn send(
@@ -452,7 +542,7 @@ impl Partner {
     fn stop(&mut self, (link, ticket): Reader, trouble: Trouble) {
         if let Some(client) = self.clients.get_mut(&link) {
             client.cancel(ticket);
-            self.refusals += u64::from(trouble == FULL);
+            self.refusals += u64::from(matches!(trouble, Trouble::Full { .. }));
             self.outputs
                 .push((client.front, ToFront::Stopped { ticket, trouble }));
         }
@@ -464,6 +554,9 @@ impl Partner {
         client.close(share);
         if trouble == FULL && client.refused.len() < most {
             client.refused.insert(share);
+        }
+        if trouble == Trouble::Unasked && client.unasked.len() < most {
+            client.unasked.insert(share);
         }
         self.refusals += u64::from(trouble == FULL && !was_refused);
         self.outputs.push((
@@ -488,12 +581,14 @@ impl Partner {
     /// Erases expired shares, and forgets readings that have ended.
     fn sweep(&mut self) {
         let expired = self.clients.iter().flat_map(|(link, client)| {
-            let expired = (client.shares.iter()).filter(|(_, it)| self.keys.find(it.key).is_none());
+            let is_erased = |key| self.keys.find(key).is_none();
+            let expired = (client.shares.iter()).filter(move |it| it.1.key.is_some_and(is_erased));
             expired.map(|(share, _)| (*link, *share))
         });
-        for (link, share) in Vec::from_iter(expired) {
+        for (link, share) in BTreeSet::from_iter(expired) {
             self.drop_share(link, share, Trouble::Expired);
         }
+        self.questions.sweep();
         self.spots.retain(|_, readers| {
             readers.retain(|(link, ticket)| {
                 (self.clients.get(link)).is_some_and(|it| it.readings.contains_key(ticket))

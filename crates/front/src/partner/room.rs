@@ -15,11 +15,12 @@ use crate::limits::{self, Fill, LAYOUTS};
 const KEPT_FROM_NETWORKS: usize = 3;
 const KEPT_FROM_FRONTS: usize = 1;
 
-/// The shares that a limit is on.
+/// The shares that a limit is on, or the memory of the questions among them.
 #[derive(Clone, Copy)]
 enum Scope {
     Layout(LayoutId),
     All,
+    Questions,
 }
 
 impl Scope {
@@ -27,6 +28,7 @@ impl Scope {
         match self {
             Self::Layout(layout) => client.by_layout.get(&layout).copied().unwrap_or(0),
             Self::All => client.shares.len(),
+            Self::Questions => client.question_bytes,
         }
     }
 }
@@ -35,7 +37,8 @@ impl Partner {
     pub fn fill(&self, replica: &impl Replica) -> Fill {
         let held = self.clients.values().flat_map(|client| {
             let layouts = client.by_layout.keys().map(|it| Scope::Layout(*it));
-            (layouts.chain([Scope::All])).flat_map(|it| self.held_and_limit(client, it, replica))
+            (layouts.chain([Scope::All, Scope::Questions]))
+                .flat_map(|it| self.held_and_limit(client, it, replica))
         });
         Fill::of(&Vec::from_iter(held), self.refused_ms, replica)
     }
@@ -44,6 +47,7 @@ impl Partner {
         &self,
         client: &Client,
         (share, layout): (ShareId, LayoutId),
+        is_question: bool,
         replica: &impl Replica,
     ) -> bool {
         let fits = |scope| {
@@ -52,9 +56,10 @@ impl Partner {
                 + KEPT_FROM_FRONTS * usize::from(own >= limit / self.clients.len());
             own < most && total < limit - limit * kept / 16
         };
-        client.unopened.len() < self.most_of_a_front()
+        client.unopened.len() + client.errands.len() < self.most_of_a_front()
             && fits(Scope::Layout(layout))
             && fits(Scope::All)
+            && (!is_question || fits(Scope::Questions))
     }
 
     pub(super) fn most_of_a_front(&self) -> usize {
@@ -73,6 +78,9 @@ impl Partner {
         let (most, limit) = match scope {
             Scope::Layout(_) => (self.most_subscriptions, limit),
             Scope::All => (self.most_of_a_front(), LAYOUTS * limit),
+            // Each question has one front, so the relay's own brings about half.
+            Scope::Questions if client.front == self.me => [replica.question_bytes(); 2].into(),
+            Scope::Questions => (replica.question_bytes() / 2, replica.question_bytes()),
         };
         let total = self.clients.values().map(|it| scope.held_for(it)).sum();
         [(scope.held_for(client), most), (total, limit)]

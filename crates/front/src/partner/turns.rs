@@ -3,6 +3,7 @@
 //! New pages go in order of arrival. In the other lanes the front that has used least goes first, so one
 //! that asks for all it may takes only its part.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use lantern_protocol::Bucket;
@@ -28,6 +29,11 @@ impl Partner {
         match lane {
             Lane::New => !self.due.is_empty(),
             Lane::Opening => self.clients.values().any(Client::has_unopened),
+            Lane::Asking if self.batches.is_pressed() => false,
+            Lane::Asking => self.clients.values().any(|it| !it.errands.is_empty()),
+            Lane::EncryptedNew | Lane::EncryptedRecent | Lane::EncryptedOld => {
+                self.may_have_batch(lane)
+            }
             Lane::Recent if self.clients.values().any(|it| !it.loans.is_empty()) => true,
             _ => (self.spots.range((lane, Bucket(0), 0)..).next())
                 .is_some_and(|(it, _)| it.0 == lane),
@@ -50,6 +56,11 @@ impl Partner {
         loop {
             let spot = match lane {
                 Lane::Opening => return self.take_sealed(),
+                Lane::Asking if self.batches.is_pressed() => return None,
+                Lane::Asking => return self.take_errands(),
+                Lane::EncryptedNew | Lane::EncryptedRecent | Lane::EncryptedOld => {
+                    return self.take_batch(lane);
+                }
                 Lane::New => self.due.pop_front()?,
                 Lane::Recent | Lane::Old => self.next_fetch(lane)?,
             };
@@ -62,14 +73,19 @@ impl Partner {
         }
     }
 
-    fn next_fetch(&mut self, lane: Lane) -> Option<Spot> {
+    /// Where the oldest fetch waits, of the front that has used least.
+    pub(super) fn next_in_turn(&mut self, lane: Lane) -> Option<Spot> {
         let is_waited_at = |spot: &Spot| self.spots.contains_key(spot);
         let firsts = (self.clients.values_mut())
             .filter_map(|it| Some((it.first_fetch(lane, is_waited_at)?, it)))
             .filter(|((_, bucket, _), _)| lane != Lane::Old || !self.scanning.contains(bucket));
-        let (spot @ (_, bucket, _), client) =
-            firsts.min_by_key(|(_, it)| it.used[lane as usize])?;
+        let (spot, client) = firsts.min_by_key(|(_, it)| it.used[lane as usize])?;
         client.take_turn(lane, &mut self.turn, PAGE_USE);
+        Some(spot)
+    }
+
+    fn next_fetch(&mut self, lane: Lane) -> Option<Spot> {
+        let spot @ (_, bucket, _) = self.next_in_turn(lane)?;
         self.scans_taken += u64::from(lane == Lane::Old);
         if lane != Lane::Old || self.scans_taken.is_multiple_of(IN_ORDER_EVERY) {
             return Some(spot);
@@ -108,6 +124,11 @@ impl Partner {
     fn take_readers(&mut self, spot @ (lane, bucket, page): Spot) -> Vec<(Reader, Arc<Share>)> {
         let mut waiting = self.spots.remove(&spot).unwrap_or_default();
         waiting.sort();
+        // No reading or share is in the processor's caches. In short loops, it waits for many at once.
+        let find = |(link, ticket): &Reader| self.clients.get(link)?.readings.get(ticket);
+        let readings = Vec::from_iter(waiting.iter().filter_map(find));
+        let shares = readings.iter().filter_map(|it| it.opened.as_ref());
+        black_box(shares.fold(0, |all, it| all ^ it.bucket().0));
         let (mut readers, mut left) = (Vec::with_capacity(waiting.len()), Vec::new());
         waiting.retain(|reader @ (link, ticket)| {
             let Some(client) = self.clients.get_mut(link) else {
@@ -140,7 +161,7 @@ impl Client {
     }
 
     /// A front that was idle has saved nothing up.
-    fn take_turn(&mut self, lane: Lane, turn: &mut [u64], used: u64) {
+    pub(super) fn take_turn(&mut self, lane: Lane, turn: &mut [u64], used: u64) {
         let lane = lane as usize;
         turn[lane] = turn[lane].max(self.used[lane]);
         self.used[lane] = turn[lane] + used;

@@ -3,9 +3,11 @@
 use std::io;
 use std::net::UdpSocket;
 
+use lantern_protocol::Stretch;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
+use super::backlog::Waits;
 use super::link::{Link, tune};
 use super::links::{Endpoint, Links, Meter, Role};
 use super::socket::Socket;
@@ -37,6 +39,15 @@ impl Acceptor {
             )),
             tls: me.mesh_server().into(),
         })
+    }
+
+    pub fn take_waits(&self) -> Waits {
+        self.endpoint.links.take_waits()
+    }
+
+    /// Has its links wait longer, and tell their peers to.
+    pub fn set_stretch(&self, stretch: Stretch) {
+        self.endpoint.links.set_stretch(stretch);
     }
 
     /// The caller must look up [`Link::peer`] in the directory.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lantern_protocol::{PublicKey, SignedDirectory};
+use lantern_protocol::{PublicKey, SignedDirectory, Stretch};
 use tokio::net::TcpStream;
 
 use super::detour::{GoBetween, Routes};
@@ -66,6 +66,11 @@ impl Dialler {
     /// For a relay, which passes others' detours on over the links that this keeps.
     pub fn go_between(&self) -> GoBetween {
         GoBetween::new(self.me.clone(), self.routes.clone())
+    }
+
+    /// Has its links wait longer, and tell their peers to.
+    pub fn set_stretch(&self, stretch: Stretch) {
+        self.endpoint.links.set_stretch(stretch);
     }
 
     /// Reads nothing, runs no timer and sends nothing until then, on either path. So a peer that keeps

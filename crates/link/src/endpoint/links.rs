@@ -10,22 +10,25 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashMapExt};
 use futures_util::future::OptionFuture;
-use lantern_protocol::PublicKey;
+use lantern_protocol::{PublicKey, Stretch};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::backlog::{Backlog, LINKS_PER_TURN, MOST_WAITING, Waits};
 use super::socket::{Held, Socket};
 use crate::Credentials;
 use crate::session::{
-    Delivery, Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Uplink,
+    Arrival, Delivery, Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Traffic, Uplink,
 };
 
 /// Unread datagrams may hold the acknowledgements that a timer waits for, so they go first. A flood
 /// of them delays timers by this much.
 const READ_AHEAD: Duration = Duration::from_millis(100);
+/// Calls that read the socket between two looks at the other tasks.
+const READS_PER_TURN: usize = 32;
 /// A wake this far off is not put back, since it will nearly always be replaced before it comes.
 const FAR_WAKE: Duration = Duration::from_millis(750);
 
@@ -64,6 +67,24 @@ struct Shared {
     /// When the task will wake by itself.
     alarm: Option<Instant>,
     held: Held,
+    backlog: Backlog,
+    stretch: Stretch,
+}
+
+impl Shared {
+    fn queue(&mut self, entry: &mut Entry, now: Instant) {
+        if !std::mem::replace(&mut entry.is_queued, true) {
+            self.backlog.push(now, entry.key.id);
+        }
+    }
+
+    fn set_wake(&mut self, entry: &mut Entry, wake: Option<Instant>) {
+        if wake != entry.wake {
+            (entry.wake).map(|old| self.wakes.remove(&(old, entry.key.id)));
+            self.wakes.extend(wake.map(|wake| (wake, entry.key.id)));
+            entry.wake = wake;
+        }
+    }
 }
 
 pub struct Entry {
@@ -72,8 +93,27 @@ pub struct Entry {
     pub shortcut: Option<Shortcut>,
     /// The link's reader has dealt with all earlier messages, and has not been woken since.
     is_awaited: bool,
+    /// Datagrams that wait in the [`Backlog`].
+    waiting: Vec<Arrival>,
+    /// It has a place there, for those or for a timer.
+    is_queued: bool,
+    /// When messages that were left to wait for company must go.
+    gathers_until: Option<Instant>,
     wake: Option<Instant>,
     key: Arc<Key>,
+}
+
+impl Entry {
+    /// Whatever else happens to the link comes after its datagrams, as if they had not waited.
+    /// Returns whether there were any.
+    fn catch_up(&mut self, port: Option<&mut Port>, now: Instant) -> bool {
+        let Some(port) = port.filter(|_| !self.waiting.is_empty()) else {
+            return false;
+        };
+        (std::mem::take(&mut self.waiting).into_iter())
+            .for_each(|it| self.session.handle_datagram(now, port, it));
+        true
+    }
 }
 
 /// Names one link, and wakes those who wait on it.
@@ -99,6 +139,8 @@ impl Links {
                 wakes: BTreeSet::new(),
                 alarm: None,
                 held: Held::default(),
+                backlog: Backlog::default(),
+                stretch: Stretch::NONE,
             },
         };
         Self {
@@ -129,6 +171,9 @@ impl Links {
             sent_bytes: 0,
             shortcut: None,
             is_awaited: false,
+            waiting: Vec::new(),
+            is_queued: false,
+            gathers_until: None,
             wake: None,
             key: key.clone(),
         };
@@ -164,6 +209,26 @@ impl Links {
         self.change(key, |entry, _, now| (change(entry, now), true))
     }
 
+    /// The same, but what follows goes with the link's next packet, or else after `wait`.
+    pub fn update_within<T>(
+        &self,
+        (key, wait): (&Key, Duration),
+        change: impl FnOnce(&mut Entry, Instant) -> T,
+    ) -> Option<T> {
+        self.change(key, |entry, _, now| {
+            entry.gathers_until = entry.gathers_until.into_iter().chain([now + wait]).min();
+            (change(entry, now), false)
+        })
+    }
+
+    pub fn set_stretch(&self, stretch: Stretch) {
+        self.table.lock().shared.stretch = stretch;
+    }
+
+    pub fn take_waits(&self) -> Waits {
+        self.table.lock().shared.backlog.take_waits(Instant::now())
+    }
+
     pub fn handle_tcp(&self, key: &Key, frame: TcpFrame) {
         self.change(key, |entry, port, now| {
             (entry.session.handle_tcp(now, port, frame), true)
@@ -192,14 +257,18 @@ impl Links {
             now,
         ) = (&mut *self.table.lock(), Instant::now());
         let (entry, was_held) = (entries.get_mut(&key.id)?, !shared.held.is_empty());
+        entry.session.set_stretch(shared.stretch);
+        let has_caught_up = entry.catch_up(shared.port.as_mut(), now);
         let (outcome, must_flush) = change(entry, shared.port.as_mut(), now);
-        if must_flush {
+        if must_flush || has_caught_up {
             self.flush(entry, shared, now);
-            let sooner = |wake| shared.alarm.is_none_or(|alarm| wake < alarm);
-            if entry.wake.is_some_and(sooner) || !(was_held || shared.held.is_empty()) {
-                shared.alarm = entry.wake.into_iter().chain(shared.alarm).min();
-                self.changed.notify_one();
-            }
+        } else if let Some(until) = entry.gathers_until {
+            shared.set_wake(entry, Some(entry.wake.map_or(until, |it| it.min(until))));
+        }
+        let sooner = |wake| shared.alarm.is_none_or(|alarm| wake < alarm);
+        if entry.wake.is_some_and(sooner) || !(was_held || shared.held.is_empty()) {
+            shared.alarm = entry.wake.into_iter().chain(shared.alarm).min();
+            self.changed.notify_one();
         }
         Some(outcome)
     }
@@ -220,7 +289,10 @@ impl Links {
     }
 
     fn flush(&self, entry: &mut Entry, shared: &mut Shared, now: Instant) {
-        let Entry { session, key, .. } = entry;
+        entry.catch_up(shared.port.as_mut(), now);
+        entry.gathers_until = None;
+        let session = &mut entry.session;
+        session.set_stretch(shared.stretch);
         let wake = self.pause_after(now).or_else(|| {
             self.sending(&mut shared.held, &mut entry.sent_bytes, |outlet| {
                 session.poll(now, shared.port.as_mut(), outlet);
@@ -228,11 +300,10 @@ impl Links {
             session.next_wake(now)
         });
         let will_do = |old| old > now + FAR_WAKE && Some(old) < wake;
-        if wake != entry.wake && !entry.wake.is_some_and(will_do) {
-            (entry.wake).map(|old| shared.wakes.remove(&(old, key.id)));
-            shared.wakes.extend(wake.map(|wake| (wake, key.id)));
-            entry.wake = wake;
+        if !entry.wake.is_some_and(will_do) {
+            shared.set_wake(entry, wake);
         }
+        let Entry { session, key, .. } = entry;
         if let Some(shortcut) = entry.shortcut.as_mut().filter(|_| entry.is_awaited) {
             session.drain(shortcut);
         }
@@ -288,7 +359,15 @@ impl Links {
         loop {
             self.wait_out_pause().await;
             let handle = |route, run: &[u8], length| self.handle_run(route, run, length);
-            let (wake, holds) = self.handle_time(socket.is_some_and(|it| it.receive(handle)));
+            let reads =
+                (0..READS_PER_TURN).take_while(|_| socket.is_some_and(|it| it.receive(handle)));
+            let has_unread = reads.count() == READS_PER_TURN;
+            self.handle_time(has_unread);
+            if self.serve_backlog() || has_unread {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            let (wake, holds) = self.set_alarm();
             if let Some(wake) = wake.filter(|wake| *wake != alarm.deadline().into_std()) {
                 alarm.as_mut().reset(wake.into());
             }
@@ -319,6 +398,12 @@ impl Links {
                 continue;
             };
             let entry = entries.get_mut(&id).expect("a link leaves its port too");
+            if self.must_queue(entry) && arrival.may_wait() && entry.waiting.len() < MOST_WAITING {
+                shared.queue(entry, now);
+                entry.waiting.push(arrival);
+                continue;
+            }
+            entry.catch_up(Some(port), now);
             entry.session.handle_datagram(now, port, arrival);
             let earlier = unflushed.replace(id).filter(|earlier| *earlier != id);
             if let Some(entry) = earlier.and_then(|id| entries.get_mut(&id)) {
@@ -330,8 +415,30 @@ impl Links {
         }
     }
 
-    /// Returns when to come again, and whether datagrams wait for the kernel.
-    fn handle_time(&self, behind: bool) -> (Option<Instant>, bool) {
+    /// Whether it is a relay's link from an agent.
+    fn must_queue(&self, entry: &Entry) -> bool {
+        self.uplink.is_none() && entry.session.traffic() == Traffic::Agent
+    }
+
+    /// Serves the links that have waited longest. Returns whether others are left.
+    fn serve_backlog(&self) -> bool {
+        let Table {
+            entries, shared, ..
+        } = &mut *self.table.lock();
+        for _ in 0..LINKS_PER_TURN {
+            let now = Instant::now();
+            let Some(id) = shared.backlog.pop(now) else {
+                break;
+            };
+            if let Some(entry) = entries.get_mut(&id) {
+                entry.is_queued = false;
+                self.flush(entry, shared, now);
+            }
+        }
+        !shared.backlog.is_empty()
+    }
+
+    fn handle_time(&self, behind: bool) {
         let (
             Table {
                 entries, shared, ..
@@ -342,11 +449,24 @@ impl Links {
             .as_ref()
             .inspect(|it| it.send_held(&mut shared.held));
         let due_by = if behind { now - READ_AHEAD } else { now };
+        if let Some((wake, _)) = shared.wakes.first() {
+            shared.backlog.note_wait(*wake, due_by);
+        }
         let due = shared.wakes.iter().take_while(|(wake, _)| *wake <= due_by);
         for id in due.map(|(_, id)| *id).collect::<Vec<_>>() {
             let entry = entries.get_mut(&id).expect("a link's wake leaves with it");
-            self.flush(entry, shared, now);
+            if self.must_queue(entry) {
+                shared.set_wake(entry, None);
+                shared.queue(entry, now);
+            } else {
+                self.flush(entry, shared, now);
+            }
         }
+    }
+
+    /// Returns when to come again, and whether datagrams wait for the kernel.
+    fn set_alarm(&self) -> (Option<Instant>, bool) {
+        let shared = &mut self.table.lock().shared;
         shared.alarm = shared.wakes.first().map(|(wake, _)| *wake);
         (shared.alarm, !shared.held.is_empty())
     }

@@ -4,6 +4,7 @@
 //! connection. TCP stays open, so a peer that crashes is noticed by its reset.
 
 mod acceptor;
+mod backlog;
 mod detour;
 mod dialler;
 mod link;
@@ -13,6 +14,7 @@ mod socket;
 mod stagger;
 
 pub use acceptor::Acceptor;
+pub use backlog::Waits;
 pub use detour::GoBetween;
 pub use dialler::{Dialler, connect};
 pub use link::{Link, Receiver, Sender, is_displaced};

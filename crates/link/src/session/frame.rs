@@ -1,6 +1,7 @@
 //! The frames on a link's TCP connection, each of which goes behind a 4-byte length.
 
 use bytes::{Buf, BufMut, Bytes};
+use lantern_protocol::Stretch;
 use serde::{Deserialize, Serialize};
 
 use super::kinds::Fault;
@@ -13,6 +14,7 @@ pub type Ticket = [u8; 16];
 
 /// What goes before a message, on either path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
 pub struct Header {
     /// Messages are numbered from 1.
     pub number: u64,
@@ -20,6 +22,29 @@ pub struct Header {
     pub back: u64,
     /// It is a frame of a detour.
     pub is_piped: bool,
+    /// The sender's own.
+    pub stretch: Stretch,
+}
+
+/// The last two share a byte.
+type Packed = (u64, u64, u8);
+
+impl From<Packed> for Header {
+    fn from((number, back, flags): Packed) -> Self {
+        Self {
+            number,
+            back,
+            is_piped: flags & 1 == 1,
+            stretch: (flags >> 1).into(),
+        }
+    }
+}
+
+impl From<Header> for Packed {
+    fn from(it: Header) -> Self {
+        let flags = u8::from(it.stretch) << 1 | u8::from(it.is_piped);
+        (it.number, it.back, flags)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +52,8 @@ pub enum TcpFrame {
     Message(Header, #[serde(skip)] Bytes),
     /// Asks for an answer.
     Echo,
-    Answer,
+    /// With the sender's own stretch.
+    Answer(Stretch),
     /// The last frame of a link that a newer one with the same key has replaced.
     Displaced,
     Ticket(Ticket),

@@ -2,9 +2,12 @@
 //!
 //! Both are learnt by echoes on TCP. A message that QUIC is slow to deliver starts a race, and TCP
 //! wins by making prompt round trips while the message still waits. An outage or a paused peer holds
-//! up both paths alike, so it moves nothing.
+//! up both paths alike, so it moves nothing. Every wait here stretches while either end is short of
+//! processor time, since pings, races and detours would only take more of it.
 
 use std::time::{Duration, Instant};
+
+use lantern_protocol::Stretch;
 
 use super::window::Tally;
 
@@ -22,6 +25,8 @@ const QUEUE: Duration = Duration::from_millis(10);
 const LEAST_ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// With four round trips, more than TCP takes to mend a lost echo.
 const LEAST_DOUBT: Duration = Duration::from_millis(500);
+/// A slow peer, or a slow path such as Tor's, gets up to this many times its [`Limits`].
+const MOST_TIMES: u32 = 3;
 
 /// After how long with nothing heard the peer is asked, and after how long it is taken for dead.
 #[derive(Clone, Copy)]
@@ -59,9 +64,9 @@ pub enum Verdict {
 
 pub struct Health {
     pub limits: Limits,
+    pub stretch: Stretch,
     heard_at: Instant,
-    /// When to ping, unless something is heard first.
-    ping_at: Option<Instant>,
+    ping: Ping,
     echo: Echo,
     echo_sent_at: Instant,
     pub tcp_round_trip: Option<Duration>,
@@ -77,6 +82,13 @@ enum Echo {
     Sent,
 }
 
+#[derive(Clone, Copy)]
+enum Ping {
+    Sent,
+    WhenQuiet,
+    At(Instant),
+}
+
 struct Race {
     stream: u64,
     /// As the race began, and then halfway to the present at each answer, so that old losses fade.
@@ -90,8 +102,9 @@ impl Health {
     pub fn new(now: Instant, limits: Limits) -> Self {
         Self {
             limits,
+            stretch: Stretch::NONE,
             heard_at: now,
-            ping_at: None,
+            ping: Ping::Sent,
             echo: Echo::Owed,
             echo_sent_at: now,
             tcp_round_trip: None,
@@ -102,7 +115,7 @@ impl Health {
     }
 
     pub fn handle_heard(&mut self, now: Instant) {
-        (self.heard_at, self.ping_at) = (now, Some(now + self.limits.quiet));
+        (self.heard_at, self.ping) = (now, Ping::WhenQuiet);
     }
 
     pub fn request_echo(&mut self, now: Instant) {
@@ -138,7 +151,7 @@ impl Health {
                 (race.score, race.due) = (race.score + points, now + RACE_PAUSE)
             }
             // After an outage, quinn's own next probe may be seconds away.
-            Some(race) => (race.score, race.due, self.ping_at) = (0, now + timeout, Some(now)),
+            Some(race) => (race.score, race.due, self.ping) = (0, now + timeout, Ping::At(now)),
             None => {}
         }
     }
@@ -184,7 +197,7 @@ impl Health {
             _ => {}
         }
         self.ping_at().filter(|at| now >= *at)?;
-        self.ping_at = None;
+        self.ping = Ping::Sent;
         Some(Verdict::Ping)
     }
 
@@ -198,29 +211,46 @@ impl Health {
 
     /// When an unanswered echo is overdue, if nothing else is heard.
     pub fn doubt_at(&self) -> Option<Instant> {
-        let wait = LEAST_DOUBT.max(4 * self.tcp_round_trip.unwrap_or(LEAST_DOUBT));
+        let wait = self
+            .stretched(LEAST_DOUBT)
+            .max(4 * self.tcp_round_trip.unwrap_or(LEAST_DOUBT));
         (self.echo != Echo::Answered).then(|| self.heard_at.max(self.echo_sent_at) + wait)
     }
 
     fn timeout(&self) -> Duration {
-        (self.quic_state).map_or(Duration::ZERO, |it| LEAST_TIMEOUT.max(3 * it.round_trip))
+        let least = self.stretched(LEAST_TIMEOUT);
+        (self.quic_state).map_or(Duration::ZERO, |it| least.max(3 * it.round_trip))
+    }
+
+    fn stretched(&self, usual: Duration) -> Duration {
+        usual * self.stretch.factor() as u32
+    }
+
+    fn quiet_at(&self) -> Instant {
+        self.heard_at
+            + self
+                .stretched(self.limits.quiet)
+                .min(MOST_TIMES * self.limits.quiet)
     }
 
     /// A ping is cheaper than an echo, and shows the peer a new address.
     fn ping_at(&self) -> Option<Instant> {
-        self.quic_state.and(self.ping_at)
+        self.quic_state.and(match self.ping {
+            Ping::Sent => None,
+            Ping::WhenQuiet => Some(self.quiet_at()),
+            Ping::At(at) => Some(at),
+        })
     }
 
     fn echo_at(&self) -> Instant {
-        let at = (self.heard_at + self.limits.quiet + self.timeout())
-            .min(self.echo_sent_at + ECHO_PERIOD);
+        let at = (self.quiet_at() + self.timeout()).min(self.echo_sent_at + ECHO_PERIOD);
         self.race.as_ref().map_or(at, |race| race.due.min(at))
     }
 
-    /// A slow path, such as Tor's, gets up to three times as long.
     fn dead_at(&self) -> Instant {
         let slow = 8 * self.tcp_round_trip.unwrap_or(self.limits.silent);
-        let silent = slow.clamp(self.limits.silent, 3 * self.limits.silent);
-        (self.heard_at + silent).max(self.echo_sent_at + LEAST_ANSWER_WAIT)
+        let silent = slow.max(self.stretched(self.limits.silent));
+        (self.heard_at + silent.min(MOST_TIMES * self.limits.silent))
+            .max(self.echo_sent_at + LEAST_ANSWER_WAIT)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use lantern_protocol::Stretch;
 
 use super::frame::Header;
 use super::kinds::{Fault, LEAST_COST_BYTES, MAX_FRAME_BYTES, Traffic};
@@ -23,6 +24,8 @@ pub struct Incoming {
     ready: VecDeque<Delivery>,
     ready_bytes: usize,
     pub max_message_bytes: usize,
+    /// What the peer last said of itself.
+    pub stretch: Stretch,
 }
 
 impl Default for Incoming {
@@ -35,6 +38,7 @@ impl Default for Incoming {
             ready: VecDeque::new(),
             ready_bytes: 0,
             max_message_bytes: MAX_FRAME_BYTES,
+            stretch: Stretch::NONE,
         }
     }
 }
@@ -76,6 +80,7 @@ impl Incoming {
         if bytes.len() > self.max_message_bytes {
             return Err(Fault::TooLong);
         }
+        self.stretch = header.stretch;
         let message = Delivery {
             is_piped: header.is_piped,
             bytes,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lantern_protocol::Stretch;
+
 /// Above the longest directory, and the longest message of a round or of Raft.
 pub const MAX_FRAME_BYTES: usize = 20 << 20;
 /// Any IPv6 path carries this much.
@@ -53,6 +55,8 @@ pub struct Stats {
     /// By the present QUIC connection.
     pub lost_packets: u64,
     pub over_udp: bool,
+    /// The greater of the two ends'.
+    pub stretch: Stretch,
 }
 
 impl Traffic {

@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lantern_protocol::PublicKey;
+use lantern_protocol::{PublicKey, Stretch};
 
 pub use attempts::Side;
 use attempts::{Attempts, Context};
@@ -118,7 +118,13 @@ impl Session {
             queued_bytes: self.outgoing.queued_bytes(),
             lost_packets: quic_state.map_or(0, |it| it.tally.lost),
             over_udp: quic_state.is_some(),
+            stretch: self.health.stretch,
         }
+    }
+
+    /// Says how slow this end is.
+    pub fn set_stretch(&mut self, stretch: Stretch) {
+        self.outgoing.stretch = stretch;
     }
 
     pub fn limit_messages(&mut self, max_bytes: usize) {
@@ -187,7 +193,10 @@ impl Session {
         self.health.handle_heard(now);
         match (frame, port) {
             (TcpFrame::Echo, _) => self.owes_answer = true,
-            (TcpFrame::Answer, _) => self.health.handle_answer(now),
+            (TcpFrame::Answer(stretch), _) => {
+                self.incoming.stretch = stretch;
+                self.health.handle_answer(now);
+            }
             (TcpFrame::Displaced, _) => self.fault = Some(Fault::Displaced),
             (TcpFrame::Message(header, bytes), _) => {
                 let outcome = self.incoming.handle_message(header, bytes);
@@ -216,7 +225,7 @@ impl Session {
     /// The next frame for TCP, which must deliver it or end the link.
     pub fn poll_tcp(&mut self, now: Instant) -> Option<TcpFrame> {
         if std::mem::take(&mut self.owes_answer) {
-            return Some(TcpFrame::Answer);
+            return Some(TcpFrame::Answer(self.outgoing.stretch));
         }
         if self.health.take_echo() {
             return Some(TcpFrame::Echo);
@@ -241,6 +250,7 @@ impl Session {
             self.receive(now);
             self.health.handle_quic_state(now, self.quic_state());
         }
+        self.health.stretch = self.outgoing.stretch.max(self.incoming.stretch);
         let verdict = self.health.poll(now);
         if verdict == Some(Verdict::Dead) {
             self.fault = self.fault.or(Some(Fault::Silent));
@@ -257,6 +267,11 @@ impl Session {
             }
             if !quic.is_due(now) && !self.outgoing.has_unsent() {
                 return;
+            }
+            // An agent acknowledges at once, so no acknowledgement waits for her timers.
+            if self.traffic == Traffic::Agent && self.attempts.side != Side::Acceptor {
+                let hold_ms = self.incoming.stretch.extra_ms(Stretch::USUAL_LAG_MS);
+                quic.hold = Duration::from_millis(hold_ms);
             }
             quic.send(now, port, (&mut self.outgoing, self.traffic), outlet);
         }

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
+use lantern_protocol::Stretch;
 
 use super::frame::Header;
 use super::kinds::{Order, Traffic};
@@ -45,6 +46,8 @@ pub struct Outgoing {
     /// What QUIC has been given and the peer has not acknowledged: of bursts, and of bulk.
     flying_bytes: [usize; 2],
     pub claim: Claim,
+    /// This end's own, which each message tells the peer.
+    pub stretch: Stretch,
 }
 
 pub struct Message {
@@ -74,6 +77,7 @@ impl Outgoing {
             queued_bytes: 0,
             flying_bytes: [0; 2],
             claim,
+            stretch: Stretch::NONE,
         }
     }
 
@@ -134,6 +138,7 @@ impl Outgoing {
                 number,
                 back,
                 is_piped: matches!(order, Order::Piped(_)),
+                stretch: self.stretch,
             },
             bytes,
             rank,

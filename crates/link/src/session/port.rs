@@ -43,6 +43,13 @@ pub struct Route {
 /// A datagram for [`Session::handle_datagram`](super::Session::handle_datagram).
 pub struct Arrival(pub(super) Kind);
 
+impl Arrival {
+    /// A handshake must be answered or ignored, and never just dropped.
+    pub fn may_wait(&self) -> bool {
+        matches!(self.0, Kind::Packet(_))
+    }
+}
+
 pub(super) enum Kind {
     Packet(ConnectionEvent),
     Handshake(Incoming),

@@ -53,6 +53,8 @@ pub struct Quic {
     /// alone until then.
     wake: Option<Instant>,
     has_news: bool,
+    /// How long quinn's timers are held back. It would probe a slow peer several times for each message.
+    pub hold: Duration,
 }
 
 impl Quic {
@@ -75,6 +77,7 @@ impl Quic {
             probes: 0,
             wake: None,
             has_news: true,
+            hold: Duration::ZERO,
         }
     }
 
@@ -178,7 +181,10 @@ impl Quic {
         (outgoing, traffic): (&mut Outgoing, Traffic),
         outlet: Outlet<'_>,
     ) {
-        let is_due = self.connection.poll_timeout().is_some_and(|at| at <= now);
+        let is_due = self
+            .connection
+            .poll_timeout()
+            .is_some_and(|at| at + self.hold <= now);
         if is_due {
             self.connection.handle_timeout(now);
         }
@@ -207,7 +213,9 @@ impl Quic {
             self.writer.repeat(&mut self.connection, outgoing);
             self.transmit(now, port, outlet);
         }
-        let wakes = self.connection.poll_timeout().into_iter();
+        // The timer that paces packets needs only this call, and so is not held.
+        let held = |at| if at <= now { at + self.hold } else { at };
+        let wakes = self.connection.poll_timeout().map(held).into_iter();
         (self.wake, self.has_news) = (wakes.chain(self.proof_due()).min(), false);
     }
 

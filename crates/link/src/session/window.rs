@@ -20,8 +20,11 @@ use super::uplink::Uplink;
 
 const PACKET_BYTES: u64 = MAX_DATAGRAM_BYTES as u64;
 const LEAST_BYTES: u64 = 4 * PACKET_BYTES;
-/// A country's entry of 1.1 MB takes three round trips.
+/// What a link starts with, and the most that it has on a path that is lately known to fill.
 const BURST_WINDOW_BYTES: u64 = 416 << 10;
+/// On any other path it grows to hold a country's entry of 1.1 MB, which then leaves in one round trip.
+const WIDE_WINDOW_BYTES: u64 = 1280 << 10;
+const CALM: Duration = Duration::from_secs(300);
 
 /// Losses are counted over this many packets.
 const SAMPLE_PACKETS: u64 = 32;
@@ -128,7 +131,11 @@ impl Controller for Window {
         }
         if state.is_current(sent) {
             let growth = bytes / if state.queueing > LONG_QUEUE { 32 } else { 2 };
-            state.burst_window_bytes = (state.burst_window_bytes + growth).min(BURST_WINDOW_BYTES);
+            let most_bytes = match state.congested_at.is_none_or(|at| now >= at + CALM) {
+                true => WIDE_WINDOW_BYTES,
+                false => BURST_WINDOW_BYTES,
+            };
+            state.burst_window_bytes = (state.burst_window_bytes + growth).min(most_bytes);
             state.sample.acked += 1;
             if state.sample.acked + state.sample.lost >= SAMPLE_PACKETS {
                 state.sample = Tally::default();

@@ -162,7 +162,7 @@ fn one_column_holds_a_coded_text_of_129_bytes_for_a_member_or_a_cohort() {
     for bytes in 120..200 {
         let mut sent = content(bytes as u64, &noise[..bytes]);
         sent.revision = Some(1 << 47);
-        let coded = text::compress(sent.text.as_bytes(), world.layout.format)
+        let coded = text::compress(sent.text.as_bytes(), text::Part::Text)
             .1
             .len();
         world.push(&sent, Priority::Bulk, [0]);

@@ -12,6 +12,7 @@ mod leaders;
 mod lives;
 mod merged;
 mod old;
+mod passing;
 mod randomness;
 mod spans;
 mod vectors;

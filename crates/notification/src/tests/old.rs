@@ -16,12 +16,15 @@ use crate::symmetric::xor;
 
 const FILES: [(&str, RecordFormat); 3] = [
     (
-        include_str!("../../vectors-format-1.json"),
+        include_str!("../../old-vectors/format-1.json"),
         RecordFormat::Long,
     ),
-    (include_str!("../../vectors.json"), RecordFormat::Short),
     (
-        include_str!("../../vectors-format-3.json"),
+        include_str!("../../old-vectors/format-2.json"),
+        RecordFormat::Short,
+    ),
+    (
+        include_str!("../../old-vectors/format-3.json"),
         RecordFormat::Bundled,
     ),
 ];
@@ -226,7 +229,7 @@ struct Scan {
 #[test]
 fn recorded_forgeries_and_halves_of_alerts_are_read_as_they_were() {
     let recording: Recording =
-        serde_json::from_str(include_str!("../../recorded-scans.json")).unwrap();
+        serde_json::from_str(include_str!("../../old-vectors/recorded-scans.json")).unwrap();
     let bytes = |place: &usize| hex::decode(&recording.bytes[*place]).unwrap();
     let page = |(number, time_ms, format, columns): &(_, _, u8, Vec<_>)| {
         let (format, column_bytes) = ((*format).try_into().unwrap(), bytes(&columns[0]).len());

@@ -8,8 +8,6 @@ mod contexts;
 mod model;
 mod rans;
 
-use lantern_protocol::RecordFormat;
-
 pub use rans::MAX_TEXT_BYTES;
 
 const PLAIN: u8 = 0;
@@ -17,14 +15,25 @@ const PLAIN: u8 = 0;
 const FIRST_PRIMED: u8 = 1;
 const ALPHABET: u8 = 2;
 const PRIMED: u8 = 3;
-/// Phones that cannot read format 3 do not have it.
 const BY_CHARACTER: u8 = 4;
+/// Those of a text. In a marked alert they have the numbers from [`FIRST_MARKED`] on.
+const OF_TEXTS: [u8; 3] = [PLAIN, ALPHABET, BY_CHARACTER];
+const FIRST_MARKED: u8 = 5;
 
-/// The shortest coding of `text` that every reader of `format` has, and its number.
-pub(crate) fn compress(text: &[u8], format: RecordFormat) -> (u8, Vec<u8>) {
-    let (coding, primed) = match format {
-        RecordFormat::Bundled | RecordFormat::Revised => (BY_CHARACTER, &model::BY_CHARACTER),
-        _ => (PRIMED, &model::WIDER),
+/// What is coded. The format gives each its own model.
+#[derive(Clone, Copy)]
+pub(crate) enum Part {
+    Text,
+    /// All the texts of an alert to pass on.
+    Marked,
+    Fields,
+}
+
+/// The shortest coding of `text`, and its number.
+pub(crate) fn compress(text: &[u8], part: Part) -> (u8, Vec<u8>) {
+    let (coding, primed) = match part {
+        Part::Text | Part::Marked => (BY_CHARACTER, &model::BY_CHARACTER),
+        Part::Fields => (PRIMED, &model::WIDER),
     };
     let codings = [
         (PLAIN, text.to_vec()),
@@ -34,7 +43,20 @@ pub(crate) fn compress(text: &[u8], format: RecordFormat) -> (u8, Vec<u8>) {
         .into_iter()
         .chain(alphabet::encode(text).map(|bytes| (ALPHABET, bytes)));
     let shortest = codings.min_by_key(|(_, bytes)| bytes.len());
-    shortest.expect("any text has a plain coding")
+    let (coding, bytes) = shortest.expect("any text has a plain coding");
+    match part {
+        Part::Marked => {
+            let before = OF_TEXTS.iter().take_while(|it| **it != coding).count();
+            (FIRST_MARKED + before as u8, bytes)
+        }
+        _ => (coding, bytes),
+    }
+}
+
+/// The coding that a marked alert's number stands for. `None` for any other alert's.
+pub(crate) fn unmarked(coding: u8) -> Option<u8> {
+    let place = coding.checked_sub(FIRST_MARKED)?;
+    OF_TEXTS.get(usize::from(place)).copied()
 }
 
 pub(crate) fn decompress(coding: u8, bytes: &[u8]) -> Option<Vec<u8>> {
@@ -71,7 +93,7 @@ mod tests {
             ("Завтра не будет горячей воды до самого вечера.", PRIMED, 42),
         ];
         for (text, expected, most_bytes) in cases {
-            let (coding, bytes) = compress(text.as_bytes(), RecordFormat::Short);
+            let (coding, bytes) = compress(text.as_bytes(), Part::Fields);
             assert_eq!(coding, expected, "{text}");
             assert!(bytes.len() <= most_bytes, "{} for {text}", bytes.len());
             assert_eq!(decompress(coding, &bytes), Some(text.into()));
@@ -84,7 +106,7 @@ mod tests {
         for (first, last) in [(' ', ' '), ('0', '9'), ('a', 'z'), (' ', '~')] {
             let text: String = (0..280).map(|_| rng.random_range(first..=last)).collect();
             let entropy_bytes = 280.0 * ((first..=last).count() as f64).log2() / 8.0;
-            let (coding, bytes) = compress(text.as_bytes(), RecordFormat::Short);
+            let (coding, bytes) = compress(text.as_bytes(), Part::Fields);
             assert_eq!(coding, ALPHABET);
             assert!((bytes.len() as f64) < entropy_bytes + 5.0, "{text}");
             assert_eq!(decompress(coding, &bytes), Some(text.into()));

@@ -1,7 +1,6 @@
 //! The columns of a light-pace page that a phone's subscriptions gave it.
 
 use bytes::Bytes;
-use lantern_protocol::{Bucket, Hash, Header, PageNumber, Round};
 use serde::{Deserialize, Serialize};
 
 use super::Link;
@@ -17,8 +16,6 @@ pub(super) struct Channels {
     /// Zeros stand for an absent column, so that the size shows nothing.
     columns: Bytes,
 }
-
-type Place = (Bucket, PageNumber, Round, u32, Hash, Hash);
 
 impl Channels {
     pub fn new(
@@ -58,35 +55,19 @@ impl Channels {
     }
 
     /// For this phone alone: it proves nothing, and names her channels. A checksum stands in for the certificate.
-    pub fn encode(&self, &Link { header, head }: &Link) -> Bytes {
-        let Header {
-            bucket,
-            number,
-            round,
-            directory,
-            previous,
-        } = header;
-        let place: Place = (bucket, number, round, directory, previous, head);
+    pub fn encode(&self, link: &Link) -> Bytes {
         let mut bytes =
-            postcard::to_extend(&(place, self), vec![MARK]).expect("its length is known");
+            postcard::to_extend(&(link, self), vec![MARK]).expect("its length is known");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         bytes.into()
     }
 
     /// Takes one from the start of `bytes`.
     pub fn decode(bytes: &mut &[u8]) -> Result<(Link, Self), Trouble> {
-        let ((_mark, place, channels), rest): ((u8, Place, Self), _) =
+        let ((_mark, link, channels), rest): ((u8, Link, Self), _) =
             postcard::take_from_bytes(bytes).or(Err(Trouble::Malformed))?;
         let checksum = crc32fast::hash(&bytes[..bytes.len() - rest.len()]);
         *bytes = (rest.strip_prefix(&checksum.to_le_bytes())).ok_or(Trouble::Malformed)?;
-        let (bucket, number, round, directory, previous, head) = place;
-        let header = Header {
-            bucket,
-            number,
-            round,
-            directory,
-            previous,
-        };
-        Ok((Link { header, head }, channels))
+        Ok((link, channels))
     }
 }

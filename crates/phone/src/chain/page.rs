@@ -1,5 +1,6 @@
 //! A page that the phone has verified, and each organizer's part of it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -9,8 +10,10 @@ use lantern_protocol::{
     Bucket, CertifiedPage, ChannelKey, Directories, Hash, Header, OrganizerId, Page, Places,
     SignedDirectory,
 };
+use parking_lot::Mutex;
 
 use super::channels::{self, Channels};
+use super::encrypted::{Encrypted, Unread};
 use super::{Checked, Link, named_by};
 use crate::error::Trouble;
 use crate::transport::read_page;
@@ -28,6 +31,31 @@ pub(crate) struct WeakPage(Weak<Checked<Body>>);
 enum Body {
     Whole(Box<Whole>),
     Channels(Channels),
+    Encrypted(Box<Encrypted>),
+    Pooled(Pooled),
+}
+
+/// By channel, the columns that any of a process's simulated phones has verified. An absent one is empty.
+type Pooled = Mutex<BTreeMap<u16, Bytes>>;
+
+/// A body as the keeper sees it.
+enum Contents<'a> {
+    Whole(&'a Whole),
+    Channels(Own<'a>),
+}
+
+enum Own<'a> {
+    Read(&'a Channels),
+    Pooled(&'a Pooled),
+}
+
+impl Own<'_> {
+    fn column(&self, channel: u16) -> Option<Bytes> {
+        match self {
+            Self::Read(channels) => channels.column(channel),
+            Self::Pooled(columns) => columns.lock().get(&channel).cloned(),
+        }
+    }
 }
 
 struct Whole {
@@ -74,6 +102,18 @@ impl VerifiedPage {
         })
     }
 
+    /// From each of her questions' answers, once all have been vouched for under this head.
+    pub(crate) fn of_answers(
+        directories: &Directories,
+        bucket: Bucket,
+        Link { header, head }: Link,
+        unread: Vec<Unread>,
+    ) -> Result<Self, Trouble> {
+        Self::checked(directories, bucket, header, |_| {
+            Ok((head, Body::Encrypted(Encrypted::new(unread).into())))
+        })
+    }
+
     fn checked(
         directories: &Directories,
         bucket: Bucket,
@@ -97,11 +137,37 @@ impl VerifiedPage {
         })))
     }
 
-    /// For the phone's own storage and its other half.
-    pub(crate) fn encoded(&self) -> Bytes {
+    /// Decrypts the page if need be. So the reader must call neither this nor anything that does.
+    fn contents(&self) -> Contents<'_> {
         match &self.0.page {
-            Body::Whole(whole) => whole.encoded.clone(),
-            Body::Channels(channels) => channels.encode(self.link()),
+            Body::Whole(whole) => Contents::Whole(whole),
+            Body::Channels(channels) => Contents::Channels(Own::Read(channels)),
+            Body::Pooled(columns) => Contents::Channels(Own::Pooled(columns)),
+            Body::Encrypted(encrypted) => {
+                let column_bytes = self.directory().settings.column_bytes.into();
+                Contents::Channels(Own::Read(encrypted.read(column_bytes)))
+            }
+        }
+    }
+
+    pub(crate) fn is_encrypted(&self) -> bool {
+        matches!(self.0.page, Body::Encrypted(_))
+    }
+
+    /// Its answers, until the keeper has decrypted them.
+    pub(crate) fn unread(&self) -> Option<Vec<Unread>> {
+        match &self.0.page {
+            Body::Encrypted(encrypted) => encrypted.unread(),
+            _ => None,
+        }
+    }
+
+    /// For the phone's own storage, and for its other half unless the page is [unread](Self::unread).
+    pub(crate) fn encoded(&self) -> Bytes {
+        match self.contents() {
+            Contents::Whole(whole) => whole.encoded.clone(),
+            Contents::Channels(Own::Read(channels)) => channels.encode(self.link()),
+            Contents::Channels(Own::Pooled(_)) => unreachable!("a simulated phone stores no page"),
         }
     }
 
@@ -128,6 +194,8 @@ impl VerifiedPage {
         match &self.0.page {
             Body::Whole(whole) => whole.encoded.len(),
             Body::Channels(channels) => size_of::<Checked<Body>>() + channels.bytes(),
+            Body::Encrypted(encrypted) => size_of::<Checked<Body>>() + encrypted.bytes(),
+            Body::Pooled(_) => 0,
         }
     }
 
@@ -135,7 +203,7 @@ impl VerifiedPage {
     pub fn whole(&self) -> Option<&CertifiedPage> {
         match &self.0.page {
             Body::Whole(whole) => Some(&whole.certified),
-            Body::Channels(_) => None,
+            Body::Channels(_) | Body::Encrypted(_) | Body::Pooled(_) => None,
         }
     }
 
@@ -168,14 +236,14 @@ impl VerifiedPage {
 
     /// Whether the page had a channel for her that was not read.
     pub(crate) fn lacks(&self, followed: Followed) -> bool {
-        matches!((&self.0.page, self.channel(followed)), (Body::Channels(held), Some(channel)) if held.column(channel).is_none())
+        matches!((self.contents(), self.channel(followed)), (Contents::Channels(held), Some(channel)) if held.column(channel).is_none())
     }
 
     /// Whether any of her columns came. `None` if the page has no place for one.
     pub(crate) fn has_column_of(&self, followed: Followed) -> Option<bool> {
-        match &self.0.page {
-            Body::Channels(held) => Some(!held.column(self.channel(followed)?)?.is_empty()),
-            Body::Whole(whole) => {
+        match self.contents() {
+            Contents::Channels(held) => Some(!held.column(self.channel(followed)?)?.is_empty()),
+            Contents::Whole(whole) => {
                 let places = whole.certified.page.places.as_ref()?;
                 self.own(places, followed)
                     .map(|it| !places.is_absent(it))
@@ -186,9 +254,9 @@ impl VerifiedPage {
 
     /// The columns in which the organizer may have written to this phone, however it reads.
     pub(crate) fn columns(&self, followed: Followed) -> Columns {
-        let whole = match &self.0.page {
-            Body::Whole(whole) => whole,
-            Body::Channels(held) => {
+        let whole = match self.contents() {
+            Contents::Whole(whole) => whole,
+            Contents::Channels(held) => {
                 let column = self.channel(followed).and_then(|it| held.column(it));
                 return self.index(column.unwrap_or_default());
             }
@@ -240,6 +308,39 @@ impl VerifiedPage {
         let is_same = |(named, _): (SignedDirectory, Era)| named.id() == self.directory().id();
         self.whole().is_some_and(|it| it.page == *page)
             && named_by(directories, &page.header).is_ok_and(is_same)
+    }
+
+    /// Whether it holds only this phone's channels.
+    pub(crate) fn is_own(&self) -> bool {
+        matches!(self.0.page, Body::Channels(_) | Body::Encrypted(_))
+    }
+
+    /// The same page, with no column yet.
+    pub(crate) fn for_pooling(&self) -> Self {
+        Self(Arc::new(Checked {
+            page: Body::Pooled(Pooled::default()),
+            directory: self.0.directory.clone(),
+            ..*self.0
+        }))
+    }
+
+    /// Adds her columns to `pooled`. Returns whether that now has just what this has, for all whom she follows.
+    pub(crate) fn add_to(&self, pooled: &Self, followed: impl Iterator<Item = Followed>) -> bool {
+        let (Contents::Channels(Own::Read(own)), Body::Pooled(all)) =
+            (self.contents(), &pooled.0.page)
+        else {
+            return false;
+        };
+        let place = |it: &Self| (it.0.link, it.0.era, it.directory().id());
+        place(self) == place(pooled)
+            && followed.filter_map(|it| self.channel(it)).all(|channel| {
+                (own.column(channel)).is_some_and(|it| {
+                    *all.lock()
+                        .entry(channel)
+                        .or_insert_with(|| Bytes::copy_from_slice(&it))
+                        == it
+                })
+            })
     }
 
     pub(crate) fn downgrade(&self) -> WeakPage {

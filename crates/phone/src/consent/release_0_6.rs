@@ -9,7 +9,6 @@ use lantern_subscription::ReadingTerms;
 use serde::Deserialize;
 
 use super::{AtLight, Consent, Way};
-use crate::keeper::Record;
 
 #[derive(Deserialize)]
 pub(crate) struct Old {
@@ -31,11 +30,12 @@ struct OldAtLight {
 }
 
 impl Old {
-    /// Where damage has taken the version that was noted, she is asked again.
-    pub fn convert(self, directories: &Directories, record: &Record) -> Consent {
+    /// Where damage has taken the version that was noted, she is asked again. The times are those
+    /// at which the phone was set up and last read.
+    pub fn convert(self, directories: &Directories, times_ms: [u64; 2]) -> Consent {
         Consent {
             spent: super::Spent::NOTHING,
-            light: self.light.and_then(|it| it.as_terms(directories, record)),
+            light: self.light.and_then(|it| it.as_terms(directories, times_ms)),
             whole: self.whole,
             wants_light: self.wants_light,
             forgoes_light: self.forgoes_light,
@@ -45,14 +45,13 @@ impl Old {
 }
 
 impl OldAtLight {
-    fn as_terms(&self, directories: &Directories, record: &Record) -> Option<AtLight> {
+    fn as_terms(&self, directories: &Directories, times_ms: [u64; 2]) -> Option<AtLight> {
         let noted = directories.iter().find(|it| {
             it.layout.is_some()
                 && (it.activation, it.settings.page_rounds()) == (self.activation, self.page_rounds)
                 && it.colluders(self.shard) == self.colluders
         })?;
-        let [created, last_read] =
-            [record.created, record.checkpoint.moved].map(|it| noted.settings.round_at(it.wall_ms));
+        let [created, last_read] = times_ms.map(|ms| noted.settings.round_at(ms));
         // What the phone then knew of, from the version under which it was set up.
         let mut known: Vec<&Directory> = Vec::new();
         for version in directories.iter().take(noted.version as usize) {

@@ -1,10 +1,6 @@
 //! The data that her word covers beyond what her subscriptions take.
 
-use lantern_protocol::Directory;
-use lantern_subscription::ReadingTerms;
 use serde::{Deserialize, Serialize};
-
-use super::Consent;
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -18,7 +14,7 @@ pub(crate) struct Spent {
 impl Spent {
     pub const NOTHING: Self = Self { day: 0, bytes: 0 };
 
-    fn on(self, now_ms: u64) -> u64 {
+    pub(super) fn on(self, now_ms: u64) -> u64 {
         if self.day == now_ms / DAY_MS {
             self.bytes
         } else {
@@ -38,16 +34,5 @@ impl Spent {
             bytes: self.bytes.saturating_sub(bytes),
             ..self
         }
-    }
-}
-
-impl Consent {
-    /// What is left of today's, which is no more than one subscription takes.
-    pub fn spare_bytes(self, in_force: &Directory, now_ms: u64) -> u64 {
-        let spare = self.subscribed().and_then(|it| {
-            let usual = ReadingTerms::of(in_force, in_force, it.shard)?.bytes_a_day;
-            Some(it.terms.most_bytes_a_day().checked_sub(usual)?.min(usual))
-        });
-        spare.unwrap_or(0).saturating_sub(self.spent.on(now_ms))
     }
 }

@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 
 use lantern_notification::{Invitation, Reply};
-use lantern_protocol::{Directories, Hash, OrganizerId};
+use lantern_protocol::{Directories, Hash, OrganizerId, RelayEntry};
 use rand::CryptoRng;
 
 use super::clocks::{Clocks, Timekeeper};
-use super::wire::{self, Sent};
+use super::wire::{self, Answers, Parcel, Sent};
 use crate::clock::Moment;
-use crate::consent::Choice;
+use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::keeper::{
-    EnrolmentState, EnrolmentStatus, EntryId, Event, InboxEntry, Joined, Left, Member, PaceStatus,
-    Preferences, Record, State, Status, Who,
+    Alert, EnrolmentState, EnrolmentStatus, EntryId, Event, InboxEntry, Joined, Left, Member,
+    PaceStatus, Preferences, Record, State, Status, Who,
 };
 use crate::options::Reads;
 use crate::postbag::{Attempt, Posting};
@@ -33,13 +33,15 @@ pub struct KeeperHalf {
     state: State,
     stored: Rows,
     /// Each with when the reader made it.
-    queue: VecDeque<(Sent, Moment)>,
+    queue: VecDeque<(Sent, Answers, Moment)>,
     verdict: Verdict,
     time: Timekeeper,
     /// The boot in which the reader began. `None` if a new one must begin anyway.
     run: Option<Hash>,
     /// She has joined since the last write, so the keys behind a reply may not last.
     has_unstored_join: bool,
+    /// A browser reaches only the relays that have a web address.
+    is_in_browser: bool,
 }
 
 /// One write, which must be atomic.
@@ -63,7 +65,7 @@ impl KeeperHalf {
     pub fn create(directories: Directories, member: Member, clocks: Clocks) -> Self {
         let time = Timekeeper::new(clocks);
         let mut state = State::new(directories, member, Record::new(None, time.now()));
-        state.doubt_directories();
+        state.record.handed.doubt(&state.directories);
         state.unsaved = true;
         Self::new(state, Rows::default(), time)
     }
@@ -93,7 +95,14 @@ impl KeeperHalf {
             time,
             run: None,
             has_unstored_join: false,
+            is_in_browser: true,
         }
+    }
+
+    /// For a native program with nobody to ask. It reads whole pages at every pace, and posts to any relay.
+    pub fn unattended(mut self) -> Self {
+        (self.state.consent, self.is_in_browser) = (Consent::always_whole(), false);
+        self
     }
 
     /// Call it before each step. It returns the start of a [`crate::ReaderHalf`] if one must begin, as after a
@@ -113,12 +122,22 @@ impl KeeperHalf {
     /// Takes what the reader made at that time by the wall clock. It does no work on it.
     pub fn give(&mut self, reports: &[u8], made_ms: u64) {
         let at = self.time.then(made_ms);
-        for sent in wire::decode::<Vec<Sent>>(reports) {
-            if self.queue.len() < QUEUED_REPORTS || matches!(sent, Sent::WentBack) {
-                self.queue.push_back((sent, at));
-            } else if !matches!(self.queue.back(), Some((Sent::Dropped, _))) {
-                self.queue.push_back((Sent::Dropped, at));
+        let (all, answers) = wire::decode::<Parcel>(reports).open();
+        for sent in all {
+            let is_vital = matches!(sent, Sent::WentBack | Sent::ReadAgain(..));
+            if self.queue.len() < QUEUED_REPORTS || is_vital {
+                self.queue.push_back((sent, answers.clone(), at));
+            } else {
+                self.give_gap(made_ms);
             }
+        }
+    }
+
+    /// In place of reports that there was no room for. A reader's first must always be given.
+    pub fn give_gap(&mut self, made_ms: u64) {
+        if !matches!(self.queue.back(), Some((Sent::Dropped, ..))) {
+            let at = self.time.then(made_ms);
+            (self.queue).push_back((Sent::Dropped, Answers::default(), at));
         }
     }
 
@@ -132,9 +151,9 @@ impl KeeperHalf {
         let (state, mut events, now) = (&mut self.state, Vec::new(), self.time.now());
         state.heed_choices();
         state.announce(now, &mut events);
-        for (sent, at) in self.queue.drain(..self.queue.len().min(STEP_REPORTS)) {
+        for (sent, answers, at) in self.queue.drain(..self.queue.len().min(STEP_REPORTS)) {
             let before = state.next_page();
-            let report = sent.into_report(state).unwrap_or(Report::Dropped);
+            let report = sent.into_report(state, &answers).unwrap_or(Report::Dropped);
             state.apply(report, at, &mut events)?;
             let moved_to = state.next_page().filter(|it| Some(*it) != before);
             if moved_to.is_some_and(|it| it.0 % CHECKPOINT_PAGES == 0) {
@@ -161,6 +180,11 @@ impl KeeperHalf {
         self.state
             .go_back(self.time.now())
             .map(|start| wire::encode(&start))
+    }
+
+    /// The next changes have every row, for a shell that has emptied its storage or cannot trust it.
+    pub fn store_afresh(&mut self) {
+        (self.stored, self.state.unsaved) = (Rows::default(), true);
     }
 
     /// What must be stored. Call nothing else that changes it until [`KeeperHalf::stored`].
@@ -200,6 +224,11 @@ impl KeeperHalf {
         self.state.member.candidates(invitation)
     }
 
+    /// Fails as joining would, if she has left the enrolment that it made.
+    pub fn check_unspent(&self, invitation: &Invitation) -> Result<(), Error> {
+        self.state.member.check_unspent(invitation)
+    }
+
     /// Those whom the invitation may be for, and who have blocked its organizer. Joining as one ends her block.
     pub fn blockers(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
         self.state.member.blockers(invitation)
@@ -230,17 +259,17 @@ impl KeeperHalf {
         self.change(|state| state.identify(id, enrolment, who))
     }
 
-    pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        self.change(|state| state.leave(organizer, only))
+    /// For the person whom that enrolment is for.
+    pub fn leave(&mut self, organizer: OrganizerId, enrolment: u32) -> Result<Vec<Left>, Error> {
+        self.change(|state| state.leave(organizer, Some(enrolment)))
     }
 
     /// The posts that are due. Make them at a time that does not show how long a step took.
     pub fn begin_posting(&mut self, rng: &mut impl CryptoRng) -> Vec<Attempt> {
+        let is_reachable = |it: &RelayEntry| !self.is_in_browser || it.web_address.is_some();
         match self.has_unstored_join {
             true => Vec::new(),
-            false => {
-                (self.state).begin_posting(|it| it.web_address.is_some(), self.time.now(), rng)
-            }
+            false => (self.state).begin_posting(is_reachable, self.time.now(), rng),
         }
     }
 
@@ -267,15 +296,14 @@ impl KeeperHalf {
         self.state.postbag.is_by_hand()
     }
 
-    /// For the person whom enrolment `only` is for, or for everyone.
+    /// As [`crate::Phone::set_blocked_for`].
     pub fn set_blocked(
         &mut self,
         id: OrganizerId,
-        only: Option<u32>,
+        enrolment: u32,
         blocked: bool,
     ) -> Result<(), Error> {
-        let now = self.time.now();
-        self.change(|state| state.set_blocked_for(id, only, blocked, now))
+        self.change(|state| state.member.set_blocked(id, Some(enrolment), blocked))
     }
 
     /// As [`crate::Phone::set_watched`].
@@ -285,7 +313,7 @@ impl KeeperHalf {
 
     /// What reading will trust and cost once she has joined this organizer.
     pub fn pace_with(&self, organizer: OrganizerId) -> PaceStatus {
-        self.state.pace_status(Some(organizer), self.time.now())
+        self.state.paces(self.time.now()).status(Some(organizer))
     }
 
     /// As [`crate::Phone::agree`].
@@ -296,6 +324,16 @@ impl KeeperHalf {
 
     pub fn delete(&mut self, ids: &[EntryId]) -> Result<usize, Error> {
         self.change(|state| state.delete(ids))
+    }
+
+    /// Nothing that the reader does depends on it.
+    pub fn mark_read(&mut self, ids: &[EntryId]) {
+        self.state.inbox.mark_read(ids);
+        self.state.unsaved = true;
+    }
+
+    pub fn is_read(&self, alert: &Alert) -> bool {
+        self.state.inbox.read.contains(&alert.identity())
     }
 
     pub fn preferences(&self) -> &Preferences {
@@ -318,6 +356,11 @@ impl KeeperHalf {
     /// Newest first.
     pub fn inbox(&self) -> Vec<InboxEntry> {
         self.state.entries(self.time.now())
+    }
+
+    /// As [`crate::Phone::blocked_alerts`].
+    pub fn blocked_alerts(&self) -> Vec<InboxEntry> {
+        self.state.blocked_entries(self.time.now())
     }
 
     fn change<T>(

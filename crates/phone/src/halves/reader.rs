@@ -1,8 +1,8 @@
-//! The half that reads. It is never given a key.
+//! The half that reads. It is never given a key, and leaves encrypted answers to the keeper.
 
 use rand::Rng;
 
-use super::wire::{self, Sent};
+use super::wire::{self, Parcel, Sent};
 use crate::options::Reads;
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
@@ -37,11 +37,11 @@ impl ReaderHalf {
     pub fn step(&mut self, now_ms: u64) -> (Option<Vec<u8>>, u64) {
         let (reports, wake_ms) = self.reader.step(now_ms);
         let went_back = std::mem::take(&mut self.owes_going_back).then_some(Sent::WentBack);
-        let sent = went_back
-            .into_iter()
-            .chain(reports.into_iter().flat_map(Sent::of));
-        let sent = Vec::from_iter(sent);
-        ((!sent.is_empty()).then(|| wire::encode(&sent)), wake_ms)
+        let mut parcel = Parcel::default();
+        parcel.sent.extend(went_back);
+        reports.into_iter().for_each(|it| parcel.add(it));
+        let bytes = (!parcel.sent.is_empty()).then(|| wire::encode(&parcel));
+        (bytes, wake_ms)
     }
 
     /// It hangs up and draws a new order of relays.

@@ -2,16 +2,13 @@
 //!
 //! One leader can mark any column absent. So nothing here reaches the reader or the verdict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lantern_protocol::{OrganizerId, PageNumber, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
-use super::event::Event;
-use super::state::State;
+use super::member::Member;
 use crate::chain::VerifiedPage;
-use crate::clock::Moment;
-use crate::error::Error;
 
 /// Five minutes at the whole pace and ten at the light one, by default. That outlasts a new leader or a
 /// restart. It is counted in pages, since a stalled shard says nothing of any organizer.
@@ -32,31 +29,26 @@ struct Absence {
 }
 
 impl Absences {
-    pub(super) fn off_since_ms(&self, organizer: OrganizerId) -> Option<u64> {
+    pub fn off_since_ms(&self, organizer: OrganizerId) -> Option<u64> {
         Some(self.0.get(&organizer).filter(|it| it.is_long)?.since_ms)
     }
 
-    pub(super) fn forget_from(&mut self, page: PageNumber) {
+    pub fn forget_from(&mut self, page: PageNumber) {
         self.0.retain(|_, it| it.first < page);
     }
-}
 
-impl State {
-    pub fn set_watched(&mut self, id: OrganizerId, watched: bool) -> Result<(), Error> {
-        self.member.with(id).next().ok_or(Error::NotJoined(id))?;
-        self.watched.retain(|it| *it != id);
-        self.watched.extend(watched.then_some(id));
-        Ok(())
+    pub fn off(&self) -> impl Iterator<Item = OrganizerId> {
+        self.0.iter().filter(|it| it.1.is_long).map(|it| *it.0)
     }
 
-    /// For each page in order. After a crash some come again.
-    pub(super) fn note_marks(&mut self, page: &VerifiedPage) {
-        let (absences, number) = (&mut self.absences.0, page.header().number);
-        absences.retain(|id, _| self.member.with(*id).next().is_some());
-        for followed @ (id, _) in self.member.followed(page.directory()) {
+    /// For each page in order. After a crash some come again. Returns whether that must be stored.
+    pub fn note_marks(&mut self, member: &Member, page: &VerifiedPage) -> bool {
+        let (absences, number, mut has_changed) = (&mut self.0, page.header().number, false);
+        absences.retain(|id, _| member.with(*id).next().is_some());
+        for followed @ (id, _) in member.followed(page.directory()) {
             match page.has_column_of(followed) {
                 Some(true) if absences.get(&id).is_some_and(|it| it.first <= number) => {
-                    self.unsaved |= absences.remove(&id).is_some_and(|it| it.is_long);
+                    has_changed |= absences.remove(&id).is_some_and(|it| it.is_long);
                 }
                 Some(false) => {
                     let absence = absences.entry(id).or_insert(Absence {
@@ -65,31 +57,13 @@ impl State {
                         is_long: false,
                     });
                     if number.0 >= absence.first.0 + patience(page.directory(), id) {
-                        self.unsaved |= !std::mem::replace(&mut absence.is_long, true);
+                        has_changed |= !std::mem::replace(&mut absence.is_long, true);
                     }
                 }
                 _ => {}
             }
         }
-    }
-
-    /// Tells of each computer that has gone off or come back since this run last called it.
-    pub(super) fn note_absences(&mut self, now: Moment, events: &mut Vec<Event>) {
-        let long = self.absences.0.iter().filter(|it| it.1.is_long);
-        for id in BTreeSet::from_iter(long.map(|it| it.0).chain(&self.run.off).copied()) {
-            let (it, was_off) = (self.organizer(id, now), self.run.off.remove(&id));
-            self.run.off.extend(it.off_since_ms.map(|_| id));
-            // One who is blocked or revoked meanwhile has not come back.
-            let is_back = self.absences.off_since_ms(id).is_none() && !it.enrolments.is_empty();
-            if (was_off && is_back) || (!was_off && it.off_since_ms.is_some()) {
-                events.push(Event::Computer {
-                    organizer: id,
-                    organizer_name: it.name,
-                    off_since_ms: it.off_since_ms,
-                    watched: it.watched,
-                });
-            }
-        }
+        has_changed
     }
 }
 

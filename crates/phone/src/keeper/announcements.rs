@@ -6,16 +6,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::blocking::Ruling;
+use super::alert::{Alert, Identity, InboxEntry};
 use super::event::Event;
-use super::inbox::{Alert, Identity};
-use super::state::State;
-use super::time::CLOCK_TOLERANCE_MS;
-use crate::clock::Moment;
+use super::inbox::{Inbox, is_same_entry};
+use super::people::People;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Announcement {
-    alert: Identity,
+    pub(super) alert: Identity,
     silent: bool,
 }
 
@@ -42,6 +40,13 @@ impl Announcement {
         let alert = entry.alert.identity();
         Some(Self { alert, silent })
     }
+
+    pub(super) fn event(self, entry: InboxEntry) -> Event {
+        match self.silent {
+            true => Event::Silent(entry),
+            false => Event::Shown(entry),
+        }
+    }
 }
 
 impl Announcements {
@@ -62,84 +67,63 @@ impl Announcements {
         self.due.drain(..std::mem::take(&mut self.sent));
     }
 
+    pub(crate) fn is_due(&self, alert: &Identity) -> bool {
+        self.due.iter().any(|it| it.alert == *alert) || self.held.contains(alert)
+    }
+
     fn add(&mut self, alert: Identity, silent: bool) {
         self.due.push(Announcement { alert, silent });
     }
-}
 
-impl State {
-    /// A correction is announced if anything that it corrects would be, whichever of them comes first.
-    pub(super) fn add_to_inbox(&mut self, alert: Alert, now: Moment) {
-        if self.inbox.is_outdated(&self.member, &alert) || self.was_deleted_before_upgrade(&alert) {
-            return;
-        }
-        let ruling = self.ruling(&alert, now);
-        if ruling != Ruling::Show {
-            // A copy in another page may be outside the block.
-            self.member.shown.remove(&alert.identity());
-            let waits = ruling == Ruling::Wait && !self.unjudged.contains(&alert);
-            return self.unjudged.extend(waits.then_some(alert));
-        }
-        // Too early a time would have it deleted before she has seen it.
-        let by_clock_ms = Some(self.corrected_clock_ms(now))
-            .filter(|ms| !self.run.has_time || *ms > self.sure_time_ms(now) + CLOCK_TOLERANCE_MS);
-        let got_ms = by_clock_ms.max(alert.published_ms);
-        let got_ms = self.sure_time_ms(now).max(got_ms.unwrap_or(0));
-        if self.inbox.original_of(&self.member, &alert).is_some() {
-            return self.inbox.copies.push((alert, got_ms));
-        }
-        // Silence is for good, so while these differ it takes both.
-        let times_ms = [self.announcing_time_ms(now), self.time_ms(now)];
-        let silences_at = |it, ms| (self.preferences).silences(it, ms, self.run.zone);
-        let silences = |it| times_ms.iter().all(|ms| silences_at(it, *ms));
-        let silent = silences(&alert) && self.inbox.corrected(&self.member, &alert).all(silences);
-        let (identity, announcements) = (alert.identity(), &mut self.announcements);
-        announcements.silenced.extend(silent.then_some(identity));
+    /// For an alert that is about to enter the inbox. A correction is announced if anything that it corrects
+    /// would be, whichever of them comes first. Likewise it passes a block if that is in the inbox.
+    pub(super) fn plan(
+        &mut self,
+        (inbox, people): (&mut Inbox, &People),
+        alert: &Alert,
+        silences: impl Fn(&Alert) -> bool,
+    ) {
+        let silent = silences(alert) && inbox.corrected(people, alert).all(&silences);
+        let identity = alert.identity();
+        let is_unheard = |it: &Identity| !silent && self.silenced.contains(it);
+        let is_repeat = inbox.fold(people, alert, is_unheard);
+        self.silenced.extend(silent.then_some(identity));
         if silent && alert.corrects.is_some() {
-            announcements.held.push(identity);
+            self.held.push(identity);
         } else {
-            announcements.add(identity, silent);
+            self.add(identity, silent || is_repeat);
         }
-        for later in self
-            .inbox
-            .corrections(&self.member, &alert)
-            .into_iter()
-            .map(Alert::identity)
-        {
-            if !silent && announcements.silenced.remove(&later) {
-                announcements.held.retain(|it| *it != later);
-                announcements.add(later, false);
+        let corrections = inbox.corrections(people, alert).into_iter();
+        for later in Vec::from_iter(corrections.map(Alert::identity)) {
+            if inbox.blocked.contains(&later) {
+                if !is_same_entry(people, later.1, alert.enrolment) {
+                    continue;
+                }
+                inbox.blocked.remove(&later);
+                let is_silent = silent && inbox.get(&later).is_some_and(|it| !it.urgent);
+                self.silenced.extend(is_silent.then_some(later));
+                self.add(later, is_silent);
+            } else if !silent && self.silenced.remove(&later) {
+                self.held.retain(|it| *it != later);
+                self.add(later, false);
             }
         }
-        self.inbox.undated.extend(by_clock_ms.map(|_| identity));
-        self.inbox.add(alert, got_ms);
     }
 
-    /// Adds an event for each alert that is due, unless this run has had one.
-    pub fn announce(&mut self, now: Moment, events: &mut Vec<Event>) {
-        self.judge_waiting_alerts(now);
-        let (inbox, announcements) = (&self.inbox, &mut self.announcements);
-        let is_passed = |it: &mut Identity| {
-            (inbox.get(it)).is_none_or(|alert| alert.published_ms <= self.progress.as_of_ms)
-        };
-        for alert in Vec::from_iter(announcements.held.extract_if(.., is_passed)) {
-            announcements.add(alert, true);
-            self.unsaved = true;
-        }
-        let sent = std::mem::replace(&mut announcements.sent, announcements.due.len());
-        events.extend(self.announcements.due[sent..].iter().filter_map(|it| {
-            let entry = self.entry(self.inbox.get(&it.alert)?, now);
-            Some(match it.silent {
-                true => Event::Silent(entry),
-                false => Event::Shown(entry),
-            })
-        }));
+    /// For when all pages up to that time have been read. Returns whether any was waiting for that.
+    pub(super) fn release(&mut self, inbox: &Inbox, as_of_ms: Option<u64>) -> bool {
+        let is_passed = |it: &mut _| inbox.get(it).is_none_or(|it| it.published_ms <= as_of_ms);
+        let passed = Vec::from_iter(self.held.extract_if(.., is_passed));
+        passed.iter().for_each(|it| self.add(*it, true));
+        !passed.is_empty()
     }
 
-    pub(super) fn forget_deleted(&mut self) {
-        // Pages that wait to be read again may hold them.
-        let read_ms = (self.progress.as_of_ms).filter(|_| !self.must_read_again());
-        self.inbox.forget_deleted(read_ms.unwrap_or(0));
-        (self.announcements.silenced).retain(|it| self.inbox.get(it).is_some());
+    /// Those that are due, unless this run has had them.
+    pub(super) fn take_unsent(&mut self) -> Vec<Announcement> {
+        self.due[std::mem::replace(&mut self.sent, self.due.len())..].to_vec()
+    }
+
+    pub(super) fn forget_deleted(&mut self, inbox: &Inbox) {
+        self.silenced.retain(|it| inbox.get(it).is_some());
     }
 }

@@ -2,11 +2,9 @@
 
 use std::sync::OnceLock;
 
-use lantern_notification::{Contact, MarkKey, Pair, Reply};
+use lantern_notification::{Contact, MarkKey, MemberCode, Pair, Reply};
 use lantern_protocol::{ChannelKey, Hash, OrganizerId};
 use serde::{Deserialize, Serialize};
-
-use super::blocks::Blocks;
 
 /// Its secrets. [`People`](super::People) has whom it is for, and how it stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -14,7 +12,8 @@ pub(crate) struct Enrolment {
     /// From 1, and never used again on this phone.
     pub number: u32,
     pub organizer: OrganizerId,
-    pub blocks: Blocks,
+    /// While this is set, the alerts that are read for her go among the blocked ones.
+    pub blocked: bool,
     /// The invitation's hash and the reply to it, so that joining twice enrols once.
     pub answer: Option<Box<(Hash, Reply)>>,
     pub contact: Contact,
@@ -51,6 +50,8 @@ pub struct EnrolmentStatus {
     pub state: EnrolmentState,
     /// The first enrolment on this phone that is for the same person, unless this is the first.
     pub same_as: Option<u32>,
+    /// The organizer has it for the same entry of her roster as an earlier one, so `same_as` is no news.
+    pub renewal: bool,
     /// For one that ended before release 0.6.0: an enrolment that gets alerts, and may be the same
     /// person's. Ask the member, and give her answer to `identify`.
     pub may_be: Option<u32>,
@@ -59,19 +60,19 @@ pub struct EnrolmentStatus {
 }
 
 impl Enrolment {
+    pub fn reply(&self) -> Option<MemberCode> {
+        Some(MemberCode::Reply(self.answer.as_ref()?.1.clone()))
+    }
+
     pub fn new(number: u32, organizer: OrganizerId, pair: Pair) -> Self {
         Self {
             number,
             organizer,
-            blocks: Blocks::default(),
+            blocked: false,
             answer: None,
             contact: Contact::new(pair),
             mark_key: None,
             channel_key: OnceLock::new(),
         }
-    }
-
-    pub fn is_blocked(&self) -> bool {
-        self.blocks.is_in_force()
     }
 }

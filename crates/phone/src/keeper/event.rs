@@ -5,8 +5,8 @@ use std::ops::Range;
 use lantern_protocol::{OrganizerId, PageNumber, SignedDirectory};
 use serde::{Deserialize, Serialize};
 
+use super::alert::InboxEntry;
 use super::enrolment::EnrolmentStatus;
-use super::inbox::InboxEntry;
 use super::pace::Pace;
 use crate::chain::VerifiedPage;
 use crate::error::Trouble;
@@ -18,8 +18,8 @@ pub enum Event {
     /// A new alert is in the inbox. If a run dies before its callback has returned, or just after, the next
     /// has this again, with the same organizer, enrolment and id.
     Shown(InboxEntry),
-    /// So is this one, but its kind is muted or these are quiet hours. For a correction,
-    /// [`Event::Shown`] follows if something that it corrects comes later and is announced.
+    /// So is this one, but its kind is muted, these are quiet hours, or it is a [repeat](InboxEntry::repeat).
+    /// For a correction, [`Event::Shown`] follows if something that it corrects comes later and is announced.
     Silent(InboxEntry),
     /// An organizer says that a person on this phone is enrolled, or no longer is.
     Enrolment {
@@ -50,6 +50,9 @@ pub enum Event {
     /// The federation changes to this pace, and the phone needs the member's word for it. Each run
     /// repeats it, and it comes again when the change begins. From then on the phone is cut off until she answers.
     PaceQuestion(Pace),
+    /// The federation changes to this pace, and the phone reads on in a way that the member has not named.
+    /// It comes like [`Event::PaceQuestion`] until she agrees to some way, but nothing waits for that.
+    PaceNotice(Pace),
     /// The federation has moved to a format that this release cannot read. The phone is cut off until
     /// the app is upgraded, and then gets what it missed. Each run repeats it at its start.
     TooOld,

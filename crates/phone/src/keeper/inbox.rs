@@ -6,69 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use lantern_notification::{AlertId, Kind, Verified};
-use lantern_protocol::{OrganizerId, PageNumber};
+use lantern_notification::AlertId;
+use lantern_protocol::OrganizerId;
 use serde::{Deserialize, Serialize};
 
-use super::enrolment::Enrolment;
+use super::alert::{Alert, AlsoFrom, Identity, InboxEntry, NO_ENROLMENT, Origin};
 use super::entry_id::EntryId;
-use super::member::Member;
+use super::people::People;
 use super::repeats::Version;
 use crate::error::Error;
 
-/// The enrolment of alerts from before the phone recorded it.
-pub(crate) const NO_ENROLMENT: u32 = 0;
 /// How long the cursor must be past a deleted alert before no copy of it can still come.
 const REMEMBER_DELETED_MS: u64 = 30 * 86_400_000;
-
-/// A notification whose proof held under its organizer's key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
-pub struct Alert {
-    /// Of two versions of one alert, that with the higher is right.
-    pub revision: u64,
-    /// Versions whose ids have these [tags](AlertId::tag) come before it all the same.
-    pub outranks: Vec<u16>,
-    pub organizer: OrganizerId,
-    /// From the signed directory.
-    pub organizer_name: String,
-    /// The number of the enrolment that it came for. Zero if that was not recorded.
-    pub enrolment: u32,
-    /// Whom it is for, once the organizer has told the phone the name.
-    pub person: Option<String>,
-    pub id: AlertId,
-    pub kind: Kind,
-    pub urgent: bool,
-    /// By the organizer's clock.
-    pub sent_ms: u64,
-    /// The certified time of the page that completed it, which is when it really went.
-    pub published_ms: Option<u64>,
-    pub expires_ms: Option<u64>,
-    /// An earlier alert from the same organizer. This one replaces it, and its corrections so far.
-    pub corrects: Option<AlertId>,
-    pub text: String,
-    /// The page that completed it.
-    pub page: PageNumber,
-}
-
-/// An alert as it stands now.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct InboxEntry {
-    #[serde(flatten)]
-    pub alert: Alert,
-    pub expired: bool,
-    /// The latest alert from the same organizer, for the same person, that corrects this one.
-    pub corrected_by: Option<AlertId>,
-    /// When the last of the alerts that this one corrects was sent, if any is in the inbox.
-    pub original_sent_ms: Option<u64>,
-    /// This is a correction, and the inbox has nothing that it corrects. Say so before its text, or
-    /// "ignore my last message" will be taken for another alert.
-    pub lacks_original: bool,
-    /// It lacks that, but earlier pages are still to be read. Do not say that it never came.
-    pub original_may_follow: bool,
-    /// The phone has or had enrolments that may be someone else's, so say whom this is for.
-    pub shared: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Inbox {
@@ -76,10 +25,18 @@ pub(crate) struct Inbox {
     alerts: BTreeMap<Identity, (Alert, u64)>,
     /// Each alert under the stem of its own id, and of the one that it corrects.
     mentions: BTreeSet<(u64, Identity)>,
+    /// Each alert under [the writer and the serial](super::folding) that it claims.
+    pub(super) origins: BTreeSet<(Origin, Identity)>,
+    /// Those that the phone has from another organizer too, and told of only there.
+    pub repeats: BTreeSet<Identity>,
     /// Those that the same person has under another entry of the roster. Her answer that it is the same may be wrong.
     pub copies: Vec<(Alert, u64)>,
     /// Those that came before their run knew the time, and are dated by the phone's clock.
     pub undated: BTreeSet<Identity>,
+    /// Those that were read while their person blocked the organizer. They are listed apart, and never announced.
+    pub blocked: BTreeSet<Identity>,
+    /// Those that the member has marked as read. Only the app shows that.
+    pub read: BTreeSet<Identity>,
     /// So that pages which are read again bring nothing back.
     pub deleted: Vec<(Identity, Deleted)>,
 }
@@ -91,70 +48,15 @@ pub(crate) struct Deleted {
     pub revision: u64,
 }
 
-pub(super) type Identity = (OrganizerId, u32, AlertId);
-
-impl Alert {
-    pub(super) fn new(
-        to: &Enrolment,
-        person: Option<String>,
-        name: &str,
-        verified: Verified,
-        page: PageNumber,
-    ) -> Self {
-        let published_ms = Some(verified.published_ms());
-        let content = verified.into_content();
-        Self {
-            revision: content.revision.unwrap_or(content.sent_ms),
-            outranks: content.outranks,
-            organizer: to.organizer,
-            organizer_name: name.into(),
-            enrolment: to.number,
-            person,
-            id: content.id,
-            kind: content.kind,
-            urgent: content.urgent,
-            sent_ms: content.sent_ms,
-            published_ms,
-            expires_ms: content.expires_ms,
-            corrects: content.corrects,
-            text: content.text,
-            page,
-        }
-    }
-
-    /// What names this person's entry, and nobody else's.
-    pub fn entry_id(&self) -> EntryId {
-        EntryId {
-            id: self.id,
-            enrolment: Some(self.enrolment),
-        }
-    }
-
-    pub(crate) fn identity(&self) -> Identity {
-        (self.organizer, self.enrolment, self.id)
-    }
-
-    fn is_version_before(&self, id: AlertId, revision: u64) -> bool {
-        id.stem() == self.id.stem() && revision > self.revision
-    }
-
-    fn reader(&self) -> (OrganizerId, u32) {
-        (self.organizer, self.enrolment)
-    }
-
-    fn mentions(&self) -> impl Iterator<Item = (u64, Identity)> + use<> {
-        let identity = self.identity();
-        (self.corrects.into_iter().chain([self.id])).map(move |id| (id.stem(), identity))
-    }
-
-    fn outranked(&self) -> impl Iterator<Item = AlertId> {
-        self.outranks.iter().map(|tag| self.id.version(*tag))
-    }
+/// Whether two alerts, by their organizers and enrolments, came for one person.
+fn is_same_reader(people: &People, one: (OrganizerId, u32), other: (OrganizerId, u32)) -> bool {
+    one.0 == other.0
+        && ([one.1, other.1].contains(&NO_ENROLMENT) || people.is_same_person(one.1, other.1))
 }
 
 /// For two enrolments of one reader: whether nothing says that they are two entries of the roster.
-fn is_same_entry(member: &Member, one: u32, other: u32) -> bool {
-    [one, other].contains(&NO_ENROLMENT) || member.people.may_be_same_entry(one, other)
+pub(super) fn is_same_entry(people: &People, one: u32, other: u32) -> bool {
+    [one, other].contains(&NO_ENROLMENT) || people.may_be_same_entry(one, other)
 }
 
 /// The versions of one alert that a phone has.
@@ -188,6 +90,7 @@ impl Thread<'_> {
 impl Inbox {
     pub fn add(&mut self, alert: Alert, got_ms: u64) {
         self.mentions.extend(alert.mentions());
+        self.origins.insert((alert.origin(), alert.identity()));
         self.alerts.insert(alert.identity(), (alert, got_ms));
     }
 
@@ -205,6 +108,19 @@ impl Inbox {
         self.alerts.get(identity).map(|(alert, _)| alert)
     }
 
+    pub fn is_blocked(&self, alert: &Alert) -> bool {
+        self.blocked.contains(&alert.identity())
+    }
+
+    /// Ids that name nothing are passed over, since another tab may just have deleted an alert.
+    pub fn mark_read(&mut self, ids: &[EntryId]) {
+        let ids: HashSet<_> = ids.iter().map(|it| (it.id, it.enrolment)).collect();
+        let is_named = |(_, enrolment, id): &&Identity| {
+            ids.contains(&(*id, Some(*enrolment))) || ids.contains(&(*id, None))
+        };
+        self.read.extend(self.alerts.keys().filter(is_named));
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &(Alert, u64)> {
         self.alerts.values()
     }
@@ -215,7 +131,7 @@ impl Inbox {
         let deleted = self
             .deleted
             .iter()
-            .map(|(identity, it)| (*identity, Version::of_deleted(it)));
+            .map(|(identity, it)| (*identity, Version::of_deleted(it.revision)));
         deleted.chain(held.map(|(it, _)| (it.identity(), Version::of(it))))
     }
 
@@ -238,10 +154,10 @@ impl Inbox {
 
     /// The same person's same alert, under another entry of the roster. Only the member has said that
     /// both are hers, and each entry may have a text of its own, so that must agree too.
-    pub fn original_of(&self, member: &Member, copy: &Alert) -> Option<&Alert> {
-        let hers = member.people.of_same_person(copy.enrolment);
+    pub fn original_of(&self, people: &People, copy: &Alert) -> Option<&Alert> {
+        let hers = people.of_same_person(copy.enrolment);
         let mut held = hers.filter_map(|number| self.get(&(copy.organizer, number, copy.id)));
-        held.find(|it| it.text == copy.text)
+        held.find(|it| it.text == copy.text && (self.is_blocked(copy) || !self.is_blocked(it)))
     }
 
     /// The notice with a person's name may come after her first alerts.
@@ -255,14 +171,14 @@ impl Inbox {
     /// Deletes the alerts that `chosen` picks by what they are and when they came, and counts them.
     /// What they correct goes too, or it would pass for right again, even if it has yet to come.
     /// What came for her other entry stays, marked as corrected, since that may be someone else's after all.
-    pub fn delete(&mut self, member: &Member, chosen: &dyn Fn(&Alert, u64) -> bool) -> usize {
+    pub fn delete(&mut self, people: &People, chosen: &dyn Fn(&Alert, u64) -> bool) -> usize {
         let picked = self.iter().filter(|(alert, got_ms)| chosen(alert, *got_ms));
         let named = Vec::from_iter(picked.map(|(alert, _)| alert.identity()));
         if named.is_empty() {
             return 0;
         }
         let held = std::mem::take(&mut self.copies).into_iter().map(|it| {
-            let original = self.original_of(member, &it.0).map(Alert::identity);
+            let original = self.original_of(people, &it.0).map(Alert::identity);
             (it, original)
         });
         let copies = Vec::from_iter(held);
@@ -270,12 +186,14 @@ impl Inbox {
         while let Some(identity) = picked.pop() {
             if let Some((alert, got_ms)) = self.alerts.remove(&identity) {
                 (alert.mentions()).for_each(|it| _ = self.mentions.remove(&it));
+                self.origins.remove(&(alert.origin(), identity));
+                self.repeats.remove(&identity);
                 self.undated.remove(&identity);
                 let goes = |it: &&Alert| {
-                    is_same_entry(member, it.enrolment, alert.enrolment)
+                    is_same_entry(people, it.enrolment, alert.enrolment)
                         || !it.is_version_before(alert.id, alert.revision)
                 };
-                picked.extend((self.corrected(member, &alert).filter(goes)).map(Alert::identity));
+                picked.extend((self.corrected(people, &alert).filter(goes)).map(Alert::identity));
                 let original = (alert.corrects.into_iter().chain(alert.outranked()))
                     .map(|id| (alert.organizer, alert.enrolment, id));
                 let to_come = original.filter(|it| !self.alerts.contains_key(it));
@@ -299,35 +217,46 @@ impl Inbox {
         let count = before - self.alerts.len();
         for (copy, got_ms) in orphans {
             let revision = copy.revision;
-            let is_marked = self.deleted_after(member, &copy).next().is_some();
-            match is_marked && !self.is_outdated(member, &copy) {
+            let is_marked = self.deleted_after(people, &copy).next().is_some();
+            match is_marked && !self.is_outdated(people, &copy) {
                 true => self.add(copy, got_ms),
                 false => (self.deleted).push((copy.identity(), Deleted { got_ms, revision })),
             }
         }
+        let copies = BTreeSet::from_iter(self.copies.iter().map(|it| it.0.identity()));
+        for marked in [&mut self.blocked, &mut self.read] {
+            marked.retain(|it| self.alerts.contains_key(it) || copies.contains(it));
+        }
         // A correction that came for both entries takes the originals of both.
-        let outdated = outdating.iter().flat_map(|it| self.corrected(member, it));
-        let outdated = outdated.filter(|it| self.is_outdated(member, it));
+        let outdated = outdating.iter().flat_map(|it| self.corrected(people, it));
+        let outdated = outdated.filter(|it| self.is_outdated(people, it));
         let outdated = BTreeSet::from_iter(outdated.map(Alert::identity));
         match outdated.is_empty() {
             true => count,
-            false => count + self.delete(member, &|it, _| outdated.contains(&it.identity())),
+            false => count + self.delete(people, &|it, _| outdated.contains(&it.identity())),
         }
     }
 
+    /// Whether she has deleted it, under any enrolment of hers.
+    pub fn has_deleted(&self, people: &People, alert: &Alert) -> bool {
+        let is_deleted =
+            |hers| (self.deleted.iter()).any(|it| it.0 == (alert.organizer, hers, alert.id));
+        people.of_same_person(alert.enrolment).any(is_deleted)
+    }
+
     /// Whether she has deleted a later version that came for the same entry of the roster.
-    pub fn is_outdated(&self, member: &Member, alert: &Alert) -> bool {
-        (self.deleted_after(member, alert)).any(|it| is_same_entry(member, it.1, alert.enrolment))
+    pub fn is_outdated(&self, people: &People, alert: &Alert) -> bool {
+        (self.deleted_after(people, alert)).any(|it| is_same_entry(people, it.1, alert.enrolment))
     }
 
     /// The later versions that she has deleted, without which this one would pass for right.
-    fn deleted_after(&self, member: &Member, alert: &Alert) -> impl Iterator<Item = Identity> {
+    fn deleted_after(&self, people: &People, alert: &Alert) -> impl Iterator<Item = Identity> {
         let later = self
             .deleted
             .iter()
             .filter(|((organizer, enrolment, id), it)| {
                 alert.is_version_before(*id, it.revision)
-                    && member.is_same_reader((*organizer, *enrolment), alert.reader())
+                    && is_same_reader(people, (*organizer, *enrolment), alert.reader())
             });
         later.map(|it| it.0)
     }
@@ -337,15 +266,15 @@ impl Inbox {
     }
 
     /// `is_ahead` is whether any page before the alert's is still to be read.
-    pub fn entry(&self, member: &Member, alert: &Alert, is_ahead: bool, now_ms: u64) -> InboxEntry {
-        let earlier = Vec::from_iter(self.corrected(member, alert));
+    pub fn entry(&self, people: &People, alert: &Alert, is_ahead: bool, now_ms: u64) -> InboxEntry {
+        let earlier = Vec::from_iter(self.corrected(people, alert));
         let original_sent_ms = earlier.iter().map(|it| it.sent_ms).max();
         let lacks_original = alert.corrects.is_some() && original_sent_ms.is_none();
         let deleted = || {
             // Only what came for her other entry outlasts its correction.
-            let mut hers = member.people.of_same_person(alert.enrolment);
-            hers.find(|it| !is_same_entry(member, *it, alert.enrolment))?;
-            self.deleted_after(member, alert).last().map(|it| it.2)
+            let mut hers = people.of_same_person(alert.enrolment);
+            hers.find(|it| !is_same_entry(people, *it, alert.enrolment))?;
+            self.deleted_after(people, alert).last().map(|it| it.2)
         };
         InboxEntry {
             alert: Alert {
@@ -354,33 +283,50 @@ impl Inbox {
                 ..alert.clone()
             },
             expired: alert.expires_ms.is_some_and(|ms| ms <= now_ms),
-            corrected_by: (self.corrections(member, alert).last().map(|it| it.id)).or_else(deleted),
+            corrected_by: (self.corrections(people, alert).last().map(|it| it.id)).or_else(deleted),
             original_sent_ms,
             lacks_original,
             original_may_follow: lacks_original && is_ahead,
-            shared: member.people.has_others(alert.organizer, alert.enrolment),
+            shared: people.has_others(alert.organizer, alert.enrolment),
+            owner: (people.owner(alert.enrolment)).unwrap_or(NO_ENROLMENT),
+            also_from: Vec::from_iter(self.folded_into(people, alert).map(|it| AlsoFrom {
+                organizer: it.organizer,
+                organizer_name: it.organizer_name.clone(),
+            })),
+            repeat: self.is_repeat(alert),
         }
+    }
+
+    /// Whether `alert` corrects one that came for the same entry of the roster, and was not blocked.
+    pub fn corrects_what_she_has(&self, people: &People, alert: &Alert) -> bool {
+        let is_hers = |it: &Alert| {
+            it.organizer == alert.organizer
+                && is_same_entry(people, it.enrolment, alert.enrolment)
+                && !self.is_blocked(it)
+        };
+        let has_copy = |id| (self.copies.iter()).any(|(it, _)| it.id == id && is_hers(it));
+        (self.corrected(people, alert)).any(|it| is_hers(it) || has_copy(it.id))
     }
 
     /// The alerts in the inbox that `alert` corrects.
     pub fn corrected<'a>(
         &'a self,
-        member: &Member,
+        people: &People,
         alert: &'a Alert,
     ) -> impl Iterator<Item = &'a Alert> + use<'a> {
-        let thread = self.thread(member, alert);
+        let thread = self.thread(people, alert);
         (thread.versions.clone().into_iter()).filter(move |it| thread.is_before(it, alert))
     }
 
     /// The alerts in the inbox that correct `alert`, the latest last.
-    pub fn corrections(&self, member: &Member, alert: &Alert) -> Vec<&Alert> {
-        let thread = self.thread(member, alert);
+    pub fn corrections(&self, people: &People, alert: &Alert) -> Vec<&Alert> {
+        let thread = self.thread(people, alert);
         let versions = thread.versions.iter().copied();
         versions.filter(|it| thread.is_before(alert, it)).collect()
     }
 
     /// A correction may name the thread's first alert or any later one.
-    fn thread(&self, member: &Member, alert: &Alert) -> Thread<'_> {
+    fn thread(&self, people: &People, alert: &Alert) -> Thread<'_> {
         let mut ids = Vec::from_iter(alert.mentions().map(|(id, _)| id));
         let (mut seen, mut thread) = (BTreeSet::new(), BTreeMap::new());
         while let Some(id) = ids.pop() {
@@ -390,7 +336,7 @@ impl Inbox {
             let from = (id, (alert.organizer, NO_ENROLMENT, AlertId(0)));
             for (_, identity) in self.mentions.range(from..).take_while(|it| it.0 == id) {
                 if let Some((other, _)) = self.alerts.get(identity)
-                    && member.is_same_reader(alert.reader(), other.reader())
+                    && is_same_reader(people, alert.reader(), other.reader())
                 {
                     ids.extend(other.mentions().map(|(id, _)| id));
                     thread.insert(identity, other);

@@ -5,17 +5,18 @@ use std::collections::BTreeSet;
 
 use ed25519_dalek::VerifyingKey;
 use lantern_notification::{
-    Columns, Contact, Content, Era, Invitation, Leave, MemberKey, Notice, Pair, Reply, Verified,
+    Columns, Contact, Era, Invitation, Leave, MemberKey, Notice, Pair, Reply, Verified,
 };
-use lantern_protocol::{Bucket, ChannelKey, Directory, Hash, OrganizerId, PageNumber};
+use lantern_protocol::{
+    Bucket, ChannelKey, Directories, Directory, Hash, OrganizerId, PageNumber, Shard,
+};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::Blocks;
+use super::alert::{Alert, NO_ENROLMENT};
 use super::enrolment::{Enrolment, EnrolmentState, EnrolmentStatus};
-use super::inbox::{Alert, NO_ENROLMENT};
 use super::people::{Outlook, People, Who};
-use super::repeats::Shown;
+use super::repeats::{Shown, admit};
 use super::window::{Devices, Window};
 use crate::chain::{Followed, VerifiedPage};
 use crate::error::Error;
@@ -27,13 +28,15 @@ pub struct Member {
     last_number: u32,
     pub(crate) enrolments: Vec<Enrolment>,
     pub(crate) left: Vec<Left>,
+    /// The invitations whose replies were posted or accepted. Once she has left, none can enrol her again.
+    spent: Vec<Hash>,
     pub(crate) people: People,
     /// Rebuilt from the inbox.
     #[serde(skip)]
     pub(crate) shown: Shown,
-    /// The organizers whose agents have said that they read joint leave codes. It has a row of its own.
+    /// The enrolments that she has [put aside](Member::renewed_by). They have a row of their own.
     #[serde(skip)]
-    pub(crate) joint_readers: BTreeSet<OrganizerId>,
+    pub(crate) spares: BTreeSet<u32>,
 }
 
 /// What came of taking an invitation.
@@ -54,6 +57,8 @@ pub struct Left {
     pub person: Option<String>,
     /// With this the organizer marks the person as opted out. Enrolments that ended together share one.
     pub code: String,
+    /// Its number. Zero if that was not recorded.
+    pub enrolment: u32,
 }
 
 pub(crate) enum Found {
@@ -93,14 +98,20 @@ impl Member {
             last_number: NO_ENROLMENT,
             enrolments: Vec::new(),
             left: Vec::new(),
+            spent: Vec::new(),
             people: People::default(),
             shown: Shown::new(),
-            joint_readers: BTreeSet::new(),
+            spares: BTreeSet::new(),
         }
     }
 
     pub fn bucket(&self, directory: &Directory) -> Bucket {
         directory.settings.bucket_of(&self.key.public())
+    }
+
+    pub(super) fn shard(&self, directories: &Directories) -> Shard {
+        let latest = directories.latest();
+        (latest.settings.shard_of(self.bucket(latest))).expect("a member's bucket exists")
     }
 
     /// Once for each enrolment.
@@ -144,8 +155,10 @@ impl Member {
         }
         if let Some((number, reply)) = self.answer_to(invitation) {
             self.people.note_id(number, invitation.person());
+            self.spares.remove(&number);
             return Ok(reply);
         }
+        self.check_unspent(invitation)?;
         let id = invitation.organizer();
         let entry = directory.organizer(id);
         let device = entry.and_then(|entry| VerifyingKey::from_bytes(&entry.card.signing.0).ok());
@@ -162,6 +175,23 @@ impl Member {
         self.people.identify(self.last_number, who);
         self.people.note_id(self.last_number, invitation.person());
         Ok(reply)
+    }
+
+    pub(super) fn note_posted(&mut self, invitation: &Invitation) {
+        self.note_spent(hash(invitation));
+    }
+
+    fn note_spent(&mut self, hash: Hash) {
+        if !self.spent.contains(&hash) {
+            self.spent.push(hash);
+        }
+    }
+
+    pub(crate) fn check_unspent(&self, invitation: &Invitation) -> Result<(), Error> {
+        match self.spent.contains(&hash(invitation)) && self.answer_to(invitation).is_none() {
+            true => Err(Error::SpentInvitation),
+            false => Ok(()),
+        }
     }
 
     /// The people of whom the member must say whether the invitation is for one, each by her latest
@@ -219,48 +249,40 @@ impl Member {
         })
     }
 
-    /// Erases the secrets of all enrolments with the organizer, or of those for the same entry of her roster
-    /// as one. Another entry stays even if it is said to be the same person's, since that may be wrong.
-    pub(crate) fn leave(&mut self, id: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        match only {
-            Some(enrolment) => self.check_held(id, Who::SameAs { enrolment })?,
-            None => _ = self.with(id).next().ok_or(Error::NotJoined(id))?,
-        }
-        let is_hers = |it: &u32| only.is_none_or(|hers| self.people.may_be_same_entry(hers, *it));
-        let numbers = Vec::from_iter(self.with(id).map(|it| it.number).filter(is_hers));
-        Ok(self.end(id, &numbers))
-    }
-
     pub(crate) fn end(&mut self, id: OrganizerId, numbers: &[u32]) -> Vec<Left> {
-        let chosen = |it: &mut Enrolment| numbers.contains(&it.number);
-        let ended = Vec::from_iter(self.enrolments.extract_if(.., chosen));
-        let before = self.left.len();
-        let most = match self.joint_readers.contains(&id) {
-            true => Leave::MOST_ENROLMENTS,
-            false => 1,
-        };
-        for ended in ended.chunks(most) {
+        let (ended, before) = (self.erase(|it| numbers.contains(&it)), self.left.len());
+        for ended in ended.chunks(Leave::MOST_ENROLMENTS) {
             let pairs = Vec::from_iter(ended.iter().map(|it| it.contact.pair()));
             let code = Leave::of_all(&self.key, &pairs).to_string();
             self.left.extend(ended.iter().map(|it| Left {
                 organizer: id,
                 code: code.clone(),
                 person: self.people.name(it.number),
+                enrolment: it.number,
             }));
         }
         self.left[before..].to_vec()
     }
 
+    pub(super) fn erase(&mut self, chosen: impl Fn(u32) -> bool) -> Vec<Enrolment> {
+        let erased = Vec::from_iter(self.enrolments.extract_if(.., |it| chosen(it.number)));
+        for it in &erased {
+            if let Some(answer) = &it.answer
+                && self.people.was_accepted(it.number)
+            {
+                self.note_spent(answer.0);
+            }
+        }
+        erased
+    }
+
     /// Those who have left, and have not been enrolled again.
     pub(super) fn leavers(&self) -> impl Iterator<Item = &Left> {
-        let people = &self.people;
-        let is_gone = move |number: u32| {
-            let is_later = |it| it > number && people.state(it) != EnrolmentState::Waiting;
-            self.enrolments.iter().all(|it| it.number != number)
-                && !people.of_same_entry(number).any(is_later)
-        };
-        // A code does not say which enrolment it ended, so any with her organizer counts.
-        (self.left.iter()).filter(move |it| people.with(it.organizer).any(is_gone))
+        self.left.iter().filter(|left| {
+            let is_back = |it| it > left.enrolment && self.people.was_accepted(it);
+            left.enrolment != NO_ENROLMENT
+                && !self.people.of_same_entry(left.enrolment).any(is_back)
+        })
     }
 
     pub(crate) fn with(&self, id: OrganizerId) -> impl Iterator<Item = &Enrolment> + Clone {
@@ -281,7 +303,7 @@ impl Member {
         (self.hers(enrolment)).filter(|it| self.people.state(it.number) == EnrolmentState::Enrolled)
     }
 
-    /// Whether it gets no alerts and needs no warning, because another of the same person's serves her.
+    /// Whether it gets no alerts and needs no warning, because another of the same person's says how she stands.
     pub(super) fn is_superseded(&self, enrolment: &Enrolment) -> bool {
         let (number, people) = (enrolment.number, &self.people);
         // The newer pair's own notice is on its way, and until then the organizer counts as waiting.
@@ -292,7 +314,10 @@ impl Member {
             EnrolmentState::Enrolled | EnrolmentState::Unconfirmed | EnrolmentState::Unknown => {
                 false
             }
-            EnrolmentState::Waiting => self.reaching(enrolment).any(|it| it.number > number),
+            EnrolmentState::Waiting => self.hers(enrolment).any(|it| match it.number > number {
+                true => people.was_accepted(it.number),
+                false => it.number < number && self.spares.contains(&number),
+            }),
             EnrolmentState::Removed | EnrolmentState::Replaced => {
                 self.reaching(enrolment).next().is_some()
                     || (people.is_renewed(number) && self.hers(enrolment).any(awaits))
@@ -317,38 +342,22 @@ impl Member {
             person: serving.and_then(name).or_else(|| name(enrolment)),
             state: self.people.standing(number, Outlook::default()),
             same_as: first.filter(|it| *it != number),
+            renewal: self.people.of_same_entry(number).any(|it| it < number),
             may_be: may_be.map(|it| it.number),
-            blocked: enrolment.is_blocked(),
+            blocked: enrolment.blocked,
         }
     }
 
-    /// Whether two alerts, by their organizers and enrolments, came for one person.
-    pub(super) fn is_same_reader(
-        &self,
-        one: (OrganizerId, u32),
-        other: (OrganizerId, u32),
-    ) -> bool {
-        one.0 == other.0
-            && ([one.1, other.1].contains(&NO_ENROLMENT)
-                || self.people.is_same_person(one.1, other.1))
+    /// For the person who has taken the invitation. Returns whether she had a block.
+    pub(super) fn lift_block(&mut self, invitation: &Invitation) -> bool {
+        let invited = self.invited(invitation);
+        let is_hers = |number| invited.is_some_and(|it| self.people.is_same_person(it, number));
+        let blocked = (self.enrolments.iter_mut()).filter(|it| it.blocked && is_hers(it.number));
+        blocked.map(|it| it.blocked = false).count() > 0
     }
 
-    /// Changes the blocks of each enrolment with the organizer, or of those for the same person as one.
-    pub(super) fn change_blocks(
-        &mut self,
-        id: OrganizerId,
-        only: Option<u32>,
-        change: impl Fn(&mut Blocks),
-    ) -> Result<(), Error> {
-        self.with(id).next().ok_or(Error::NotJoined(id))?;
-        only.map_or(Ok(()), |enrolment| {
-            self.check_held(id, Who::SameAs { enrolment })
-        })?;
-        let is_hers = |number| only.is_none_or(|hers| self.people.is_same_person(hers, number));
-        let enrolments = self.enrolments.iter_mut();
-        (enrolments.filter(|it| it.organizer == id && is_hers(it.number)))
-            .for_each(|it| change(&mut it.blocks));
-        Ok(())
+    pub(super) fn is_blocked(&self, number: u32) -> bool {
+        (self.enrolments.iter()).any(|it| it.number == number && it.blocked)
     }
 
     /// Returns the alerts that the window's newest page completes, except those returned before.
@@ -417,8 +426,9 @@ impl Member {
                     let last = (others.clone())
                         .find(|it| it.time_ms() == published_ms && published_ms != page_ms);
                     let last = last.map_or(number, |it| it.header().number);
-                    let alert = Alert::new(to, self.people.name(to.number), name, verified, last);
-                    found.extend(self.admit(alert).map(Found::Alert));
+                    let person = self.people.name(to.number);
+                    let alert = Alert::new(to, person, (name, devices), verified, last);
+                    found.extend(admit(&mut self.shown, &self.people, alert).map(Found::Alert));
                 }
             }
         }
@@ -450,7 +460,7 @@ impl Member {
         let sent_ms = content.sent_ms.min(verified.published_ms());
         let to = &mut self.enrolments[index];
         to.mark_key = (content.standing.and_then(|it| it.mark_key)).or(to.mark_key);
-        let (organizer, number, is_blocked) = (to.organizer, to.number, to.is_blocked());
+        let (organizer, number, is_blocked) = (to.organizer, to.number, to.blocked);
         let changed = |news| Found::Standing {
             organizer,
             organizer_name: organizer_name.into(),
@@ -462,9 +472,6 @@ impl Member {
                 .note_alert(number, sent_ms)
                 .then(|| changed(None));
         };
-        if content.kind == Content::READS_JOINT_LEAVES {
-            self.joint_readers.insert(organizer);
-        }
         let mut before = self.shown_standings(organizer);
         // An alert may have come first, and the member still waits to hear that she is enrolled.
         if notice == Notice::Enrolled && !self.people.is_welcomed(number) {

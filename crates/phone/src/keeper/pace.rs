@@ -1,18 +1,16 @@
-//! The member's word on each pace, and all else of her choosing that the reader goes by.
+//! The member's word on each pace.
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Directory, OrganizerId, PaceFor, Shard, SignedDirectory, costs};
-use lantern_subscription::{ReadingTerms, SLOTS};
+use lantern_protocol::{Directories, Directory, OrganizerId, Shard, SignedDirectory, costs};
+use lantern_subscription::ReadingTerms;
+pub use lantern_subscription::encrypted::Cost as EncryptedTerms;
 use serde::Serialize;
 
-use super::event::Event;
-use super::record::Gap;
-use super::state::{State, shard_of};
-use crate::clock::Moment;
-use crate::consent::{self, Choice, Shown, Way};
+use super::member::Member;
+use super::owed::Owed;
+use crate::consent::{self, Choice, Consent, Shown, VOUCHING, Way};
 use crate::error::Error;
-use crate::report::Choices;
 
 /// How the phone reads, and what the member has yet to say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -23,7 +21,10 @@ pub struct PaceStatus {
     /// One that the phone has yet to read at, and that she has not agreed to. Put it before her,
     /// and give her answer to `agree`.
     pub question: Option<Pace>,
-    /// At the whole pace, an earlier light one whose pages the phone may still get by light reads.
+    /// One whose `choice` the phone has made for her, since that trusts no relay for privacy and her word
+    /// covers its data. Tell her. Nothing waits for an answer, but any ends the notice.
+    pub notice: Option<Pace>,
+    /// At the whole pace, an earlier light one whose pages the phone may still get by subscription.
     pub earlier: Option<Pace>,
 }
 
@@ -40,7 +41,9 @@ pub struct Pace {
     pub whole_bytes_a_day: u64,
     /// `None` at the whole pace.
     pub light: Option<LightTerms>,
-    /// This is the light pace, and the last run read from a cache, which cannot serve light reads.
+    /// With her present organizers. `None` at the whole pace.
+    pub encrypted: Option<EncryptedTerms>,
+    /// This is the light pace, and the last run read from a cache, which cannot answer a subscription.
     pub behind_cache: bool,
 }
 
@@ -63,166 +66,145 @@ impl PaceStatus {
     }
 }
 
-impl State {
+/// The federation's paces, as they bear on this phone at one moment.
+pub(crate) struct Paces<'a> {
+    pub(super) directories: &'a Directories,
+    pub(super) consent: &'a Consent,
+    pub(super) member: &'a Member,
+    pub(super) owed: &'a Owed,
+    pub(super) now_ms: u64,
+    /// The time up to which the phone has read.
+    pub(super) as_of_ms: u64,
+}
+
+impl Paces<'_> {
     /// With `joining`, as it will be once she follows that organizer too.
-    pub fn pace_status(&self, joining: Option<OrganizerId>, now: Moment) -> PaceStatus {
-        let next = consent::next_change(&self.directories, self.her_shard(), self.time_ms(now));
-        let in_force = self.version_at(now);
-        let earlier = (self.unread(now)).filter(|it| {
+    pub fn status(&self, joining: Option<OrganizerId>) -> PaceStatus {
+        let next = consent::next_change(self.directories, self.shard(), self.now_ms);
+        let in_force = self.in_force();
+        let earlier = (self.unread()).filter(|it| {
             in_force.layout.is_none()
                 && it.version < in_force.version
-                && self.way(it, now) == Some(Way::Subscription)
+                && self.way(it).is_some_and(Way::is_subscribed)
         });
-        let pace = |version| self.pace(version, joining, now);
+        let pace = |version| self.pace(version, joining);
         PaceStatus {
             now: pace(in_force),
             next: next.map(pace),
-            question: self.question(now).map(pace),
+            question: self.question().map(pace),
+            notice: self.notice().map(pace),
             earlier: earlier.last().map(pace),
         }
     }
 
-    /// Until a pace begins that she has not agreed to.
-    pub(super) fn decided_for_ms(&self, now: Moment) -> u64 {
-        let begins_ms = self.unanswered(now).map(|it| self.pace_begins_ms(it));
-        begins_ms.map_or(u64::MAX, |ms| ms.saturating_sub(self.time_ms(now)))
+    /// At the pace in force.
+    #[cfg(unix)]
+    pub fn has_agreed_to_subscribe(&self) -> bool {
+        let in_force = self.in_force();
+        let named = (self.consent).named_way_among(self.directories, in_force, in_force);
+        named.is_some_and(Way::is_subscribed)
     }
 
-    /// Each run asks, and asks again when the terms change or come into force.
-    pub fn pace_question(&mut self, now: Moment) -> Option<Event> {
-        let question = self.question(now).map(|it| self.pace(it, None, now));
-        let is_news = std::mem::replace(&mut self.run.asked, question) != question;
-        question.filter(|_| is_news).map(Event::PaceQuestion)
+    /// Until a pace begins that she has not agreed to.
+    pub(super) fn decided_for_ms(&self) -> u64 {
+        let begins_ms = self.unanswered().map(|it| self.pace_begins_ms(it));
+        begins_ms.map_or(u64::MAX, |ms| ms.saturating_sub(self.now_ms))
+    }
+
+    /// The question and the notice.
+    pub(super) fn to_tell(&self) -> [Option<Pace>; 2] {
+        [self.question(), self.notice()].map(|it| Some(self.pace(it?, None)))
+    }
+
+    pub(super) fn may_read_declined(&self) -> bool {
+        let way = |number| self.way(self.directories.version(number)?);
+        self.owed.declined_versions().any(|it| way(it).is_some())
+    }
+
+    fn notice(&self) -> Option<&SignedDirectory> {
+        let in_force = self.in_force();
+        [in_force].into_iter().chain(self.unread()).find(|it| {
+            let named = (self.consent).named_way_among(self.directories, it, in_force);
+            named.is_none() && self.way(it).is_some()
+        })
     }
 
     /// The pace in force comes first, since new alerts wait for that answer alone.
-    fn question(&self, now: Moment) -> Option<&SignedDirectory> {
-        let in_force = self.version_at(now);
-        let is_open = self.way(in_force, now).is_none();
-        is_open.then_some(in_force).or_else(|| self.unanswered(now))
+    fn question(&self) -> Option<&SignedDirectory> {
+        let in_force = self.in_force();
+        let is_open = self.way(in_force).is_none();
+        is_open.then_some(in_force).or_else(|| self.unanswered())
     }
 
-    fn unanswered(&self, now: Moment) -> Option<&SignedDirectory> {
-        self.unread(now).find(|it| self.way(it, now).is_none())
+    fn unanswered(&self) -> Option<&SignedDirectory> {
+        self.unread().find(|it| self.way(it).is_none())
     }
 
     /// The versions that pages which the phone has yet to read may name, oldest first.
-    fn unread(&self, now: Moment) -> impl Iterator<Item = &SignedDirectory> {
-        let read_ms = self.as_of_ms().unwrap_or(0).min(self.time_ms(now));
-        (self.declined_versions()).chain(self.directories.current_and_coming(read_ms))
+    fn unread(&self) -> impl Iterator<Item = &SignedDirectory> {
+        let read_ms = self.as_of_ms.min(self.now_ms);
+        (self.owed.versions(self.directories)).chain(self.directories.current_and_coming(read_ms))
     }
 
-    fn version_at(&self, now: Moment) -> &SignedDirectory {
-        self.directories.at_time(self.time_ms(now))
+    fn in_force(&self) -> &SignedDirectory {
+        self.directories.at_time(self.now_ms)
     }
 
-    pub(super) fn way(&self, version: &Directory, now: Moment) -> Option<Way> {
-        (self.consent).way_among(&self.directories, version, self.version_at(now))
+    fn way(&self, version: &Directory) -> Option<Way> {
+        (self.consent).way_among(self.directories, version, self.in_force())
     }
 
-    fn her_shard(&self) -> Shard {
-        shard_of(&self.member, &self.directories)
-    }
-
-    /// All that her word is about.
-    fn terms(&self, version: &Directory) -> Option<ReadingTerms> {
-        ReadingTerms::of(version, version, self.her_shard())
+    fn shard(&self) -> Shard {
+        self.member.shard(self.directories)
     }
 
     fn pace_begins_ms(&self, version: &SignedDirectory) -> u64 {
-        (version.settings).round_start_ms(consent::start(&self.directories, version, |it| {
-            self.terms(it)
-        }))
+        // All that her word is about.
+        let terms = |it: &Directory| ReadingTerms::of(it, it, self.shard());
+        (version.settings).round_start_ms(consent::start(self.directories, version, terms))
     }
 
-    fn pace(&self, version: &SignedDirectory, joining: Option<OrganizerId>, now: Moment) -> Pace {
+    fn pace(&self, version: &SignedDirectory, joining: Option<OrganizerId>) -> Pace {
         let (settings, from_ms) = (&version.settings, self.pace_begins_ms(version));
         let organizers = self.member.enrolments.iter().map(|it| it.organizer);
-        let subscriptions = BTreeSet::from_iter(organizers.chain(joining))
-            .len()
-            .div_ceil(SLOTS);
-        let shard =
-            (settings.shard_of(self.bucket())).filter(|_| settings.pace_for == PaceFor::Light);
-        let choice = |way| match (settings.pace_for, way) {
-            (PaceFor::Whole, _) => Choice::WholePace,
-            (PaceFor::Light, Way::Subscription) => Choice::LightReads,
-            (PaceFor::Light, Way::Whole) => Choice::WholeReads,
-        };
-        let holders = consent::holders(version, self.version_at(now));
+        let organizers = BTreeSet::from_iter(organizers.chain(joining)).len();
+        let light_bytes = Choice::LightReads.bytes_a_day(version, organizers);
+        let shard = self.shard();
+        let holders = consent::holders(version, self.in_force());
         Pace {
             from_ms,
-            has_begun: from_ms <= self.time_ms(now),
-            has_ended: version.version < self.version_at(now).version
-                && from_ms != self.pace_begins_ms(self.version_at(now)),
-            choice: self.way(version, now).map(choice),
+            has_begun: from_ms <= self.now_ms,
+            has_ended: version.version < self.in_force().version
+                && from_ms != self.pace_begins_ms(self.in_force()),
+            choice: self.way(version).map(|it| Choice::of(it, version)),
             whole_bytes_a_day: costs::whole_bytes_a_day(settings) as u64,
-            light: shard.map(|shard| LightTerms {
-                bytes_a_day: costs::phone_bytes_a_day(settings) as u64
-                    * subscriptions.max(1) as u64,
+            light: light_bytes.map(|bytes_a_day| LightTerms {
+                bytes_a_day,
                 colluders: holders.colluders(shard) as u32,
                 replicas: holders.replicas(shard).len() as u32,
                 relays: holders.relays.len() as u32,
             }),
-            behind_cache: self.consent.behind_cache && shard.is_some(),
+            encrypted: EncryptedTerms::of(version, organizers)
+                .filter(|_| holders.colluders(shard) >= VOUCHING),
+            behind_cache: self.consent.behind_cache && version.layout.is_some(),
         }
     }
 
-    /// Her answer is for one pace that [`State::pace_status`] shows, and for no change that lies behind it.
-    pub fn answer(&mut self, choice: Choice, now: Moment) -> Result<(), Error> {
-        let (directories, in_force, shard) =
-            (&self.directories, self.version_at(now), self.her_shard());
-        let next = consent::next_change(directories, shard, self.time_ms(now));
-        let shown = [self.question(now), Some(in_force), next];
+    /// Her answer is for one pace that [`Paces::status`] shows, and for no change that lies behind it.
+    pub(super) fn answered(&self, choice: Choice) -> Result<Consent, Error> {
+        let (directories, in_force, shard) = (self.directories, self.in_force(), self.shard());
+        let next = consent::next_change(directories, shard, self.now_ms);
+        let shown = [self.question(), self.notice(), Some(in_force), next];
         let others = directories.current_and_coming(0).rev();
         let about = (shown.into_iter().flatten().chain(others))
             .find(|it| it.layout.is_none() == (choice == Choice::WholePace))
-            .or((choice == Choice::WholeReads).then_some(in_force))
+            .or(matches!(choice, Choice::WholeReads | Choice::EncryptedReads).then_some(in_force))
             .ok_or(Error::NoSuchPace)?;
         let shown = Shown {
             about,
             in_force,
             shard,
         };
-        self.consent = self.consent.with(choice, directories, shown);
-        Ok(())
-    }
-
-    /// An organizer whom she has left keeps her slot until the run ends, so that the moment does not show.
-    pub(super) fn choices(&self) -> Choices {
-        let mut followed = self.run.choices.followed.clone();
-        followed.extend(self.member.followed(self.directories.latest()));
-        followed.sort();
-        followed.dedup();
-        let consent = self.consent;
-        Choices { followed, consent }
-    }
-
-    /// Call it between a change by the member and the next report. If the reader must read otherwise,
-    /// its reports are dropped from here on, and [`State::go_back`] has another begin at the cursor.
-    pub fn heed_choices(&mut self) {
-        let (directories, told) = (&self.directories, &self.run.choices);
-        let planned = directories.current_and_coming(self.progress.as_of_ms.unwrap_or(0));
-        let lacks_slot =
-            (self.member.followed(directories.latest())).any(|it| !told.followed.contains(&it));
-        let differs = |version: &Directory| {
-            let way = self.consent.way(directories, version);
-            way != told.consent.way(directories, version)
-                || self.consent.trusts(version) != told.consent.trusts(version)
-                || (lacks_slot && way == Some(Way::Subscription))
-        };
-        if (lacks_slot || told.consent != self.consent)
-            && !self.is_between_readers()
-            && planned
-                .chain(self.declined_versions())
-                .any(|it| differs(it))
-        {
-            // In a backlog the keeper lags by as much as it has found.
-            self.run.hides_place |= lacks_slot && !self.run.level && self.run.newest_ms.is_some();
-            self.run.gap = Some(Gap::Found);
-        }
-    }
-
-    pub(super) fn is_between_readers(&self) -> bool {
-        matches!(self.run.gap, Some(Gap::Found | Gap::Asked))
+        Ok(self.consent.with(choice, directories, shown))
     }
 }

@@ -43,11 +43,6 @@ impl People {
         self.0.push_mut(Entry::new(number, organizer, person))
     }
 
-    /// Every enrolment that the phone has had with the organizer.
-    pub fn with(&self, organizer: OrganizerId) -> impl Iterator<Item = u32> {
-        (self.0.iter().filter(move |it| it.organizer == organizer)).map(|it| it.number)
-    }
-
     /// The first enrolment for that entry of the organizer's roster.
     pub fn with_id(&self, organizer: OrganizerId, id: PersonId) -> Option<u32> {
         let hers = (self.0.iter()).find(|it| (it.organizer, it.id) == (organizer, Some(id)));
@@ -184,6 +179,34 @@ impl People {
         })
     }
 
+    /// The first enrolment on this phone that is for the same person, with any organizer. The member is not
+    /// asked who is who across organizers, so there it goes by a name that no two people of one organizer have.
+    pub fn owner(&self, number: u32) -> Option<u32> {
+        let name = self.name(number);
+        let named = (self.0.iter()).filter(|it| name.is_some() && self.name(it.number) == name);
+        let named = Vec::from_iter(named);
+        let are_two = |one: &Entry, other: &Entry| {
+            one.organizer == other.organizer && one.person != other.person
+        };
+        let has_namesakes = (named.iter()).any(|one| named.iter().any(|it| are_two(one, it)));
+        let by_name = (named.first().filter(|_| !has_namesakes)).map(|it| it.number);
+        let by_entry =
+            || (self.of_same_person(number)).find(|it| self.may_be_same_entry(number, *it));
+        by_name.or_else(by_entry)
+    }
+
+    /// Whether the phone has or had more than one person. Someone whom no organizer has named yet counts
+    /// only beside others with the same organizer.
+    pub fn is_shared(&self) -> bool {
+        let owners = Vec::from_iter((self.0.iter()).map(|it| {
+            let is_named = self.name(it.number).is_some();
+            (self.owner(it.number), it.organizer, is_named)
+        }));
+        (owners.iter()).any(|one| {
+            (owners.iter()).any(|it| one.0 != it.0 && (one.1 == it.1 || (one.2 && it.2)))
+        })
+    }
+
     /// The enrolments that are for the same entry of the roster, this one included.
     pub fn of_same_entry(&self, number: u32) -> impl Iterator<Item = u32> {
         self.all(number, Entry::is_same_entry).map(|it| it.number)
@@ -211,6 +234,11 @@ impl People {
             }
             _ => Replaced,
         }
+    }
+
+    /// Whether anything has come under this enrolment, even its end.
+    pub fn was_accepted(&self, number: u32) -> bool {
+        self.state(number) != EnrolmentState::Waiting
     }
 
     /// Whether the organizer has said that a newer enrolment on this phone took this one's place.

@@ -7,7 +7,7 @@ use jiff::civil;
 use lantern_notification::Kind;
 use serde::{Deserialize, Serialize};
 
-use super::inbox::Alert;
+use super::alert::Alert;
 use crate::clock::Zone;
 use crate::error::Error;
 

@@ -1,18 +1,19 @@
 //! How far a phone has read, in this run and in all.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use lantern_protocol::{OrganizerId, PageNumber};
+use lantern_protocol::PageNumber;
 use serde::{Deserialize, Serialize};
 
 use super::erasure::Erasure;
+use super::handed::Handed;
 use super::owed::Owed;
-use super::pace::Pace;
+use super::time::{CLOCK_TOLERANCE_MS, Heard};
+use super::told::Told;
 use super::unsearched::Unsearched;
 use super::window::Preview;
 use crate::chain::Cursor;
 use crate::clock::{Moment, Zone};
+use crate::reader::audits::Audits;
 use crate::report::Choices;
 
 /// What lasts for one run and is never stored.
@@ -26,6 +27,8 @@ pub(super) struct Run {
     pub level: bool,
     pub has_moved: bool,
     pub gap: Option<Gap>,
+    /// The reader that has been asked for begins past the cursor, so another must follow it.
+    pub is_asked_too_late: bool,
     /// Whether the next reader must not show where the keeper stood.
     pub hides_place: bool,
     /// What the reader began with.
@@ -33,29 +36,18 @@ pub(super) struct Run {
     pub heard: Moment,
     /// The least lead of uptime over the time of the cursor's page, and the uptime then.
     pub gained: Option<(i64, u64)>,
-    /// Whether the reader has told it the time.
-    pub has_time: bool,
-    /// The time by a source's clock at that moment.
-    pub dated: Option<(u64, Moment)>,
-    /// The time of the newest page that has come, in order or not.
-    pub newest_ms: Option<u64>,
+    pub time: Heard,
     /// One past the highest page that has come, and its time.
     pub furthest: Option<(PageNumber, u64)>,
     /// After a crash, the app may have been told of pages before this one and this moment.
     pub told_until: Option<(PageNumber, Moment)>,
-    /// The versions of the directory, in force and latest, by which `revoked` are so.
-    pub versions: (u32, u32),
-    pub revoked: Vec<OrganizerId>,
-    /// Whether this run has told the app of those.
-    pub told_revoked: bool,
-    /// Those whose alerts the app has been told that it cannot open.
-    pub unreadable: Vec<OrganizerId>,
-    /// Those whose computers the app has been told are off.
-    pub off: BTreeSet<OrganizerId>,
-    /// What the app was last asked about.
-    pub asked: Option<Pace>,
-    /// The app has been told that the storage fails.
-    pub told_unstored: bool,
+    pub told: Told,
+}
+
+impl Run {
+    pub fn is_between_readers(&self) -> bool {
+        matches!(self.gap, Some(Gap::Found | Gap::Asked))
+    }
 }
 
 /// How far a run has got in replacing a reader whose reports were dropped, or that lacks a choice of hers.
@@ -88,33 +80,29 @@ pub(crate) struct Record {
     pub repairs: u32,
     /// Both copies were damaged in the same place, so alerts from earlier days may be gone.
     pub damaged: bool,
-    /// The app has been told of no page from this one on. It has a row of its own.
+    /// The app has been told of no page from this one on. This and the rest have rows of their own.
     #[serde(skip)]
     pub told_before: PageNumber,
-    /// So has this.
     #[serde(skip)]
     pub unsearched: Option<Unsearched>,
-    /// And this.
     #[serde(skip)]
     pub erasure: Erasure,
-    /// And the record format of a version that could not be read, or else 0.
+    /// The record format of a version that could not be read, or else 0.
     #[serde(skip)]
     pub needed_format: u8,
-    /// And how many runs have lately ended with pages ahead of a cursor that had not moved.
+    /// How many runs have lately ended with pages ahead of a cursor that had not moved.
     #[serde(skip)]
     pub stuck_runs: u8,
-    /// And this.
     #[serde(skip)]
     pub owed: Owed,
-    /// And the first version of the directory that no relay has been seen to have.
     #[serde(skip)]
-    pub unconfirmed: Option<u32>,
-    /// And whether relays have another in the place of one that cannot give way, since it changed a key.
-    #[serde(skip)]
-    pub is_disputed: bool,
-    /// And the earliest that the phone can have been set up, by the relays to which it posted in that boot.
+    pub handed: Handed,
+    /// The earliest that the phone can have been set up, by a server that answered it in that boot.
     #[serde(skip)]
     pub created_by_relays_ms: Option<u64>,
+    /// As the reader last reported them.
+    #[serde(skip)]
+    pub audits: Audits,
 }
 
 /// The part of the state that changes with every page.
@@ -141,6 +129,16 @@ pub(crate) struct RunStatus {
     pub moved_uptime_ms: u64,
 }
 
+impl Progress {
+    /// Unless it is further back already. `time_ms` is that of the page before `to`.
+    pub(super) fn go_back(&mut self, to: Cursor, time_ms: u64) {
+        if self.cursor.is_some_and(|it| it.next >= to.next) {
+            (self.cursor, self.last_page) = (Some(to), None);
+        }
+        self.as_of_ms = self.as_of_ms.min(Some(time_ms));
+    }
+}
+
 impl Record {
     pub fn new(cursor: Option<Cursor>, created: Moment) -> Self {
         let checkpoint = Progress {
@@ -152,5 +150,19 @@ impl Record {
             checkpoint,
             ..Self::default()
         }
+    }
+
+    /// The earliest and the latest that the phone was set up, by its clock and by the federation's.
+    pub(super) fn born_ms(&self) -> [u64; 2] {
+        let created = self.created;
+        let corrected_ms = self.time.map_or(created.wall_ms, |(then_ms, then)| {
+            let by_wall_ms = then.wall_ms.saturating_sub(created.wall_ms);
+            then_ms.saturating_sub(then.since(created).unwrap_or(by_wall_ms))
+        });
+        let earliest_ms = created
+            .wall_ms
+            .min(corrected_ms)
+            .saturating_sub(CLOCK_TOLERANCE_MS);
+        [earliest_ms, created.wall_ms.max(corrected_ms)]
     }
 }

@@ -9,8 +9,8 @@ use std::collections::HashMap;
 use lantern_notification::Content;
 use lantern_protocol::Hash;
 
-use super::inbox::{Alert, Deleted, Identity, NO_ENROLMENT};
-use super::member::Member;
+use super::alert::{Alert, Identity, NO_ENROLMENT};
+use super::people::People;
 
 /// What has come, by organizer, enrolment and id.
 pub(crate) type Shown = HashMap<Identity, Version>;
@@ -30,9 +30,9 @@ impl Version {
         }
     }
 
-    pub fn of_deleted(deleted: &Deleted) -> Self {
+    pub fn of_deleted(revision: u64) -> Self {
         Self {
-            revision: deleted.revision,
+            revision,
             wording: None,
         }
     }
@@ -57,26 +57,24 @@ fn wording(alert: &Alert) -> u64 {
     u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
 }
 
-impl Member {
-    /// `None` if she has had it. If another version has its id, it gets one that follows from its words.
-    pub(super) fn admit(&mut self, mut alert: Alert) -> Option<Alert> {
-        let first_spare = wording(&alert) as u16;
-        let spare_tags = (0..=u16::MAX).map(|step| first_spare.wrapping_add(step));
-        for tag in [alert.id.tag()].into_iter().chain(spare_tags) {
-            alert.id = alert.id.version(tag);
-            // A repair or a restore sends an alert again, to whichever pair she has by then.
-            let hers = self.people.of_same_entry(alert.enrolment);
-            let held = (hers.chain([NO_ENROLMENT]))
-                .find_map(|number| self.shown.get(&(alert.organizer, number, alert.id)));
-            match held {
-                Some(held) if held.is_other_than(&alert) => {}
-                Some(_) => break,
-                None => {
-                    self.shown.insert(alert.identity(), Version::of(&alert));
-                    return Some(alert);
-                }
+/// `None` if she has had it. If another version has its id, it gets one that follows from its words.
+pub(crate) fn admit(shown: &mut Shown, people: &People, mut alert: Alert) -> Option<Alert> {
+    let first_spare = wording(&alert) as u16;
+    let spare_tags = (0..=u16::MAX).map(|step| first_spare.wrapping_add(step));
+    for tag in [alert.id.tag()].into_iter().chain(spare_tags) {
+        alert.id = alert.id.version(tag);
+        // A repair or a restore sends an alert again, to whichever pair she has by then.
+        let hers = people.of_same_entry(alert.enrolment);
+        let held = (hers.chain([NO_ENROLMENT]))
+            .find_map(|number| shown.get(&(alert.organizer, number, alert.id)));
+        match held {
+            Some(held) if held.is_other_than(&alert) => {}
+            Some(_) => break,
+            None => {
+                shown.insert(alert.identity(), Version::of(&alert));
+                return Some(alert);
             }
         }
-        None
     }
+    None
 }

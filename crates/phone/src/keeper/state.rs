@@ -1,28 +1,24 @@
-//! All that a phone knows, and what the member can change of it.
+//! All that a phone knows. Each part owns its facts and knows nothing of the whole. What takes several parts
+//! comes in layers: `cursor` and `health` lean on this file, `acts` and `run` on those, and `reports` on all.
 
-use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
-
-use lantern_notification::{Invitation, MemberCode};
-use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard};
-use rand::CryptoRng;
+use lantern_notification::LOOKBACK_PAGES;
+use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard, sizing};
 
 use super::absence::Absences;
+use super::alert::{Alert, InboxEntry};
 use super::announcements::Announcements;
-use super::breaks::Breaks;
-use super::enrolment::Enrolment;
-use super::entry_id::EntryId;
 use super::event::{Event, Fork};
-use super::inbox::{Alert, Inbox, InboxEntry};
-use super::member::{Joined, Member};
-use super::people::Who;
+use super::inbox::Inbox;
+use super::member::Member;
+use super::order;
+use super::pace::Paces;
 use super::preferences::Preferences;
 use super::record::{Progress, Record, Run, RunStatus};
-use super::repeats::Version;
+use super::time::Clock;
 use super::window::Window;
-use crate::clock::{Moment, Zone};
-use crate::consent::Consent;
-use crate::error::Error;
+use crate::chain::Cursor;
+use crate::clock::Moment;
+use crate::consent::{Choice, Consent};
 use crate::postbag::Postbag;
 
 pub(crate) struct State {
@@ -32,15 +28,10 @@ pub(crate) struct State {
     pub consent: Consent,
     /// The organizers of whose computers she wants to be warned.
     pub watched: Vec<OrganizerId>,
-    /// The enrolments that she has [put aside](super::spares).
-    pub spares: BTreeSet<u32>,
     pub absences: Absences,
     pub postbag: Postbag,
     pub record: Record,
     pub inbox: Inbox,
-    /// Alerts that a block may cover. They wait until the phone is up to date.
-    pub unjudged: Vec<Alert>,
-    pub breaks: Breaks,
     pub announcements: Announcements,
     pub forks: Vec<Fork>,
     /// Ahead of the record's checkpoint during a run.
@@ -58,28 +49,20 @@ pub(crate) struct State {
     pub(super) run: Run,
 }
 
-pub(super) fn shard_of(member: &Member, directories: &Directories) -> Shard {
-    let latest = directories.latest();
-    (latest.settings.shard_of(member.bucket(latest))).expect("a member's bucket exists")
-}
-
 impl State {
     pub fn new(directories: Directories, member: Member, record: Record) -> Self {
-        let shard = shard_of(&member, &directories);
+        let (shard, joined_ms) = (member.shard(&directories), record.created.wall_ms);
         Self {
-            consent: Consent::on_joining(&directories, shard, record.created.wall_ms),
+            consent: Consent::on_joining(Choice::ON_JOINING, &directories, shard, joined_ms),
             directories,
             member,
             preferences: Preferences::default(),
             watched: Vec::new(),
-            spares: Default::default(),
             absences: Absences::default(),
             postbag: Postbag::default(),
             progress: record.checkpoint.clone(),
             record,
             inbox: Inbox::default(),
-            unjudged: Vec::new(),
-            breaks: Breaks::default(),
             announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
@@ -91,80 +74,60 @@ impl State {
         }
     }
 
-    /// Takes what another handle stored during this one's run, and keeps what the run has read since
-    /// it last stored anything.
-    pub fn adopt(&mut self, stored: Self) {
-        let mine = std::mem::replace(self, stored);
-        (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
-        (self.searched, self.announcements) = (mine.searched, mine.announcements);
-        (self.absences, self.unjudged) = (mine.absences, mine.unjudged);
-        self.breaks = mine.breaks;
-        if mine.unsaved {
-            (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
-            self.record = Record {
-                repairs: self.record.repairs,
-                damaged: self.record.damaged,
-                ..mine.record
-            };
-            if mine.directories.latest().version > self.directories.latest().version {
-                self.directories = mine.directories.clone();
-            }
-            for (alert, got_ms) in mine.inbox.iter() {
-                if let Entry::Vacant(unshown) = self.member.shown.entry(alert.identity()) {
-                    unshown.insert(Version::of(alert));
-                    self.inbox.add(alert.clone(), *got_ms);
-                }
-            }
-        }
-        for scanned in mine.member.enrolments {
-            let mut enrolments = self.member.enrolments.iter_mut();
-            if let Some(stored) = enrolments.find(|it| it.number == scanned.number) {
-                // A block is all that another handle can change.
-                let blocks = std::mem::take(&mut stored.blocks);
-                *stored = Enrolment { blocks, ..scanned };
-            }
-        }
-        self.note_handed(&mine.directories);
-        self.member.joint_readers.extend(mine.member.joint_readers);
-        self.member.people.adopt(mine.member.people);
-        self.name_alerts();
-    }
-
-    /// The notice with a person's name may come after her first alerts.
-    pub(super) fn name_alerts(&mut self) {
-        for enrolment in &self.member.enrolments {
-            (self.inbox).name(enrolment.number, &self.member.people.name(enrolment.number));
+    /// A new phone whose member chose light reads as she joined.
+    #[cfg(test)]
+    pub fn light_reader(directories: Directories, member: Member, record: Record) -> Self {
+        let (shard, joined_ms) = (member.shard(&directories), record.created.wall_ms);
+        Self {
+            consent: Consent::on_joining(Choice::LightReads, &directories, shard, joined_ms),
+            ..Self::new(directories, member, record)
         }
     }
 
-    /// Whether the storage has begun or ceased to fail since the last call.
-    pub fn storage_event(&mut self) -> Option<Event> {
-        let fails = self.unstored.is_some();
-        let is_news = std::mem::replace(&mut self.run.told_unstored, fails) != fails;
-        let failure = |cause| Event::CannotStore { cause };
-        is_news.then(|| self.unstored.clone().map_or(Event::Stored, failure))
+    pub fn clock(&self, now: Moment) -> Clock {
+        Clock {
+            now,
+            learnt: self.record.time,
+            page_ms: self.progress.as_of_ms,
+            moved: self.progress.moved,
+            run: self.run.time,
+        }
     }
 
-    /// A row was lost. The reader starts at the first day of the keys, whichever it was.
-    pub fn note_damage(&mut self) {
-        (self.record.checkpoint, self.progress) = <(Progress, Progress)>::default();
-        (self.record.created, self.record.damaged) = (Default::default(), true);
+    pub(super) fn time_ms(&self, now: Moment) -> u64 {
+        self.clock(now).time_ms()
     }
 
-    /// For the run that has begun, which otherwise goes by UTC.
-    pub fn set_zone(&mut self, zone: Zone) {
-        self.run.zone = zone;
+    pub fn paces(&self, now: Moment) -> Paces<'_> {
+        Paces {
+            directories: &self.directories,
+            consent: &self.consent,
+            member: &self.member,
+            owed: &self.record.owed,
+            now_ms: self.time_ms(now),
+            as_of_ms: self.as_of_ms().unwrap_or(0),
+        }
     }
 
     pub fn bucket(&self) -> Bucket {
         self.member.bucket(self.directories.latest())
     }
 
+    pub(super) fn shard(&self) -> Shard {
+        self.member.shard(&self.directories)
+    }
+
     pub fn next_page(&self) -> Option<PageNumber> {
-        let running = self
-            .run_status
-            .map(|run_status| PageNumber(run_status.next_page));
+        let running = self.run_status.map(|it| PageNumber(it.next_page));
         running.or(self.progress.cursor.map(|cursor| cursor.next))
+    }
+
+    pub(super) fn as_of_ms(&self) -> Option<u64> {
+        if let Some(declined) = &self.record.owed.declined {
+            return declined.as_of_ms;
+        }
+        let running_ms = self.run_status.map(|it| it.as_of_ms);
+        running_ms.or(self.progress.as_of_ms)
     }
 
     /// None while the storage fails: other handles would call an inbox current that lacks alerts.
@@ -179,70 +142,73 @@ impl State {
         })
     }
 
-    /// Joining is asking for the organizer's alerts, so it lifts the block of the person who joins.
-    pub fn join(
-        &mut self,
-        invitation: &Invitation,
-        who: Option<Who>,
-        now: Moment,
-        rng: &mut impl CryptoRng,
-    ) -> Result<Joined, Error> {
-        let (id, before) = (invitation.organizer(), self.member.enrolments.len());
-        let listing = (self.directories.current_and_coming(self.time_ms(now)))
-            .find(|version| version.organizer(id).is_some());
-        let directory = listing.unwrap_or(self.directories.latest());
-        let reply = self.member.join(invitation, who, directory, rng)?;
-        let blocked = |it: &Self| it.member.with(id).filter(|it| it.is_blocked()).count();
-        let (blocked_before, hers) = (blocked(self), self.member.answer_to(invitation));
-        self.set_blocked_for(id, hers.map(|it| it.0), false, now)?;
-        let unblocked = blocked(self) < blocked_before;
-        (self.postbag).add(id, MemberCode::Reply(reply.clone()), invitation.device());
-        Ok(Joined {
-            reply,
-            repeat: self.member.enrolments.len() == before,
-            unblocked,
-        })
+    /// The version that it cannot read may have made any page void, so it can vouch for none.
+    pub fn is_too_old(&self) -> bool {
+        self.record.needed_format > sizing::FORMAT as u8
     }
 
-    /// None goes unless each id names exactly one entry.
-    pub fn delete(&mut self, ids: &[impl Copy + Into<EntryId>]) -> Result<usize, Error> {
-        let named = self.inbox.named_by(ids.iter().map(|it| (*it).into()))?;
-        Ok(self.delete_where(|alert, _| named.contains(&alert.identity())))
+    /// Whether the window ends at the cursor, with all that the phone has read of the look-back.
+    pub fn has_lookback(&self) -> bool {
+        let newest = self.window.newest().map(|page| Cursor::after(page.link()));
+        newest.is_some() && newest == self.progress.cursor
     }
 
-    /// One who turns out to be someone else gets the alerts that were taken for copies.
-    pub fn identify(&mut self, id: OrganizerId, enrolment: u32, who: Who) -> Result<(), Error> {
-        self.member.identify(id, enrolment, who)?;
-        for (alert, got_ms) in std::mem::take(&mut self.inbox.copies) {
-            match self.inbox.original_of(&self.member, &alert) {
-                Some(_) => self.inbox.copies.push((alert, got_ms)),
-                None => self.inbox.add(alert, got_ms),
-            }
+    /// Where the window ends, if that is in the look-back. Short runs may each read only a part of that.
+    pub fn lookback_held_to(&self) -> Option<PageNumber> {
+        let cursor = self.progress.cursor?.next;
+        let end = self.window.newest()?.header().number.next();
+        let is_part = end < cursor && end.0 + LOOKBACK_PAGES > cursor.0;
+        (is_part || self.has_lookback()).then_some(end)
+    }
+
+    /// The same for the search after an upgrade.
+    pub fn searched_to(&self) -> Option<u64> {
+        self.record.unsearched.as_ref()?.held_to(&self.searched)
+    }
+
+    pub(super) fn awaits_search(&self) -> bool {
+        (self.record.unsearched.iter()).any(|it| it.is_awaited_by(&self.member))
+    }
+
+    /// Whether an alert may lie in pages that the cursor has passed.
+    pub(super) fn must_read_again(&self) -> bool {
+        self.has_overflowed() || self.record.owed.has_declined()
+    }
+
+    /// The same, of pages that a run reads without asking the member.
+    pub(super) fn has_overflowed(&self) -> bool {
+        self.record.overflow.is_some() || self.awaits_search()
+    }
+
+    /// The notice with a person's name may come after her first alerts.
+    pub(super) fn name_alerts(&mut self) {
+        for enrolment in &self.member.enrolments {
+            (self.inbox).name(enrolment.number, &self.member.people.name(enrolment.number));
         }
-        self.name_alerts();
-        Ok(())
-    }
-
-    /// Deletes the alerts that have been kept for as long as the member wants.
-    pub fn delete_old_alerts(&mut self, now: Moment) {
-        if let Some(keep_ms) = self.preferences.keep_ms {
-            let now_ms = self.reached_time_ms(now);
-            let is_old = |_: &_, got_ms: u64| got_ms.saturating_add(keep_ms) <= now_ms;
-            self.unsaved |= self.delete_where(is_old) > 0;
-        }
-    }
-
-    fn delete_where(&mut self, chosen: impl Fn(&Alert, u64) -> bool) -> usize {
-        let count = self.inbox.delete(&self.member, &chosen);
-        if count > 0 {
-            self.member.shown.extend(self.inbox.identities());
-        }
-        count
     }
 
     pub fn entry(&self, alert: &Alert, now: Moment) -> InboxEntry {
         let is_ahead = self.next_page() < Some(alert.page) || self.must_read_again();
-        (self.inbox).entry(&self.member, alert, is_ahead, self.announcing_time_ms(now))
+        let now_ms = self.clock(now).announcing_time_ms();
+        (self.inbox).entry(&self.member.people, alert, is_ahead, now_ms)
+    }
+
+    /// Newest first.
+    pub fn entries(&self, now: Moment) -> Vec<InboxEntry> {
+        self.listed(false, now)
+    }
+
+    pub fn blocked_entries(&self, now: Moment) -> Vec<InboxEntry> {
+        self.listed(true, now)
+    }
+
+    fn listed(&self, blocked: bool, now: Moment) -> Vec<InboxEntry> {
+        let alerts = order::listed(
+            (&self.inbox, &self.member.people),
+            (&self.directories, self.shard()),
+            blocked,
+        );
+        alerts.into_iter().map(|it| self.entry(it, now)).collect()
     }
 
     /// A later page of a batch may have corrected an alert of which these tell.

@@ -1,6 +1,9 @@
 //! HTTP on a socket.
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use lantern_subscription::crowding::Notice;
 
 use super::control::Control;
 use super::endpoint::Endpoint;
@@ -9,6 +12,9 @@ use super::http::Http;
 use super::socket::Socket;
 use crate::error::Trouble;
 use crate::transport::{Connection, Piece, Request};
+
+/// What a full relay would have asked for, had it spent a handshake on that.
+const TURNED_AWAY: Duration = Duration::from_secs(5);
 
 pub(super) struct HttpConnection {
     endpoint: Endpoint,
@@ -58,6 +64,9 @@ impl Connection for HttpConnection {
             }
             _ => None,
         };
+        if let (Request::Subscription(_), Ok(socket)) = (request, &mut self.socket) {
+            socket.queue();
+        }
         let bytes = (self.http).request(request, &self.endpoint.host, &self.endpoint.prefix);
         self.write(&bytes);
     }
@@ -80,6 +89,9 @@ impl Connection for HttpConnection {
                     *self = Self::open(self.endpoint.clone(), &self.waker, &self.control);
                     self.send(Request::Get(&path));
                 }
+                Ok(false) if self.socket.as_ref().is_ok_and(Socket::is_kept_waiting) => {
+                    return Err(Trouble::Busy(TURNED_AWAY));
+                }
                 Ok(false) => self.http.close(),
                 Err(error) => return Err(error.into()),
             }
@@ -96,6 +108,10 @@ impl Connection for HttpConnection {
 
     fn date_ms(&self) -> Option<u64> {
         self.http.date_ms
+    }
+
+    fn take_notice(&mut self) -> Option<Notice> {
+        self.socket.as_mut().ok()?.notice.take()
     }
 
     fn is_excused(&self) -> bool {

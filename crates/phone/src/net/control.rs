@@ -149,8 +149,8 @@ impl Control {
         self.0.dials.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// A change cuts the connections that were made the other way.
-    pub(crate) fn set_proxy(&self, proxy: Option<Proxy>) {
+    /// For a shell of its own: a [`crate::Phone`] goes by its preferences. A change cuts the connections that were made the other way.
+    pub fn set_proxy(&self, proxy: Option<Proxy>) {
         let mut signals = self.0.signals.lock();
         if signals.proxy != proxy {
             signals.proxy = proxy;

@@ -16,7 +16,7 @@ const STEP_MS: u64 = 2000;
 
 /// Posts for a run, on a thread that lasts only as long as that takes.
 #[derive(Default)]
-pub(crate) struct Courier(Option<JoinHandle<Vec<Attempt>>>);
+pub struct Courier(Option<JoinHandle<Vec<Attempt>>>);
 
 /// Each post has a connection of its own, through the proxy of `control`.
 pub(crate) fn post(mut attempts: Vec<Attempt>, control: &Control) -> Vec<Attempt> {

@@ -4,9 +4,10 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use lantern_link::tls;
-use lantern_protocol::RelayEntry;
+use lantern_protocol::{PublicKey, RelayEntry};
+use lantern_subscription::crowding::QUEUE_NAME;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
 use url::{Position, Url};
 
 #[derive(Clone)]
@@ -17,10 +18,32 @@ pub(crate) struct Endpoint {
     pub host: String,
     /// What goes before every path.
     pub prefix: String,
-    pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    pub tls: Option<Trust>,
     pub is_cache: bool,
     /// The address to connect from, if this one is on loopback.
     pub loopback_source: Option<Ipv4Addr>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Trust {
+    Key(PublicKey),
+    /// The same, and it says that it comes to subscribe.
+    Queues(PublicKey),
+    Web(Arc<ClientConfig>, ServerName<'static>),
+}
+
+impl Trust {
+    pub fn start(self) -> Result<ClientConnection, rustls::Error> {
+        match self {
+            Self::Key(key) => ClientConnection::new(tls::anonymous_client(key), tls::server_name()),
+            Self::Queues(key) => {
+                let mut config = tls::anonymous_client(key);
+                Arc::make_mut(&mut config).enable_sni = true;
+                ClientConnection::new(config, QUEUE_NAME.try_into().expect("a valid name"))
+            }
+            Self::Web(config, name) => ClientConnection::new(config, name),
+        }
+    }
 }
 
 impl Endpoint {
@@ -31,10 +54,7 @@ impl Endpoint {
             prefix: String::new(),
             is_cache: false,
             loopback_source: None,
-            tls: Some((
-                tls::anonymous_client(relay.card.signing),
-                tls::server_name(),
-            )),
+            tls: Some(Trust::Key(relay.card.signing)),
         }
     }
 
@@ -55,7 +75,7 @@ impl Endpoint {
             loopback_source: None,
             tls: match url.scheme() {
                 "http" => None,
-                "https" => Some((web_client(), server)),
+                "https" => Some(Trust::Web(web_client(), server)),
                 _ => return None,
             },
         })

@@ -14,30 +14,37 @@ use crate::lookup::Lookup;
 const ONLY_SOURCE_LIMIT: Duration = Duration::from_secs(30);
 const LIMIT: Duration = Duration::from_secs(5);
 
-pub(crate) fn look_up(
-    mut lookup: Lookup,
-    app: &str,
-    control: &Control,
-) -> Result<Directories, Error> {
+pub struct LookedUp {
+    pub directories: Directories,
+    /// The date of the app's first answer, for [`Phone::date_join`](crate::Phone::date_join).
+    pub date_ms: Option<u64>,
+}
+
+pub(crate) fn look_up(mut lookup: Lookup, app: &str, control: &Control) -> Result<LookedUp, Error> {
     let app = Endpoint::cache(app).ok_or(Error::NoDirectory)?;
     let limit = match lookup.knows_relays() {
         true => LIMIT,
         false => ONLY_SOURCE_LIMIT,
     };
-    let mut app = Client::at(app, limit).under(control);
+    let (mut app, mut date_ms) = (Client::at(app, limit).under(control), None);
     while let Some(question) = lookup.question() {
         let answer = match question.relay {
             Some(relay) => (Client::new(relay, LIMIT).under(control)).get(&question.path),
             None => app.get(&question.path),
         };
+        date_ms = date_ms.or(app.date_ms());
         let trouble = |(ClientError::Failed(it) | ClientError::Refused(it, _))| it;
         lookup.answer(answer.map_err(trouble), &mut fresh::rng());
     }
-    lookup.finish()
+    Ok(LookedUp {
+        directories: lookup.finish()?,
+        date_ms,
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
     use lantern_local_federation::founding;
@@ -46,6 +53,24 @@ mod tests {
 
     use super::*;
     use crate::{Member, Phone};
+
+    #[test]
+    fn the_date_of_the_apps_answer_is_kept() {
+        let app = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (at, rng) = (app.local_addr().unwrap().to_string(), &mut fresh::rng());
+        let addresses = vec![(String::new(), at.clone()); 2];
+        let local = founding::local(Settings::sized_for(2, 1), &addresses, &[1], rng).unwrap();
+        let slip = InvitationSecret::generate(OrganizerId(0), local.directory.federation.0, 0, rng);
+        std::thread::spawn(move || {
+            let (mut socket, file) = (app.accept().unwrap().0, local.directory.bytes());
+            (BufReader::new(&socket).lines()).find(|it| it.as_ref().unwrap().is_empty());
+            let head = "HTTP/1.1 200 OK\r\nDate: Fri, 02 Jan 1970 00:00:00 GMT";
+            write!(socket, "{head}\r\nContent-Length: {}\r\n\r\n", file.len()).unwrap();
+            socket.write_all(file).unwrap();
+        });
+        let found = Phone::look_up(None, slip.invitation(), &format!("http://{at}"));
+        assert_eq!(found.unwrap().unwrap().date_ms, Some(86_400_000));
+    }
 
     #[test]
     fn a_phone_asks_alike_about_any_organizer_only_through_its_proxy_and_never_by_hand() {

@@ -15,7 +15,9 @@ mod tests;
 
 pub use client::{Client, ClientError};
 pub use control::Control;
-pub(crate) use courier::{Courier, post};
+pub use courier::Courier;
+pub(crate) use courier::post;
 pub use event_loop::{EventLoop, Waker};
+pub use lookup::LookedUp;
 pub(crate) use lookup::look_up;
 pub use sockets::Sockets;

@@ -7,13 +7,14 @@ use std::thread;
 use std::time::Duration;
 
 use lantern_link::dial::{Proxy, sole_address, tcp_blocking};
+use lantern_subscription::crowding::Notice;
 use mio::net::TcpStream;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustls::ClientConnection;
 
 use super::control::Control;
-use super::endpoint::Endpoint;
+use super::endpoint::{Endpoint, Trust};
 use super::event_loop::Waker;
 
 /// For each address of a name.
@@ -23,9 +24,15 @@ const READ_BYTES: usize = 17 << 10;
 
 pub(super) struct Socket {
     tcp: Tcp,
+    /// Until the server has taken the connection. A handshake's keys would be most of what a refused dial costs.
+    trust: Option<Trust>,
     tls: Option<Box<ClientConnection>>,
-    /// As it goes on the wire.
+    /// As it goes on the wire, once TLS has started.
     unsent: Vec<u8>,
+    /// While notices may still come, with the start of the next.
+    waiting: Option<Vec<u8>>,
+    pub notice: Option<Notice>,
+    has_had_notice: bool,
     control: Control,
     pub signs_of_life: u64,
 }
@@ -38,11 +45,14 @@ enum Tcp {
 
 impl Socket {
     pub fn connect(endpoint: &Endpoint, waker: &Waker, control: &Control) -> io::Result<Self> {
-        let tls = (endpoint.tls.clone()).map(|(config, name)| ClientConnection::new(config, name));
         Ok(Self {
-            tls: tls.transpose().map_err(io::Error::other)?.map(Box::new),
+            trust: endpoint.tls.clone(),
+            tls: None,
             tcp: Tcp::dial(endpoint, waker, control)?,
             unsent: Vec::new(),
+            waiting: None,
+            notice: None,
+            has_had_notice: false,
             control: control.clone(),
             signs_of_life: 0,
         })
@@ -52,12 +62,21 @@ impl Socket {
         matches!(self.tcp, Tcp::Dialling(_))
     }
 
+    /// Unless its handshake has begun, it will wait in the relay's queue for subscriptions.
+    pub fn queue(&mut self) {
+        if let Some(Trust::Key(key)) = self.trust {
+            (self.trust, self.waiting) = (Some(Trust::Queues(key)), Some(Vec::new()));
+        }
+    }
+
+    /// Whether notices have come, and nothing of the handshake.
+    pub fn is_kept_waiting(&self) -> bool {
+        self.has_had_notice && self.waiting.is_some()
+    }
+
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         match &mut self.tls {
-            Some(tls) => {
-                tls.set_buffer_limit(None);
-                tls.writer().write_all(bytes)?;
-            }
+            Some(tls) => tls.writer().write_all(bytes)?,
             None => self.unsent.extend_from_slice(bytes),
         }
         self.flush().map(drop)
@@ -71,7 +90,8 @@ impl Socket {
         let bytes = (&*stream).read(&mut buffer).map_err(still_connecting)?;
         self.control.count_received(bytes);
         self.signs_of_life += bytes as u64;
-        let mut wire = &buffer[..bytes];
+        let after_notices = self.take_notices(&buffer[..bytes])?;
+        let mut wire = after_notices.as_deref().unwrap_or(&buffer[..bytes]);
         let Some(tls) = &mut self.tls else {
             plain.extend_from_slice(wire);
             return Ok(bytes > 0);
@@ -91,7 +111,25 @@ impl Socket {
         Ok(bytes > 0)
     }
 
-    /// Writes what the kernel takes. `None` while a thread is dialling.
+    /// While it waits, returns what has come of the handshake.
+    fn take_notices(&mut self, wire: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let Some(unread) = &mut self.waiting else {
+            return Ok(None);
+        };
+        unread.extend_from_slice(wire);
+        while let Some(first) = unread.first() {
+            if !Notice::begins_with(*first) {
+                return Ok(self.waiting.take());
+            }
+            match Notice::take(unread).map_err(io::Error::other)? {
+                None => break,
+                notice => (self.notice, self.has_had_notice) = (notice, true),
+            }
+        }
+        Ok(Some(Vec::new()))
+    }
+
+    /// Writes what the kernel takes. `None` while the connection is being made.
     fn flush(&mut self) -> io::Result<Option<Arc<TcpStream>>> {
         let stream = match &self.tcp {
             Tcp::Open(stream) => stream.clone(),
@@ -103,6 +141,14 @@ impl Socket {
                 stream
             }
         };
+        if self.trust.is_some() && !is_connected(&stream)? {
+            return Ok(None);
+        }
+        if let Some(trust) = self.trust.take() {
+            let tls = (self.tls).insert(trust.start().map_err(io::Error::other)?.into());
+            tls.set_buffer_limit(None);
+            tls.writer().write_all(&std::mem::take(&mut self.unsent))?;
+        }
         // One packet, without `writev`: on a closed socket that raises SIGPIPE, which an app may not ignore.
         while let Some(tls) = self.tls.as_mut().filter(|tls| tls.wants_write()) {
             tls.write_tls(&mut self.unsent)?;
@@ -147,6 +193,13 @@ impl Tcp {
             }
         })?;
         Ok(Self::Dialling(outcome))
+    }
+}
+
+fn is_connected(stream: &TcpStream) -> io::Result<bool> {
+    match stream.peer_addr() {
+        Ok(_) => Ok(true),
+        Err(_) => stream.take_error()?.map_or(Ok(false), Err),
     }
 }
 

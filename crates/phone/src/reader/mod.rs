@@ -9,10 +9,13 @@
 //! | [`scheduler`] | The loop, and which source is asked for which pages |
 //! | [`progress`] | The cursor, and the pages that came ahead of it |
 //! | [`whole`], [`subscribed`], [`pull`] | The sources: feeds, subscriptions, and runs of pages from one relay |
+//! | [`auditor`] | The whole pages that encrypted answers are compared with |
 //! | [`survey`] | Headers that show where a pace or a retention ended |
 //! | [`time`] | What time it is in the federation |
 //! | [`reading`] | What all of them are given: the directory, the relays and the coins |
 
+mod auditor;
+pub(crate) mod audits;
 mod backoff;
 mod batch;
 mod birth;

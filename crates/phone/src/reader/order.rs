@@ -64,13 +64,18 @@ impl Order {
             let entry = known.map(|index| before.swap_remove(index));
             let entry = entry.unwrap_or_else(|| Entry {
                 listed,
-                draw: (1.0 - rng.random::<f32>()).ln().abs(),
+                draw: draw(rng),
                 failed_ms: 0,
                 rests_until_ms: 0,
                 shunned_until_ms: 0,
             });
             self.0.push(Entry { listed, ..entry });
         }
+    }
+
+    /// All keep their records.
+    pub fn redraw(&mut self, rng: &mut impl Rng) {
+        self.0.iter_mut().for_each(|it| it.draw = draw(rng));
     }
 
     /// In order of preference.
@@ -131,7 +136,23 @@ impl Order {
         }
     }
 
-    /// For a relay that has asked the phone to move, so that it does not drift back.
+    /// Puts it before all that were drawn, in this place.
+    pub fn put_at(&mut self, source: Source, place: usize) {
+        if let Some(entry) = self.entry(source) {
+            entry.draw = (place + 1) as f32 * entry.listed.weight as f32 * 1e-24;
+        }
+    }
+
+    /// Makes `heir` the next after `source`, unless it comes earlier.
+    pub fn put_after(&mut self, heir: Source, source: Source) {
+        let rank = self.entry(source).map(|it| f64::from_bits(it.rank()));
+        if let (Some(rank), Some(heir)) = (rank, self.entry(heir)) {
+            let draw = (rank * heir.listed.weight as f64) as f32;
+            heir.draw = heir.draw.min(draw.next_up().next_up());
+        }
+    }
+
+    /// For a relay that has asked the phone to move, or has quarrelled with her partner, so that it does not drift back.
     pub fn put_last(&mut self, source: Source) {
         if let Some(entry) = self.entry(source) {
             entry.draw = f32::INFINITY;
@@ -141,6 +162,10 @@ impl Order {
     fn entry(&mut self, source: Source) -> Option<&mut Entry> {
         self.0.iter_mut().find(|it| it.listed.source == source)
     }
+}
+
+fn draw(rng: &mut impl Rng) -> f32 {
+    (1.0 - rng.random::<f32>()).ln().abs()
 }
 
 #[cfg(test)]

@@ -58,6 +58,14 @@ impl Paces {
         }
     }
 
+    /// The source of the last hint, if no page has come since and this one names another layout. A relay that is
+    /// left behind at a change would otherwise send the phone back to the old pace each time that she comes to it.
+    pub fn belied_by(&self, reading: &Reading, hint: Hint) -> Option<Source> {
+        let (last, then) = self.newest?;
+        let differs = layout(reading, last.version) != layout(reading, hint.version);
+        (differs && then == reading.newest()).then_some(last.source)
+    }
+
     /// Returns false for a hint that cannot be true, and for a source's second with no page between.
     pub fn hint_newest(&mut self, reading: &Reading, hint: Hint) -> bool {
         let is_second = (self.newest).is_some_and(|(it, then)| {
@@ -128,10 +136,9 @@ pub(super) fn layout(reading: &Reading, version: u32) -> Option<LayoutId> {
 
 /// A hint that a page waits for the member's word holds that page up, so it must fit the pages around it.
 pub(super) fn may_name(reading: &Reading, progress: &Progress, page: u64, version: u32) -> bool {
-    let before = progress
-        .before(page)
-        .map(|it| it.directory)
-        .or(progress.passed());
+    // A hint may come after the cursor has passed its page.
+    let passed = progress.passed().filter(|_| page >= progress.next());
+    let before = progress.before(page).map(|it| it.directory).or(passed);
     reading.way(version).is_some()
         || (reading.directories.version(version).is_some()
             && before <= Some(version)

@@ -19,6 +19,8 @@ use crate::transport::Source;
 
 /// 19 MB by default, and over two hours. If a backlog takes longer, the oldest are read again.
 const MAX_HELD_PAGES: usize = 4096;
+/// As much memory holds so many that came encrypted.
+pub(super) const MAX_HELD_ANSWERS: usize = 3 * MAX_HELD_PAGES;
 
 pub(super) struct Progress {
     /// `None` until a new phone has been placed.
@@ -258,6 +260,15 @@ impl Progress {
         Some(*self.pages.range(page..).next()?.1.1.header())
     }
 
+    pub fn lacks(&self, page: u64) -> bool {
+        page >= self.next() && !self.pages.contains_key(&page)
+    }
+
+    /// The round of the page at the cursor is no earlier than this.
+    pub fn round(&self) -> Round {
+        self.cursor.map(|it| it.round).unwrap_or_default()
+    }
+
     /// Whether it has pages past the cursor.
     pub fn is_ahead(&self) -> bool {
         !self.pages.is_empty()
@@ -353,12 +364,16 @@ impl Sink for Progress {
         } else if number < self.next() || self.is_contradicted {
             return Ok(());
         }
+        let most = match page.is_encrypted() {
+            true => MAX_HELD_ANSWERS,
+            false => MAX_HELD_PAGES,
+        };
         let is_new = self.pages.insert(number, (source, page.clone())).is_none();
         // Pages before the keeper's cursor only fill its look-back. Their alerts may have been deleted.
         if is_new && self.anchor.is_none_or(|it| it.next.0 <= number) {
             reading.report(Report::Preview(vec![page]));
         }
-        if self.pages.len() > MAX_HELD_PAGES {
+        if is_new && self.pages.len() > most {
             self.pages.pop_first();
         }
         Ok(())

@@ -1,187 +1,203 @@
-//! A block begins and ends when she says so, wherever the cursor is and whatever her clock says.
+//! A block is a switch. What is read while it is on is kept apart, and no clock has a say.
 
-use lantern_protocol::Hash;
+use lantern_notification::{Content, Notice};
 
 use super::faults::{Fault, FaultPeriod};
+use super::people::{Household, alert, correction, said, same_as};
 use super::world::{BEGINS_MS, ORGANIZER, SHARD, World};
-use super::{Trial, skewed};
-use crate::clock::Moment;
+use super::{Trial, at};
+use crate::keeper::State;
 use crate::rows::Rows;
-use crate::{AlertId, Light, Reads};
+use crate::rows::UNJUDGED;
+use crate::{AlertId, Event, InboxEntry, Light, OrganizerState, Reads};
 
 const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: u64 = 86_400_000;
 
-/// Three alerts come while the phone is off. She blocks after the first, and may unblock after the second.
-struct Absence {
-    world: World,
-    alerts: [AlertId; 3],
-    reads: Reads,
+fn enrolled() -> Household {
+    let mut phone = Household::new();
+    phone.join(Some(7), None).unwrap();
+    phone.read(1, said(7, Notice::Enrolled, 1, "Ana"));
+    phone
 }
 
-impl Absence {
-    fn at_both_paces() -> [Self; 2] {
-        [Reads::Stream, Reads::Light(Light::default())].map(|reads| {
-            let mut world = World::read_by(reads, |_| {});
-            world.publish(20);
-            let alerts = [(); 3].map(|()| {
-                world.publish(10);
-                let id = world.send(60);
-                world.publish(10);
-                id
-            });
-            world.publish(20);
-            Self {
-                world,
-                alerts,
-                reads,
-            }
-        })
-    }
-
-    /// The phone has been restarted since it last read. `moment` gives its clocks when she says each word.
-    fn shown(&self, words: usize, ahead_ms: i64, moment: impl Fn(u64) -> Moment) -> [bool; 3] {
-        let (world, mut trial) = (&self.world, Trial::new(&self.world, 0));
-        (trial.reads, trial.phone_ahead_ms) = (self.reads, ahead_ms);
-        trial.run(world, BEGINS_MS..world.pages[20].saved_ms, 0);
-        trial.state.progress.moved.boot = Hash([2; 32]);
-        trial.state.record.time.as_mut().unwrap().1.boot = Hash([2; 32]);
-        trial.state.end_run();
-        for (page, blocked) in [(40, true), (60, false)].into_iter().take(words) {
-            let now = moment(world.pages[page].saved_ms);
-            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
-            trial.state = Rows::of(&trial.state, 0).state().unwrap();
-        }
-        trial.run(world, world.pages[80].saved_ms..world.now_ms(), 0);
-        assert!(trial.state.unjudged.is_empty());
-        self.alerts.map(|it| trial.shown_ids().contains(&it))
-    }
+fn block(state: &mut State, blocked: bool) {
+    state.member.set_blocked(ORGANIZER, None, blocked).unwrap();
 }
 
-/// In a boot that ends before the phone reads again.
-fn before_restart(true_ms: u64, ahead_ms: i64) -> Moment {
-    Moment {
-        boot: Hash([3; 32]),
-        ..skewed(true_ms, ahead_ms)
-    }
+fn restart(state: &mut State) {
+    state.announcements.heard_all();
+    *state = Rows::of(state, 0).state().unwrap();
 }
 
-#[test]
-fn a_phone_that_is_behind_skips_just_what_was_sent_during_the_block() {
-    for absence in Absence::at_both_paces() {
-        for ahead_ms in [0, HOUR_MS, -HOUR_MS] {
-            for (words, right) in [(1, [true, false, false]), (2, [true, false, true])] {
-                for (restarts, moment) in [skewed, before_restart].into_iter().enumerate() {
-                    let shown = absence.shown(words, ahead_ms, |ms| moment(ms, ahead_ms));
-                    assert_eq!(shown, right, "{:?} {ahead_ms} {restarts}", absence.reads);
-                }
-            }
-        }
-    }
-}
-
-#[test]
-fn a_clock_that_was_wrong_only_when_she_gave_her_word_loses_no_wanted_alert() {
-    for absence in Absence::at_both_paces() {
-        for ahead_ms in [HOUR_MS, -HOUR_MS] {
-            let shown = absence.shown(2, 0, |ms| skewed(ms, ahead_ms));
-            assert_eq!(shown, [true, false, true], "{ahead_ms}");
-            let [before, _, after] = absence.shown(2, 0, |ms| before_restart(ms, ahead_ms));
-            assert!(before && after, "{ahead_ms}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "open bug: block-by-a-changed-clock")]
-fn a_clock_that_was_a_little_slow_in_the_boot_in_which_she_blocked_loses_no_earlier_alert() {
-    let [absence, _] = Absence::at_both_paces();
-    let [early_ms, true_ms] = [25, 40].map(|it| absence.world.pages[it].saved_ms as i64);
-    let is_shown = |ahead_ms| absence.shown(1, 0, |ms| before_restart(ms, ahead_ms))[0];
-    assert!(is_shown(0));
-    assert!(
-        is_shown(early_ms - true_ms),
-        "open bug: block-by-a-changed-clock"
+/// The ids in the inbox and among the blocked alerts, oldest first.
+fn folders(state: &State) -> [Vec<u64>; 2] {
+    let ids = |all: Vec<InboxEntry>| Vec::from_iter(all.iter().rev().map(|it| it.alert.id.0));
+    let [inbox, blocked] = [State::entries, State::blocked_entries].map(|it| ids(it(state, at(0))));
+    let status = state.status(at(0));
+    assert_eq!(
+        [status.alerts, status.blocked_alerts],
+        [inbox.len(), blocked.len()]
     );
+    [inbox, blocked]
+}
+
+fn shown(events: Vec<Event>) -> Vec<u64> {
+    let id = |event| match event {
+        Event::Shown(entry) => entry.alert.id.0,
+        other => panic!("{other:?}"),
+    };
+    events.into_iter().map(id).collect()
 }
 
 #[test]
-fn a_phone_that_never_learns_the_time_shows_what_was_sent_outside_the_block() {
-    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
-    for ahead_ms in [30_000, HOUR_MS] {
-        let mut trial = Trial::new(&world, 0);
-        let cache = world.local.directory.replicas(SHARD)[0];
-        (trial.reads, trial.link.cache, trial.phone_ahead_ms) =
-            (Reads::Poll, Some(cache), ahead_ms);
-        for (page, blocked) in [(40, true), (60, false)] {
-            let now = skewed(world.pages[page].saved_ms, ahead_ms);
-            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
-        }
-        trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
-        let [before, _, after] = alerts.map(|it| trial.shown_ids().contains(&it));
-        assert!(before && after, "{ahead_ms}");
-    }
-}
-
-#[test]
-fn a_fast_clock_behind_a_cache_does_not_put_a_block_off() {
-    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
-    for ahead_ms in [30_000, HOUR_MS] {
-        for (words, right) in [(1, [true, false, false]), (2, [true, false, true])] {
+fn what_is_read_during_a_block_is_kept_apart_whatever_the_clocks_say() {
+    let light = Reads::Light(Light::default());
+    for (reads, lag_ms) in [
+        (Reads::Stream, None),
+        (light, None),
+        (Reads::Poll, Some(0)),
+        (Reads::Poll, Some(40_000)),
+    ] {
+        let mut world = World::read_by(reads, |_| {});
+        // The second is saved at the end of an outage over midnight.
+        let stretches = [0, 900, 0].map(|lost_rounds| {
+            world.round.0 += lost_rounds;
+            let (from_ms, id) = (world.now_ms(), world.send(60));
+            world.publish(60);
+            (id.0, from_ms + 60_000..world.now_ms())
+        });
+        for ahead_ms in [0, 40_000, HOUR_MS, -HOUR_MS] {
             let mut trial = Trial::new(&world, 0);
-            let cache = world.local.directory.replicas(SHARD)[0];
-            (trial.reads, trial.link.cache, trial.phone_ahead_ms) =
-                (Reads::Poll, Some(cache), ahead_ms);
-            for (page, blocked) in [(40, true), (60, false)].into_iter().take(words) {
-                let now = skewed(world.pages[page].saved_ms, ahead_ms);
-                trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
+            (trial.reads, trial.phone_ahead_ms) = (reads, ahead_ms);
+            trial.link.cache = lag_ms.map(|_| world.local.directory.replicas(SHARD)[0]);
+            let late = |(relay, ms)| FaultPeriod {
+                relay,
+                during: 0..u64::MAX,
+                fault: Fault::Late { ms },
+            };
+            trial.periods.extend(trial.link.cache.zip(lag_ms).map(late));
+            for ((_, online), blocked) in stretches.iter().zip([false, true, false]) {
+                block(&mut trial.state, blocked);
+                restart(&mut trial.state);
+                trial.run(&world, online.clone(), 0);
+                trial.state.end_run();
             }
-            trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
-            let shown = alerts.map(|it| trial.shown_ids().contains(&it));
-            assert_eq!(shown, right, "{ahead_ms} {words}");
+            let [before, during, after] = stretches.each_ref().map(|it| it.0);
+            let case = format!("{reads:?} {lag_ms:?} {ahead_ms}");
+            let expected = [vec![before, after], vec![during]];
+            assert_eq!(folders(&trial.state), expected, "{case}");
+            assert_eq!(trial.shown_ids(), [before, after].map(AlertId), "{case}");
         }
     }
 }
 
-/// She blocks after the first alert, and then reads through a cache that lags by so much. With
-/// `was_ahead_ms`, that was her clock's error, and the phone is restarted just before it reads.
-fn shown_behind_cache(was_ahead_ms: Option<i64>, ahead_ms: i64, lag_ms: u64) -> [bool; 3] {
-    let [Absence { world, alerts, .. }, _] = Absence::at_both_paces();
-    let mut trial = Trial::new(&world, 0);
-    let cache = world.local.directory.replicas(SHARD)[0];
-    (trial.reads, trial.link.cache, trial.phone_ahead_ms) = (Reads::Poll, Some(cache), ahead_ms);
-    trial.periods.push(FaultPeriod {
-        relay: cache,
-        during: 0..u64::MAX,
-        fault: Fault::Late { ms: lag_ms },
-    });
-    let true_ms = world.pages[40].saved_ms;
-    let now = was_ahead_ms.map_or(skewed(true_ms, ahead_ms), |ms| Moment {
-        uptime_ms: world.pages[80].saved_ms,
-        ..before_restart(true_ms, ms)
-    });
-    trial.state.set_blocked(ORGANIZER, true, now).unwrap();
-    trial.run(&world, world.pages[80].saved_ms..world.now_ms(), 0);
-    assert!(trial.state.next_page().unwrap().0 > 60);
-    alerts.map(|it| trial.shown_ids().contains(&it))
+#[test]
+fn a_blocked_alert_is_never_announced_and_stays_apart_when_it_is_read_again() {
+    let mut phone = enrolled();
+    let urgent = Content {
+        urgent: true,
+        ..alert(5, "Now")
+    };
+    for blocked in [true, false] {
+        block(&mut phone.state, blocked);
+        assert!(phone.read(1, urgent.clone()).is_empty());
+        restart(&mut phone.state);
+        assert_eq!(folders(&phone.state), [vec![], vec![5]]);
+    }
 }
 
 #[test]
-fn behind_a_cache_a_clock_that_became_fast_at_a_restart_hides_no_earlier_alert() {
-    assert!(shown_behind_cache(Some(0), 40_000, 0)[0]);
+fn notices_and_corrections_of_what_she_was_shown_pass_a_block() {
+    let mut phone = enrolled();
+    phone.read(1, alert(5, "At six"));
+    block(&mut phone.state, true);
+    assert_eq!(shown(phone.read(1, correction(6, 5))), [6]);
+    for unwanted in [alert(7, "Other"), correction(8, 7), correction(9, 1)] {
+        assert!(phone.read(1, unwanted).is_empty());
+    }
+    assert_eq!(folders(&phone.state), [vec![5, 6], vec![7, 8, 9]]);
+    assert_eq!(phone.read(1, said(7, Notice::Removed, 2, "")).len(), 1);
+    block(&mut phone.state, false);
+    assert_eq!(phone.status().state, OrganizerState::Unenrolled);
 }
 
 #[test]
-#[should_panic(expected = "open bug: block-behind-cache")]
-fn behind_a_cache_a_block_by_a_fast_clock_outlasts_a_restart() {
-    let shown = |ahead_ms| shown_behind_cache(Some(ahead_ms), ahead_ms, 0);
-    assert_eq!(shown(0), [true, false, false]);
-    assert!(!shown(40_000)[1], "open bug: block-behind-cache");
+fn a_blocked_correction_follows_its_original_into_the_inbox() {
+    let mut phone = enrolled();
+    block(&mut phone.state, true);
+    phone.read(1, correction(6, 5));
+    block(&mut phone.state, false);
+    assert_eq!(shown(phone.read(1, alert(5, "At six"))), [5, 6]);
+    assert_eq!(folders(&phone.state), [vec![5, 6], vec![]]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: block-behind-cache")]
-fn behind_a_cache_that_lags_an_alert_from_before_a_block_is_shown() {
-    assert_eq!(shown_behind_cache(None, 0, 0), [true, false, false]);
-    let [is_shown, ..] = shown_behind_cache(None, 0, 40_000);
-    assert!(is_shown, "open bug: block-behind-cache");
+fn blocked_alerts_are_deleted_like_the_others() {
+    let mut phone = enrolled();
+    block(&mut phone.state, true);
+    for id in [5, 6] {
+        phone.read(1, alert(id, "Unwanted"));
+    }
+    assert_eq!(phone.state.delete(&[AlertId(5)]).unwrap(), 1);
+    phone.read(1, alert(5, "Unwanted"));
+    assert_eq!(folders(&phone.state), [vec![], vec![6]]);
+    phone.state.preferences.keep_ms = Some(DAY_MS);
+    phone.state.record.time = Some((BEGINS_MS, at(BEGINS_MS)));
+    phone.state.delete_old_alerts(at(BEGINS_MS + 2 * DAY_MS));
+    assert!(phone.state.inbox.iter().len() == 0 && phone.state.inbox.blocked.is_empty());
+}
+
+#[test]
+fn her_block_does_not_hide_the_copy_of_one_who_joined_under_her_name() {
+    let mut phone = enrolled();
+    phone.join(Some(8), same_as(1)).unwrap();
+    (phone.state.member.set_blocked(ORGANIZER, Some(1), true)).unwrap();
+    assert!(phone.read(1, alert(5, "To all")).is_empty());
+    assert_eq!(shown(phone.read(2, alert(5, "To all"))), [5]);
+}
+
+#[test]
+fn alerts_that_release_0_7_had_yet_to_judge_count_as_just_read() {
+    for (blocked, expected) in [(true, [vec![], vec![5]]), (false, [vec![5], vec![]])] {
+        let mut phone = enrolled();
+        block(&mut phone.state, blocked);
+        let mut rows = Rows::of(&phone.state, 0);
+        phone.read(1, alert(5, "Held"));
+        // It could hold one alert twice, from two pages.
+        for number in 0..2 {
+            let held = &phone.state.inbox.iter().next().unwrap().0;
+            rows.put((UNJUDGED, number), held);
+        }
+        let (mut state, mut events) = (rows.state().unwrap(), Vec::new());
+        state.announce(at(BEGINS_MS), &mut events);
+        assert_eq!(shown(events), expected[0]);
+        restart(&mut state);
+        assert_eq!(folders(&state), expected);
+    }
+}
+
+#[test]
+fn nor_does_his_copy_let_her_correction_pass() {
+    let (first, second) = (alert(5, "At six"), correction(6, 5));
+    let version = |it: &Content, nth| Content {
+        id: AlertId(5).version(nth),
+        corrects: it.corrects.map(|_| AlertId(5).version(0)),
+        revision: Some(it.sent_ms),
+        ..it.clone()
+    };
+    let (first, second) = (version(&first, 0), version(&second, 1));
+    for order in [[&first, &second], [&second, &first]] {
+        let mut phone = enrolled();
+        phone.join(Some(8), same_as(1)).unwrap();
+        (phone.state.member.set_blocked(ORGANIZER, Some(1), true)).unwrap();
+        for content in order {
+            (1..=2).for_each(|to| _ = phone.read(to, content.clone()));
+        }
+        let hers = phone.state.blocked_entries(at(0));
+        let hers = Vec::from_iter(hers.iter().map(|it| it.alert.entry_id()));
+        assert_eq!(phone.state.delete(&hers).unwrap(), 2);
+        let his = phone.state.entries(at(0));
+        assert!(his.iter().map(|it| it.alert.enrolment).eq([2, 2]));
+    }
 }

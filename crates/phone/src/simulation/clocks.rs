@@ -48,7 +48,7 @@ fn first_run(created: impl Fn(u64) -> Moment, ahead_ms: i64, reads: Reads) -> us
     let mut trial = Trial::new(&world, 0);
     (trial.phone_ahead_ms, trial.reads) = (ahead_ms, reads);
     let record = Record::new(None, created(joined_ms));
-    trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+    trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
     trial.run(&world, joined_ms + 120_000..world.now_ms(), 0);
     assert_eq!(trial.shown_ids(), [alert], "{reads:?}");
     let is_page = |(_, event): &&(_, Event)| matches!(event, Event::Page(_));
@@ -137,7 +137,7 @@ fn first_page(days_old: u64, is_restarted: bool, posts_with_clock_ahead_ms: Opti
     world.publish(3);
     let mut trial = Trial::new(&world, 0);
     let record = Record::new(None, joined);
-    trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+    trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
     if let Some(ahead_ms) = posts_with_clock_ahead_ms {
         trial.state.record.created.wall_ms += ahead_ms;
         let code = MemberCode::Leave(Leave::new(&MemberKey::from_seed([1; 32]), &world.pair));
@@ -368,7 +368,7 @@ fn a_new_phone_whose_clock_is_weeks_slow_reads_from_the_first_day_of_its_keys() 
     let slow_ms = -20 * 24 * HOUR_MS;
     let mut trial = Trial::new(&world, 0);
     let record = Record::new(None, skewed(BEGINS_MS, slow_ms));
-    trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+    trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
     (trial.phone_ahead_ms, trial.first_held) = (slow_ms, day_pages as u64);
     trial.run(
         &world,
@@ -418,36 +418,6 @@ fn uptime_that_gains_during_a_run_does_not_cut_a_phone_off_behind_a_cache() {
             let status = state.status(now);
             assert!(!status.cut_off, "page {number}");
             assert!(status.clock_ahead_ms.unwrap_or(0).abs_diff(ahead_ms) < 4000);
-        }
-    }
-}
-
-#[test]
-fn no_alert_after_an_unblocking_is_skipped_whichever_clock_has_gained() {
-    for reads in every_way() {
-        let mut world = world_for(reads);
-        world.publish(40);
-        let (lifted_ms, first) = (world.now_ms(), world.send(100));
-        world.publish(10);
-        let second = world.send(100);
-        world.publish(10);
-        // If both have, only what is saved after the phone has learnt the time can be told apart.
-        for (wall_ms, uptime_ms) in [(0, 60_000), (HOUR_MS, 0), (HOUR_MS, 60_000)] {
-            let mut trial = Trial::with_trusted_clock(&world, 0);
-            (trial.phone_ahead_ms, trial.reads) = (wall_ms, reads);
-            (trial.state.set_blocked(ORGANIZER, true, at(BEGINS_MS))).unwrap();
-            trial.state.record.time.as_mut().unwrap().1.uptime_ms -= uptime_ms;
-            let now = skewed(lifted_ms, wall_ms);
-            trial.state.set_blocked(ORGANIZER, false, now).unwrap();
-            let both = wall_ms > 0 && uptime_ms > 0;
-            let from_ms = if both { lifted_ms } else { world.now_ms() };
-            trial.run(&world, from_ms..world.now_ms() + 30_000, 0);
-            let shown = trial.shown_ids();
-            let case = format!("{reads:?}, {wall_ms}, {uptime_ms}");
-            assert!(
-                shown.contains(&second) && (both || shown.contains(&first)),
-                "{case}"
-            );
         }
     }
 }
@@ -555,7 +525,14 @@ fn uptime_that_gains_during_a_run_does_not_cut_off_a_phone_whose_clock_is_wrong(
             let report = Report::Pages(vec![verified(&world, &page.bytes)]);
             state.apply(report, now, &mut Vec::new()).unwrap();
             assert!(state.current_for_ms(now) > 2000, "page {number}");
-            assert!(state.clock_ahead_ms(now).unwrap().abs_diff(ahead_ms) < 3000);
+            assert!(
+                state
+                    .clock(now)
+                    .clock_ahead_ms()
+                    .unwrap()
+                    .abs_diff(ahead_ms)
+                    < 3000
+            );
         }
     }
 }

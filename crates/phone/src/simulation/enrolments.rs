@@ -80,7 +80,7 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
     let [first, second] =
         [(); 2].map(|()| InvitationSecret::generate(ORGANIZER, federation, BEGINS_MS, rng));
     let member = Member::new(lantern_notification::MemberKey::generate(rng));
-    let mut state = State::new(world.directories.clone(), member, Record::default());
+    let mut state = State::light_reader(world.directories.clone(), member, Record::default());
     let mut join = |state: &mut State, secret: &InvitationSecret| {
         state
             .join(
@@ -99,10 +99,10 @@ fn joining_waits_for_acceptance_lifts_a_block_and_enrols_once_for_each_invitatio
         (false, true, again.reply)
     );
     assert_eq!(state_of(&state), OrganizerState::Waiting);
-    state.set_blocked(ORGANIZER, true, at(BEGINS_MS)).unwrap();
+    state.member.set_blocked(ORGANIZER, None, true).unwrap();
     assert!(!join(&mut state, &second).unblocked);
     assert!(join(&mut state, &first).unblocked);
-    assert!(state.member.enrolments.iter().all(|it| !it.is_blocked()));
+    assert!(state.member.enrolments.iter().all(|it| !it.blocked));
 
     assert_eq!(state.member.leave(ORGANIZER, Some(2)).unwrap().len(), 1);
     assert_eq!(state_of(&state), OrganizerState::Waiting);
@@ -225,33 +225,18 @@ fn a_phone_learns_that_it_was_cut_off_under_a_slow_clock_or_while_it_blocks_the_
 
             let (mut trial, end) = (Trial::new(&world, 0), at(world.now_ms()));
             trial.reads = reads;
-            (trial.state.set_blocked(ORGANIZER, blocked, at(BEGINS_MS))).unwrap();
+            (trial.state.member.set_blocked(ORGANIZER, None, blocked)).unwrap();
             trial.run(&world, BEGINS_MS..world.now_ms(), 0);
-            trial.state.set_blocked(ORGANIZER, false, end).unwrap();
+            trial
+                .state
+                .member
+                .set_blocked(ORGANIZER, None, false)
+                .unwrap();
             let status = trial.state.status(end);
             assert_eq!(status.organizers[0].state, OrganizerState::Unenrolled);
             assert_eq!(status.alerts, usize::from(!blocked));
         }
     }
-}
-
-#[test]
-fn a_block_hides_what_was_saved_while_it_lasted_whenever_that_is_read() {
-    let mut world = World::new(1, |_| {});
-    world.publish(10);
-    let [before, _during, after] = [(); 3].map(|()| {
-        world.publish(10);
-        let id = world.send(100);
-        world.publish(10);
-        id
-    });
-    let mut trial = Trial::new(&world, 0);
-    let at_page = |page: usize| at(world.pages[page].saved_ms);
-    trial.run(&world, BEGINS_MS..at_page(10).wall_ms, 0);
-    (trial.state.set_blocked(ORGANIZER, true, at_page(30))).unwrap();
-    (trial.state.set_blocked(ORGANIZER, false, at_page(59))).unwrap();
-    trial.run(&world, world.now_ms()..world.now_ms() + 5000, 0);
-    assert_eq!(trial.shown_ids(), [after, before]);
 }
 
 #[test]
@@ -337,7 +322,7 @@ fn leaving_by_hand_takes_back_her_unposted_reply_and_no_other() {
     let mut world = World::new(1, |_| {});
     let (federation, rng) = (world.local.directory.federation.0, &mut world.rng);
     let member = Member::new(lantern_notification::MemberKey::generate(rng));
-    let mut state = State::new(world.directories.clone(), member, Record::default());
+    let mut state = State::light_reader(world.directories.clone(), member, Record::default());
     let (who, now) = (Some(Who::SomeoneElse), at(BEGINS_MS));
     for _ in 0..2 {
         let slip = InvitationSecret::generate(ORGANIZER, federation, BEGINS_MS, rng);

@@ -88,7 +88,7 @@ impl Life {
             Pair::from_shared_secret(&world.rng.random(), key.public(), &device, invited_ms);
         let mut member = Member::new(key);
         member.add_contact(ORGANIZER, world.pair.clone());
-        self.phone = State::new(world.directories.clone(), member, Record::new(None, now));
+        self.phone = State::light_reader(world.directories.clone(), member, Record::new(None, now));
         self.phone.begin_run(Reads::Stream, now);
         self.apply(Report::Placed(
             PageNumber(self.world.pages.len() as u64),

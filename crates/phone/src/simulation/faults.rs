@@ -24,6 +24,8 @@ pub enum Fault {
     NeverTicks,
     /// Asks every phone to move.
     Crowded,
+    /// As a front, it ticks in place of every new page, and answers no fetch.
+    WithholdsNewPages,
     /// Sends new pages, and none of the backlog that a feed asks for.
     WithholdsBacklog,
     /// No fault. It holds as few large pages in memory as a real relay, and a new one pushes the oldest out before a feed has sent it.
@@ -60,8 +62,25 @@ pub enum Fault {
     NamesVersionOfBacklog(u32),
     /// Says that it is at its limit of scans, as a front or a partner.
     RefusesScans,
+    /// The same, but only for old pages, and that the phone is to come back in a minute.
+    PutsScansOff,
     /// Gives out other replicas' sealing keys that have expired.
     GivesOldKeys,
+    /// Gives encrypted answers a certificate that does not verify.
+    ForgesCertificates,
+    /// Says that it lacks every question that is named by its hash.
+    ForgetsQuestions,
+    /// Says at every tenth page that the sharing's key is gone.
+    EndsSharings,
+    /// Both of those.
+    WantsUploads,
+    /// With a partner that has this fault too, it vouches for answers in which that channel is absent.
+    Spoils {
+        channel: Option<u16>,
+        stalls_audits: bool,
+    },
+    /// The same, but each such answer comes straight after the true one.
+    SpoilsRepeats(Option<u16>),
     /// Sends changes that do not rebuild the signed directory, as they would with a newer setting.
     UnusableChanges,
 }

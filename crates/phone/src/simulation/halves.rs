@@ -13,6 +13,7 @@ use super::faults::{Fault, FaultPeriod};
 use super::network::{Request, Simulated};
 use super::too_old::later_file;
 use super::world::{BEGINS_MS, ORDINARY, World};
+use crate::rows::{READ, Rows};
 use crate::{AlertId, Clocks, Error, Event, KeeperHalf, ReaderHalf};
 
 thread_local! {
@@ -183,6 +184,51 @@ fn no_lost_row_and_no_other_format_passes_for_a_whole_store() {
     assert!(matches!(later, Err(Error::UnknownFormat(_))));
 }
 
+fn unread(keeper: &KeeperHalf) -> Vec<AlertId> {
+    let alerts = keeper.inbox().into_iter().map(|it| it.alert);
+    sorted(Vec::from_iter(
+        alerts.filter(|it| !keeper.is_read(it)).map(|it| it.id),
+    ))
+}
+
+#[test]
+fn twins_ask_the_same_whether_or_not_she_reads_and_her_marks_outlast_the_tab() {
+    let twins = [true, false].map(|reads| {
+        let ((world, mut sent), mut browser) = (world(200, true), Browser::default());
+        let halfway_ms = BEGINS_MS.midpoint(world.now_ms());
+        let mut keeper = browser.run(&world, BEGINS_MS..halfway_ms);
+        if reads {
+            let first = keeper.inbox()[0].alert.entry_id();
+            keeper.mark_read(&[AlertId(0).into(), first]);
+            browser.store(&mut keeper);
+            sent.retain(|it| *it != first.id);
+        }
+        browser.run(&world, halfway_ms..world.now_ms());
+        assert_eq!(unread(&browser.open().unwrap()), sent);
+        browser.requests
+    });
+    assert!(!twins[0].is_empty());
+    assert_eq!(twins[0], twins[1]);
+}
+
+#[test]
+fn what_she_had_before_marks_were_kept_is_read_and_what_a_lost_row_marked_is_not() {
+    let ((world, sent), mut browser) = (world(200, true), Browser::default());
+    let halfway_ms = BEGINS_MS.midpoint(world.now_ms());
+    let had = unread(&browser.run(&world, BEGINS_MS..halfway_ms));
+    assert_eq!(had.len(), 2);
+    browser.rows.remove(&READ);
+    assert_eq!(unread(&browser.open().unwrap()), had);
+
+    let rows = browser.rows.into_iter().map(|(key, it)| (key, it.into()));
+    let mut rows = Rows(rows.collect());
+    rows.seal(0);
+    browser.rows = (rows.0.into_iter().map(|(key, it)| (key, it.to_vec()))).collect();
+    browser.run(&world, halfway_ms..world.now_ms());
+    let later = Vec::from_iter(sent.into_iter().filter(|it| !had.contains(it)));
+    assert_eq!(unread(&browser.open().unwrap()), later);
+}
+
 #[test]
 fn a_former_web_address_is_tried_for_a_week_and_never_afterwards() {
     for (days, is_tried) in [(6, true), (8, false)] {
@@ -245,4 +291,24 @@ fn an_app_that_is_too_old_says_so_when_opened_again_and_loses_nothing() {
     let status = browser.run(&world, upgraded_ms..world.now_ms()).status();
     assert!(!status.too_old && !status.cut_off);
     assert_eq!(browser.shown, [sent]);
+}
+
+#[test]
+fn encrypted_answers_reach_the_keeper_with_their_secrets_both_live_and_in_a_backlog() {
+    super::world::READS_ENCRYPTED.set(true);
+    let (mut world, mut browser) = (World::light(1, &[3], |_| {}), Browser::default());
+    let mut keeper = browser.run(&world, BEGINS_MS..BEGINS_MS);
+    keeper.agree(crate::Choice::EncryptedReads).unwrap();
+    browser.store(&mut keeper);
+    let sent = Vec::from_iter((0..6).map(|_| {
+        world.publish(25);
+        let id = world.send(ORDINARY);
+        world.publish(25);
+        id
+    }));
+    browser.run(&world, BEGINS_MS..world.pages[60].saved_ms);
+    assert_eq!(browser.shown, sent[..1]);
+    browser.run(&world, world.pages[260].saved_ms..world.now_ms());
+    assert_eq!(sorted(browser.shown), sorted(sent));
+    assert!(super::network::HAS_ASKED.get());
 }

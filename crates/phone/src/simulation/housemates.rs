@@ -6,8 +6,9 @@ use lantern_protocol::OrganizerId;
 use super::at;
 use super::people::{Household, SOMEONE_ELSE, alert, said, same_as};
 use super::world::{BEGINS_MS, ORGANIZER, World};
+use crate::EnrolmentState::{self, Enrolled, Removed, Waiting};
 use crate::rows::Rows;
-use crate::{AlertId, EntryId, Error, OrganizerState, Who};
+use crate::{AlertId, EntryId, Error, OrganizerState, Who, keeper};
 
 const ANA: u32 = 1;
 const BEN: u32 = 2;
@@ -28,7 +29,9 @@ fn restart(phone: &mut Household) {
 }
 
 fn holders(phone: &Household) -> Vec<u32> {
-    Vec::from_iter(phone.state.inbox.iter().map(|it| it.0.enrolment))
+    let inbox = &phone.state.inbox;
+    let shown = inbox.iter().filter(|it| !inbox.is_blocked(&it.0));
+    Vec::from_iter(shown.map(|it| it.0.enrolment))
 }
 
 #[test]
@@ -77,9 +80,8 @@ fn alerts_are_marked_if_another_organizer_has_another_name_on_the_phone() {
 #[test]
 fn her_block_outlasts_his_join_and_ends_with_her_own() {
     let mut phone = Household::new();
-    phone.state.record.time = Some((BEGINS_MS, at(BEGINS_MS)));
     phone.join(Some(7), None).unwrap();
-    (phone.state.set_blocked(ORGANIZER, true, at(BEGINS_MS))).unwrap();
+    (phone.state.member.set_blocked(ORGANIZER, None, true)).unwrap();
     phone.join(Some(8), SOMEONE_ELSE).unwrap();
     for number in [ANA, BEN] {
         phone.read(number, alert(5, "To all"));
@@ -91,8 +93,10 @@ fn her_block_outlasts_his_join_and_ends_with_her_own() {
     assert_eq!(phone.status().state, OrganizerState::Active);
     phone.join(Some(7), None).unwrap();
     assert_eq!(blocked(&phone), [false; 3]);
-    (phone.state)
-        .set_blocked_for(ORGANIZER, Some(ANA), true, at(BEGINS_MS))
+    phone
+        .state
+        .member
+        .set_blocked(ORGANIZER, Some(ANA), true)
         .unwrap();
     assert_eq!(blocked(&phone), [true, false, true]);
 }
@@ -221,5 +225,115 @@ fn deleting_her_correction_takes_his_text_only_if_it_came_for_him_too() {
                 assert!(phone.marked().is_empty());
             }
         }
+    }
+}
+
+/// Each person's number and state.
+fn people(phone: &Household) -> Vec<(u32, EnrolmentState)> {
+    Vec::from_iter(phone.status().people.iter().map(|it| (it.number, it.state)))
+}
+
+#[test]
+fn of_two_who_left_only_the_one_who_is_back_is_no_longer_said_to_have_left() {
+    for together in [true, false] {
+        let mut phone = ana_and_ben(SOMEONE_ELSE);
+        if !together {
+            phone.state.leave(ORGANIZER, Some(BEN)).unwrap();
+        }
+        phone.state.leave(ORGANIZER, None).unwrap();
+        let again = phone.join(Some(7), None).unwrap();
+        phone.read(again, said(7, Notice::Enrolled, 2, "Ana"));
+        let left = phone.status().left.into_iter().map(|it| it.person.unwrap());
+        assert!(left.eq(["Ben"]));
+    }
+}
+
+#[test]
+fn an_act_that_names_nobody_is_refused_only_if_there_are_several_people() {
+    let check =
+        |it: &Household| keeper::Household::of(&it.state.member, ORGANIZER).check_named(None);
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.join(Some(7), None).unwrap();
+    assert!(matches!(check(&phone), Err(Error::ForWhom(them)) if them.len() == 2));
+    phone.state.leave(ORGANIZER, Some(BEN)).unwrap();
+    check(&phone).unwrap();
+}
+
+#[test]
+fn after_a_cut_off_and_a_new_invitation_she_is_listed_once_and_is_nobody_else() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.read(ANA, said(7, Notice::Removed, 2, ""));
+    let again = phone.join(Some(7), None).unwrap();
+    assert_eq!(people(&phone), [(again, Waiting), (BEN, Enrolled)]);
+    phone.read(again, said(7, Notice::Enrolled, 3, "Ana"));
+    assert_eq!(people(&phone), [(again, Enrolled), (BEN, Enrolled)]);
+    assert!(phone.status().people.iter().all(|it| it.same_as.is_none()));
+}
+
+#[test]
+fn one_who_was_added_again_leaves_once() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    phone.read(ANA, said(7, Notice::Removed, 2, ""));
+    let again = phone.join(Some(9), same_as(ANA)).unwrap();
+    phone.read(again, said(9, Notice::Enrolled, 3, "Ana"));
+    assert_eq!(phone.state.leave(ORGANIZER, Some(again)).unwrap().len(), 1);
+    assert_eq!(people(&phone), [(BEN, Enrolled)]);
+}
+
+#[test]
+fn a_slip_whose_reply_was_posted_or_accepted_is_refused_once_she_has_left() {
+    for (by_hand, was_accepted) in [(true, true), (true, false), (false, false)] {
+        let mut phone = Household::new();
+        phone.state.postbag.set_by_hand(by_hand);
+        let slip = phone.slip(Some(7)).1;
+        let take =
+            |it: &mut Household| it.state.join(&slip, None, at(BEGINS_MS), &mut it.world.rng);
+        assert_eq!(
+            [(); 2].map(|()| take(&mut phone).unwrap().repeat),
+            [false, true]
+        );
+        if was_accepted {
+            phone.state.member.people.note_alert(ANA, BEGINS_MS);
+        }
+        phone.state.leave(ORGANIZER, None).unwrap();
+        restart(&mut phone);
+        let is_refused = matches!(take(&mut phone), Err(Error::SpentInvitation));
+        assert_eq!(is_refused, was_accepted || !by_hand);
+        assert_eq!(phone.status().state == OrganizerState::Left, is_refused);
+    }
+}
+
+#[test]
+fn a_reply_that_was_never_accepted_does_not_come_back_to_hide_a_cut_off() {
+    for (unused, used) in [(1, 2), (2, 1)] {
+        let mut phone = Household::new();
+        (0..2).for_each(|_| _ = phone.join(Some(7), None).unwrap());
+        phone.read(used, said(7, Notice::Enrolled, 1, "Ana"));
+        if unused > used {
+            phone.state.leave(ORGANIZER, Some(unused)).unwrap();
+        }
+        phone.read(used, said(7, Notice::Removed, 2, ""));
+        assert_eq!(phone.status().state, OrganizerState::Unenrolled);
+        assert_eq!(people(&phone), [(used, Removed)]);
+    }
+}
+
+#[test]
+fn alerts_have_one_owner_for_each_person_even_if_two_have_one_name() {
+    for (his_name, owners) in [("Ben", [1, 2, 1, 1]), ("Ana", [1, 2, 1, 4])] {
+        let mut phone = Household::of(World::with_organizers(6, &[1, 1], 1, |_| {}));
+        for (id, name) in [(7, "Ana"), (8, his_name), (7, "Ana")] {
+            let number = phone.join(Some(id), SOMEONE_ELSE).unwrap();
+            phone.read(number, said(id, Notice::Enrolled, number.into(), name));
+            assert_eq!(phone.state.status(at(BEGINS_MS)).shared, number > 1);
+        }
+        let member = &mut phone.state.member;
+        member.add_contact(OrganizerId(1), phone.world.pair_with(OrganizerId(1)));
+        let welcome = said(9, Notice::Enrolled, 1, "Ana");
+        member.people.hear(4, Notice::Enrolled, &welcome, 1);
+        assert_eq!(
+            [1, 2, 3, 4].map(|it| member.people.owner(it).unwrap()),
+            owners
+        );
     }
 }

@@ -8,6 +8,7 @@ use super::storage::{read, restart, stored_phone};
 use super::world::{BEGINS_MS, World};
 use super::{Trial, at};
 use crate::chain::Cursor;
+
 use crate::keeper::{Announcement, State};
 use crate::report::Report;
 use crate::store::Store;
@@ -437,4 +438,74 @@ fn spare_data_that_is_spent_is_saved_without_waiting_for_the_runs_end() {
     let spent = Report::Spent(state.consent.spent.and(1000, world.now_ms()));
     (state.apply(spent, at(world.now_ms()), &mut Vec::new())).unwrap();
     assert!(state.unsaved);
+}
+
+/// Each run tells its app of ten more pages, and stores no cursor. `stops` says which of them were asked to
+/// stop, and which died. Returns what the run after them tells of.
+fn pages_told_after(stops: &[bool]) -> Vec<u64> {
+    let mut world = World::new(1, |_| {});
+    world.publish(10);
+    let folder = stored_phone(&world);
+    let run = |world: &World, stops| {
+        let (mut store, mut state) = Store::open(folder.path()).unwrap();
+        let (bookmark, now) = (store.bookmark(), at(world.now_ms()));
+        let (teller, _, listener) = telling();
+        let begin = |state: &mut State| {
+            bookmark.resume_pages(&mut state.record);
+            Ok(state.begin_run(Reads::Stream, now))
+        };
+        store.update(&mut state, true, begin).unwrap();
+        let mut events = Vec::new();
+        (state.apply(pages(world, 0..world.pages.len()), now, &mut events)).unwrap();
+        events.into_iter().for_each(|it| teller.tell(it, true));
+        drop(teller);
+        let mut told = Vec::new();
+        listener.listen(&Control::default(), &bookmark, |event| {
+            if let Event::Page(page) = event {
+                told.push(page.header().number.0);
+            }
+        });
+        if stops {
+            bookmark.close_pages();
+        }
+        told
+    };
+    for (first, &stops) in (0..).step_by(10).zip(stops) {
+        assert_eq!(run(&world, stops), Vec::from_iter(first..first + 10));
+        world.publish(10);
+    }
+    run(&world, false)
+}
+
+#[test]
+fn after_a_stop_that_stored_no_cursor_the_app_hears_of_the_pages_that_came_meanwhile() {
+    assert_eq!(pages_told_after(&[true, true]), Vec::from_iter(20..30));
+}
+
+#[test]
+fn after_a_crash_the_app_hears_of_no_page_twice_whatever_an_earlier_stop_noted() {
+    assert_eq!(pages_told_after(&[false]), [0; 0]);
+    assert_eq!(pages_told_after(&[true, false]), [0; 0]);
+}
+
+#[test]
+fn an_alert_is_told_once_one_copy_holds_it() {
+    let mut world = World::new(1, |_| {});
+    let id = world.send(100);
+    world.publish(1);
+    let (folder, crashed) = (stored_phone(&world), tempfile::tempdir().unwrap());
+    let (mut store, mut state) = Store::open(folder.path()).unwrap();
+    let mirror = || std::fs::read(folder.path().join("mirror.db")).unwrap();
+    let before = mirror();
+    let apply = |it: &mut State| it.apply(pages(&world, 0..1), at(BEGINS_MS), &mut Vec::new());
+    let crash = |_: &State, (): &mut ()| {
+        assert!(mirror() == before);
+        for file in folder.path().read_dir().unwrap().flatten() {
+            std::fs::copy(file.path(), crashed.path().join(file.file_name())).unwrap();
+        }
+    };
+    store.update_then(&mut state, true, apply, crash).unwrap();
+    let found = Store::open(crashed.path()).unwrap().1;
+    assert!(found.inbox.iter().map(|it| it.0.id).eq([id]) && found.record.repairs == 0);
+    assert!(mirror() != before);
 }

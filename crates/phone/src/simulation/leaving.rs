@@ -1,7 +1,6 @@
 //! What a leave ends, and what relays see of it.
 
 use lantern_notification::Notice::{Enrolled, Removed};
-use lantern_notification::{Content, Kind, Leave};
 use lantern_protocol::RelayId;
 
 use super::at;
@@ -11,16 +10,11 @@ use crate::PostingState;
 
 /// Enrols the entries with these ids in turn, with nothing left to post.
 fn enrolled(ids: &[u8]) -> Household {
-    enrolled_by_notices_of(Content::READS_JOINT_LEAVES, ids)
-}
-
-fn enrolled_by_notices_of(kind: Kind, ids: &[u8]) -> Household {
     let mut phone = Household::new();
     phone.state.postbag.set_by_hand(true);
     for id in ids {
         let number = phone.join(Some(*id), SOMEONE_ELSE).unwrap();
-        let notice = said(*id, Enrolled, number.into(), "Name");
-        phone.read(number, Content { kind, ..notice });
+        phone.read(number, said(*id, Enrolled, number.into(), "Name"));
     }
     phone.state.postbag.set_by_hand(false);
     phone
@@ -96,20 +90,8 @@ fn a_leave_that_she_was_to_carry_is_posted_once_she_no_longer_will() {
     let left = phone.state.leave(ORGANIZER, None).unwrap();
     phone.state.postbag.set_by_hand(false);
     phone.state.post_carried_codes();
-    assert_eq!(posts(&mut phone, 1).len(), 3);
+    assert_eq!(posts(&mut phone, 1).len(), 4);
     assert_eq!(phone.state.postings()[0].code, left[0].code);
-}
-
-#[test]
-fn an_agent_of_release_0_6_0_gets_a_code_for_each_enrolment() {
-    let mut phone = enrolled_by_notices_of(Kind::Vote, &[7, 8]);
-    phone.state.leave(ORGANIZER, None).unwrap();
-    let codes = phone.state.postings().into_iter().map(|it| it.code);
-    assert!(
-        codes
-            .map(|it| it.parse::<Leave>().unwrap().is_joint())
-            .eq([false; 2])
-    );
 }
 
 fn assert_leaves_as_she_joined(mut phone: Household) {
@@ -133,7 +115,12 @@ fn a_leave_of_eleven_enrolments_posts_as_a_join_does() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: leave-posts-in-a-burst")]
-fn a_leave_posts_as_a_join_does_if_her_only_notices_came_from_release_0_6_0() {
-    assert_leaves_as_she_joined(enrolled_by_notices_of(Kind::Vote, &[7, 8]));
+fn a_leave_posts_as_a_join_does_before_any_notice_has_come() {
+    let mut phone = Household::new();
+    phone.state.postbag.set_by_hand(true);
+    for id in [7, 8] {
+        phone.join(Some(id), SOMEONE_ELSE).unwrap();
+    }
+    phone.state.postbag.set_by_hand(false);
+    assert_leaves_as_she_joined(phone);
 }

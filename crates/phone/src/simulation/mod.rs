@@ -2,10 +2,10 @@
 //!
 //! `LANTERN_SEEDS=A..B cargo test-all -p lantern-phone schedules` runs those fault schedules.
 
-mod blocked_backlogs;
 mod blocks;
 mod channels;
 mod clocks;
+mod coins;
 mod congestion;
 mod corrections;
 mod dates;
@@ -20,6 +20,7 @@ mod late;
 mod leaving;
 mod lives;
 mod network;
+mod passed_on;
 mod people;
 mod pieces;
 mod plans;
@@ -56,6 +57,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::chain::Cursor;
 use crate::clock::Moment;
+use crate::consent::{Choice, Shown, Way};
 use crate::keeper::{Record, State};
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
@@ -66,7 +68,7 @@ use crate::{AlertId, Event, Reads};
 use faults::FaultPeriod;
 use network::{Link, Request, Simulated, Wires};
 use replicas::Replicas;
-use world::{BEGINS_MS, World};
+use world::{BEGINS_MS, READS_ENCRYPTED, SHARD, World};
 
 /// Something that the member does, through another handle on the phone's folder.
 type Act = Box<dyn FnOnce(&mut State)>;
@@ -95,6 +97,8 @@ struct Trial {
     acts: Vec<(u64, Act)>,
     /// If it is `Some`, a new reader waits for such a step to begin, as in a real run.
     go_back_step_ms: Option<u64>,
+    /// If it is `Some`, the next run audits the first answer from then on, and no other.
+    audit_ms: Option<u64>,
     link: Link,
     /// With their true times.
     events: Vec<(u64, Event)>,
@@ -119,10 +123,10 @@ fn at(true_ms: u64) -> Moment {
     skewed(true_ms, 0)
 }
 
-/// The first so many, or those that `LANTERN_SEEDS` names.
+/// The first so many, or those that `LANTERN_SEEDS` names. Encrypted reads take half, since each is more work.
 fn seeds(count: u64) -> Range<u64> {
     let Ok(range) = std::env::var("LANTERN_SEEDS") else {
-        return 0..count;
+        return 0..count.div_ceil(if READS_ENCRYPTED.get() { 2 } else { 1 });
     };
     let (from, to) = range.split_once("..").expect("LANTERN_SEEDS is A..B");
     from.parse().unwrap()..to.parse().unwrap()
@@ -142,9 +146,9 @@ impl Trial {
     fn new(world: &World, seed: u64) -> Self {
         let cursor = Some(Cursor::starting_at(PageNumber(0)));
         let record = Record::new(cursor, at(BEGINS_MS));
-        Self {
+        let mut trial = Self {
             rng: StdRng::seed_from_u64(seed),
-            state: State::new(world.first_directory.clone(), world.member.clone(), record),
+            state: State::light_reader(world.first_directory.clone(), world.member.clone(), record),
             store: None,
             reads: Reads::Stream,
             periods: Vec::new(),
@@ -157,12 +161,30 @@ impl Trial {
             pauses_ms: Vec::new(),
             acts: Vec::new(),
             go_back_step_ms: None,
+            audit_ms: None,
             link: Link::default(),
             events: Vec::new(),
             requests: Vec::new(),
             read_ms: BTreeMap::new(),
             verdicts: Vec::new(),
             later_file: None,
+        };
+        trial.heed_way(world);
+        trial
+    }
+
+    /// Her word for light reads becomes one for encrypted reads, if this test is of those.
+    fn heed_way(&mut self, world: &World) {
+        let (directories, consent) = (&world.directories, &mut self.state.consent);
+        for about in directories.iter().filter(|_| READS_ENCRYPTED.get()) {
+            if consent.way(directories, about) == Some(Way::Subscription) {
+                let shown = Shown {
+                    about,
+                    in_force: about,
+                    shard: SHARD,
+                };
+                *consent = consent.with(Choice::EncryptedReads, directories, shown);
+            }
         }
     }
 
@@ -176,6 +198,7 @@ impl Trial {
     /// Runs the phone until it crashes, which loses the last `unstored_ms` of what it had read.
     fn run(&mut self, world: &World, online: Range<u64>, unstored_ms: u64) {
         let (mut true_ms, mut ahead_ms) = (online.start, self.phone_ahead_ms);
+        self.heed_way(world);
         self.state.consent.behind_cache = self.link.cache.is_some();
         let wires = Rc::new(RefCell::new(self.wires(world, online.end)));
         let start = self.state.begin_run(self.reads, skewed(true_ms, ahead_ms));
@@ -230,7 +253,17 @@ impl Trial {
             {
                 if let Report::Pages(pages) | Report::Preview(pages) = &report {
                     for page in pages {
-                        (self.read_ms.entry(page.header().number.0)).or_insert(true_ms);
+                        self.read_ms
+                            .entry(page.header().number.0)
+                            .or_insert_with(|| {
+                                let is_unread = page.unread().is_some();
+                                assert_eq!(
+                                    page.is_encrypted(),
+                                    is_unread,
+                                    "the reader has decrypted"
+                                );
+                                true_ms
+                            });
                     }
                 }
                 if let Report::Searched(page) = &report {
@@ -264,7 +297,14 @@ impl Trial {
             reads: self.reads,
             cached: wires.borrow().link.cache.is_some(),
             network: Box::new(Simulated(wires.clone())),
-            rng: Box::new(StdRng::seed_from_u64(self.rng.random())),
+            rng: Box::new(coins::Coins {
+                fair: StdRng::seed_from_u64(self.rng.random()),
+                audit_ms: self
+                    .audit_ms
+                    .as_mut()
+                    .map(|it| std::mem::replace(it, u64::MAX)),
+                wires: wires.clone(),
+            }),
             pool: Pool::NONE,
         };
         Reader::new(

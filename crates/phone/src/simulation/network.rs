@@ -1,17 +1,20 @@
 //! The network between one phone and the simulated relays. Times are true ones.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use lantern_protocol::{Directories, RelayEntry, RelayId};
+use lantern_subscription::crowding::Notice;
 use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
+use super::faults::Fault;
 use super::fronts::Fronts;
-use super::fronts::doors::{Doors, Turn};
+use super::fronts::callers::{forged_notice, true_notice};
+use super::fronts::doors::Doors;
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
@@ -24,6 +27,11 @@ const HELLO_BYTES: u64 = 1700;
 const SUBSCRIPTION: &str = "/v1/buckets/0/subscription";
 const SEGMENT_BYTES: usize = 1448;
 
+thread_local! {
+    /// Some phone of this test has sent an encrypted question.
+    pub static HAS_ASKED: Cell<bool> = const { Cell::new(false) };
+}
+
 /// The phone's part of the relays' uplinks, which is the same at all of them.
 #[derive(Default)]
 pub struct Link {
@@ -31,6 +39,9 @@ pub struct Link {
     pub bytes_per_s: Option<u64>,
     /// When that limit ends, for what is on its way too.
     pub clears_ms: Option<u64>,
+    /// The same for frames from the phone, and when the last will have left.
+    pub up_bytes_per_s: Option<u64>,
+    pub sent_ms: u64,
     /// Added to every round trip.
     pub detour_ms: u64,
     /// A proxy takes this long to reach a relay, and does not say that one is silent.
@@ -45,6 +56,10 @@ pub struct Link {
     pub rivals: HashMap<RelayId, Directories>,
     /// If relays can fill up. A phone that waits for its turn is not woken for that.
     pub doors: Option<Doors>,
+    /// Full replicas make it seem that all are crowded.
+    pub forges_notices: bool,
+    /// All replicas sign that they are crowded, and this one shows their words on every connection.
+    pub shows_crowd: Option<RelayId>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,
@@ -100,6 +115,9 @@ struct Wire {
     segment_ms: Option<u64>,
     received_bytes: u64,
     date_ms: Option<u64>,
+    notice: Option<Notice>,
+    /// It gets no other notice before this.
+    told_ms: u64,
 }
 
 impl Network for Simulated {
@@ -120,6 +138,8 @@ impl Network for Simulated {
             segment_ms: None,
             received_bytes: 0,
             date_ms: None,
+            notice: None,
+            told_ms: 0,
         })
     }
 }
@@ -171,11 +191,17 @@ impl Connection for Wire {
             transport::Request::Frames(mut bytes) => {
                 wires.link.sent_bytes += (bytes.len() + TLS_RECORD_BYTES) as u64;
                 let open_ms = self.asked.as_ref().map_or(0, |it| it.0);
-                let at_ms = open_ms.max(wires.now_ms) + ROUND_TRIP_MS + wires.link.detour_ms;
+                let left_ms = wires.link.up_bytes_per_s.map_or(wires.now_ms, |rate| {
+                    wires.link.sent_ms.max(wires.now_ms) + 1000 * bytes.len() as u64 / rate
+                });
+                wires.link.sent_ms = left_ms;
+                let at_ms = open_ms.max(left_ms) + ROUND_TRIP_MS + wires.link.detour_ms;
                 wires.has_come(at_ms);
                 while let Some(length) = wire::framed_bytes(bytes) {
                     let frame = Bytes::copy_from_slice(bytes.split_off(..length).unwrap());
                     let request = frames::Request::decode(frame).unwrap();
+                    HAS_ASKED
+                        .set(HAS_ASKED.get() || matches!(request, frames::Request::Ask { .. }));
                     wires
                         .link
                         .frames
@@ -212,16 +238,29 @@ impl Connection for Wire {
 
     fn receive(&mut self) -> Result<Option<Piece>, Trouble> {
         let wires = &mut *self.wires.0.borrow_mut();
-        if let (Some((at_ms, _)), Some(doors)) = (&mut self.asked, &mut wires.link.doors)
+        if let (Some((at_ms, path)), Some(doors)) = (&mut self.asked, &mut wires.link.doors)
             && !self.is_admitted
             && *at_ms <= wires.now_ms
             && wires.replicas.fault(self.relay, wires.now_ms).is_none()
         {
             (*at_ms, self.received_bytes) = (wires.now_ms, SYN_ACK_BYTES as u64);
-            match doors.knock(self.relay, self.dial, wires.now_ms) {
-                Turn::Come => self.is_admitted = true,
-                Turn::ToCome => return Ok(None),
-                Turn::Refused => return Err(io::Error::from(io::ErrorKind::ConnectionReset).into()),
+            let (fronts, replicas, now_ms) = (&mut wires.fronts, &mut wires.replicas, wires.now_ms);
+            let (queues, has_place) = (path == SUBSCRIPTION, doors.admit(self.relay, self.dial));
+            self.is_admitted = has_place
+                && (!queues || fronts.queue(replicas, (self.dial, self.relay), now_ms))
+                && doors.shake_hands(self.relay, self.dial, now_ms);
+            if queues
+                && !self.is_admitted
+                && self.told_ms <= now_ms
+                && let Some((notice, again_ms)) =
+                    fronts.notice(replicas, (self.relay, !has_place), now_ms)
+            {
+                (self.notice, self.told_ms) = (Some(notice), now_ms + again_ms);
+            }
+            if !has_place {
+                return Err(io::Error::from(io::ErrorKind::ConnectionReset).into());
+            } else if !self.is_admitted {
+                return Ok(None);
             }
         }
         if let Some((at_ms, path)) = self.asked.take_if(|(at_ms, ..)| wires.has_come(*at_ms)) {
@@ -236,6 +275,15 @@ impl Connection for Wire {
                     .answer
                     .pop_back_if(|it| matches!(it.1, Part::End))
                     .is_some();
+            }
+            if path == SUBSCRIPTION && wires.replicas.fault(self.relay, at_ms) == Some(Fault::Full)
+            {
+                let notice =
+                    (wires.fronts).notice(&mut wires.replicas, (self.relay, true), wires.now_ms);
+                self.notice = match wires.link.forges_notices {
+                    true => Some(forged_notice(&wires.replicas, at_ms)),
+                    false => notice.map(|it| it.0),
+                };
             }
             if self.is_upgraded {
                 wires.fronts.ahead_ms = wires.link.relays_ahead_ms.clone();
@@ -310,6 +358,14 @@ impl Connection for Wire {
 
     fn date_ms(&self) -> Option<u64> {
         self.date_ms
+    }
+
+    fn take_notice(&mut self) -> Option<Notice> {
+        let wires = self.wires.0.borrow();
+        match wires.link.shows_crowd == Some(self.relay) {
+            true => Some(true_notice(&wires.replicas, wires.now_ms)),
+            false => self.notice.take(),
+        }
     }
 
     fn is_excused(&self) -> bool {

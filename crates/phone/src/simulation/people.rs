@@ -86,7 +86,7 @@ impl Household {
         }
     }
 
-    fn slip(&mut self, id: Option<u8>) -> (InvitationSecret, Invitation) {
+    pub fn slip(&mut self, id: Option<u8>) -> (InvitationSecret, Invitation) {
         let federation = self.world.local.directory.federation.0;
         let secret =
             InvitationSecret::generate(ORGANIZER, federation, BEGINS_MS, &mut self.world.rng);

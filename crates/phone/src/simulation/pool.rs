@@ -1,9 +1,10 @@
 //! Phones that share their checks accept what each would alone.
 
-use lantern_protocol::{Bucket, CertifiedPage, Changes, Directories};
+use lantern_protocol::{Bucket, CertifiedPage, Changes, Directories, OrganizerId};
 use rand::RngExt;
 
 use super::world::{BUCKET, World};
+use crate::chain::VerifiedPage;
 use crate::pool::Pool;
 
 #[test]
@@ -41,4 +42,35 @@ fn a_shared_pool_takes_no_altered_directory() {
     assert!(pool.next_directory(first, changes.clone().into()).is_ok());
     let altered = changes.replace("Renamed", "Rebuilt");
     assert!(pool.next_directory(first, altered.into()).is_err());
+}
+
+#[test]
+fn phones_share_a_column_only_if_each_has_verified_those_bytes() {
+    let mut world = World::light(1, &[3, 3], |_| {});
+    world.follow(OrganizerId(1));
+    world.publish(1);
+    let (pool, directory) = (Pool::shared(), world.directories.latest());
+    let whole = CertifiedPage::decode(world.pages[0].bytes.clone()).unwrap();
+    let followed = Vec::from_iter(world.member.followed(directory));
+    let [one, other] = [followed[0], followed[1]];
+    let pooled = |read: crate::chain::Followed, byte, followed| {
+        let channel = directory.layout.as_ref()?.channel(read.0, read.1)?;
+        let slots = [(
+            channel,
+            Some(vec![byte; directory.settings.column_bytes.into()]),
+        )];
+        let (header, head) = (whole.page.header, world.pages[0].head);
+        let own = VerifiedPage::of_channels(&world.directories, BUCKET, header, head, slots);
+        pool.columns(&own.unwrap(), [followed].into_iter())
+    };
+    let held = pooled(one, 1, one).unwrap();
+    for again in [pooled(one, 1, one), pooled(other, 2, other)] {
+        assert!(std::ptr::eq(held.header(), again.unwrap().header()));
+    }
+    assert_eq!(
+        [one, other].map(|it| held.has_column_of(it)),
+        [Some(true); 2]
+    );
+    assert!(pooled(one, 2, one).is_none());
+    assert!(pooled(one, 1, other).is_none());
 }

@@ -79,7 +79,7 @@ fn a_new_phone_that_waits_for_a_slow_proxy_twice_is_not_called_cut_off() {
     for after_ms in (2000..=40_000).step_by(2000) {
         let mut trial = Trial::new(&world, 0);
         let record = Record::new(None, at(joined_ms));
-        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
         trial.link.proxy_ms = Some(10_000);
         trial.run(&world, from_ms..from_ms + after_ms, 0);
         let (said, _) = Verdict::default().review(&trial.state, at(from_ms + after_ms));

@@ -339,7 +339,8 @@ fn relays_see_the_same_of_a_phone_whether_or_not_she_has_blocked_the_organizer()
             (schedule
                 .trial
                 .state
-                .set_blocked(ORGANIZER, blocks, super::at(0)))
+                .member
+                .set_blocked(ORGANIZER, None, blocks))
             .unwrap();
             schedule.play(&world);
             schedule.trial

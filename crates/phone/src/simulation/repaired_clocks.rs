@@ -6,7 +6,7 @@ use lantern_notification::{Content, Era, RATCHET_MS};
 use lantern_protocol::{PageNumber, RecordFormat, Repair, Round};
 
 use super::interrupted::pages;
-use super::world::{BEGINS_MS, ORDINARY, ORGANIZER, SHARD, World};
+use super::world::{BEGINS_MS, ORDINARY, SHARD, World};
 use super::{Trial, at};
 use crate::keeper::{EnrolmentState, OrganizerState, State, Status};
 use crate::report::Report;
@@ -262,30 +262,6 @@ fn a_repair_of_the_last_few_pages_leaves_an_enrolment_confirmed() {
 }
 
 #[test]
-fn an_alert_after_an_unblocking_is_shown_although_pages_were_from_the_future() {
-    for is_her_clock_ahead in [false, true] {
-        let (mut void, mut repaired) = (world(), world());
-        let (mut state, events) = (Trial::new(&void, 0).state, &mut Vec::new());
-        state.set_blocked(ORGANIZER, true, at(BEGINS_MS)).unwrap();
-        void.round.0 += 60;
-        void.publish(1);
-        let now = at([&repaired, &void][usize::from(is_her_clock_ahead)].now_ms());
-        state.apply(pages(&void, 0..6), now, events).unwrap();
-        state.set_blocked(ORGANIZER, false, now).unwrap();
-
-        repair(&mut repaired, 0);
-        repaired.send(ORDINARY);
-        repaired.publish(2);
-        let directory = Report::Directory(repaired.directories.latest().clone());
-        for report in [directory, pages(&repaired, 5..7)] {
-            state = restarted(state);
-            state.apply(report, at(repaired.now_ms()), events).unwrap();
-        }
-        assert_eq!(state.inbox.iter().len(), 1);
-    }
-}
-
-#[test]
 fn the_relays_clocks_alone_delete_no_alert() {
     let mut world = world();
     let (mut state, events) = (Trial::new(&world, 0).state, &mut Vec::new());
@@ -393,49 +369,6 @@ fn an_alert_that_false_clocks_dated_ahead_is_listed_below_those_sent_after_the_r
 }
 
 #[test]
-fn a_block_hides_an_alert_that_false_clocks_dated_ahead_only_if_it_began_first() {
-    // She reads before the false time has come, or after.
-    for (minutes, is_blocked_first) in [(5, false), (90, false), (5, true), (90, true)] {
-        let (mut world, events) = (world(), &mut Vec::new());
-        let mut state = Trial::new(&world, 0).state;
-        let time = Report::Time {
-            federation_ms: world.now_ms(),
-        };
-        for report in [time, pages(&world, 0..5)] {
-            state.apply(report, at(world.now_ms()), events).unwrap();
-        }
-        (state.set_blocked(ORGANIZER, is_blocked_first, at(world.now_ms()))).unwrap();
-        world.publish(3);
-        (state.apply(pages(&world, 5..8), at(world.now_ms()), events)).unwrap();
-        world.round.0 += 60;
-        world.send_content(Content::new(
-            AlertId(1),
-            Kind::Safety,
-            world.now_ms(),
-            "Leave now",
-        ));
-        world.publish(2);
-        world.round.0 -= 60;
-        world.publish(2);
-        (state.set_blocked(ORGANIZER, true, at(world.now_ms()))).unwrap();
-        world.publish(minutes);
-        let end = world.pages.len();
-        let Report::Pages(newest) = pages(&world, end - 1..end) else {
-            unreachable!()
-        };
-        for report in [Report::Preview(newest), pages(&world, 8..end)] {
-            state.apply(report, at(world.now_ms()), events).unwrap();
-        }
-        let shown = state.entries(at(world.now_ms())).len();
-        assert_eq!(
-            shown,
-            usize::from(!is_blocked_first),
-            "{minutes} {is_blocked_first}"
-        );
-    }
-}
-
-#[test]
 fn a_backlog_that_false_clocks_dated_ahead_does_not_make_a_new_alert_seem_expired() {
     let (mut world, events) = (world(), &mut Vec::new());
     let mut state = Trial::new(&world, 0).state;
@@ -482,34 +415,4 @@ fn a_phone_hears_soon_of_a_repair_for_which_a_shortened_log_has_waited_long() {
         trial.run(&repaired, lost.now_ms() + 2500..repaired.now_ms(), 0);
         assert_eq!(trial.shown_ids(), [AlertId(1)], "{seed}");
     }
-}
-
-#[test]
-fn a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date() {
-    let (mut world, events) = (world(), &mut Vec::new());
-    let mut state = Trial::new(&world, 0).state;
-    let time = Report::Time {
-        federation_ms: world.now_ms(),
-    };
-    for report in [time, pages(&world, 0..5)] {
-        state.apply(report, at(world.now_ms()), events).unwrap();
-    }
-    (state.set_blocked(ORGANIZER, true, at(world.now_ms()))).unwrap();
-    world.publish(3);
-    (state.apply(pages(&world, 5..8), at(world.now_ms()), events)).unwrap();
-    (state.set_blocked(ORGANIZER, false, at(world.now_ms()))).unwrap();
-    world.publish(3);
-    world.round.0 += 60;
-    world.send_content(Content::new(AlertId(1), Kind::Safety, world.now_ms(), "Go"));
-    world.publish(2);
-    world.round.0 -= 60;
-    world.publish(2);
-    let Report::Pages(newest) = pages(&world, 11..15) else {
-        unreachable!()
-    };
-    for report in [Report::Preview(newest), pages(&world, 8..15)] {
-        state.apply(report, at(world.now_ms()), events).unwrap();
-    }
-    let shown = state.entries(at(world.now_ms())).len();
-    assert_eq!(shown, 1);
 }

@@ -263,6 +263,7 @@ impl Replicas {
             page => Ok(page),
         };
         let catches_up = self.fault(relay, now_ms) == Some(Fault::CatchesUp);
+        let stalls = matches!(self.fault(relay, now_ms), Some(Fault::Spoils { stalls_audits, .. }) if stalls_audits);
         let busy = Err(Trouble::Busy(Duration::from_secs(1)));
         match words[..] {
             ["buckets", _, "subscription"]
@@ -271,6 +272,7 @@ impl Replicas {
                     .at_time(now_ms)
                     .replicas(SHARD)
                     .contains(&relay) => {}
+            ["buckets", _, "pages", ..] if stalls => self.answer.push_back((now_ms, Part::Silence)),
             ["buckets", _, "feed", ..] if catches_up => return busy,
             ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
             ["directory", "2", ref query @ ..] if self.later_file.is_some() => {

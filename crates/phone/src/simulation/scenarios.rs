@@ -4,7 +4,7 @@ use lantern_notification::Content;
 use lantern_protocol::{CertifiedPage, Identity, PageNumber, RecordFormat, Repair, Round};
 
 use super::faults::{Fault, FaultPeriod};
-use super::world::{BEGINS_MS, BUCKET, ORGANIZER, SHARD, World};
+use super::world::{BEGINS_MS, BUCKET, SHARD, World};
 use super::{Trial, at};
 use crate::report::Report;
 use crate::{AlertId, Event, Kind, Light, OrganizerState, Reads, Trouble, VerifiedPage};
@@ -235,6 +235,7 @@ fn the_inbox_marks_corrections_and_expiry_and_drops_a_resent_alert() {
         expires_ms,
         corrects,
         text: format!("alert {id}"),
+        passing: Default::default(),
     };
     let first = content(1, BEGINS_MS, Some(BEGINS_MS + 5), None);
     let correction = content(2, BEGINS_MS + 1, None, Some(first.id));
@@ -327,11 +328,6 @@ fn after_a_repair_a_phone_on_the_void_branch_goes_back_and_shows_each_alert_once
         let mut trial = Trial::new(&void, 0);
         trial.reads = reads;
         trial.run(&void, BEGINS_MS..void.now_ms(), 0);
-        // A block that is over must not hide the new pages, which have lower numbers.
-        for blocked in [true, false] {
-            let now = at(void.now_ms() - 1000);
-            trial.state.set_blocked(ORGANIZER, blocked, now).unwrap();
-        }
         trial.run(&repaired, void.now_ms() + 2500..repaired.now_ms(), 0);
         assert_eq!(trial.shown_ids(), [AlertId(1), AlertId(2)], "{reads:?}");
         assert!(!trial.state.status(at(repaired.now_ms())).cut_off);

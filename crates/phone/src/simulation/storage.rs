@@ -22,7 +22,7 @@ const COPIES: [&str; 2] = ["phone.db", "mirror.db"];
 pub(super) fn stored_phone(world: &World) -> TempDir {
     let folder = TempDir::new().unwrap();
     let record = Record::new(Some(Cursor::starting_at(PageNumber(0))), at(BEGINS_MS));
-    let state = State::new(world.directories.clone(), world.member.clone(), record);
+    let state = State::light_reader(world.directories.clone(), world.member.clone(), record);
     Store::create(folder.path(), &state).unwrap();
     folder
 }

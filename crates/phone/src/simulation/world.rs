@@ -1,5 +1,6 @@
 //! One bucket's true history: certified pages that hold real alerts for one member.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
@@ -19,6 +20,11 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::recorded::{self, SEED};
 use crate::Member;
+
+thread_local! {
+    /// This test's phones read encrypted where they would read lightly.
+    pub static READS_ENCRYPTED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub const ORGANIZER: OrganizerId = OrganizerId(0);
 pub const BUCKET: Bucket = Bucket(0);
@@ -66,9 +72,15 @@ pub fn pace_for_light(settings: &mut Settings) {
     (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
 }
 
+/// So that a page is larger than an encrypted answer.
+fn spare_channels() -> u16 {
+    12 * u16::from(READS_ENCRYPTED.get())
+}
+
 pub fn lay_out(channels: u32) -> impl FnOnce(&mut Directory) {
     move |directory| {
-        directory.organizers[0].roster = Some(channels * CHANNEL_MEMBERS);
+        directory.organizers[0].roster =
+            Some((channels + u32::from(spare_channels())) * CHANNEL_MEMBERS);
         directory.lay_out(2, CHANNEL_MEMBERS).unwrap();
     }
 }
@@ -117,7 +129,9 @@ impl World {
         settings.set_columns(RecordFormat::Revised, 224);
         adjust(&mut settings);
         let addresses = vec![("unused:1".to_owned(), "unused:2".to_owned()); relays.into()];
-        let mut local = founding::local(settings.clone(), &addresses, lanes, &mut rng).unwrap();
+        let mut lanes = lanes.to_vec();
+        lanes[0] += spare_channels() * u16::from(!settings.pace_for.is_whole());
+        let mut local = founding::local(settings.clone(), &addresses, &lanes, &mut rng).unwrap();
         let (mut key, mut secret) = (MemberKey::generate(&mut rng), rng.random());
         if settings.record_format < RecordFormat::Revised {
             (key, secret, local.organizers[0]) =
@@ -222,6 +236,7 @@ impl World {
             expires_ms: None,
             corrects: None,
             text,
+            passing: Default::default(),
         };
         self.push(others, content)
     }

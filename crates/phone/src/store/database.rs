@@ -112,13 +112,16 @@ impl Database {
         rows.generation()
     }
 
-    /// `erases` is whether something that is replaced must not stay in the journal.
-    pub fn write(&self, old: &Rows, new: &Rows, erases: bool) -> Result<(), Error> {
+    /// What it replaces stays in the journal until [`Database::blank_journal`].
+    pub fn write(&self, old: &Rows, new: &Rows) -> Result<(), Error> {
         match self.commit(old, new) {
             Err(error) if is_damage(&error) || !self.exists() => self.rewrite(new),
-            Ok(()) if erases => blank(&self.journal()),
             outcome => outcome,
         }
+    }
+
+    pub fn blank_journal(&self) -> Result<(), Error> {
+        blank(&self.journal())
     }
 
     /// For a disk that has no room for the journal. The other copy must be whole.
@@ -199,7 +202,8 @@ fn migrate(connection: &mut Connection) -> Result<(), Error> {
         M::up_with_hook(table::SCHEMA, format_1::migrate),
         M::up_with_hook("", format_2::migrate),
         M::up_with_hook("", format_3::migrate),
-        // `Rows::state` reads the rows of format 4.
+        // `Rows::state` reads the rows of formats 4 and 5.
+        M::up(""),
         M::up(""),
     ];
     (Migrations::new(steps).to_latest(connection)).map_err(|error| match error {
@@ -260,12 +264,13 @@ mod tests {
         let database = Database(folder.path().join("phone.db"));
         database.rewrite(&rows(0..0)).unwrap();
         for count in 1..=60 {
-            (database.write(&rows(0..count - 1), &rows(0..count), false)).unwrap();
+            (database.write(&rows(0..count - 1), &rows(0..count))).unwrap();
         }
         let size = |path: &Path| path.metadata().unwrap().len();
         let sizes = || [size(&database.0), size(&database.journal())];
         let before = sizes();
-        database.write(&rows(0..60), &rows(1..60), true).unwrap();
+        database.write(&rows(0..60), &rows(1..60)).unwrap();
+        database.blank_journal().unwrap();
         assert_eq!(sizes(), before);
     }
 
@@ -290,7 +295,7 @@ mod tests {
         connection.pragma_update(None, "user_version", 2).unwrap();
         assert!(database.read().unwrap().rows == rows(0..2));
         assert_eq!(format_of(&connection).unwrap(), 2);
-        database.write(&rows(0..2), &rows(0..3), false).unwrap();
+        database.write(&rows(0..2), &rows(0..3)).unwrap();
         assert_eq!(format_of(&connection).unwrap(), i64::from(FORMAT));
     }
 }

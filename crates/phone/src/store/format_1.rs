@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 
 use super::table;
 use crate::chain::Cursor;
-use crate::keeper::{Alert, Blocks, Inbox, Member, NO_ENROLMENT, Progress, Record};
-use crate::rows::{Parts, Rows, Value};
+use crate::keeper::{Alert, Inbox, Member, NO_ENROLMENT, Progress, Record};
+use crate::rows::{FORK, Rows, Value};
 
 pub(super) const SCHEMA: &str = "
     CREATE TABLE record (id INTEGER PRIMARY KEY, value BLOB NOT NULL);
@@ -21,13 +21,13 @@ pub(super) const SCHEMA: &str = "
 const DROP: &str = "
     DROP TABLE record; DROP TABLE directories; DROP TABLE pages; DROP TABLE inbox; DROP TABLE forks;";
 
-type OldContact = Contact;
+type OldFork = (PageNumber, Vec<u8>, Vec<u8>);
 
 #[derive(Deserialize)]
 struct OldRecord {
     key: MemberKey,
     /// Each with whether she is blocked.
-    organizers: Vec<(OrganizerId, bool, OldContact)>,
+    organizers: Vec<(OrganizerId, bool, Contact)>,
     _created_ms: u64,
     cursor: Option<(PageNumber, Option<Hash>)>,
     as_of_ms: Option<u64>,
@@ -63,20 +63,9 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
         }
         let mut record = old.record();
         record.checkpoint.last_page = values("pages")?.pop().map(|page| page.to_vec().into());
-        let directories = values("directories")?;
-        let parts = Parts {
-            member: &old.member(&inbox),
-            preferences: &Default::default(),
-            record: &record,
-            inbox: &inbox,
-            announcements: &Default::default(),
-            forks: &decode(&values("forks")?)?,
-            directories: directories
-                .iter()
-                .map(|file| file.to_vec().into())
-                .collect(),
-        };
-        let mut rows = Rows::of_parts(&parts);
+        let mut rows = Rows::of_first(&old.member(&inbox), &Default::default(), &record, &inbox);
+        rows.put_directories(values("directories")?);
+        rows.put_all(FORK, &decode::<OldFork>(&values("forks")?)?);
         rows.seal(0);
         table::write(transaction, &Rows::default(), &rows)?;
     }
@@ -115,9 +104,7 @@ impl OldRecord {
         for (id, blocked, contact) in self.organizers {
             let enrolment = member.enrol(id, contact.pair().clone());
             enrolment.contact = contact;
-            if blocked {
-                enrolment.blocks = Blocks::from_the_first();
-            }
+            enrolment.blocked = blocked;
             let number = enrolment.number;
             if inbox.iter().any(|(alert, _)| alert.organizer == id) {
                 member.people.note_alert(number, 0);
@@ -130,6 +117,8 @@ impl OldRecord {
 impl From<OldAlert> for Alert {
     fn from(old: OldAlert) -> Self {
         Self {
+            pass_on: None,
+            passed_on: None,
             outranks: Vec::new(),
             revision: old.sent_ms,
             organizer: old.organizer,

@@ -9,13 +9,13 @@ use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
 use super::table;
-use crate::keeper::Deleted;
-use crate::rows::reading::ERASURE;
-use crate::rows::{ALERT, DELETED, Key, Rows, encode};
+use crate::rows::from_0_7::alerts::OLD_ALERT as ALERT;
+use crate::rows::{DELETED, ERASURE, Key, Rows, encode};
 
 const OLD_DELETED: Key = (3, 0);
 const OLD_ERASURE: Key = (11, 0);
 const OLD_ALERT: i64 = 5;
+const NO_REVISION: u64 = 0;
 const OUTRANKS_NONE: &[u16] = &[];
 
 pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
@@ -28,17 +28,8 @@ pub(super) fn migrate(transaction: &Transaction<'_>) -> HookResult {
     Ok(())
 }
 
-/// The rows that a damaged copy still has are converted too, and it stays damaged.
-pub(super) fn convert(mut rows: Rows) -> Rows {
-    let generation = rows.generation().filter(|_| rows.is_whole());
-    // Each change of shape is one call here, which takes out old rows and puts in new ones.
-    give_revisions(&mut rows);
-    people::convert(&mut rows);
-    add_up_jumps(&mut rows);
-    if let Some(generation) = generation {
-        rows.seal(generation);
-    }
-    rows
+pub(super) fn convert(rows: Rows) -> Rows {
+    rows.converted(&[give_revisions, people::convert, add_up_jumps])
 }
 
 /// The jumps in the log's time are taken off the last page's, and no longer listed.
@@ -77,10 +68,9 @@ fn give_revisions(rows: &mut Rows) {
         }
     }
     if let Some(old) = rows.get::<Vec<(Identity, u64)>>(OLD_DELETED) {
-        let revision = 0;
         let new = old
             .into_iter()
-            .map(|(it, got_ms)| (it, Deleted { got_ms, revision }));
+            .map(|(it, got_ms)| (it, got_ms, NO_REVISION));
         rows.0.insert(DELETED, encode(&Vec::from_iter(new)));
     }
     rows.0.remove(&OLD_DELETED);
@@ -112,12 +102,16 @@ fn an_alert_of_release_0_5_has_its_time_for_its_revision_and_a_deleted_one_stays
         (OLD_DELETED, encode(&deleted)),
     ];
     let new = convert(Rows(old.into()));
-    let (alert, got_ms): (crate::Alert, u64) = new.get((ALERT, 8)).unwrap();
+    let (alert, got_ms): (crate::Alert, u64) = {
+        let today = crate::rows::from_0_7::convert(new.clone());
+        today.get((crate::rows::ALERT, 8)).unwrap()
+    };
     assert_eq!(
         (alert.revision, &*alert.text, got_ms),
         (5_000, "Hall", 7_000)
     );
-    let deleted: Vec<((u32, u32, crate::AlertId), Deleted)> = new.get(DELETED).unwrap();
+    let deleted: Vec<((u32, u32, crate::AlertId), crate::keeper::Deleted)> =
+        new.get(DELETED).unwrap();
     assert_eq!(
         (Some(deleted[0].0.2), deleted[0].1.got_ms),
         (alert.corrects, 4_000)

@@ -110,14 +110,27 @@ impl Store {
         Bookmark::open(&self.folder)
     }
 
-    /// Brings `state` up to date and changes it. It is stored only if the change says that it must be.
-    /// `running` is whether this handle has read pages past the stored cursor. If so, a failure of
-    /// the disk is only noted in `state`, and the next call tries again.
+    #[cfg(test)]
     pub fn update<T>(
         &mut self,
         state: &mut State,
         running: bool,
         change: impl FnOnce(&mut State) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.update_then(state, running, change, |_, _| {})
+    }
+
+    /// Brings `state` up to date and changes it. It is stored only if the change says that it must be.
+    /// `running` is whether this handle has read pages past the stored cursor. If so, a failure of
+    /// the disk is only noted in `state`, and the next call tries again.
+    ///
+    /// It calls `on_stored` as soon as one copy holds the change for good, which is after five syncs of twelve.
+    pub fn update_then<T>(
+        &mut self,
+        state: &mut State,
+        running: bool,
+        change: impl FnOnce(&mut State) -> Result<T, Error>,
+        on_stored: impl FnOnce(&State, &mut T),
     ) -> Result<T, Error> {
         let carry_on = |outcome| match outcome {
             Err(Error::Database(cause)) if running => Ok(Some(cause.to_string())),
@@ -132,9 +145,9 @@ impl Store {
         if !running {
             state.run_status = RunLock::run_status(&self.folder);
         }
-        let value = change(state)?;
+        let mut value = change(state)?;
         if state.unsaved && failure.is_none() {
-            failure = carry_on(self.save(state))?;
+            failure = carry_on(self.save(state, || on_stored(state, &mut value)))?;
             state.unsaved = failure.is_some();
         }
         state.unstored = failure;
@@ -151,7 +164,8 @@ impl Store {
         Ok(())
     }
 
-    fn save(&mut self, state: &State) -> Result<(), Error> {
+    fn save(&mut self, state: &State, on_stored: impl FnOnce()) -> Result<(), Error> {
+        let mut on_stored = Some(on_stored);
         let new = Rows::of(state, self.rows.generation().map_or(0, |it| it + 1));
         let was_in_doubt = std::mem::replace(&mut self.in_doubt, true);
         for copy in &self.copies {
@@ -160,6 +174,10 @@ impl Store {
             let erases = old.0.get(&MEMBER) != new.0.get(&MEMBER)
                 || old.0.keys().any(|key| !new.0.contains_key(key));
             self.write(copy, old, &new, erases)?;
+            on_stored.take().into_iter().for_each(|it| it());
+            if erases {
+                copy.blank_journal()?;
+            }
         }
         (self.rows, self.in_doubt) = (new, false);
         Ok(())
@@ -169,7 +187,7 @@ impl Store {
         let is_whole =
             |it: &Database| (it.read()).is_ok_and(|it| !it.corrupt && it.rows.is_whole());
         let has_twin = || self.copies.iter().any(|it| it.0 != copy.0 && is_whole(it));
-        match copy.write(old, new, erases) {
+        match copy.write(old, new) {
             // Older releases kept no room for erasing.
             Err(error) if erases && is_full(&error) && has_twin() => copy.write_in_place(old, new),
             outcome => outcome,
@@ -225,7 +243,9 @@ impl Store {
         copies.sort_by_key(|((_, held), damaged)| (!damaged, held.rows.0.len()));
         let mend = |((copy, held), damaged): ((&Database, &Contents), bool)| match damaged {
             true => copy.rewrite(&self.rows),
-            false if held.rows != self.rows => self.write(copy, &held.rows, &self.rows, true),
+            false if held.rows != self.rows => {
+                (self.write(copy, &held.rows, &self.rows, true)).and_then(|()| copy.blank_journal())
+            }
             false => Ok(()),
         };
         let mended = copies.into_iter().try_for_each(mend);

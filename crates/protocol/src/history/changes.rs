@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Directories;
-use crate::{Changes, DirectoryError, Release, Signature, SignedDirectory};
+use crate::{Changes, DirectoryError, Signature, SignedDirectory};
 
 const RUN_VERSIONS: u32 = 64;
 /// A run has no more than this, unless its first version does.
@@ -47,14 +47,9 @@ impl Directories {
         }))
     }
 
-    /// A version as a relay passes it to an agent or a relay of this release. Every relay does so to each,
-    /// so it must be short. Only the same release is sure to rebuild the file.
-    pub fn to_pass_on(&self, version: u32, release: Release) -> Option<Bytes> {
-        let version = self.version(version)?;
-        let changes = self
-            .stored_changes(version)
-            .filter(|_| release == Release::this());
-        Some(changes.unwrap_or_else(|| version.file()))
+    /// A version as a relay passes it to an agent or a relay. Every relay does so to each, so it must be short.
+    pub fn to_pass_on(&self, version: u32) -> Option<Bytes> {
+        self.version(version).map(|it| self.shortest(it))
     }
 
     /// Does for [that](Self::to_pass_on) what [`Self::verify`] does for a file. It parses changes before it
@@ -73,7 +68,7 @@ impl Directories {
 
     /// Each version in the shortest form from which [`Self::restore`] gives the same file.
     pub fn stored(&self) -> impl ExactSizeIterator<Item = Bytes> {
-        (self.iter()).map(|it| self.stored_changes(it).unwrap_or_else(|| it.file()))
+        self.iter().map(|it| self.shortest(it))
     }
 
     /// From what [`Self::stored`] gave, or from the files that releases up to 0.5.0 stored. A signature
@@ -102,6 +97,10 @@ impl Directories {
             directories.add(next?)?;
         }
         Ok(directories)
+    }
+
+    fn shortest(&self, version: &SignedDirectory) -> Bytes {
+        (self.stored_changes(version)).unwrap_or_else(|| version.file())
     }
 
     fn stored_changes(&self, version: &SignedDirectory) -> Option<Bytes> {

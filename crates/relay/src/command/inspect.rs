@@ -10,7 +10,7 @@ use lantern_protocol::{RelayEntry, Shard};
 use tokio::runtime::Runtime;
 
 use super::probe;
-use crate::operate::Vitals;
+use crate::operate::{Vitals, visit_now};
 use crate::{Error, Home};
 
 pub fn preflight(home: &Home, json: bool) -> anyhow::Result<ExitCode> {
@@ -66,14 +66,11 @@ pub fn status(home: &Home, address: Option<String>, json: bool) -> anyhow::Resul
             me.public_address
         )
     })?;
-    if let Some(url) = web_address
-        && let Err(error) = Runtime::new()?.block_on(probe::as_a_browser(&url))
-    {
-        status.problems.push(format!(
-            "browsers are turned away at {url:?} ({error:#}); if nginx serves it, see that it runs, \
-             that its certificate is valid, and that its limits are raised as relay.conf says"
-        ));
-    }
+    // The relay's own last visit may be some seconds old.
+    let web_address = web_address.filter(|_| !status.has_web_via);
+    let found = web_address.and_then(|url| visit_now(me.id, &url, None));
+    let found = found.filter(|it| !status.problems.contains(it));
+    status.problems.extend(found);
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);
         return Ok(exit_code(status.problems.is_empty()));

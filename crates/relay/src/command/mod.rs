@@ -91,6 +91,10 @@ struct Run {
     /// Nor of more than this much memory holds the shares of [default: 2048].
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     max_share_mib: Option<u32>,
+    /// What encrypted reads' questions may take of memory, and of the disk [default: all memory but 3 GiB, and
+    /// at least a quarter].
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    max_question_mib: Option<u32>,
     /// The speed of this relay's link to the internet [default: the directory's figure].
     #[arg(long = "uplink-mbit", value_name = "MBIT_PER_S", env = "LANTERN_UPLINK_MBIT", value_parser = megabits)]
     uplink_bits_per_s: Option<u64>,
@@ -117,6 +121,9 @@ struct Run {
         requires = "web_certificate"
     )]
     web_key: Option<PathBuf>,
+    /// Where to connect when the relay checks its own web address, if that name does not lead here from this machine.
+    #[arg(long, value_name = "HOST:PORT", env = "LANTERN_WEB_VIA", value_parser = host_and_port)]
+    web_via: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -161,11 +168,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let web = web.map(|(chain, key)| lantern_link::WebCertificate::new(chain, key));
             let options = Options {
                 web_certificate: web.map(Into::into),
+                web_via: run.web_via,
                 mesh_listen: run.mesh_listen,
                 public_listen: run.public_listen,
                 admin_listen: run.admin_listen,
                 max_phones: run.max_phones.map(|count| count as usize),
                 max_subscriptions: run.max_subscriptions.map(|count| count as usize),
+                max_question_mib: run.max_question_mib.map(|mib| mib as usize),
                 max_share_mib: run.max_share_mib.map(|mib| mib as usize),
                 uplink_bits_per_s: run.uplink_bits_per_s,
                 runtime_dir: run.runtime_dir,

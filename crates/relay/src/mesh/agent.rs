@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lantern_link::{Link, Receiver, Sender, Traffic, encode};
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{Directory, PageNumber, PublicKey, Release, Shard};
+use lantern_protocol::{Directory, PageNumber, PublicKey, Shard};
 use lantern_relay_core::{Input, Wanted};
 use lantern_round::{Offer, ToAgent, ToRelay};
 use tokio::task::{AbortHandle, JoinSet};
@@ -77,7 +77,7 @@ pub async fn read_requests(
                     sender.feed(IN_ORDER, welcome).await;
                     (feeds.tasks).spawn(feed_directories(
                         mesh.versions.clone(),
-                        (directory, release),
+                        directory,
                         sender.clone(),
                     ));
                 }
@@ -190,14 +190,10 @@ fn offer_bytes(directory: &Directory, agent: &PublicKey) -> usize {
     most.map_or(0, |columns| Offer::most_bytes(directory, columns))
 }
 
-async fn feed_directories(
-    versions: Versions,
-    (mut known, release): (u32, Release),
-    sender: Sender,
-) {
+async fn feed_directories(versions: Versions, mut known: u32, sender: Sender) {
     let mut changes = versions.watch();
     loop {
-        while let Some(next) = versions.get().to_pass_on(known.saturating_add(1), release) {
+        while let Some(next) = versions.get().to_pass_on(known.saturating_add(1)) {
             sender
                 .feed(IN_ORDER, encode(&ToAgent::Directory(next)))
                 .await;

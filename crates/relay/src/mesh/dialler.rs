@@ -10,10 +10,10 @@ use lantern_link::{Dialler, Link, Receiver, Sender, Traffic};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, PublicKey, RelayId};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{interval, sleep};
 
-use super::Mesh;
-use crate::message::{PING_PERIOD, Reply, SILENCE_LIMIT};
+use super::{Mesh, hear};
+use crate::message::{PING_PERIOD, Reply};
 use crate::peers::Peer;
 
 /// How often the list of relays is compared with the directory in force.
@@ -101,7 +101,7 @@ async fn read_replies(
 ) -> io::Result<Infallible> {
     let mut given = 0;
     loop {
-        match timeout(SILENCE_LIMIT, link.receive()).await?? {
+        match hear(&mut link, sender).await? {
             // The first pong shows that the other relay has admitted this one.
             Reply::Pong { clock_ms, load } => {
                 let peer = Peer {

@@ -12,21 +12,24 @@ mod unlisted;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_link::{Order, Sender, encode};
+use lantern_link::{Order, Receiver, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{
     Directories, DirectoryError, RelayEntry, RelayId, Release, SignedDirectory,
 };
 use lantern_relay_core::Input;
 use lantern_serve::Server;
+use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::contacts::Contacts;
 use crate::following::Following;
-use crate::message::{Call, IN_ORDER};
+use crate::message::{Call, IN_ORDER, PING_PERIOD, SILENCE_LIMIT};
 use crate::peers::Peers;
 use crate::rounds::Arrival;
 use crate::shards::Shards;
@@ -34,6 +37,18 @@ use crate::versions::Versions;
 pub use dialler::dial_all;
 pub use listener::listen;
 pub use unlisted::call_on_former;
+
+/// Another relay's next frame, unless it falls silent. While either end is slow that takes longer.
+async fn hear<T: DeserializeOwned>(link: &mut Receiver, sender: &Sender) -> io::Result<T> {
+    if let Ok(heard) = timeout(SILENCE_LIMIT, link.receive()).await {
+        return heard;
+    }
+    let extra_ms = sender
+        .stats()
+        .stretch
+        .extra_ms(PING_PERIOD.as_millis() as u64);
+    timeout(Duration::from_millis(extra_ms), link.receive()).await?
+}
 
 /// Where the messages that arrive go, and what their answers need.
 pub struct Mesh {

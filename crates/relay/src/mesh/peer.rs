@@ -6,10 +6,9 @@ use lantern_link::{Order, Receiver, Sender, encode};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Directories, PublicKey, RelayId};
 use lantern_relay_core::Input;
-use tokio::time::timeout;
 
-use super::Mesh;
-use crate::message::{Call, IN_ORDER, Reply, SILENCE_LIMIT};
+use super::{Mesh, hear};
+use crate::message::{Call, IN_ORDER, Reply};
 
 pub async fn read_calls(
     mesh: &Mesh,
@@ -26,7 +25,7 @@ pub async fn read_calls(
         }
     };
     loop {
-        match timeout(SILENCE_LIMIT, link.receive()).await?? {
+        match hear(&mut link, &sender).await? {
             Call::Ping { directory, release } => {
                 mesh.contacts.note_release(key, release);
                 sender.push(
@@ -36,7 +35,7 @@ pub async fn read_calls(
                         load: mesh.server.load(),
                     }),
                 );
-                let next = (mesh.versions.get()).to_pass_on(directory.saturating_add(1), release);
+                let next = mesh.versions.get().to_pass_on(directory.saturating_add(1));
                 if let Some(next) = next {
                     sender.push(IN_ORDER, encode(&Reply::Directory(next)));
                 }

@@ -10,7 +10,7 @@ use lantern_replica::Receipts;
 use lantern_round::{Refusal, ToAgent};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout_at;
+use tokio::time::{sleep, timeout_at};
 
 use crate::message::in_shard_order;
 use crate::shards::{Held, Shards};
@@ -57,6 +57,9 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Re
         Wanted::Receipts(_) => in_shard_order(shard),
         Wanted::Numbers => Order::Any,
     };
+    // Half of what the agent allows.
+    let slack_ms = to.versions.get().latest().settings.page_gap_ms() / 2;
+    let slack = || Duration::from_millis(to.sender.stats().stretch.extra_ms(slack_ms));
     loop {
         let trouble = changes.borrow_and_update().trouble;
         while let Some(due) = feed.poll(archive.pages()) {
@@ -68,13 +71,21 @@ async fn follow(held: &Held, shard: Shard, wanted: Wanted, to: &Recipient) -> Re
                 Some(frame) if to.sender.feed(order, encode(&frame)).await => {}
                 _ => return Refusal::CatchingUp,
             }
+            // Numbers are two thirds of what agents are sent, and they wait longer for slow relays.
+            if matches!(wanted, Wanted::Numbers) && !slack().is_zero() {
+                sleep(slack()).await;
+                feed.skip_to_newest(archive.pages());
+            }
         }
         let changed = match trouble {
             None => changes.changed().await,
-            Some((refusal, from)) => match timeout_at(from, changes.changed()).await {
-                Ok(changed) => changed,
-                Err(_) => return refusal,
-            },
+            Some((refusal, from)) => {
+                // Hundreds of agents who all moved would cost slow relays more than a page.
+                match timeout_at(from + slack(), changes.changed()).await {
+                    Ok(changed) => changed,
+                    Err(_) => return refusal,
+                }
+            }
         };
         if changed.is_err() {
             return Refusal::NotAReplica;

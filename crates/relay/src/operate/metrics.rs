@@ -163,6 +163,21 @@ fn register_subscriptions(registry: &mut Registry, counts: SubscriptionCounts) {
             "Subscriptions as a partner",
             counts.as_partner,
         ),
+        (
+            "question_bytes",
+            "Memory that encrypted reads' questions take",
+            counts.question_bytes,
+        ),
+        (
+            "stored_questions",
+            "Questions on disk",
+            counts.stored_questions,
+        ),
+        (
+            "stored_question_bytes",
+            "What they take there",
+            counts.stored_question_bytes,
+        ),
     ];
     for (name, help, count) in gauges {
         registry.register(name, help, ConstGauge::new(count as f64));

@@ -15,6 +15,7 @@ use axum::routing::get;
 use lantern_serve::Server;
 use tokio::net::TcpListener;
 
+pub(crate) use browsers::{Visits, visit_now};
 pub(crate) use metrics::Counters;
 pub(crate) use status::Monitor;
 pub use status::{ShardStatus, Status};

@@ -12,7 +12,7 @@ use lantern_serve::{Server, SubscriptionCounts};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
 
-use super::browsers;
+use super::browsers::{self, Visits};
 use super::vitals::{LogSizes, Vitals};
 use crate::Home;
 use crate::budget::SavedSums;
@@ -23,8 +23,8 @@ use crate::shards::{Held, Shards};
 use crate::versions::Versions;
 
 const FULL: &str = "it turns phones away, having no room for their subscriptions; raise \
-    `--max-subscriptions`, `--max-share-mib` or `--uplink-mbit` as far as this machine allows, or else \
-    tell the administrator";
+    `--max-subscriptions`, `--max-share-mib`, `--max-question-mib` or `--uplink-mbit` as far as this \
+    machine allows, or else tell the administrator";
 const NO_CONNECTIONS: &str = "it turns phones away, having no connections left for them; raise \
     `--max-phones` or the limit on open files, or else tell the administrator";
 
@@ -47,6 +47,9 @@ pub(crate) struct Monitor {
     pub agents: Gauge,
     pub log_sizes: LogSizes,
     pub web_certificate: Option<Arc<WebCertificate>>,
+    pub has_web_via: bool,
+    /// Set once the server has started, since a visit is to that.
+    pub visits: OnceLock<Visits>,
 }
 
 impl Monitor {
@@ -72,7 +75,6 @@ pub struct Status {
     /// The other relays that this one has ever heard from.
     pub peers: Vec<(RelayId, LastContact)>,
     /// The relays that it reaches only through another.
-    #[serde(default)]
     pub detours: usize,
     /// Under a budget, the recent sums that set the pace, by the round that starts their period.
     pub noisy_sums: Vec<(Round, i64)>,
@@ -80,20 +82,15 @@ pub struct Status {
     pub vitals: Vitals,
     pub shards: Vec<ShardStatus>,
     /// The other shards of which it has the newest pages.
-    #[serde(default)]
     pub shards_followed: usize,
     /// Those of them of which it has seen two certified histories.
-    #[serde(default)]
     pub forked: Vec<Shard>,
-    #[serde(default)]
     pub load: Load,
-    #[serde(default)]
     pub subscriptions: SubscriptionCounts,
-    /// Its certificate for browsers has expired, or cannot be read.
-    #[serde(default)]
-    pub has_bad_certificate: bool,
-    #[serde(default)]
     pub lacks_connections: bool,
+    /// Its web address does not lead to it from its own machine, so it visits that by another way.
+    #[serde(default)]
+    pub has_web_via: bool,
     /// What is wrong and what to do about it. Empty when the relay is healthy.
     pub problems: Vec<String>,
 }
@@ -127,8 +124,8 @@ impl Status {
         if coming.all(|directory| directory.relay(monitor.me).is_none()) {
             problems.push("the directory no longer lists this relay".into());
         }
-        if in_force.is_on_a_committee() {
-            problems.push(lantern_protocol::committee::RETIRED.into());
+        if in_force.settings.has_old_records() {
+            problems.push(lantern_protocol::old::UPGRADE_STEP.into());
         }
         let unstarted = in_force
             .shards_held_by(monitor.me)
@@ -152,8 +149,7 @@ impl Status {
             .unwrap_or_default();
         problems.extend(uplink_problem(&load));
         let web = (monitor.web_certificate.iter()).flat_map(|it| browsers::problems(it, now_ms()));
-        let web = Vec::from_iter(web);
-        problems.extend_from_slice(&web);
+        problems.extend(web.chain(monitor.visits.get().and_then(Visits::problem)));
         problems.extend(subscriptions.is_full.then(|| FULL.into()));
         let shards = held.iter().map(|(shard, held)| ShardStatus {
             shard: *shard,
@@ -177,7 +173,7 @@ impl Status {
             load,
             subscriptions,
             lacks_connections,
-            has_bad_certificate: !web.is_empty(),
+            has_web_via: monitor.has_web_via,
             problems,
         }
     }
@@ -229,6 +225,12 @@ fn shard_problems(held: &Held, is_listed: bool, settings: &Settings) -> Vec<Stri
     if status.awaits_repair {
         problems.push("most of its replicas have lost their disks; tell the administrator to repair the shard".into());
     }
+    problems.extend(status.forgotten.map(|it| {
+        format!(
+            "its replicas have gone on without saved page {}; tell the administrator to repair the shard",
+            it.page
+        )
+    }));
     problems.extend(status.dissenters.iter().map(|relay| {
         format!(
             "relay {relay} has committed other pages, so a replica has lied; tell the administrator"

@@ -4,7 +4,7 @@ pub(crate) mod disk;
 
 use std::sync::Arc;
 
-use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Shard};
+use lantern_protocol::{Directories, Identity, PageNumber, RelayId, Shard, Stretch};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -12,7 +12,7 @@ use self::disk::SharedDisk;
 use crate::certified::Certified;
 use crate::chain::Chain;
 use crate::clock::Now;
-use crate::node::{COMPACT_EVERY, Node, TICK_MS};
+use crate::node::{COMPACT_EVERY, Node};
 use crate::proposal::Proposal;
 use crate::recovery::Trust;
 use crate::setup::Setup;
@@ -26,7 +26,8 @@ pub struct MemoryReplica {
     disk: SharedDisk,
     node: Node<SharedDisk>,
     rng: ChaCha8Rng,
-    tick_due_ms: u64,
+    /// `None` while it is awake.
+    wake_ms: Option<u64>,
 }
 
 impl MemoryReplica {
@@ -59,19 +60,30 @@ impl MemoryReplica {
             disk,
             node,
             rng,
-            tick_due_ms: now_ms,
+            wake_ms: None,
         }
     }
 
     pub fn deliver(&mut self, from: RelayId, message: &[u8], now_ms: u64) {
+        self.wake(now_ms);
         self.node.handle_message(from, message, at(now_ms));
     }
 
     pub fn propose(&mut self, proposal: Proposal, now_ms: u64) -> Result<(), Refusal> {
+        self.wake(now_ms);
         self.node.propose(proposal, at(now_ms))
     }
 
+    pub fn set_stretch(&mut self, stretch: Stretch) {
+        self.node.set_stretch(stretch);
+    }
+
+    pub fn set_behind(&mut self, percent: u8) {
+        self.node.set_behind(percent);
+    }
+
     pub fn peer_down(&mut self, peer: RelayId) {
+        self.wake_ms = self.wake_ms.and(Some(0));
         self.node.peer_down(peer);
     }
 
@@ -81,16 +93,25 @@ impl MemoryReplica {
         self.node.set_directories(directories);
     }
 
-    /// Runs the timers, and returns the [`Event::Send`]s and [`Event::Certified`]s that are due.
+    /// Runs the timers, and returns the [`Event::Send`]s, [`Event::Certified`]s and [`Event::Removed`] that are due.
     pub fn poll(&mut self, now_ms: u64) -> Vec<Event> {
-        if now_ms >= self.tick_due_ms {
-            self.tick_due_ms = now_ms + TICK_MS;
-            self.node.tick(at(now_ms));
+        if self.wake_ms.is_some_and(|it| now_ms < it) {
+            return Vec::new();
         }
+        self.wake(now_ms);
+        self.node.handle_time(at(now_ms));
         let mut events = Vec::new();
         let flushed = self.node.flush(at(now_ms), &mut |event| events.push(event));
         flushed.expect("this disk never fails");
+        events.extend(self.node.is_removed().then_some(Event::Removed));
+        self.wake_ms = Some(self.node.next_wake_ms());
         events
+    }
+
+    fn wake(&mut self, now_ms: u64) {
+        if self.wake_ms.take().is_some() {
+            self.node.handle_wake(at(now_ms));
+        }
     }
 
     /// Starts again from what had been synced, as after a power cut.
@@ -102,7 +123,14 @@ impl MemoryReplica {
             disk.contents.pages.remove(&number);
         }
         drop(disk);
+        self.wake_ms = None;
         self.node = start(&self.setup, &self.disk, &mut self.rng, now_ms);
+    }
+
+    /// Its next [`Self::restart`] finds an empty disk.
+    pub fn wipe(&mut self) {
+        self.disk = SharedDisk::new(Image::default());
+        self.disk.0.borrow_mut().sync_ms = 0;
     }
 
     pub fn status(&self) -> Status {

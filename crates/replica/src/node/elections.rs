@@ -1,26 +1,39 @@
 //! Raft's clock, and when this replica may stand for election.
 
-use lantern_protocol::RelayId;
+use lantern_protocol::{RelayId, Stretch};
 use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
 
 use super::disk::HUNG_MS;
 use super::group::Group;
 use super::held::has_held_round;
-use super::timing::{ELECTION_TICKS, MAX_ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS};
+use super::timing::{
+    ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, RANK_TICKS, RELUCTANT_RANKS, TICK_MS,
+};
 use super::writer::Writer;
 use crate::membership::relay_id;
 use crate::patience::Patience;
+use crate::watch::Watch;
 
 /// Waits are shortened again only after this long, and at least two pages.
 const CALM_MS: u64 = 5_000;
+/// A slow leader's heartbeats are at most this much rarer, and its own word buys it no more patience.
+const MOST_FOR_A_LEADER: Stretch = Stretch::FOUR_TIMES;
+/// No more of one stall is made up.
+const MOST_OWED_MS: u64 = 1_200;
 
 #[derive(Default)]
 pub(super) struct Elections {
+    /// When a leader sends its next heartbeats.
+    pub beat_in_ticks: u64,
+    led_term: Option<u64>,
     patience: Patience,
     /// For how long it has left elections to others, because of a round in its log that they refuse.
     stood_aside_ticks: usize,
     /// The last term in which it left a campaign time for its syncs, and until when.
     respite: (u64, u64),
+    /// The time up to which Raft's clock has run.
+    counted_ms: u64,
 }
 
 impl Elections {
@@ -37,6 +50,10 @@ impl Elections {
                 group.now.steady_ms + 2 * majority_sync_ms(group),
             );
         }
+    }
+
+    pub fn stretch(&self) -> Stretch {
+        self.patience.stretch
     }
 
     pub fn answers(&self, peer: RelayId) -> bool {
@@ -63,7 +80,26 @@ impl Elections {
         self.stood_aside_ticks < 2 * MAX_ELECTION_TICKS && has_held_round(group)
     }
 
-    pub fn tick(&mut self, group: &mut Group, is_reluctant: bool, writer: &Writer) {
+    pub fn tick(&mut self, group: &mut Group, standing: (bool, &Watch), writer: &Writer) {
+        self.tick_raft(group, standing, writer);
+        self.beat(group);
+    }
+
+    fn tick_raft(
+        &mut self,
+        group: &mut Group,
+        (is_reluctant, watch): (bool, &Watch),
+        writer: &Writer,
+    ) {
+        let leader = group.leader().filter(|it| !watch.has_failed(*it));
+        let claimed = leader.and_then(|it| group.gate.report_of(it));
+        let claimed = claimed.map_or(Stretch::NONE, |it| it.stretch.min(MOST_FOR_A_LEADER));
+        // The stretch takes a second or two to show a shortage, and a lease is shorter than that.
+        let felt = match group.is_behind() {
+            true => Stretch::FOUR_TIMES,
+            false => Stretch::NONE,
+        };
+        self.patience.stretch = group.stretch().max(claimed).max(felt);
         let mut preferred = group.preferred_leaders().iter();
         let rank = (preferred.position(|&id| id == group.setup.me)).filter(|_| !is_reluctant);
         let rank = rank.unwrap_or_else(|| reluctant_rank(group));
@@ -74,13 +110,7 @@ impl Elections {
         let (progress, silence) = ((group.term(), group.chain.next_page), self.silence(group));
         let counts = (self.patience).tick(progress, silence, (ELECTION_TICKS as u64, calm_ticks));
         let elapsed = group.raft.raft.election_elapsed;
-        if !counts {
-            // A leader's heartbeats keep their pace.
-            if group.leads() {
-                group.raft.raft.election_elapsed = 0;
-                group.raft.tick();
-                group.raft.raft.election_elapsed = elapsed;
-            }
+        if !self.counts_by_the_clock(group).unwrap_or(counts) {
             return;
         }
         if group.raft_log().committed == group.raft_log().last_index() {
@@ -105,9 +135,46 @@ impl Elections {
                 && group.now.steady_ms >= self.respite.1
         };
         if elapsed < ELECTION_TICKS || may_stand() {
+            let before = group.raft.raft.msgs.len();
             group.raft.tick();
+            let is_beat = |it: &mut Message| it.msg_type == MessageType::MsgHeartbeat;
+            (group.raft.raft.msgs.extract_if(before.., is_beat)).for_each(drop);
         }
     }
+
+    /// Whether this tick counts, while a slow shard has nobody who takes rounds. Ticks stand still in the
+    /// stalls that the stretch allows for, so by their count an election or a handover could take a minute.
+    fn counts_by_the_clock(&mut self, group: &Group) -> Option<bool> {
+        let (now_ms, step_ms) = (group.now.steady_ms, TICK_MS * self.patience.factor());
+        let is_vacant = group.leader().is_none() || group.successor().is_some();
+        if !is_vacant || self.stretch() == Stretch::NONE {
+            self.counted_ms = now_ms;
+            return None;
+        }
+        let counted_ms = self.counted_ms.max(now_ms.saturating_sub(MOST_OWED_MS));
+        let counts = now_ms >= counted_ms + step_ms;
+        self.counted_ms = counted_ms + u64::from(counts) * step_ms;
+        Some(counts)
+    }
+
+    /// Heartbeats go by this count and not by Raft's, which patience slows.
+    fn beat(&mut self, group: &mut Group) {
+        let is_new = std::mem::replace(&mut self.led_term, group.leads().then(|| group.term()))
+            != self.led_term;
+        if is_new {
+            self.beat_in_ticks = beat_ticks(group);
+        }
+        self.beat_in_ticks = self.beat_in_ticks.saturating_sub(1);
+        if self.beat_in_ticks == 0 {
+            self.beat_in_ticks = beat_ticks(group);
+            group.raft.ping();
+        }
+    }
+}
+
+/// A leader's heartbeats are rarer only by the stretch that it reports, which its followers allow for.
+pub(super) fn beat_ticks(group: &Group) -> u64 {
+    HEARTBEAT_TICKS as u64 * group.own_stretch.min(MOST_FOR_A_LEADER).factor()
 }
 
 /// No two have the same, since a bare majority elects nobody if two stand at once. The order moves with the term.

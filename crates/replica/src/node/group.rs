@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::planted::Flaw;
-use lantern_protocol::{RelayId, Round, SignedDirectory};
+use lantern_protocol::{RelayId, Round, SignedDirectory, Stretch};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, RaftLog, RawNode, StateRole};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::timing::{
-    APPENDS_IN_FLIGHT, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, MAX_UNCERTIFIED,
-};
+use super::timing::{APPENDS_IN_FLIGHT, ELECTION_TICKS, MAX_ELECTION_TICKS, MAX_UNCERTIFIED};
 use crate::chain::Chain;
 use crate::clock::{Now, ShardClock};
 use crate::gate::Gate;
@@ -27,6 +25,8 @@ use crate::store::Image;
 
 /// Relays give a round up this many rounds after its offer time.
 const EXPIRY_ROUNDS: u64 = 2;
+/// A relay that keeps something waiting for this much of the time cannot trust its own timings.
+const BEHIND_PERCENT: u8 = 25;
 
 pub(super) struct Group {
     pub setup: Setup,
@@ -40,6 +40,9 @@ pub(super) struct Group {
     pub last_commit_ms: u64,
     /// How long our own disk takes for a sync.
     pub sync_ms: u64,
+    pub own_stretch: Stretch,
+    /// For how much of the last seconds our relay has kept something waiting.
+    pub behind_percent: u8,
     pub rng: ChaCha8Rng,
 }
 
@@ -50,7 +53,7 @@ fn start_raft(me: RelayId, log: Log, term: u64, commit: u64) -> RawNode<Log> {
         applied: log.base.applied.index,
         election_tick: ELECTION_TICKS,
         max_election_tick: MAX_ELECTION_TICKS,
-        heartbeat_tick: HEARTBEAT_TICKS,
+        heartbeat_tick: ELECTION_TICKS - 1,
         max_size_per_msg: CATCH_UP_BYTES as u64,
         max_inflight_msgs: APPENDS_IN_FLIGHT,
         check_quorum: true,
@@ -80,6 +83,8 @@ impl Group {
             clock: ShardClock::default(),
             last_commit_ms: now.steady_ms,
             sync_ms: 0,
+            own_stretch: Stretch::NONE,
+            behind_percent: 0,
             setup,
             now,
             rng,
@@ -99,7 +104,7 @@ impl Group {
         let memory = (trust, self.gate.incarnations.clone());
         self.gate = Gate {
             may_have_forgotten: self.gate.may_have_forgotten,
-            was_absent: self.gate.was_absent,
+            began_as_copy: self.gate.began_as_copy,
             started_ms: self.gate.started_ms,
             ..Gate::new(&self.setup, memory, self.rng.random(), self.now)
         };
@@ -206,6 +211,23 @@ impl Group {
         majority(self.chain.membership.voters.len())
     }
 
+    /// Our own, or that of the slowest replica that a majority needs.
+    pub fn stretch(&self) -> Stretch {
+        if self
+            .gate
+            .reports()
+            .all(|it| it.1.stretch <= self.own_stretch)
+        {
+            return self.own_stretch;
+        }
+        let theirs = self.gate.reports().map(|(_, it)| it.stretch);
+        Stretch::of_quickest(self.majority() - 1, theirs).max(self.own_stretch)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind_percent >= BEHIND_PERCENT
+    }
+
     pub fn reaches_a_majority(&self) -> bool {
         self.is_majority(true, |_, _| true)
     }
@@ -249,9 +271,11 @@ impl Group {
         gap_ms(self.in_force()).max(last.map_or(0, gap_ms))
     }
 
-    /// A leader's invitation must reach the agents within half a round.
+    /// A leader's invitation must reach the agents within half a round. Readings that have waited
+    /// at either end look behind.
     pub fn clock_tolerance_ms(&self) -> u64 {
         u64::from(self.setup.settings().round_ms / 3).max(300)
+            + self.stretch().extra_ms(2 * Stretch::USUAL_LAG_MS)
     }
 
     /// How late it must at least be, by the committed rounds and our steady clock. It lets a

@@ -1,6 +1,6 @@
 //! Where messages, rounds and the time come in, and which part gets each.
 
-use lantern_protocol::{Directories, RelayId};
+use lantern_protocol::{Directories, RelayId, Stretch};
 
 use super::alone::take_back;
 use super::currency::Currency;
@@ -29,6 +29,18 @@ impl<S: Store> Node<S> {
     /// Takes what an earlier process on this machine knew, so that a restart is no more than a pause.
     pub fn inherit_time(&mut self, wall_ms: u64) {
         self.group.clock.inherit(wall_ms, self.group.now);
+    }
+
+    /// Says how slow this relay is. Peers are told at once, before its heartbeats thin out.
+    pub fn set_stretch(&mut self, stretch: Stretch) {
+        if std::mem::replace(&mut self.group.own_stretch, stretch) != stretch {
+            self.group.gate.report_due_ms = 0;
+        }
+    }
+
+    /// Says for how much of the last seconds this relay has kept something waiting.
+    pub fn set_behind(&mut self, percent: u8) {
+        self.group.behind_percent = percent;
     }
 
     /// Notes a page that a reader found damaged.
@@ -81,7 +93,7 @@ impl<S: Store> Node<S> {
         leadership.tick_watch(group, &self.elections, (&self.signing, &self.shelf));
         self.terms.tick(group, self.shelf.end());
         let is_reluctant = leadership.is_reluctant(group);
-        (self.elections).tick(group, is_reluctant, &self.writer);
+        (self.elections).tick(group, (is_reluctant, leadership.watch()), &self.writer);
         leadership.tick(group, &self.elections, (&self.signing, &self.shelf));
         (self.signing).tick(group, &self.shelf.former(), &mut self.outbox);
         self.shelf.tick(group, &self.signing, &mut self.disk);
@@ -139,15 +151,24 @@ impl<S: Store> Node<S> {
         };
         let group = &mut self.group;
         let membership = &group.chain.membership;
-        if is_fresh && (membership.votes(from) || membership.voters.is_empty()) {
+        let is_timely = is_fresh && !body.is_alive();
+        if is_timely && (membership.votes(from) || membership.voters.is_empty()) {
             group.clock.observe(from, envelope.wall_ms, now);
         }
         match body {
             Body::Raft { term, .. } if term > limit || !is_fresh => {}
             Body::Raft { term, message } => self.handle_raft(from, term, message),
             Body::Report { report, .. } if report.term > limit => {}
-            Body::Report { report, .. } => self.reports.handle(group, from, report, is_fresh),
-            Body::Absent => _ = group.gate.absentees.insert(from),
+            Body::Report { report, .. } => {
+                // A stretched lease would keep its shard waiting for many seconds.
+                let has_stepped_down = is_fresh
+                    && self.elections.stretch() > Stretch::NONE
+                    && (report.term, report.leader, report.reluctant) == (group.term(), None, true);
+                self.reports.handle(group, from, report, is_fresh);
+                if has_stepped_down {
+                    self.peer_down(from);
+                }
+            }
             Body::Fetch(mut numbers) => {
                 numbers.retain(|it| !self.signing.repeat(group, from, *it, &mut self.outbox));
                 self.disk.read_for(from, numbers);

@@ -12,6 +12,7 @@ use super::timing::TICK_MS;
 use crate::membership::raft_id;
 use crate::message::RaftMessage;
 use crate::proposal::Proposal;
+use crate::recovery::Report;
 use crate::status::Refusal;
 use crate::watch::Watch;
 
@@ -24,6 +25,8 @@ const HANDOVER_RETRY_MS: u64 = 2_000;
 const LINKING_MS: u64 = 5_000;
 /// A leader whose syncs take this long gives way if most peers in touch have much faster disks.
 const SLOW_SYNC_MS: u64 = 300;
+/// So does one whose relay is behind for this much of the time, if most peers in touch are much less so.
+const SLOW_PERCENT: u8 = 50;
 const RESIGNATION_MS: u64 = 30_000;
 /// A replica that is passed over can unseat only a leader that has led for this long.
 const REJOIN_MS: u64 = 30_000;
@@ -44,6 +47,8 @@ pub(super) struct Leadership {
     first_absent_ms: u64,
     /// It has been let back early, and has proposed nothing since.
     is_on_trial: bool,
+    /// Since when its relay has been slow.
+    slow_since_ms: Option<u64>,
     /// The last leader that it followed.
     predecessor: Option<RelayId>,
 }
@@ -104,7 +109,6 @@ impl Leadership {
         (signing, shelf): (&Signing, &Shelf),
     ) {
         if !group.is_sound()
-            || group.in_force().is_on_a_committee()
             || signing.awaits_pledge()
             || only_awaits_signatures(group, signing)
             || Flaw::KeepsIdleLeader.is_planted()
@@ -128,7 +132,8 @@ impl Leadership {
         if self.watch.step(
             seen,
             pace,
-            (group.now.steady_ms, TICK_MS),
+            // No other leader would do better while the majority is slow.
+            (group.now.steady_ms, TICK_MS / group.stretch().factor()),
             elections.longest_wait_ms(),
         ) {
             let (shard, leader) = (group.setup.shard, seen.0.map(|it| it.0));
@@ -139,6 +144,12 @@ impl Leadership {
 
     pub fn tick(&mut self, group: &mut Group, elections: &Elections, pages: (&Signing, &Shelf)) {
         let now_ms = group.now.steady_ms;
+        let is_slow = group.behind_percent >= SLOW_PERCENT;
+        self.slow_since_ms = is_slow.then(|| self.slow_since_ms.unwrap_or(now_ms));
+        if (self.slow_since_ms).is_some_and(|it| has_the_slow_processor(group, it)) {
+            // It may keep up once it no longer leads, and would then take the lead back.
+            self.resign(group);
+        }
         let first = group.preferred_leaders().first();
         if first.is_none_or(|it| group.gate.report_of(*it).is_none() || self.watch.has_failed(*it))
         {
@@ -214,7 +225,8 @@ impl Leadership {
             let first = preferred
                 .first()
                 .copied()
-                .filter(|_| has_served && has_agents);
+                // Among slow relays a handover costs pages.
+                .filter(|_| has_served && has_agents && !group.is_behind());
             return first.filter(|&id| may_succeed(id) && is_fit(id));
         }
         (held_ms >= HANDOVER_RETRY_MS).then_some(())?;
@@ -254,7 +266,21 @@ fn only_awaits_signatures(group: &Group, signing: &Signing) -> bool {
         && others.count() + 1 == group.majority()
 }
 
+/// A sync also seems slow to a relay that is behind.
 fn has_the_slow_disk(group: &Group) -> bool {
-    let faster = (group.gate.reports()).filter(|(_, it)| it.sync_ms < group.sync_ms / 4);
-    group.sync_ms >= SLOW_SYNC_MS && 2 * faster.count() > group.gate.reports().count()
+    group.sync_ms >= SLOW_SYNC_MS * group.own_stretch.factor()
+        && !group.is_behind()
+        && most_peers(group, |(it, _)| it.sync_ms < group.sync_ms / 4)
+}
+
+/// Reports from before `since_ms` may also be from before a shortage that all share.
+fn has_the_slow_processor(group: &Group, since_ms: u64) -> bool {
+    most_peers(group, |(report, came_ms)| {
+        *came_ms > since_ms && report.behind_percent < group.behind_percent / 4
+    })
+}
+
+fn most_peers(group: &Group, is_faster: impl Fn(&(Report, u64)) -> bool) -> bool {
+    let faster = group.gate.reports.values().filter(|it| is_faster(it));
+    2 * faster.count() > group.gate.reports().count()
 }

@@ -1,7 +1,7 @@
 //! One replica's decisions. Time and randomness come in as arguments and storage is a trait.
 //!
-//! The caller feeds any number of inputs ([`Node::handle_message`], [`Node::propose`] and
-//! [`Node::tick`] every [`TICK_MS`]) and then calls [`Node::flush`], as it does when the disk has done a job.
+//! The caller feeds any number of inputs ([`Node::handle_message`], [`Node::propose`], and
+//! [`Node::handle_time`] as `ticks` says) and then calls [`Node::flush`], as it does when the disk has done a job.
 //!
 //! `group` holds the facts that every part reads. Each other part owns its state, and is handed only the
 //! parts that it needs. `state`, `inputs`, `flush` and `status` put them together.
@@ -35,9 +35,12 @@ mod status;
 mod staying;
 mod tails;
 mod terms;
+mod ticks;
 mod timing;
 mod writer;
 
 pub(crate) use currency::LEADERLESS_MS;
 pub(crate) use state::Node;
-pub(crate) use timing::{COMPACT_EVERY, TICK_MS};
+#[cfg(test)]
+pub(crate) use timing::TICK_MS;
+pub(crate) use timing::{COMPACT_EVERY, HEARTBEAT_MS};

@@ -40,8 +40,6 @@ pub(super) fn propose(
         Err(Refusal::StaleRound)
     } else if group.is_ahead(round, 1, reached_ms.max(group.log_time_ms())) {
         Err(Refusal::FutureRound)
-    } else if !proposal.is_attested(directory, shard) {
-        Err(Refusal::Unattested)
     } else {
         proposal.directory = version_to_name(group, round).ok_or(Refusal::NoMajority)?;
         let command = match goes_back {

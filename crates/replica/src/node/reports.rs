@@ -13,10 +13,12 @@ use crate::membership::majority;
 use crate::message::{Body, RecallRequest, SEEN_REQUEST};
 use crate::recovery::Report;
 
-const REPORT_EVERY_MS: u64 = 1_000;
+pub(super) const REPORT_EVERY_MS: u64 = 1_000;
 const SURVEY_EVERY_MS: u64 = 200;
 /// A peer is out of touch when its last report is this old.
 const REPORT_LIFE_MS: u64 = 2_500;
+/// A relay that is behind for less of the time than this is quick.
+const QUICK_PERCENT: u8 = 5;
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -24,6 +26,8 @@ pub(super) struct Reports {
     owed: BTreeMap<RelayId, bool>,
     /// All peers are owed one, if there are any.
     is_due: bool,
+    /// What they were last told of how much our relay is behind.
+    told_percent: u8,
     /// Voters that hold every page and have durably left us out, with the version of their group.
     dismissed_by: BTreeMap<RelayId, u32>,
 }
@@ -56,19 +60,24 @@ impl Reports {
     }
 
     pub fn expire(&self, group: &mut Group) {
-        (group.gate.reports).retain(|_, it| group.now.steady_ms - it.1 < REPORT_LIFE_MS);
+        group.gate.reports.retain(|_, (report, at_ms)| {
+            let stretch = report.stretch.max(group.own_stretch);
+            group.now.steady_ms - *at_ms < REPORT_LIFE_MS + stretch.extra_ms(REPORT_EVERY_MS)
+        });
     }
 
     pub fn tick(&mut self, group: &mut Group, is_following: bool) {
         let now_ms = group.now.steady_ms;
-        group.gate.was_absent &= group.leader().is_none();
-        if now_ms >= group.gate.report_due_ms {
+        group.gate.began_as_copy &= group.leader().is_none();
+        // Otherwise the first to feel a shortage that all share would take the others for quick.
+        let has_slowed = group.behind_percent / 2 > self.told_percent.max(QUICK_PERCENT / 2);
+        if now_ms >= group.gate.report_due_ms || has_slowed {
+            self.told_percent = group.behind_percent;
             // A replica that is not following may have been replaced, and nobody would say so unasked.
             let surveying = !group.is_sound() || !is_following;
-            let every_ms = if surveying {
-                SURVEY_EVERY_MS
-            } else {
-                REPORT_EVERY_MS
+            let every_ms = match surveying {
+                true => REPORT_EVERY_MS.min(SURVEY_EVERY_MS * group.stretch().factor()),
+                false => REPORT_EVERY_MS,
             };
             (group.gate.report_due_ms, self.is_due) = (now_ms + every_ms, true);
             (self.owed).extend(group.peers().into_iter().map(|peer| (peer, surveying)));
@@ -83,10 +92,6 @@ impl Reports {
     pub fn send(&mut self, group: &Group, mut own: Report, outbox: &mut Outbox) {
         own.rounds_held = rounds_held(group, own.certified_round);
         for (to, wants_reply) in std::mem::take(&mut self.owed) {
-            let is_lost = (group.gate.report_of(to)).is_some_and(|it| !it.trust.looks_intact());
-            if is_lost && group.gate.was_absent && group.is_sound() {
-                outbox.send(to, Body::Absent);
-            }
             let echo = group.gate.report_of(to).map(|theirs| theirs.challenge);
             let report = Report {
                 echo,

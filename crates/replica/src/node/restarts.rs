@@ -17,9 +17,6 @@ use crate::recovery::{
 use crate::starts::Incarnations;
 use crate::store::Store;
 
-/// A round's page is certified within the time of so many pages.
-const PAGES_UNDER_WAY: u64 = 4;
-
 impl<S: Store> Node<S> {
     /// Takes it as proved that the pages before `end` were certified.
     pub fn note_saved(&mut self, end: u64) {
@@ -98,7 +95,7 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     let has_waited = waited_ms >= SURVEY_WAIT_MS;
     let peers = gate.reports().map(|it| it.0).filter(|_| has_waited);
     let without_one = peers.filter_map(|peer| survey_without(&reports, peer));
-    let is_unwitnessed = needs_repair_without_absentees(group, &reports);
+    let is_unwitnessed = needs_repair_despite_survivors(group, &reports);
     let found = found
         .filter(|_| !is_unwitnessed)
         .into_iter()
@@ -134,20 +131,17 @@ pub(super) fn pass_gate(group: &mut Group, own: &Report, has_guessed: bool) {
     }
 }
 
-/// A sound replica that was off may have missed what the lost disks saved, and so counts as one in doubt.
-/// That is unless we started while its last page was still new, which left no time for others.
-fn needs_repair_without_absentees(group: &Group, reports: &BTreeMap<RelayId, &Report>) -> bool {
+/// A sound replica may have been off or cut off while the lost disks saved pages, and so counts as one in
+/// doubt. That is unless we started during a round that it has logged, which left no time for another.
+fn needs_repair_despite_survivors(group: &Group, reports: &BTreeMap<RelayId, &Report>) -> bool {
     let started_ms =
         (group.now.wall_ms).saturating_sub(group.now.steady_ms - group.gate.started_ms);
-    let new_ms = started_ms.saturating_sub(PAGES_UNDER_WAY * group.page_gap_ms());
-    let new = group.setup.settings().round_at(new_ms);
-    let judged = Vec::from_iter(reports.iter().map(|(id, &report)| {
+    let started = group.setup.settings().round_at(started_ms);
+    let judged = Vec::from_iter(reports.values().map(|&report| {
         let unarchived = report.pages_logged.saturating_sub(report.pages_archived);
-        let logged = report
-            .certified_round
-            .map(|it| it.0.saturating_add(unarchived));
+        let since = (report.certified_round).and_then(|it| started.0.checked_sub(it.0));
         let mut report = report.clone();
-        if group.gate.absentees.contains(id) && logged < Some(new.0) {
+        if since.is_none_or(|rounds| rounds > unarchived) {
             report.trust = report.trust.min(Trust::Unproven);
         }
         report

@@ -4,7 +4,7 @@
 //! a certificate or two clocks, and never on one peer's word. A liar that tells
 //! different replicas different things, each plausible, is left to [`crate::agreement`].
 
-use lantern_protocol::{Directory, RelayId, Round};
+use lantern_protocol::{RelayId, Round};
 
 use super::compaction::weight;
 use super::going_back;
@@ -216,12 +216,7 @@ fn is_plausible(group: &Group, command: &Command) -> bool {
     match command {
         Command::Publish(proposal) | Command::GoBack(proposal) => {
             let named = directories.named(proposal.directory, proposal.round);
-            named.is_ok_and(|it| {
-                it.activation <= proposal.round
-                    && proposal.fits(it, shard)
-                    && (proposal.is_attested(it, shard)
-                        || may_predate_committees(group, proposal, it))
-            })
+            named.is_ok_and(|it| it.activation <= proposal.round && proposal.fits(it, shard))
         }
         Command::Membership(Change::AddLearner(relay)) => group.setup.was_ever_listed(*relay),
         Command::Membership(Change::BeginSwap { version, voters }) => {
@@ -241,15 +236,6 @@ fn is_early_swap(group: &Group, signing: &Signing, command: &Command) -> bool {
         .directories
         .version(signing.settled(group).directory);
     last.is_some_and(|it| it.version < *version && must_keep_seats(it, group.setup.shard, voters))
-}
-
-/// Whether a round that no committee signed can be one that a release without committees logged.
-/// Only such a release writes `parcel_buckets`, and none can be leading now.
-fn may_predate_committees(group: &Group, proposal: &Proposal, directory: &Directory) -> bool {
-    group.chain.predates_committees
-        && proposal.attestation.is_none()
-        && directory.settings.parcel_buckets.is_some()
-        && group.has_expired(proposal, 2, group.credible_ms())
 }
 
 /// Whether `proposal` would let held-back rounds be signed, and so may go into a full log.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lantern_protocol::{CertifiedPage, NextTurn, RelayId, Round};
+use lantern_protocol::{CertifiedPage, NextTurn, RelayId, Round, Stretch};
 
 use super::disk::Disk;
 use super::group::Group;
@@ -222,10 +222,14 @@ impl Shelf {
             self.scrub.audit(group.chain.membership.version);
         }
         let recheck = (self.backfill.recheck(now_ms)).filter(|_| disk.is_free(Lane::Reads));
+        // A relay that is short of time looks for damage later, unless a change of the group waits for that.
+        let may_scrub =
+            group.own_stretch == Stretch::NONE || group.chain.membership.voters.len() == 1;
+        let scrubbed = may_scrub.then(|| self.scrub.tick(self.settled(group, signing), now_ms));
         let reads = [
             self.backfill.sweep(self.held.start).map(Read::LookUp),
             recheck.map(Read::Recheck),
-            (self.scrub.tick(self.settled(group, signing), now_ms)).map(|numbers| {
+            scrubbed.flatten().map(|numbers| {
                 Read::Scrub(numbers.filter(|it| self.backfill.is_stored(*it)).collect())
             }),
         ];

@@ -217,12 +217,13 @@ impl Signing {
     /// After a lost disk, the `former` replicas may have the only certificates.
     pub fn tick(&mut self, group: &Group, former: &[RelayId], outbox: &mut Outbox) {
         let now_ms = group.now.steady_ms;
-        let patience_ms = ANSWER_WAIT_MS + 2 * majority_sync_ms(group);
+        let wait_ms = ANSWER_WAIT_MS * group.stretch().factor();
+        let patience_ms = wait_ms + 2 * majority_sync_ms(group);
         (self.certifier).pledge_signed(now_ms.saturating_sub(patience_ms));
-        let overdue = (self.certifier).overdue(now_ms.saturating_sub(ANSWER_WAIT_MS));
+        let overdue = (self.certifier).overdue(now_ms.saturating_sub(wait_ms));
         let overdue = Vec::from_iter(overdue.take(FETCH_PAGES));
         if !overdue.is_empty() && now_ms >= self.ask_again_ms {
-            self.ask_again_ms = now_ms + ANSWER_WAIT_MS + group.transfer_ms();
+            self.ask_again_ms = now_ms + wait_ms + group.transfer_ms();
             let mut lacking = Vec::new();
             for it in (self.certifier.waiting_mut()).filter(|it| overdue.contains(&it.number())) {
                 it.is_short = true;
@@ -258,11 +259,11 @@ impl Signing {
 /// Whether a majority's signatures may yet come unasked. Links keep their order, so a peer's come before
 /// its report that it has the page. Without locks they are sent sooner, and seldom behind the next round.
 fn seems_queued(group: &Group, page: &Candidate) -> bool {
-    let gate = &group.gate;
+    let (gate, factor) = (&group.gate, group.stretch().factor());
     let may_come = |id: &&RelayId| {
         let is_at_work = |it: &Report| {
             it.trust == Trust::Sound
-                && it.sync_ms < ANSWER_WAIT_MS
+                && it.sync_ms < ANSWER_WAIT_MS * factor
                 && it.pages_archived <= page.number()
         };
         **id == group.setup.me
@@ -272,7 +273,7 @@ fn seems_queued(group: &Group, page: &Candidate) -> bool {
     };
     let signers = page.directory.replicas(group.setup.shard).iter();
     page.agreement.has_locks()
-        && group.now.steady_ms - page.since_ms < QUEUED_WAIT_MS
+        && group.now.steady_ms - page.since_ms < QUEUED_WAIT_MS * factor
         && signers.filter(may_come).count() >= page.directory.settings.majority()
 }
 

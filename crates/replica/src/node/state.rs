@@ -18,6 +18,7 @@ use super::screen::Screen;
 use super::shelf::Shelf;
 use super::signing::Signing;
 use super::terms::Terms;
+use super::ticks::Ticks;
 use super::writer::Writer;
 use crate::clock::Now;
 use crate::repair;
@@ -27,6 +28,7 @@ use crate::store::{Image, Store};
 pub(crate) struct Node<S> {
     pub(super) group: Group,
     pub(super) outbox: Outbox,
+    pub(super) ticks: Ticks,
     // What is believed.
     pub(super) screen: Screen,
     pub(super) terms: Terms,
@@ -62,6 +64,7 @@ impl<S: Store> Node<S> {
         let mut group = Group::new(setup, image, rng, now);
         Self {
             outbox: Outbox::default(),
+            ticks: Ticks::default(),
             screen: Screen::default(),
             terms: Terms::default(),
             doubts: Doubts::default(),
@@ -122,6 +125,10 @@ mod for_simulation {
 
         pub fn logged_bytes(&self) -> usize {
             self.group.log().after(0).iter().map(bytes).sum()
+        }
+
+        pub fn step_down(&mut self) {
+            self.group.step_down();
         }
 
         pub fn resign(&mut self) {

@@ -1,6 +1,6 @@
 //! What the node says about itself, to its relay and to its peers.
 
-use lantern_protocol::{NextTurn, PageNumber, RelayId};
+use lantern_protocol::{NextTurn, PageNumber, RelayId, Stretch};
 
 use super::proposing::{is_backlogged, is_caught_up};
 use super::restarts::followers_to_ask;
@@ -38,6 +38,10 @@ impl<S: Store> Node<S> {
             role,
             leader: group.leader().filter(|_| works),
             refusal: self.refusal(),
+            slow_rounds: match group.stretch() {
+                Stretch::NONE => 0,
+                _ => group.pages_logged().saturating_sub(shelf.end()),
+            },
             current: keeps_up && shelf.is_swept(),
             copying: keeps_up && !shelf.is_swept(),
             next_page: PageNumber(shelf.end()),
@@ -48,6 +52,7 @@ impl<S: Store> Node<S> {
                 false => 0,
             },
             awaits_repair: group.gate.awaits_repair,
+            forgotten: None,
             repaired_pages: shelf.repaired(),
             needed: self.needed.relays(),
             outgoing: membership.outgoing.clone(),
@@ -96,6 +101,7 @@ impl<S: Store> Node<S> {
         Report {
             trust: group.gate.trust,
             may_have_forgotten: group.gate.may_have_forgotten,
+            began_as_copy: group.gate.began_as_copy,
             term: group.term(),
             last: group.log().last(),
             commit: Position { term, index },
@@ -111,6 +117,8 @@ impl<S: Store> Node<S> {
             passed_over: self.leadership.watch().passed_over().collect(),
             leader: group.leader(),
             sync_ms: group.sync_ms,
+            stretch: group.own_stretch,
+            behind_percent: group.behind_percent,
             successor: group.successor(),
             challenge: self.currency.challenge(),
             echo: None,

@@ -10,6 +10,8 @@ pub(super) const APPENDS_IN_FLIGHT: usize = 4;
 pub(super) const LEVEL_WITHIN: u64 = 2;
 
 pub(super) const HEARTBEAT_TICKS: usize = 4;
+/// All of a relay's shards beat together, so that two relays exchange one packet each way in this time.
+pub(crate) const HEARTBEAT_MS: u64 = HEARTBEAT_TICKS as u64 * TICK_MS;
 /// Silence for this long ends a leader's lease: three heartbeats, and one slow link.
 pub(super) const ELECTION_TICKS: usize = 14;
 /// Replicas stand in the directory's order, about two round trips apart, so votes seldom split.

@@ -262,6 +262,48 @@ fn a_plan_that_would_stop_a_shard_waits_for_its_majority() {
     });
 }
 
+#[track_caller]
+fn wait_for_pages_to_name_the_plan(world: &mut World, replicas: u8) {
+    let has_moved = |it: &World| version_of_pages(it, replicas) == Some(2);
+    let waited = world.run_until(15_000, "the plan", has_moved);
+    stuck_by("replacement-awaits-newcomer", waited);
+}
+
+#[test]
+#[should_panic(expected = "open bug: replacement-awaits-newcomer")]
+fn it_waits_no_longer_once_that_majority_is_there_without_the_newcomer() {
+    for seed in (0..4).chain(8..12) {
+        let replicas = [3, 4, 5, 6][seed as usize % 4];
+        let mut world = plan_before_deaths(replicas, seed).unwrap();
+        world.publish(2, 15_000).unwrap();
+        world.publish(60, 70 * ROUND_MS).unwrap();
+        world.start(1);
+        wait_for_pages_to_name_the_plan(&mut world, replicas);
+        world.settle().unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: replacement-awaits-newcomer")]
+fn pages_name_the_replacement_of_a_live_or_dead_relay_while_its_newcomer_is_off() {
+    for (replicas, is_dead) in [(3, false), (4, true), (6, true)] {
+        let mut world = running_among(replicas, 1);
+        is_dead.then(|| world.kill(0));
+        world.replace(0, 0);
+        (0..=replicas).for_each(|index| world.spread_directories(index.into()));
+        wait_for_pages_to_name_the_plan(&mut world, replicas);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: replacement-awaits-newcomer")]
+fn so_they_do_a_step_that_adds_a_relay_which_is_off() {
+    let mut world = running_among(3, 1);
+    let listed = Vec::from_iter((0..4).map(RelayId));
+    world.amend(|it| (it.settings.replicas, it.shards) = (4, vec![listed]));
+    wait_for_pages_to_name_the_plan(&mut world, 3);
+}
+
 /// The leader stays, and so goes on proposing while it has cut its link to the dropped relay.
 #[test]
 fn a_plan_waits_too_if_the_leader_hears_neither_majority_for_a_moment() {

@@ -1,10 +1,14 @@
 //! More bad disks than a shard can survive.
 
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
 use super::checker::Violation;
 use super::faults::Damage::{self, Restore, Rollback, Wipe};
 use super::liveness::stuck_by;
 use super::scenarios::{Outcome, running_among};
-use super::world::World;
+use super::world::{ROUND_MS, World};
+use super::{assert_each_passes, seeds};
 use crate::recovery::Trust;
 
 #[track_caller]
@@ -83,12 +87,72 @@ fn two_lost_beside_one_that_was_cut_off() -> Result<World, Violation> {
     Ok(world)
 }
 
-/// No agent is on, and the third hears the same as when the two died at the moment of the cut.
 #[test]
-#[should_panic(expected = "open bug: lost-majority")]
-fn nor_do_they_beside_a_third_that_was_cut_off() {
-    let mut world = two_lost_beside_one_that_was_cut_off().unwrap();
-    forked_by("lost-majority", world.run_for(20_000));
+fn nor_do_they_beside_a_third_that_was_cut_off() -> Outcome {
+    let mut world = two_lost_beside_one_that_was_cut_off()?;
+    world.run_for(20_000)?;
+    assert!(world.awaits_repair() && world.repair_lost_disks() > 0);
+    world.settle()
+}
+
+/// A leader that is cut off logs rounds whose numbers the others give to other pages.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn nor_does_any_lost_majority_however_few_pages_the_survivors_missed() {
+    assert_each_passes(seeds(), |seed| {
+        let count = [3, 4, 5, 6][seed as usize % 4];
+        let mut world = running_among(count as u8, seed);
+        (0..count).for_each(|index| world.back_up(index));
+        let mut lost = Vec::from_iter(0..count);
+        lost.shuffle(&mut world.rng);
+        let survivors = lost.split_off(count / 2 + 1);
+        world.network.isolate(&survivors, count);
+        world.publish(1 + seed / 4 % 4, 30_000)?;
+        for index in lost {
+            let damage = *[Wipe, Restore].choose(&mut world.rng).unwrap();
+            world.damage(index, damage);
+        }
+        // The survivors may hear them again as they start, or be started again themselves.
+        world.network.heal();
+        survivors[1..].iter().for_each(|index| world.kill(*index));
+        world.start_all();
+        world.run_for(20_000)?;
+        assert!(world.awaits_repair(), "seed {seed}");
+        world.repair_lost_disks();
+        world.settle()
+    });
+}
+
+/// Most disks are lost at one moment, and their relays are back 10 s later.
+fn after_a_sudden_loss(count: usize, seed: u64) -> Result<World, Violation> {
+    let mut world = running_among(count as u8, seed);
+    let moment_ms = world.rng.random_range(0..ROUND_MS);
+    world.run_for(moment_ms)?;
+    let mut all = Vec::from_iter(0..count);
+    all.shuffle(&mut world.rng);
+    (all[..=count / 2].iter()).for_each(|index| world.damage(*index, Wipe));
+    world.run_for(10_000)?;
+    world.start_all();
+    Ok(world)
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn survivors_that_were_in_touch_have_archived_every_page_by_the_repair() {
+    assert_each_passes(seeds(), |seed| {
+        let mut world = after_a_sudden_loss([3, 4, 5, 6][seed as usize % 4], seed)?;
+        world.run_until(20_000, "the call for a repair", World::awaits_repair)?;
+        assert_eq!(world.repair_lost_disks(), 0, "seed {seed}");
+        world.settle()
+    });
+}
+
+/// The third hears the same as one that was cut off at that moment.
+#[test]
+#[should_panic(expected = "open bug: copies-await-repair")]
+fn two_empty_disks_beside_a_third_that_lacks_nothing_go_on() {
+    let mut world = after_a_sudden_loss(3, 1).unwrap();
+    stuck_by("copies-await-repair", world.publish(8, 45_000));
 }
 
 /// Runs for 20 s. After the first two, an agent has shown every replica the newest receipt.
@@ -142,7 +206,35 @@ fn replicas_that_are_all_copied_to_new_disks_go_on() -> Outcome {
     Ok(())
 }
 
-/// They have the same disks as in the last test.
+/// The first to pass the gate no longer looks like a copy.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn so_do_replicas_that_are_stopped_and_started_one_by_one() {
+    assert_each_passes(seeds(), |seed| {
+        let count = 2 + seed as usize % 5;
+        let mut world = running_among(count as u8, seed);
+        let mut order = Vec::from_iter(0..count);
+        for starts in [false, true] {
+            order.shuffle(&mut world.rng);
+            for &index in &order {
+                match starts {
+                    true => world.start(index),
+                    false => {
+                        world.kill(index);
+                        world.back_up(index);
+                        world.damage(index, Restore);
+                    }
+                }
+                let gap_ms = world.rng.random_range(0..3_000);
+                world.run_for(gap_ms)?;
+            }
+            world.run_for(10_000)?;
+        }
+        world.settle()
+    });
+}
+
+/// They have the same disks as in the last two tests, and no agent shows a receipt.
 #[test]
 #[should_panic(expected = "open bug: lost-majority")]
 fn replicas_that_are_all_restored_from_old_copies_use_no_number_again() {

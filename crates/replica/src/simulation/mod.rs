@@ -23,6 +23,7 @@ mod network;
 mod scenarios;
 mod sizes;
 mod slow_disks;
+mod slow_processors;
 mod stars;
 mod unsteady;
 mod world;

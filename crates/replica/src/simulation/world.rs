@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
-    Directories, Directory, Places, RecordFormat, RelayId, Repair, Round, Selection, Settings,
-    Shard, Signature, SignedDirectory,
+    Directories, Directory, Places, RecordFormat, RelayId, Repair, Round, Settings, Shard,
+    Signature, SignedDirectory,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -116,7 +116,6 @@ impl World {
             replicas,
             round_ms: ROUND_MS as u32,
             pace: 1,
-            selection: Some(Selection::Rota),
             retention_rounds,
             ..Settings::sized_for(6, 1_000)
         };

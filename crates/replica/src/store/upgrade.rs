@@ -2,7 +2,7 @@
 //! not say whose offers counted. Up to 0.5.0 nothing is placed, and the log has no turn. Up to 0.6.0 it has no locks.
 
 use bytes::Bytes;
-use lantern_protocol::committee::{Attestation, HELPERS, Pad, Seats};
+use lantern_protocol::old::committee::{Attestation, HELPERS, Pad, Seats};
 use lantern_protocol::{
     Certificate, CertifiedReceipt, ColumnHash, Hash, Offers, PageNumber, Receipt, RelayId, Round,
     Shard, Signature,

@@ -42,6 +42,7 @@ impl Transport for Uplink {
             round_trip_ms: 2 * STEP_MS,
             // A stamp or two are always on their way.
             queued_bytes: 100 + queued.sum::<u64>() as usize,
+            ..LinkState::default()
         }
     }
 

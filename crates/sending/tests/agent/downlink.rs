@@ -74,7 +74,12 @@ fn play(conditions: Conditions) -> Outcome {
             (0..RELAYS).for_each(|relay| followers.handle_loss(RelayId(relay), &settings));
         }
         if now_ms % (ROUND_MS / 8) == 0 {
-            for (relay, frame) in followers.poll(&keys.directory, |_| is_linked, now_ms, rng) {
+            for (relay, frame) in followers.poll(
+                &keys.directory,
+                (|_| is_linked, |_| Default::default()),
+                now_ms,
+                rng,
+            ) {
                 match frame {
                     ToRelay::Follow { shard, from } => feeds.insert(
                         (relay, shard),

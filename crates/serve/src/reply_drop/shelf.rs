@@ -322,6 +322,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug: old-replies-open-to-a-thief")]
+    fn replies_do_not_outlast_their_week() {
+        let folder = folder();
+        let mut shelf = open(&folder);
+        add(&mut shelf, 1);
+        run(&mut shelf, 24);
+        add(&mut shelf, 2);
+        run(&mut shelf, 6 * 24);
+        assert_eq!(after(&shelf, 0), [1, 2]);
+        run(&mut shelf, 24);
+        let left = after(&shelf, 0);
+        assert_eq!(left, [2], "open bug: old-replies-open-to-a-thief");
+    }
+
+    #[test]
     fn a_reply_that_cannot_be_written_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let mut shelf = Shelf::open(file.path().into(), Instant::now());

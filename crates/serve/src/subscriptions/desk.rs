@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use lantern_front::{Done, Front, Job, Lane, Now, Output, Partner, PhoneId, Replica};
+use lantern_front::{
+    CallerId, Done, Front, Job, Lane, Now, Output, Partner, PhoneId, Replica, Slots,
+};
 use lantern_protocol::clock::now_ms;
 use lantern_protocol::{Bucket, Directories, Identity, RelayId, Word};
 use lantern_subscription::frames::Reply;
@@ -13,12 +15,15 @@ use lantern_subscription::wire::Frame;
 use parking_lot::{Condvar, Mutex};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
+use tokio::sync::oneshot;
 
 use super::SubscriptionCounts;
 use super::gate::Gates;
 use super::knock::Doorsteps;
 use super::outbox::Outbox;
 use super::pacer::{Pacer, Rank};
+use super::waiting::Hall;
+use super::work::questions::{self, Questions};
 use crate::shared::Shared;
 
 pub(super) struct Desk {
@@ -27,9 +32,13 @@ pub(super) struct Desk {
     pub shared: Arc<Shared>,
     pub pacer: Pacer,
     pub gates: Gates,
+    pub hall: Hall,
     /// When each partner last linked.
     pub linked_at_ms: Mutex<HashMap<RelayId, u64>>,
     pub doorsteps: Mutex<Doorsteps>,
+    /// What encrypted reads' questions may take of memory, and of the disk.
+    pub question_bytes: usize,
+    pub questions: OnceLock<Arc<Questions>>,
     front: Mutex<Side<Front>>,
     partner: Mutex<Side<Partner>>,
     has_work: [Condvar; Lane::ALL.len()],
@@ -38,27 +47,34 @@ pub(super) struct Desk {
 pub(super) struct Side<T> {
     core: T,
     pub links: HashMap<RelayId, Arc<Outbox>>,
-    pub phones: HashMap<PhoneId, Arc<Outbox>>,
+    pub phones: Slots<PhoneId, Arc<Outbox>>,
+    pub callers: HashMap<CallerId, oneshot::Sender<()>>,
 }
 
 /// The relay as it is now.
 pub(super) struct Moment<'a> {
     shared: &'a Shared,
     directories: Arc<Directories>,
+    question_bytes: usize,
     now: Now,
 }
 
 impl Desk {
     pub fn new(shared: Arc<Shared>, (me, identity): (RelayId, &Identity), limit: usize) -> Self {
+        let question_bytes = (shared.cache.source.question_mib())
+            .map_or_else(questions::default_bytes, |mib| mib.saturating_mul(1 << 20));
         let desk = Self {
+            question_bytes,
+            questions: OnceLock::new(),
             me,
             identity: identity.clone(),
             shared,
             pacer: Pacer::default(),
             gates: Gates::default(),
+            hall: Hall::default(),
             linked_at_ms: Mutex::default(),
             doorsteps: Mutex::default(),
-            front: Side::new(Front::new(me, limit)).into(),
+            front: Side::new(Front::new(me, identity.clone(), limit)).into(),
             partner: Side::new(Partner::new(me, identity.clone(), limit)).into(),
             has_work: Default::default(),
         };
@@ -75,6 +91,7 @@ impl Desk {
         Moment {
             shared: &self.shared,
             directories: self.shared.cache.source.directories(),
+            question_bytes: self.question_bytes,
             now: Now {
                 ms: self.shared.uplink.now_us() / 1000,
                 unix_ms: now_ms(),
@@ -86,10 +103,18 @@ impl Desk {
     pub fn front<T>(&self, input: impl FnOnce(&mut Side<Front>, &Moment) -> T) -> T {
         let mut side = self.front.lock();
         let result = input(&mut side, &self.moment());
+        let side = &mut *side;
         let outputs = side.poll().into_iter().filter_map(|output| {
             Some(match output {
+                Output::LetIn(caller) => {
+                    _ = side.callers.remove(&caller)?.send(());
+                    return None;
+                }
                 Output::Partner(relay, frame) => {
                     (Rank::Small, side.links.get(&relay)?, frame.encode())
+                }
+                Output::Question(relay, frame) => {
+                    (Rank::Question, side.links.get(&relay)?, frame.encode())
                 }
                 Output::Fetched(phone, replies) => {
                     (Rank::Backlog, side.phones.get(&phone)?, encode(&replies))
@@ -118,6 +143,9 @@ impl Desk {
         let mut partner = self.partner.lock();
         while !self.pacer.has_stopped() {
             if let Some(job) = partner.take_job(lane) {
+                if partner.may_have_job(lane) {
+                    self.has_work[lane as usize].notify_one();
+                }
                 return Some(job);
             }
             self.has_work[lane as usize].wait(&mut partner);
@@ -126,7 +154,7 @@ impl Desk {
     }
 
     pub fn finish(&self, lane: Lane, done: Done) {
-        let rank = if lane == Lane::New {
+        let rank = if lane.follows() {
             Rank::New
         } else {
             Rank::Backlog
@@ -140,7 +168,12 @@ impl Desk {
         let as_front = self.front.lock().fill(&now);
         let partner = self.partner.lock();
         let as_partner = partner.fill(&now);
+        let stored = self.questions.get().map(|it| it.counts());
+        let (stored_questions, stored_question_bytes) = stored.unwrap_or_default();
         SubscriptionCounts {
+            question_bytes: partner.question_bytes() as u64,
+            stored_questions,
+            stored_question_bytes,
             percent_full: as_front.percent.max(as_partner.percent),
             is_full: as_front.is_full || as_partner.is_full,
             as_front: front.subscriptions,
@@ -171,9 +204,15 @@ impl Desk {
                 ToFront::Here { .. }
                 | ToFront::Dropped { .. }
                 | ToFront::Borrow { .. }
+                | ToFront::Crowded(_)
                 | ToFront::Stamped { .. } => Rank::Small,
                 // The end of a reading must not pass its answers.
-                ToFront::Batch(_) | ToFront::Stopped { .. } | ToFront::Lent { .. } => rank,
+                ToFront::Batch(_)
+                | ToFront::Halves(_)
+                | ToFront::Vouchers { .. }
+                | ToFront::Stopped { .. }
+                | ToFront::Lent { .. }
+                | ToFront::Recalled { .. } => rank,
             };
             Some((rank, side.links.get(&front)?, frame.encode()))
         });
@@ -199,7 +238,8 @@ impl<T> Side<T> {
         Self {
             core,
             links: HashMap::new(),
-            phones: HashMap::new(),
+            phones: Slots::default(),
+            callers: HashMap::new(),
         }
     }
 
@@ -252,5 +292,9 @@ impl Replica for Moment<'_> {
 
     fn share_bytes(&self) -> usize {
         self.shared.share_bytes
+    }
+
+    fn question_bytes(&self) -> usize {
+        self.question_bytes
     }
 }

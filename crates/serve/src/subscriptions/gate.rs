@@ -7,19 +7,48 @@ use lantern_front::Cost;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::beat::Beat;
+
+/// Seals go on together, so that replicas open them, and answer their first pages, in batches.
+const SEALED_EVERY: Duration = Duration::from_millis(200);
 /// Networks that share one wait as one.
 const QUEUES: usize = 4096;
 /// How far requests may run ahead of their time.
 const AT_ONCE: Duration = Duration::from_millis(500);
 
 /// Some requests wait for a processor while others use the uplink.
-#[derive(Default)]
 pub(super) struct Gates {
+    sealed: Beat,
     opening: Gate,
     uplink: Gate,
+    upload: Gate,
+}
+
+impl Default for Gates {
+    fn default() -> Self {
+        Self {
+            sealed: Beat::new(SEALED_EVERY),
+            opening: Gate::default(),
+            uplink: Gate::default(),
+            upload: Gate::default(),
+        }
+    }
 }
 
 impl Gates {
+    /// Before a request with seals. `last` is when that phone last passed, so that all she sent together waits once.
+    pub async fn gather(&self, last: &mut Option<Instant>) {
+        if last.is_none_or(|at| at.elapsed() > SEALED_EVERY) {
+            self.sealed.wait().await;
+            *last = Some(Instant::now());
+        }
+    }
+
+    /// Before a question is read, so that a crowd's questions wait in its own sockets.
+    pub async fn pass_upload(&self, network: Network, time_us: u64) {
+        (self.upload.pass(network, Duration::from_micros(time_us))).await;
+    }
+
     pub async fn pass(&self, network: Network, cost: Cost) {
         for (gate, us) in [
             (&self.opening, cost.opening_us),

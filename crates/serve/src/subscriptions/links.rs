@@ -8,6 +8,7 @@ use std::io;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use bytes::{BufMut, Bytes};
 use hyper::header::{CONNECTION, HOST, UPGRADE};
 use hyper::{HeaderMap, Request};
 use hyper_util::rt::TokioIo;
@@ -16,7 +17,7 @@ use lantern_front::{Replica, fellow_replicas};
 use lantern_link::{dial, tls};
 use lantern_protocol::{RelayEntry, RelayId};
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
-use lantern_subscription::wire::Frame;
+use lantern_subscription::wire::{self, Frame};
 use rustls::pki_types::ServerName;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -27,11 +28,13 @@ use tokio_rustls::TlsConnector;
 
 use super::desk::Desk;
 use super::knock::{self, IN_REQUEST};
-use super::outbox::{Outbox, Peer, read_frame, switch};
+use super::outbox::{Outbox, Peer, switch};
 
 const PARTNER_HEADER: &str = "lantern-partner";
 /// A partner without it knows no frames for loans or stamps, as in the middle of an upgrade.
 const LENDS_HEADER: &str = "lantern-lends";
+/// One without it knows none for encrypted reads.
+const VOUCHES_HEADER: &str = "lantern-vouches";
 const REDIAL_AFTER: Duration = Duration::from_millis(500);
 /// A new link has the front ask again for all that the partner owes.
 const RELINK_AFTER_MS: u64 = 250;
@@ -41,12 +44,15 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const SILENCE_LIMIT: Duration = Duration::from_secs(6);
 /// More waits in the outbox, where a new page can pass the backlog.
 const UNSENT_BYTES: u32 = 512 << 10;
+/// So much is handled while the front or the partner is locked once.
+const READ_BYTES: usize = 64 << 10;
 const OWN_BUFFER_BYTES: usize = 256 << 10;
 
 /// A replica that has proved itself.
 pub(crate) struct Fellow {
     partner: RelayId,
     lends: bool,
+    vouches: bool,
 }
 
 /// Links the relay's own front and partner, and dials each other front for as long as the directory says.
@@ -57,6 +63,7 @@ pub(super) async fn keep(desk: Arc<Desk>) {
         Fellow {
             partner: desk.me,
             lends: true,
+            vouches: true,
         },
         one,
     ));
@@ -99,8 +106,12 @@ pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<Fellow, Refusal>
         return Err(Refusal::Overloaded);
     }
     linked_at_ms.insert(partner, now.now().ms);
-    let lends = headers.contains_key(LENDS_HEADER);
-    Ok(Fellow { partner, lends })
+    let [lends, vouches] = [LENDS_HEADER, VOUCHES_HEADER].map(|it| headers.contains_key(it));
+    Ok(Fellow {
+        partner,
+        lends,
+        vouches,
+    })
 }
 
 pub(super) async fn accept(
@@ -151,6 +162,7 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
         .header(CONNECTION, "upgrade")
         .header(UPGRADE, lantern_subscription::frames::UPGRADE)
         .header(LENDS_HEADER, "1")
+        .header(VOUCHES_HEADER, "1")
         .header(PARTNER_HEADER, IN_REQUEST.make(desk, front, &[]));
     let request = request.body(String::new()).map_err(io::Error::other)?;
     let upgrade = async {
@@ -163,12 +175,17 @@ async fn dial(desk: &Desk, front: &RelayEntry) -> io::Result<impl AsyncRead + As
 
 async fn be_front(
     desk: Arc<Desk>,
-    Fellow { partner, lends }: Fellow,
+    Fellow {
+        partner,
+        lends,
+        vouches,
+    }: Fellow,
     stream: impl AsyncRead + AsyncWrite,
 ) -> io::Result<()> {
     let outbox = outbox_to(&desk, partner);
     desk.front(|front, now| {
         (front.links.insert(partner, outbox.clone())).inspect(|earlier| earlier.close());
+        front.handle_vouching(partner, vouches);
         front.handle_linked(partner, now);
         if !lends {
             front.handle_no_lending(partner);
@@ -182,11 +199,18 @@ async fn be_front(
             }
         });
     });
-    carry(stream, &outbox, |frame| {
+    let forwarded = |questions| {
         desk.front(|front, now| {
-            front
-                .is_link(partner, &outbox)
-                .then(|| front.handle_frame(partner, frame, now))
+            if front.is_link(partner, &outbox) {
+                (0..questions).for_each(|_| front.handle_forwarded(partner, now));
+            }
+        })
+    };
+    carry(stream, (&outbox, forwarded), |frames| {
+        desk.front(|front, now| {
+            if front.is_link(partner, &outbox) {
+                (frames.into_iter()).for_each(|it| front.handle_frame(partner, it, now));
+            }
         });
     })
     .await
@@ -210,8 +234,10 @@ async fn be_partner(
             }
         });
     });
-    carry(stream, &outbox, |frame| {
-        desk.partner(|partner, now| partner.handle_frame(front, frame, now))
+    carry(stream, (&outbox, drop), |frames| {
+        desk.partner(|partner, now| {
+            (frames.into_iter()).for_each(|it| partner.handle_frame(front, it, now))
+        })
     })
     .await
 }
@@ -226,8 +252,8 @@ fn outbox_to(desk: &Desk, relay: RelayId) -> Arc<Outbox> {
 
 async fn carry<T: Frame>(
     stream: impl AsyncRead + AsyncWrite,
-    outbox: &Outbox,
-    handle: impl Fn(T),
+    (outbox, taken): (&Outbox, impl Fn(usize)),
+    handle: impl Fn(Vec<T>),
 ) -> io::Result<()> {
     let (mut reading, writing) = tokio::io::split(stream);
     let limit = if outbox.peer == Peer::Itself {
@@ -236,18 +262,47 @@ async fn carry<T: Frame>(
         SILENCE_LIMIT
     };
     let listen = async {
+        let mut unread = Vec::new();
         loop {
-            let frame = async {
-                let kind = reading.read_u8().await?;
-                read_frame(&mut reading, kind, MAX_FRAME_BYTES).await
-            };
-            handle(timeout(limit, frame).await??);
+            handle(timeout(limit, read_frames(&mut reading, &mut unread)).await??);
+            // A socket can hold thousands of frames, and other links must get their turn.
+            tokio::task::yield_now().await;
         }
     };
     tokio::select! {
-        ended = outbox.write_to(writing, drop) => ended,
+        ended = outbox.write_to(writing, taken) => ended,
         ended = listen => ended,
     }
+}
+
+/// All that have come, and at least one. `unread` keeps the start of the next.
+async fn read_frames<T: Frame>(
+    stream: &mut (impl AsyncRead + Unpin),
+    unread: &mut Vec<u8>,
+) -> io::Result<Vec<T>> {
+    let mut frames = Vec::new();
+    while frames.is_empty() {
+        unread.reserve(READ_BYTES);
+        if stream
+            .read_buf(&mut (&mut *unread).limit(READ_BYTES))
+            .await?
+            == 0
+        {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let mut rest = &unread[..];
+        while let Some(length) = wire::framed_bytes(rest) {
+            if length > MAX_FRAME_BYTES {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let Some(frame) = rest.split_off(..length) else {
+                break;
+            };
+            frames.push(T::decode(Bytes::copy_from_slice(frame)).map_err(io::Error::other)?);
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+    Ok(frames)
 }
 
 struct OnDrop<F: FnMut()>(F);

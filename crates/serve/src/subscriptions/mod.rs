@@ -2,7 +2,7 @@
 //!
 //! A page goes from `work`, which computes answers, over `links` to each front, and from there to each
 //! `phone`. Every step has a thread of its own, which whole reads and handshakes never use, and all
-//! that is sent waits only for the `pacer`. No share, sealed or open, is stored or logged.
+//! that is sent waits only for the `pacer`. No share or seed, sealed or open, is stored or logged.
 
 mod desk;
 mod gate;
@@ -11,36 +11,41 @@ mod links;
 mod outbox;
 mod pacer;
 mod phone;
+mod waiting;
 mod work;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use hyper::HeaderMap;
-use lantern_feed::Refusal;
+use lantern_feed::{Network, Refusal};
 use lantern_protocol::{Bucket, Identity};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::Place;
+use crate::beat::Watcher;
 use crate::browser::WebSocket;
-use crate::server::one_thread;
 use crate::shared::Shared;
 use desk::Desk;
 pub(crate) use knock::{Doorstep, KNOCK_SUFFIX};
+pub(crate) use waiting::Ticket;
 
 const TIME_EVERY: Duration = Duration::from_millis(100);
+/// Once the front has caught up, handshakes go ahead for this long.
+const FREE_FOR: Duration = Duration::from_millis(10);
 const NOT_LIGHT: Refusal = Refusal::NotFound("this relay has no pages for subscriptions");
 
-/// None depends on what is real, or on what a share selects. All but the first five are since the start.
+/// None depends on what is real, or on what a share selects. All but the first eight are since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
 pub struct SubscriptionCounts {
     /// Of the limit that it is nearest to, as a front or as a partner.
     pub percent_full: u64,
@@ -50,6 +55,14 @@ pub struct SubscriptionCounts {
     pub as_partner: u64,
     /// The other replicas that have reached this one as its partners.
     pub partners: u64,
+    /// What encrypted reads' questions take of memory, as a front and as a partner.
+    #[serde(default)]
+    pub question_bytes: u64,
+    /// The questions on disk, and their bytes.
+    #[serde(default)]
+    pub stored_questions: u64,
+    #[serde(default)]
+    pub stored_question_bytes: u64,
     /// For being at a limit.
     pub refusals: u64,
     /// The times that a phone was told of a silent replica.
@@ -66,6 +79,8 @@ pub(crate) struct Subscriptions {
     identity: Identity,
     limit: usize,
     state: Mutex<State>,
+    /// When the front last had nothing left to do.
+    front_was_free: tokio::sync::Mutex<Option<Instant>>,
 }
 
 enum State {
@@ -84,7 +99,7 @@ struct Running {
     desk: Arc<Desk>,
     news: mpsc::UnboundedSender<News>,
     phones: Runtime,
-    links: Runtime,
+    links: Watcher,
 }
 
 pub(crate) enum News {
@@ -105,6 +120,7 @@ impl Subscriptions {
             identity,
             limit,
             state: Mutex::new(State::Idle(Starter::new()?)),
+            front_was_free: Default::default(),
         })
     }
 
@@ -112,6 +128,23 @@ impl Subscriptions {
     pub async fn start_when_needed(&self) {
         while self.desk().is_err() {
             tokio::time::sleep(5 * TIME_EVERY).await;
+        }
+    }
+
+    /// A place in the queue of those who come to subscribe.
+    pub fn ticket(&self, network: Network) -> Option<Ticket> {
+        Some(Ticket::take(self.desk().ok()?, network))
+    }
+
+    /// Counts one of them for whom there is no connection. Returns the notice that tells her so.
+    pub fn turn_away(&self) -> Option<Bytes> {
+        Some(self.desk().ok()?.hall.turn_away())
+    }
+
+    /// Of any phone's, so that the front knows whether callers wait for the relay or for their own network.
+    pub fn note_handshake(&self) {
+        if let State::Running(running) = &*self.state.lock() {
+            running.desk.hall.note_handshake();
         }
     }
 
@@ -146,29 +179,21 @@ impl Subscriptions {
         else {
             return Ok(());
         };
-        let runtime = if matches!(caller, Caller::Partner(_)) {
-            links
-        } else {
-            phones
-        };
-        let _inside = runtime.enter();
-        let socket = stream.get_mut().0;
-        *socket = TcpStream::from_std(
-            std::os::fd::AsFd::as_fd(socket)
-                .try_clone_to_owned()?
-                .into(),
-        )?;
         match (caller, place) {
             (Caller::Phone(..), None) => return Ok(()),
             (Caller::Phone(bucket, None), Some(place)) => {
-                runtime.spawn(phone::serve(desk.clone(), bucket, stream, place))
+                phones.spawn(phone::serve(desk.clone(), bucket, stream, place))
             }
-            (Caller::Phone(bucket, Some(socket)), Some(place)) => runtime.spawn(
+            (Caller::Phone(bucket, Some(socket)), Some(place)) => phones.spawn(
                 phone::serve_browser(desk.clone(), bucket, (socket, stream), place),
             ),
             (Caller::Partner(relay), _) => {
-                links::tune(stream.get_ref().0)?;
-                runtime.spawn(links::accept(desk.clone(), relay, stream))
+                let (socket, _inside) = (stream.get_mut().0, links.runtime.enter());
+                *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+                links::tune(socket)?;
+                links
+                    .runtime
+                    .spawn(links::accept(desk.clone(), relay, stream))
             }
         };
         Ok(())
@@ -185,11 +210,16 @@ impl Subscriptions {
     /// Waits behind what the front has yet to do for the phones that it has. If their pages were late
     /// for a newcomer's sake, each of them would dial three more replicas.
     pub async fn make_way(&self) {
+        let mut was_free = self.front_was_free.lock().await;
+        if was_free.is_some_and(|at| at.elapsed() < FREE_FOR) {
+            return;
+        }
         let last_in_line = match &*self.state.lock() {
             State::Running(running) => running.phones.spawn(async {}),
             _ => return,
         };
         _ = last_in_line.await;
+        *was_free = Some(Instant::now());
     }
 
     pub fn counts(&self) -> SubscriptionCounts {
@@ -253,22 +283,24 @@ impl Running {
         let running = Self {
             desk: desk.clone(),
             news,
-            phones: one_thread("front")?,
-            links: one_thread("partners")?,
+            links: Watcher::start("partners")?,
+            phones: (Builder::new_multi_thread().worker_threads(1))
+                .thread_name("front")
+                .enable_time()
+                .build()?,
         };
         if let Err(error) = work::start(&desk) {
             running.stop();
             return Err(error);
         }
-        running.links.spawn(keep_time(desk.clone(), heard));
-        running.links.spawn(links::keep(desk));
+        running.links.runtime.spawn(keep_time(desk.clone(), heard));
+        running.links.runtime.spawn(links::keep(desk));
         Ok(running)
     }
 
     fn stop(self) {
         self.desk.stop();
         self.phones.shutdown_background();
-        self.links.shutdown_background();
     }
 }
 
@@ -288,6 +320,7 @@ async fn keep_time(desk: Arc<Desk>, mut news: mpsc::UnboundedReceiver<News>) {
             _ = clock.tick() => {
                 desk.tell_partner_the_time();
                 desk.front(|front, now| front.handle_time(now));
+                desk.hall.review(&desk);
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use lantern_front::limits::UNREAD_BYTES;
 use lantern_subscription::wire::{self, Frame, HEAD_BYTES};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -31,28 +32,38 @@ struct Unwritten {
     /// Each goes only when no other write waits, as at the pacer, since a path may be slower than the uplink.
     backlog: VecDeque<Vec<u8>>,
     counted_bytes: usize,
+    most_bytes: usize,
     is_closed: bool,
 }
 
 impl Outbox {
     pub fn new(peer: Peer) -> Self {
+        let most_bytes = match peer {
+            Peer::Phone => UNREAD_BYTES,
+            Peer::Replica => 64 << 20,
+            Peer::Itself => usize::MAX,
+        };
         Self {
             peer,
-            unwritten: Mutex::default(),
+            unwritten: Mutex::new(Unwritten {
+                most_bytes,
+                ..Unwritten::default()
+            }),
             has_news: Notify::new(),
         }
     }
 
+    /// Lets the peer leave at least this much unread.
+    pub fn allow(&self, bytes: usize) {
+        let most_bytes = &mut self.unwritten.lock().most_bytes;
+        *most_bytes = bytes.max(*most_bytes);
+    }
+
     /// A peer that has left too much unread loses its connection.
     pub fn push(&self, bytes: Vec<u8>, is_backlog: bool) {
-        let limit = match self.peer {
-            Peer::Phone => 64 << 10,
-            Peer::Replica => 64 << 20,
-            Peer::Itself => usize::MAX,
-        };
         let mut unwritten = self.unwritten.lock();
         unwritten.counted_bytes += self.counted(&bytes, is_backlog);
-        unwritten.is_closed |= unwritten.counted_bytes > limit;
+        unwritten.is_closed |= unwritten.counted_bytes > unwritten.most_bytes;
         match (unwritten.is_closed, is_backlog) {
             (true, _) => {}
             (false, true) => unwritten.backlog.push_back(bytes),
@@ -130,16 +141,26 @@ impl Outbox {
     }
 }
 
+/// The head of a frame whose first byte has been read, and the whole frame's length.
+pub(super) async fn read_head(
+    stream: &mut (impl AsyncRead + Unpin),
+    kind: u8,
+    most_bytes: usize,
+) -> io::Result<(Vec<u8>, usize)> {
+    let mut head = vec![kind; HEAD_BYTES];
+    stream.read_exact(&mut head[1..]).await?;
+    let length = wire::framed_bytes(&head).filter(|it| *it <= most_bytes);
+    Ok((head, length.ok_or(io::ErrorKind::InvalidData)?))
+}
+
 /// The rest of a frame whose first byte has been read.
 pub(super) async fn read_frame<T: Frame>(
     stream: &mut (impl AsyncRead + Unpin),
     kind: u8,
     most_bytes: usize,
 ) -> io::Result<T> {
-    let mut frame = vec![kind; HEAD_BYTES];
-    stream.read_exact(&mut frame[1..]).await?;
-    let length = wire::framed_bytes(&frame).filter(|it| *it <= most_bytes);
-    frame.resize(length.ok_or(io::ErrorKind::InvalidData)?, 0);
+    let (mut frame, length) = read_head(stream, kind, most_bytes).await?;
+    frame.resize(length, 0);
     stream.read_exact(&mut frame[HEAD_BYTES..]).await?;
     // One read of the socket can hold thousands of frames, and other connections must get their turn.
     tokio::task::coop::consume_budget().await;

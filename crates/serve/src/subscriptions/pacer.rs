@@ -27,10 +27,12 @@ const BACKLOG_BYTES: usize = 2 << 20;
 const YIELD_PER_BYTE: f64 = 3.0;
 
 /// Frames of one rank keep their order, and go before all of a later rank.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Rank {
     Small,
     New,
+    /// Returning phones' questions, on their way to partners.
+    Question,
     Backlog,
 }
 
@@ -43,7 +45,7 @@ pub(super) struct Pacer {
 
 #[derive(Default)]
 struct State {
-    ranks: [VecDeque<Waiting>; 3],
+    ranks: [VecDeque<Waiting>; 4],
     backlog_bytes: usize,
     /// To phones, and to replicas.
     sent: [u64; 2],
@@ -133,7 +135,7 @@ impl Pacer {
             link.make_way(mesh_bytes, (newest_bytes - before) as usize);
             self.has_room.notify_all();
             for (rank, outbox, bytes) in due {
-                outbox.push(bytes, rank == Rank::Backlog);
+                outbox.push(bytes, rank >= Rank::Question);
             }
         }
     }
@@ -157,7 +159,7 @@ impl Link {
             let time_us = wire_bytes as f64 * byte_us;
             self.idle_at_us += time_us;
             self.spare_at_us += time_us;
-            if waiting.0 == Rank::Backlog {
+            if waiting.0 >= Rank::Question {
                 self.yields_us = MOST_BEHIND_US.min(self.yields_us + YIELD_PER_BYTE * time_us);
             }
             all_bytes += wire_bytes;

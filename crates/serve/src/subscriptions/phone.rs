@@ -7,14 +7,16 @@ use std::time::Duration;
 use lantern_feed::Network;
 use lantern_front::{PhoneId, limits};
 use lantern_protocol::Bucket;
+use lantern_subscription::frames::{ASK_KIND, Request, SharingNumber};
+use lantern_subscription::wire::{Frame, HEAD_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::desk::Desk;
-use super::outbox::{Outbox, Peer, read_frame, switch};
+use super::outbox::{Outbox, Peer, read_frame, read_head, switch};
 use crate::admission::Place;
 use crate::browser::WebSocket;
-use crate::shared::IDLE_LIMIT;
+use crate::shared::{IDLE_LIMIT, OWN_BYTES};
 
 const GOODBYE_LIMIT: Duration = Duration::from_secs(1);
 
@@ -22,10 +24,10 @@ pub(super) async fn serve(
     desk: Arc<Desk>,
     bucket: Bucket,
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    place: Place,
+    mut place: Place,
 ) -> io::Result<()> {
     switch(&mut stream).await?;
-    converse(&desk, (bucket, place.network()), &mut stream).await;
+    converse(&desk, (bucket, &mut place), &mut stream).await;
     timeout(GOODBYE_LIMIT, stream.shutdown()).await?
 }
 
@@ -33,14 +35,12 @@ pub(super) async fn serve_browser(
     desk: Arc<Desk>,
     bucket: Bucket,
     (socket, stream): (WebSocket, impl AsyncRead + AsyncWrite + Unpin),
-    place: Place,
+    mut place: Place,
 ) -> io::Result<()> {
     // A layout may grow while the connection lasts.
     let socket = socket.taking(2 * limits::request_bytes(&desk.moment()));
     socket
-        .carry(stream, |bytes| {
-            converse(&desk, (bucket, place.network()), bytes)
-        })
+        .carry(stream, |bytes| converse(&desk, (bucket, &mut place), bytes))
         .await
 }
 
@@ -58,15 +58,20 @@ impl Drop for Connected<'_> {
 
 async fn converse(
     desk: &Desk,
-    (bucket, network): (Bucket, Network),
+    (bucket, place): (Bucket, &mut Place),
     stream: impl AsyncRead + AsyncWrite,
 ) {
+    let (network, ticket) = (place.network(), place.ticket.take());
     let outbox = Arc::new(Outbox::new(Peer::Phone));
     let phone = desk.front(|front, _| {
         let phone = front.handle_phone(bucket, network);
+        if let Some(ticket) = &ticket {
+            front.handle_caller_gone(ticket.caller, Some(phone));
+        }
         front.phones.insert(phone, outbox.clone());
         phone
     });
+    drop(ticket);
     let _connected = Connected(desk, phone);
     let (reading, writing) = tokio::io::split(stream);
     let taken =
@@ -83,20 +88,75 @@ async fn listen(
     (phone, network): (PhoneId, Network),
     mut stream: impl AsyncRead + Unpin,
 ) -> io::Result<()> {
+    let mut gathered = None;
     loop {
         let kind = match timeout(IDLE_LIMIT, stream.read_u8()).await {
             Err(_) if desk.front(|front, _| front.has_sharing(phone)) => continue,
             kind => kind??,
         };
-        let most_bytes = limits::request_bytes(&desk.moment());
         // In a box, so that a phone that only listens takes less memory.
         Box::pin(async {
-            let request = timeout(IDLE_LIMIT, read_frame(&mut stream, kind, most_bytes)).await??;
+            let reading = read_request(desk, (phone, network), &mut stream, kind);
+            let Some(request) = timeout(IDLE_LIMIT, reading).await?? else {
+                return Ok(());
+            };
             let cost = desk.front(|front, now| front.cost(phone, &request, now));
+            if cost.opening_us > 0 {
+                desk.gates.gather(&mut gathered).await;
+            }
             desk.gates.pass(network, cost).await;
-            desk.front(|front, now| front.handle_request(phone, request, now));
+            if let (
+                Request::Ask {
+                    question,
+                    bytes: Some(_),
+                    ..
+                },
+                Some(store),
+            ) = (&request, desk.questions.get())
+            {
+                store.note_upload(*question, network);
+            }
+            desk.front(|front, now| {
+                front.handle_request(phone, request, now);
+                front.phones[&phone].allow(front.unread_bytes(phone));
+            });
             io::Result::Ok(())
         })
         .await?;
     }
+}
+
+/// The rest of one whose first byte has been read. `None` if it was a question for which the front had no room.
+async fn read_request(
+    desk: &Desk,
+    (phone, network): (PhoneId, Network),
+    stream: &mut (impl AsyncRead + Unpin),
+    kind: u8,
+) -> io::Result<Option<Request>> {
+    if kind != ASK_KIND {
+        let most_bytes = limits::request_bytes(&desk.moment());
+        return read_frame(stream, kind, most_bytes).await.map(Some);
+    }
+    let most_bytes = limits::ask_bytes(&desk.moment());
+    let (mut frame, length) = read_head(stream, kind, most_bytes).await?;
+    let mut rest = stream.take((length - HEAD_BYTES) as u64);
+    if length > OWN_BYTES {
+        let time_us = limits::upload_us(length, &desk.moment());
+        desk.gates.pass_upload(network, time_us).await;
+    }
+    // It takes memory only as its bytes come, so a stranger cannot fill the room with heads.
+    while frame.len() < length {
+        let (start, more) = (frame.len(), OWN_BYTES.min(length - frame.len()));
+        frame.reserve_exact(more);
+        frame.resize(start + more, 0);
+        rest.read_exact(&mut frame[start..]).await?;
+        let asker = (phone, SharingNumber(frame[HEAD_BYTES]));
+        if length > OWN_BYTES && !desk.front(|front, now| front.handle_upload(asker, more, now)) {
+            drop(frame);
+            tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
+            return Ok(None);
+        }
+    }
+    let request = Request::decode(frame.into());
+    request.map(Some).map_err(io::Error::other)
 }

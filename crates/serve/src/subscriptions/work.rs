@@ -1,9 +1,11 @@
-//! The threads that run the partner's jobs, and the pacer's. All have a higher priority than whole reads.
+//! The threads that run the partner's jobs, and the pacer's. New pages come first, and backlogs last.
+
+pub(super) mod questions;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::thread::Builder;
+use std::thread::{Builder, available_parallelism};
 
 use lantern_front::limits::RECENT_PAGES;
 use lantern_front::{Lane, Prepared};
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::desk::Desk;
 use crate::shared::{Shared, lower_priority};
+use questions::Questions;
 
 /// For recent pages' tables. A city's relay has 32 buckets, and 140 MB of them. Each keeps its page too.
 const TABLES_BYTES: usize = 192 << 20;
@@ -24,37 +27,71 @@ struct Tables {
     buckets: BTreeMap<Bucket, BTreeMap<u64, Arc<Prepared>>>,
 }
 
+/// The most threads of one lane for encrypted reads.
+const MOST_CORES: usize = 16;
+
+#[derive(Clone)]
+struct Worker {
+    desk: Arc<Desk>,
+    tables: Arc<Mutex<Tables>>,
+    lane: Lane,
+    name: &'static str,
+}
+
 pub(super) fn start(desk: &Arc<Desk>) -> io::Result<()> {
+    if let Some(folder) = desk.shared.cache.source.question_folder() {
+        let store = Arc::new(Questions::open(folder, desk.question_bytes as u64)?);
+        desk.partner(|partner, _| partner.keep_questions_in(store.clone()));
+        desk.questions.get_or_init(|| store);
+    }
     let tables = Arc::new(Mutex::default());
-    let threads = [
-        (Lane::New, "sums", 0),
-        (Lane::Opening, "unseal", 0),
-        (Lane::Opening, "unseal", 0),
-        (Lane::Opening, "unseal", 0),
-        (Lane::Opening, "unseal", 0),
-        (Lane::Recent, "recent", 2),
-        (Lane::Old, "scans", 4),
-        (Lane::Old, "scans", 4),
-        (Lane::Old, "scans", 4),
+    let cores = available_parallelism().map_or(1, |it| it.get().min(MOST_CORES));
+    // Each lane's threads, and how far they stand behind the front's.
+    let lanes = [
+        (Lane::New, "sums", 1, 0),
+        (Lane::EncryptedNew, "products", cores, 1),
+        (Lane::Opening, "unseal", 4, 0),
+        (Lane::Asking, "questions", cores.max(4), 2),
+        (Lane::Recent, "recent", 1, 2),
+        (Lane::EncryptedRecent, "recent runs", cores, 4),
+        (Lane::Old, "scans", 3, 4),
+        (Lane::EncryptedOld, "old runs", cores, 12),
     ];
-    for (lane, name, niceness) in threads {
-        let (desk, tables) = (desk.clone(), tables.clone());
-        Builder::new().name(name.into()).spawn(move || {
-            lower_priority(niceness);
-            while let Some(job) = desk.next_job(lane) {
-                desk.finish(
-                    lane,
-                    job.run(|bucket, page| prepare(&desk.shared, &tables, bucket, page)),
-                );
-                if matches!(lane, Lane::Recent | Lane::Old) {
-                    desk.pacer.await_room();
-                }
-            }
-        })?;
+    for (lane, name, threads, niceness) in lanes {
+        let worker = Worker {
+            desk: desk.clone(),
+            tables: tables.clone(),
+            lane,
+            name,
+        };
+        worker.spawn(niceness, threads - 1)?;
     }
     let desk = desk.clone();
     (Builder::new().name("pacer".into())).spawn(move || desk.pacer.run(&desk.shared))?;
     Ok(())
+}
+
+impl Worker {
+    fn spawn(self, niceness: i32, fellows: usize) -> io::Result<()> {
+        let thread = Builder::new().name(self.name.into());
+        thread.spawn(move || self.run(niceness, fellows)).map(drop)
+    }
+
+    /// Its first job starts the next of its fellows, which inherits its priority. So an unused lane has one thread.
+    fn run(self, niceness: i32, mut fellows: usize) {
+        lower_priority(niceness);
+        let Self { desk, lane, .. } = &self;
+        while let Some(job) = desk.next_job(*lane) {
+            if fellows > 0 && self.clone().spawn(0, fellows - 1).is_ok() {
+                fellows = 0;
+            }
+            let done = job.run(|bucket, page| prepare(&desk.shared, &self.tables, bucket, page));
+            desk.finish(*lane, done);
+            if lane.fetches() {
+                desk.pacer.await_room();
+            }
+        }
+    }
 }
 
 fn prepare(

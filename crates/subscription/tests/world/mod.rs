@@ -1,9 +1,11 @@
 //! A light federation of six replicas, with random pages.
 
+#![allow(dead_code, reason = "each test uses a part")]
+
 use lantern_local_federation::founding::local;
 use lantern_protocol::{
-    Bucket, CHANNEL_MEMBERS, Directory, Hash, Header, Page, PageNumber, Places, RelayId, Round,
-    Settings,
+    Bucket, CHANNEL_MEMBERS, Directory, Hash, Header, Identity, Page, PageNumber, Places, RelayId,
+    Round, Settings,
 };
 use lantern_subscription::{SealingKey, Share, Sharing};
 use rand::rngs::StdRng;
@@ -14,6 +16,7 @@ pub const BUCKET: Bucket = Bucket(0);
 pub struct World {
     pub directory: Directory,
     pub keys: Vec<SealingKey>,
+    pub relays: Vec<Identity>,
     pub rng: StdRng,
 }
 
@@ -37,6 +40,7 @@ impl World {
         Self {
             directory,
             keys,
+            relays: local.relays,
             rng,
         }
     }

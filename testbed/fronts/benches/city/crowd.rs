@@ -11,14 +11,15 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::MAX_SHARINGS;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinSet;
 
 use crate::Options;
 use crate::phone::Phone;
 
 pub struct Crowd {
     pub front: usize,
-    options: Options,
+    pub options: Options,
     pub archive: Archive,
     pub keys: Vec<SignedKey>,
     /// This process's handshakes would otherwise wait for each other until the relay gave up.
@@ -31,13 +32,20 @@ pub struct Record {
     /// By how many pages came before.
     published: Vec<Instant>,
     /// Subscriptions that still lack pages from before they were made.
-    behind: usize,
+    pub behind: usize,
     /// Answers for new pages that have yet to come.
     owed: usize,
     waits_ms: Vec<u64>,
     caught_up_ms: Vec<u64>,
+    /// From opening or waking to the newest page.
+    pub newest_ms: Vec<u64>,
+    /// The pages that dozers have read, and the bytes that those took.
+    pub dozed: (u64, u64),
+    is_dozing: bool,
     pub silences: u64,
     pub failed_dials: u64,
+    /// The times that a relay had no room for a subscription.
+    pub refusals: u64,
 }
 
 pub fn run(front: usize, options: &Options) -> Result<()> {
@@ -45,12 +53,12 @@ pub fn run(front: usize, options: &Options) -> Result<()> {
         eprintln!("{wrong}");
         std::process::exit(1);
     }));
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(2)
-        .enable_all()
-        .build()?;
     let mut lines = std::io::stdin().lines();
     let archive = crate::archive(&lines.next().context("no addresses")??, options)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(if front == 0 { 4 } else { 2 })
+        .enable_all()
+        .build()?;
     let keys = runtime.block_on(async {
         Connection::open(&archive, front, Bucket(0))
             .await?
@@ -65,10 +73,11 @@ pub fn run(front: usize, options: &Options) -> Result<()> {
         dialling: Semaphore::new(4096),
         record: Mutex::default(),
     });
+    let subscriptions = options.subscriptions_at(front);
     let phones = if front == 0 {
         options.phones
     } else {
-        options.subscriptions.div_ceil(MAX_SHARINGS)
+        subscriptions.div_ceil(MAX_SHARINGS)
     };
     let (mut running, mut away) = (BTreeMap::new(), Vec::<(usize, Phone)>::new());
     println!("null");
@@ -80,32 +89,45 @@ pub fn run(front: usize, options: &Options) -> Result<()> {
                     .for_each(|bucket| _ = crowd.archive.grow_bucket(Bucket(bucket)));
                 let mut record = crowd.record.lock();
                 record.published.push(Instant::now());
-                record.owed += options.subscriptions;
+                record.owed += if record.is_dozing { 0 } else { subscriptions };
             }
             ["return", over_ms] => {
-                for (index, phone) in away.drain(..) {
+                for (index, mut phone) in away.drain(..) {
                     crowd.record.lock().behind += phone.subscriptions();
                     let (crowd, began) = (
                         crowd.clone(),
                         Instant::now()
                             + Duration::from_millis(rand::random_range(0..=over_ms.parse()?)),
                     );
-                    let following = async move { phone.follow(&crowd, began).await.unwrap() };
-                    running.insert(index, runtime.spawn(following));
+                    let (leave, left) = oneshot::channel::<()>();
+                    let following = async move {
+                        tokio::select! {
+                            ended = phone.follow_when_let_in(&crowd, began) => ended.unwrap(),
+                            _ = left => {}
+                        }
+                        phone
+                    };
+                    running.insert(index, (leave, runtime.spawn(following)));
                 }
             }
-            ["leave", one_in, missed] => {
+            [how @ ("leave" | "move"), one_in, missed] => {
+                let (missed, mut leaving) = (missed.parse()?, JoinSet::new());
                 for index in (0..phones).step_by(one_in.parse()?) {
-                    running.remove(&index).inspect(|task| task.abort());
-                    let (bucket, count) = (
-                        Bucket(index as u16 % options.buckets),
-                        (options.subscriptions + index) / phones,
-                    );
-                    away.push((
-                        index,
-                        Phone::prepare(&crowd, bucket, count, missed.parse()?),
-                    ));
+                    let (crowd, keeps_question) = (crowd.clone(), how == "leave");
+                    let visit = running.remove(&index).map(|(_leave, visit)| visit);
+                    let count = (subscriptions + index) / phones;
+                    let bucket = Bucket(index as u16 % options.buckets);
+                    let prepare = async move {
+                        let mut phone = match visit {
+                            Some(visit) if keeps_question => visit.await.unwrap(),
+                            _ => Phone::new(bucket, count),
+                        };
+                        phone.prepare(&crowd, missed);
+                        (index, phone)
+                    };
+                    leaving.spawn_on(prepare, runtime.handle());
                 }
+                away.extend(runtime.block_on(leaving.join_all()));
             }
             ["night", count] => {
                 for phone in 0..count.parse()? {
@@ -115,6 +137,29 @@ pub fn run(front: usize, options: &Options) -> Result<()> {
                         tokio::time::sleep(Duration::from_millis(100 * phone)).await;
                         Phone::read_night(&crowd).await.unwrap()
                     });
+                }
+            }
+            [order @ ("open" | "morning")] => {
+                let (count, seconds) = match order {
+                    "open" => (1, 0),
+                    _ => (options.morning_phones(front), options.morning_seconds),
+                };
+                for _ in 0..count {
+                    crowd.record.lock().behind += 1;
+                    let crowd = crowd.clone();
+                    runtime.spawn(async move {
+                        let after = Duration::from_secs(seconds).mul_f64(rand::random());
+                        tokio::time::sleep(after).await;
+                        Phone::open_in_the_morning(&crowd).await.unwrap()
+                    });
+                }
+            }
+            ["doze"] => {
+                crowd.record.lock().is_dozing = true;
+                for (_, phone) in away.drain(..) {
+                    crowd.record.lock().behind += 1;
+                    let crowd = crowd.clone();
+                    runtime.spawn(async move { phone.doze(&crowd).await.unwrap() });
                 }
             }
             ["busy"] => answer = crowd.is_busy().into(),
@@ -131,12 +176,12 @@ impl Crowd {
         let mut record = self.record.lock();
         let wait = record.published[(page - self.options.past_pages(bucket)) as usize].elapsed();
         record.waits_ms.push(wait.as_millis() as u64);
-        record.owed -= 1;
+        record.owed = record.owed.saturating_sub(1);
     }
 
     pub fn note_caught_up(&self, began: Instant) {
         let mut record = self.record.lock();
-        record.behind -= 1;
+        record.behind = record.behind.saturating_sub(1);
         record.caught_up_ms.push(began.elapsed().as_millis() as u64);
     }
 
@@ -156,9 +201,12 @@ impl Crowd {
         json!({
             "new_page_ms": spread(&mut record.waits_ms),
             "caught_up_ms": spread(&mut record.caught_up_ms),
+            "newest_ms": spread(&mut record.newest_ms),
+            "dozers_bytes_a_page": record.dozed.1.checked_div(record.dozed.0),
             "still_behind": record.behind,
             "new_pages_owed": record.owed,
             "failed_dials": std::mem::take(&mut record.failed_dials),
+            "refusals": std::mem::take(&mut record.refusals),
             "silences": std::mem::take(&mut record.silences),
         })
     }

@@ -1,19 +1,23 @@
 //! One connection's subscriptions: following new pages, and reading those that were missed.
 
+mod sleepers;
+
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lantern_fronts::{Connection, Subscriber};
+use lantern_fronts::Connection;
 use lantern_protocol::Bucket;
 use lantern_serve::Source;
-use lantern_subscription::frames::{MAX_FETCH_PAGES, MAX_FETCHES, Reply, Request, Trouble};
+use lantern_subscription::frames::{
+    MAX_FETCH_PAGES, MAX_FETCHES, Reply, Request, Run, Trouble, Vouched,
+};
 use lantern_subscription::wire::Frame;
-use rand::seq::SliceRandom;
 
 use crate::NIGHT_PAGES;
 use crate::crowd::Crowd;
+use crate::reader::Reader;
 
 /// A byte's time at 10 Mbit/s, with packets' headers.
 const BYTE: Duration = Duration::from_nanos(840);
@@ -22,7 +26,7 @@ const FETCHES_IN_FLIGHT: usize = 4;
 pub struct Phone {
     bucket: Bucket,
     missed: Range<u64>,
-    subscribers: Vec<Subscriber>,
+    subscribers: Vec<Reader>,
     requests: Vec<Request>,
 }
 
@@ -39,24 +43,23 @@ struct Backlog {
 }
 
 impl Phone {
-    /// Real phones seal their shares on processors of their own, so that is done before the clock starts.
-    pub fn prepare(crowd: &Crowd, bucket: Bucket, subscriptions: usize, missed: u64) -> Self {
-        let (archive, mut keys, rng) = (&crowd.archive, crowd.keys.clone(), &mut rand::rng());
-        let subscribe = |number| {
-            keys[1..].shuffle(rng);
-            let mut subscriber =
-                Subscriber::new(archive, number, (bucket, Some(keys[0].relay)), rng);
-            let request = subscriber.subscribe(archive, &keys[..4], rng);
-            (subscriber, request)
-        };
-        let (subscribers, requests) = (0..subscriptions as u8).map(subscribe).unzip();
-        let end = archive.pages(bucket).unwrap().end;
+    pub fn new(bucket: Bucket, subscriptions: usize) -> Self {
         Self {
             bucket,
-            missed: end - missed..end,
-            subscribers,
-            requests,
+            missed: 0..0,
+            subscribers: (0..subscriptions as u8).map(Reader::new).collect(),
+            requests: Vec::new(),
         }
+    }
+
+    /// Real phones seal and ask on processors of their own, so that is done before the clock starts.
+    pub fn prepare(&mut self, crowd: &Crowd, missed: u64) {
+        let subscribers = self.subscribers.iter_mut();
+        self.requests = subscribers
+            .map(|it| it.subscribe(crowd, self.bucket))
+            .collect();
+        let end = crowd.archive.pages(self.bucket).unwrap().end;
+        self.missed = end - missed..end;
     }
 
     pub fn subscriptions(&self) -> usize {
@@ -75,13 +78,45 @@ impl Phone {
         }
     }
 
-    pub async fn follow(mut self, crowd: &Crowd, began: Instant) -> Result<()> {
+    /// She comes back when she is told to, with new shares or questions.
+    pub async fn follow_when_let_in(&mut self, crowd: &Crowd, mut began: Instant) -> Result<()> {
         tokio::time::sleep_until(began.into()).await;
+        loop {
+            let Err(error) = self.follow(crowd, began).await else {
+                return Ok(());
+            };
+            let Some(&Trouble::Full { wait_ms }) = error.downcast_ref() else {
+                return Err(error);
+            };
+            crowd.record.lock().refusals += 1;
+            tokio::time::sleep(Duration::from_millis(wait_ms.into())).await;
+            if self.requests.is_empty() {
+                let missed = self.missed.clone();
+                *self = Self::new(self.bucket, self.subscriptions());
+                self.prepare(crowd, 0);
+                self.missed = missed;
+            }
+            if crowd.options.overload {
+                crowd.record.lock().behind += self.subscriptions();
+                began = Instant::now();
+            }
+        }
+    }
+
+    async fn follow(&mut self, crowd: &Crowd, began: Instant) -> Result<()> {
         for _ in (1..self.subscriptions()).filter(|_| crowd.front == 0 && !self.missed.is_empty()) {
             self.dial(crowd).await?.send(&[Request::Keys]).await?;
         }
         let mut connection = self.dial(crowd).await?;
-        connection.keys(1).await?;
+        let keys = connection.keys(1).await?;
+        if crowd.options.overload {
+            // Her partners were chosen beforehand, so she stays away where a real phone would choose others.
+            if keys.iter().all(|it| it.relay.0 != 0) {
+                bail!(Trouble::Full { wait_ms: 5000 });
+            }
+            let end = crowd.archive.pages(self.bucket).unwrap().end;
+            self.missed = end..end;
+        }
         let follows = self
             .subscribers
             .iter()
@@ -106,6 +141,7 @@ impl Phone {
                 | Reply::Trouble { sharing, .. }
                 | Reply::Fetched { sharing, .. } => sharing.0,
                 Reply::Run(run) => run.sharing.0,
+                Reply::Vouched(run) => run.sharing.0,
                 _ => continue,
             });
             let (subscriber, backlog) = (&mut self.subscribers[index], &mut backlogs[index]);
@@ -122,7 +158,16 @@ impl Phone {
                 _ => {}
             }
             let mut pages = subscriber.check(&crowd.archive, &reply);
-            if !matches!(&reply, Reply::Run(run) if !run.is_pushed) {
+            if !matches!(
+                &reply,
+                Reply::Run(Run {
+                    is_pushed: false,
+                    ..
+                }) | Reply::Vouched(Vouched {
+                    is_pushed: false,
+                    ..
+                })
+            ) {
                 pages.retain(|page| *page >= backlog.end);
                 backlog.end += pages.len() as u64;
             }
@@ -143,7 +188,8 @@ impl Phone {
     }
 
     pub async fn read_night(crowd: &Crowd) -> Result<()> {
-        let (mut phone, began) = (Self::prepare(crowd, Bucket(0), 1, 0), Instant::now());
+        let (mut phone, began) = (Self::new(Bucket(0), 1), Instant::now());
+        phone.prepare(crowd, 0);
         let mut connection = phone.dial(crowd).await?;
         connection.send(&phone.requests).await?;
         let mut backlog = Backlog {
@@ -201,7 +247,7 @@ async fn receive(crowd: &Crowd, connection: &mut Connection) -> Result<Reply> {
         match (trouble, fetch) {
             (Trouble::Silent, _) => crowd.record.lock().silences += 1,
             (Trouble::Full { .. }, Some(_)) => {}
-            _ => bail!("{reply:?}"),
+            _ => return Err(anyhow::Error::new(trouble).context(format!("{reply:?}"))),
         }
     }
     Ok(reply)

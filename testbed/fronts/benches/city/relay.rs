@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use lantern_protocol::Bucket;
+use lantern_protocol::{Bucket, PageNumber};
 use lantern_serve::{Limits, Server, Source};
 use serde_json::{Value, json};
 
@@ -29,10 +29,15 @@ pub fn run(index: usize, options: &Options) -> Result<()> {
     };
     let (listener, mut lines) = (TcpListener::bind(address)?, std::io::stdin().lines());
     println!("{}", json!(listener.local_addr()?));
-    let archive = Arc::new(crate::archive(
-        &lines.nth(1).context("no addresses")??,
-        options,
-    )?);
+    let mut archive = crate::archive(&lines.nth(1).context("no addresses")??, options)?;
+    archive.question_folder = (options.folder.as_ref()).map(|it| it.join(index.to_string()));
+    let archive = Arc::new(archive);
+    // A real relay has its pages' certificates already.
+    for bucket in (0..options.buckets).map(Bucket).filter(|_| archive.signs) {
+        for page in 0..options.past_pages(bucket) {
+            archive.read(bucket, PageNumber(page))?;
+        }
+    }
     let limits = Limits {
         uplink_bits_per_s: Some(options.uplink_mbit * 1_000_000),
         ..Limits::default()

@@ -1,8 +1,6 @@
 //! Replicas that answer for pages which they lack.
 
-use std::sync::Arc;
-
-use lantern_fronts::{Archive, Simulation};
+use lantern_fronts::Simulation;
 use lantern_protocol::{Bucket, PageNumber};
 use lantern_serve::Source;
 use lantern_subscription::frames::Trouble;
@@ -11,10 +9,7 @@ use lantern_subscription::partner_frames::ToFront;
 use crate::scene::{Member, pages, trouble};
 
 fn signed_shard(pages: u64) -> Simulation {
-    let mut archive = Archive::new(&Default::default(), 1, 20);
-    archive.signs = true;
-    (0..pages).for_each(|_| _ = archive.grow());
-    Simulation::new(Arc::new(archive), 100)
+    crate::scene::signed_shard(pages, 100)
 }
 
 fn loans(shard: &Simulation) -> usize {

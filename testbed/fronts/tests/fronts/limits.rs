@@ -5,9 +5,7 @@ use lantern_subscription::Sealed;
 use lantern_subscription::frames::{MAX_FETCHES, MAX_SHARINGS, Request, Trouble};
 use lantern_subscription::partner_frames::{NO_END, ShareId, Ticket, ToFront, ToPartner};
 
-use crate::scene::{Member, key, pages, shard, trouble};
-
-const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+use crate::scene::{FULL, Member, key, pages, shard, trouble};
 
 /// Relay 5 opens one seed at relay 1 under any number.
 fn lying_front(shard: &mut Simulation) -> impl Fn(ShareId) -> ToPartner + use<> {

@@ -7,6 +7,8 @@ use lantern_protocol::{Bucket, RelayId};
 use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{Reply, Request, Trouble};
 
+pub const FULL: Trouble = Trouble::Full { wait_ms: 5000 };
+
 pub struct Member {
     pub phone: Phone,
     pub subscriber: Subscriber,
@@ -21,10 +23,36 @@ pub fn shard(pages: u64, most_subscriptions: usize) -> Simulation {
     Simulation::new(Arc::new(archive), most_subscriptions)
 }
 
+/// Its pages can be borrowed and vouched for.
+pub fn signed_shard(pages: u64, most_subscriptions: usize) -> Simulation {
+    let mut archive = Archive::new(&Default::default(), 1, 20);
+    archive.signs = true;
+    (0..pages).for_each(|_| _ = archive.grow());
+    Simulation::new(Arc::new(archive), most_subscriptions)
+}
+
+/// `check` gives the pages that a reply answers.
+pub fn heard(
+    shard: &mut Simulation,
+    phone: Phone,
+    mut check: impl FnMut(&Archive, &Reply) -> Vec<u64>,
+) -> Heard {
+    let mut heard = Heard::default();
+    for reply in shard.receive(phone) {
+        heard.0.extend(check(&shard.archive, &reply));
+        if let Reply::Trouble { relay, trouble, .. } = reply {
+            heard.1.push((relay.0, trouble));
+        }
+    }
+    heard
+}
+
 pub fn offered(shard: &mut Simulation, front: usize) -> Vec<SignedKey> {
     let phone = shard.connect(front, 0);
     shard.send(phone, Request::Keys);
-    match shard.receive(phone).pop() {
+    let reply = shard.receive(phone).pop();
+    shard.fronts[front].handle_hang_up(phone.1);
+    match reply {
         Some(Reply::Keys { keys, .. }) => keys,
         other => panic!("{other:?}"),
     }
@@ -57,12 +85,18 @@ impl Member {
         (phone, number): (Phone, u8),
         relays: [usize; 4],
     ) -> Self {
-        let (keys, place) = (
-            relays.map(|it| key(shard, relays[0], it)),
-            (Bucket(0), Some(RelayId(relays[0] as u16))),
-        );
+        let keys = relays.map(|it| key(shard, relays[0], it));
+        Self::subscribe_with(shard, (phone, number), &keys)
+    }
+
+    pub fn subscribe_with(
+        shard: &mut Simulation,
+        (phone, number): (Phone, u8),
+        keys: &[SignedKey],
+    ) -> Self {
+        let place = (Bucket(0), Some(keys[0].relay));
         let mut subscriber = Subscriber::new(&shard.archive, number, place, &mut shard.rng);
-        let request = subscriber.subscribe(&shard.archive, &keys, &mut shard.rng);
+        let request = subscriber.subscribe(&shard.archive, keys, &mut shard.rng);
         shard.send(phone, request);
         Self { phone, subscriber }
     }
@@ -97,15 +131,8 @@ impl Member {
     }
 
     pub fn hear(&mut self, shard: &mut Simulation) -> Heard {
-        let mut heard = Heard::default();
-        for reply in shard.receive(self.phone) {
-            heard
-                .0
-                .extend(self.subscriber.check(&shard.archive, &reply));
-            if let Reply::Trouble { relay, trouble, .. } = reply {
-                heard.1.push((relay.0, trouble));
-            }
-        }
-        heard
+        heard(shard, self.phone, |archive, it| {
+            self.subscriber.check(archive, it)
+        })
     }
 }

@@ -5,11 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use lantern_fronts::{Archive, Connection, REPLICAS, Subscriber, dial, listeners, request, serve};
-use lantern_protocol::{Bucket, Identity, RelayId};
+use lantern_fronts::{
+    Archive, Asker, Connection, REPLICAS, Subscriber, dial, listeners, request, serve,
+};
+use lantern_phone::{self as phone, Network, Piece};
+use lantern_protocol::{Bucket, Identity, RelayEntry, RelayId};
 use lantern_serve::{Limits, Server, Source};
 use lantern_subscription::SignedKey;
-use lantern_subscription::frames::{Reply, Request, Trouble};
+use lantern_subscription::crowding::{Crowded, Notice};
+use lantern_subscription::frames::{Reply, Request, SharingNumber, Trouble};
 use lantern_subscription::wire::{Frame, framed_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_tungstenite::tungstenite::Message;
@@ -29,7 +33,9 @@ struct Member {
 
 fn run(limits: Limits, test: impl AsyncFnOnce(&mut Servers)) {
     let (listeners, addresses) = listeners();
-    let archive = Arc::new(Archive::new(&addresses, 1, 543));
+    let mut archive = Archive::new(&addresses, 1, 543);
+    archive.signs = true;
+    let archive = Arc::new(archive);
     // Each port stays taken to the end, so that no server dials another test's.
     let start = |relay: usize| {
         serve(
@@ -131,6 +137,66 @@ fn a_phone_follows_and_fetches_and_its_shares_end_with_its_connection() {
 }
 
 #[test]
+fn a_question_reaches_its_partner_and_then_another_by_its_hash() {
+    run(Limits::default(), async |servers| {
+        let (archive, rng) = (&servers.archive, &mut rand::rng());
+        let mut connection = Connection::open(archive, 0, BUCKET).await.unwrap();
+        let keys = connection.keys(REPLICAS).await.unwrap();
+        let mut asker = Asker::new(archive, BUCKET, 16, rng);
+        for number in [1, 2] {
+            let (sharing, from) = (SharingNumber(number), archive.end());
+            let ask = asker.ask(
+                archive,
+                (number, RelayId(0)),
+                &keys[usize::from(number)],
+                rng,
+            );
+            let follow = Request::Follow {
+                sharing,
+                from,
+                newest: 1,
+            };
+            connection.send(&[ask, follow]).await.unwrap();
+            asker.forget_bytes();
+            servers.publish();
+            while asker.check(archive, &connection.receive().await.unwrap()) != [from] {}
+            assert_eq!(servers.get(number.into()).subscriptions().as_partner, 1);
+        }
+    });
+}
+
+#[test]
+fn a_phone_of_many_questions_may_start_each_with_several_pages() {
+    run(Limits::default(), async |servers| {
+        (0..4).for_each(|_| servers.publish());
+        let (archive, rng) = (&servers.archive, &mut rand::rng());
+        let mut connection = Connection::open(archive, 0, BUCKET).await.unwrap();
+        let keys = connection.keys(REPLICAS).await.unwrap();
+        let mut asker = Asker::new(archive, BUCKET, 16, rng);
+        let requests = (0..16).flat_map(|number| {
+            let ask = asker.ask(archive, (number, RelayId(0)), &keys[1], rng);
+            [
+                ask,
+                Request::Follow {
+                    sharing: SharingNumber(number),
+                    from: 0,
+                    newest: 4,
+                },
+            ]
+        });
+        connection.send(&Vec::from_iter(requests)).await.unwrap();
+        until(|| servers.get(0).subscriptions().phone_bytes > 64 * 6464).await;
+        let mut answers = 0;
+        while answers < 64 {
+            answers += u32::from(matches!(
+                connection.receive().await.unwrap(),
+                Reply::Vouched(_)
+            ));
+        }
+    });
+}
+
+#[test]
 fn a_partner_that_stops_is_named_and_replaced() {
     run(Limits::default(), async |servers| {
         let mut member = servers.follower().await;
@@ -225,7 +291,7 @@ fn only_a_replicas_signature_for_this_front_makes_a_link() {
 #[test]
 fn a_malformed_or_oversized_frame_ends_the_connection() {
     run(Limits::default(), async |servers| {
-        for frame in [[99, 0, 0, 0], [2, 0, 32, 0]] {
+        for frame in [[99, 0, 0, 0], [2, 0, 32, 0], [9, 0, 0, 0], [9, 6, 0, 0]] {
             let Connection(mut stream) =
                 Connection::open(&servers.archive, 0, BUCKET).await.unwrap();
             stream
@@ -303,6 +369,66 @@ fn partners_reach_a_front_whose_connections_are_all_taken() {
         let mut member = servers.follower().await;
         servers.publish();
         assert_eq!(member.pages(&servers.archive, &[], 1).await, [0]);
+    });
+}
+
+/// What a phone's own socket first gets when she dials to subscribe, with the last notice before it.
+async fn dial_as_phone(relay: &RelayEntry) -> (Result<Piece, phone::Trouble>, Option<Notice>) {
+    let (events, control) = (phone::EventLoop::new().unwrap(), phone::Control::default());
+    let mut connection = phone::Sockets::new(&events, 0, &control).dial(Some(relay));
+    connection.send(phone::Request::Subscription(BUCKET));
+    connection.send(phone::Request::Frames(&Request::Keys.encode()));
+    loop {
+        match connection.receive().transpose() {
+            Some(piece) => return (piece, connection.take_notice()),
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+#[test]
+fn full_relays_pass_on_each_others_word_before_any_handshake() {
+    let limits = Limits {
+        connections: 0,
+        ..Limits::default()
+    };
+    run(limits, async |servers| {
+        let relays = &servers.archive.local.directory.relays;
+        for relay in relays.iter().cycle() {
+            if let (Err(phone::Trouble::Busy(_)), Some(Notice(words))) = dial_as_phone(relay).await
+                && words.len() == REPLICAS
+            {
+                let signer = |it: &Crowded| &relays[usize::from(it.relay.0)].card.signing;
+                return assert!(words.iter().all(|it| it.verifies(signer(it))));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_phones_handshake_goes_on_after_notices_however_they_are_cut() {
+    run(Limits::default(), async |servers| {
+        let mut relay = servers.archive.local.directory.relays[0].clone();
+        let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = std::mem::replace(
+            &mut relay.public_address,
+            proxy.local_addr().unwrap().to_string(),
+        );
+        let signer = (relay.id, &servers.archive.local.relays[0]);
+        let notices = [1, 2].map(|ms| Notice(vec![Crowded::sign(signer, ms, 5000)]));
+        let bytes = Vec::from_iter(notices.iter().flat_map(Notice::encode));
+        tokio::spawn(async move {
+            let (mut phone, _) = proxy.accept().await?;
+            for piece in [&bytes[..3], &bytes[3..100], &bytes[100..]] {
+                phone.write_all(piece).await?;
+                tokio::time::sleep(Duration::from_millis(30)).await;
+            }
+            let mut relay = tokio::net::TcpStream::connect(address).await?;
+            tokio::io::copy_bidirectional(&mut phone, &mut relay).await
+        });
+        let (piece, notice) = dial_as_phone(&relay).await;
+        assert!(matches!(piece, Ok(Piece::Bytes(_))), "{piece:?}");
+        assert_eq!(notice.as_ref(), notices.last());
     });
 }
 

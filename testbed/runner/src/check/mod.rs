@@ -8,6 +8,7 @@ mod testbed;
 
 use std::path::{Path, PathBuf};
 
+use lantern_phone::Choice;
 use lantern_protocol::PaceFor;
 
 pub use scenario::check;
@@ -33,11 +34,17 @@ pub struct Options {
     /// What the relays are told of their uplinks.
     pub uplink_mbit: Option<f64>,
     pub pace_for: PaceFor,
+    /// What the members agree to at the light pace.
+    pub reads: Choice,
 }
 
 impl Options {
     fn subscribes(&self) -> bool {
         self.pace_for == PaceFor::Light
+    }
+
+    fn encrypts(&self) -> bool {
+        self.subscribes() && self.reads == Choice::EncryptedReads
     }
 
     fn trial_ms(&self) -> u64 {

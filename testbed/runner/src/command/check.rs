@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use lantern_judge::Report;
 use lantern_judge::replay::{self, Facts};
+use lantern_phone::Choice;
 use lantern_protocol::PaceFor;
 use lantern_workload::Workload;
 
@@ -42,9 +43,12 @@ pub struct Args {
     /// Scenarios to run at one time. Default: one for every two cores.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: Option<u16>,
-    /// Whom the pace is sized for. At the light pace the phones subscribe.
-    #[arg(long, default_value = "whole", value_parser = ["whole", "light"])]
-    pace_for: String,
+    /// Whom the pace is sized for [default: light, or whole with a budget]
+    #[arg(long, value_parser = ["whole", "light"])]
+    pace_for: Option<String>,
+    /// How phones subscribe at the light pace [default: encrypted]
+    #[arg(long, value_parser = ["light", "encrypted"])]
+    reads: Option<String>,
     /// The federation's privacy budget.
     #[arg(long, default_value_t = 0.0)]
     epsilon: f64,
@@ -80,13 +84,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(args: &Args) -> anyhow::Result<Report> {
-    let pace_for = match &*args.pace_for {
-        "whole" => PaceFor::Whole,
+    let pace_for = match args.pace_for.as_deref() {
+        Some("whole") => PaceFor::Whole,
+        None if args.epsilon != 0.0 => PaceFor::Whole,
         _ => PaceFor::Light,
     };
     anyhow::ensure!(
         pace_for == PaceFor::Whole || args.epsilon == 0.0,
         "the light pace has no budget"
+    );
+    let reads = match (args.reads.as_deref(), pace_for) {
+        (Some("light"), _) | (None, PaceFor::Whole) => Choice::LightReads,
+        _ => Choice::EncryptedReads,
+    };
+    anyhow::ensure!(
+        pace_for == PaceFor::Light || reads == Choice::LightReads,
+        "encrypted reads need --pace-for light"
     );
     if args.lossy {
         router::enter(Paths::Lossy)?;
@@ -116,6 +129,7 @@ fn check(args: &Args) -> anyhow::Result<Report> {
         epsilon: args.epsilon,
         uplink_mbit: args.uplink_mbit,
         pace_for,
+        reads,
     };
     let report = crate::check::check(&options, &args.only, &folder)?;
     fs::write(folder.join("report.txt"), format!("Seed {seed}\n{report}"))?;

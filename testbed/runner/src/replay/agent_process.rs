@@ -9,14 +9,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use lantern_agent::{Accepted, Draft};
+use lantern_agent::{Accepted, AlertsPage, Draft};
 use lantern_cluster::Family;
 use lantern_workload::{FaultKind, Id, Workload};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::http::{Method, StatusCode};
 
+use super::Stage;
 use super::cues::{Clock, POLL, unix_ms};
+use super::following::{self, Awaited};
 use super::ledger::Ledger;
 use super::roster::draft;
 use crate::network::CONTROL;
@@ -49,6 +52,38 @@ impl AgentProcess {
     pub fn relays_linked(&self) -> Option<usize> {
         let (_, status) = self.ask(Method::GET, "status", &Value::Null)?;
         Some(status["traffic"]["relays_linked"].as_u64()? as usize)
+    }
+
+    pub fn follows_her_desks(&self) -> bool {
+        self.get("following")
+            .is_some_and(|it| following::is_ready(&it))
+    }
+
+    /// Follows the copies that it passes on, until the stop.
+    pub fn watch(
+        &self,
+        stage: &Stage,
+        mut awaited: Awaited,
+        clock: &Clock,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        let (mut open, path) = (
+            Vec::new(),
+            format!("alerts?limit={}", Awaited::query().limit),
+        );
+        while !clock.has_stopped() && awaited.count() + open.len() > 0 {
+            if awaited.is_due(stage, clock)
+                && let Some(page) = self.get::<AlertsPage>(&path)
+            {
+                for (send, accepted) in awaited.take(stage, &page.alerts) {
+                    ledger.note_answer(send, Ok(accepted.clone()));
+                    open.push((send, accepted));
+                }
+            }
+            self.note_saves(&stage.workload, &mut open, ledger);
+            thread::sleep(ASK_EVERY);
+        }
+        Ok(())
     }
 
     /// Returns after her last fault, or at the stop.
@@ -87,17 +122,26 @@ impl AgentProcess {
                     true => Ok(serde_json::from_value(answer)?),
                     false => Err(status.to_string()),
                 };
-                open.extend(answer.iter().map(|accepted| (*index, *accepted)));
+                open.extend(answer.iter().map(|it: &Accepted| (*index, it.clone())));
                 ledger.note_answer(*index, answer);
                 queue = later;
             }
-            for (index, accepted) in open.extract_if(.., |(_, it)| self.has_saved(it)) {
-                let members = workload.audience(&workload.sends[index]).collect();
-                ledger.note_saved((self.organizer, accepted.alert.0), unix_ms(), members);
-            }
+            self.note_saves(workload, &mut open, ledger);
             thread::sleep(ASK_EVERY);
         }
         Ok(())
+    }
+
+    fn note_saves(&self, workload: &Workload, open: &mut Vec<(usize, Accepted)>, ledger: &Ledger) {
+        for (index, accepted) in open.extract_if(.., |(_, it)| self.has_saved(it)) {
+            let members = workload.audience(&workload.sends[index]).collect();
+            let alert = (self.organizer, accepted.alert.0);
+            ledger.note_saved(alert, unix_ms(), members, accepted.recipients);
+        }
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Option<T> {
+        serde_json::from_value(self.ask(Method::GET, path, &Value::Null)?.1).ok()
     }
 
     fn has_saved(&self, accepted: &Accepted) -> bool {

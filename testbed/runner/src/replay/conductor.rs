@@ -77,7 +77,7 @@ pub fn conduct(
     let amend = |first: &mut _| amended = setup.amend(&workload, first);
     let cluster = Cluster::found_with(lantern, scratch, plan, amend)?;
     amended?;
-    Stage::write(scratch, cluster.federation(), setup.shared)?;
+    Stage::write(scratch, cluster.federation(), setup.shared())?;
     let stage = Stage::open(workload, scratch)?;
     past::make(&cluster, scratch, stage.past_pages())?;
     let host = |relay: &RelayEntry| Host::of(relay, relay.uplink_kbit.map(u64::from));
@@ -144,7 +144,8 @@ fn parts(stage: &Stage) -> impl Iterator<Item = (&'static str, Part)> {
         .max(FILES_SPARE / 4);
     let directory = stage.directory();
     let connections = directory.relays.len() * (1 + usize::from(stage.shared.drops));
-    let agent_files = directory.organizers.len() * (connections + FILES_FOR_AGENT);
+    let agent_files = directory.organizers.len() * (connections + FILES_FOR_AGENT)
+        + stage.workload.follows.len() * FILES_FOR_AGENT;
     let members = stage.workload.rosters.values().map(Vec::len).sum();
     // A subscriber with many organizers has several fronts, and so has one whose check failed.
     let fronts = 1 + usize::from(directory.layout.is_some());

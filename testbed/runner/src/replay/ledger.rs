@@ -34,8 +34,8 @@ impl Ledger {
         self.unanswered_sends.fetch_sub(1, Relaxed);
     }
 
-    pub fn note_saved(&self, alert: (Id, u64), at_ms: u64, members: Vec<Id>) {
-        let count = members.len() as u64;
+    /// `count` is of `members` and of following agents.
+    pub fn note_saved(&self, alert: (Id, u64), at_ms: u64, members: Vec<Id>, count: u64) {
         (self.saves.lock().entry(alert).or_default()).push((at_ms, members));
         self.saved.fetch_add(count, Relaxed);
     }

@@ -8,6 +8,7 @@
 mod agent_process;
 mod conductor;
 mod cues;
+mod following;
 mod ledger;
 mod meter;
 mod options;

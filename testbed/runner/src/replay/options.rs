@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lantern_phone as phone;
+use lantern_phone::{self as phone, Choice};
 use lantern_protocol::{Budget, CHANNEL_MEMBERS, Directory, Settings, sizing};
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +43,14 @@ pub struct Setup {
     /// The privacy budget for any 1,000 notifications. At 0 the pace is constant.
     #[arg(long, default_value_t = 0.0)]
     pub epsilon: f64,
+    /// The way of reading that pages are sized for [default: light, or whole with --epsilon or --pace]
+    #[arg(long, overrides_with = "pace_for")]
+    pace_for: Option<PaceFor>,
+    /// How live phones read their buckets [default: as a new member's would]
+    #[arg(long, overrides_with = "reads")]
+    reads: Option<Reads>,
     #[command(flatten)]
-    pub shared: Shared,
+    shared: Shared,
     /// Columns in a page [default: from --peak and --fit-mbit]
     #[arg(long, help_heading = "Settings")]
     pub pace: Option<u16>,
@@ -68,12 +74,10 @@ pub struct Shared {
     /// Decides the members' keys, and so their buckets, and which phones are live.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// The way of reading that pages are sized for.
-    #[arg(long, default_value = "whole", overrides_with = "pace_for")]
+    /// [`Setup::shared`] settles this and the next.
+    #[arg(skip = PaceFor::Light)]
     pub pace_for: PaceFor,
-    /// How live phones read their buckets [default: as --pace-for]
-    #[arg(long, default_value = "whole", hide_default_value = true)]
-    #[arg(default_value_if("pace_for", "light", "light"))]
+    #[arg(skip = Reads::Encrypted)]
     pub reads: Reads,
     /// One more client holds this many connections to each relay, half of them feeds and half pulls.
     #[arg(long, default_value_t = 0)]
@@ -100,10 +104,14 @@ pub struct Shared {
 pub enum Reads {
     /// Every page, as a stream.
     Whole,
-    /// A subscription to her own channels.
+    /// A subscription to her own channels, which a majority of the replicas share.
     Light,
     /// The same, on a phone that wakes every 60 s.
     LightDoze,
+    /// A subscription with an encrypted question.
+    Encrypted,
+    /// The same, on a phone that wakes every 60 s.
+    EncryptedDoze,
     /// Members whose ids end in 1 poll, in 2 wake every 60 s, and in 3 read whole.
     Mixed,
 }
@@ -133,28 +141,34 @@ impl Shared {
     pub(super) fn reads_of(&self, member: Id) -> phone::Reads {
         match (self.reads, member.rem_euclid(10)) {
             (Reads::Mixed, 1) => phone::Reads::Poll,
-            (Reads::Mixed, 2) | (Reads::LightDoze, _) => phone::Reads::Doze { every: DOZE },
+            (Reads::Mixed, 2) | (Reads::LightDoze | Reads::EncryptedDoze, _) => {
+                phone::Reads::Doze { every: DOZE }
+            }
             _ => phone::Reads::Stream,
         }
     }
 
-    /// Whether her phone gets only her own channels' columns.
-    pub(super) fn subscribes(&self, member: Id) -> bool {
-        let reads = (self.reads, member.rem_euclid(10));
-        self.pace_for == PaceFor::Light && !matches!(reads, (Reads::Whole, _) | (Reads::Mixed, 3))
+    /// What she has agreed to.
+    pub(super) fn choice_of(&self, member: Id) -> Choice {
+        match (self.reads, member.rem_euclid(10)) {
+            _ if self.pace_for == PaceFor::Whole => Choice::WholePace,
+            (Reads::Whole, _) | (Reads::Mixed, 3) => Choice::WholeReads,
+            (Reads::Light | Reads::LightDoze | Reads::Mixed, _) => Choice::LightReads,
+            (Reads::Encrypted | Reads::EncryptedDoze, _) => Choice::EncryptedReads,
+        }
     }
 
     /// The longest that any phone sleeps.
     pub(super) fn sleep(&self) -> Duration {
         match self.reads {
-            Reads::Mixed | Reads::LightDoze => DOZE,
-            Reads::Whole | Reads::Light => Duration::ZERO,
+            Reads::Mixed | Reads::LightDoze | Reads::EncryptedDoze => DOZE,
+            Reads::Whole | Reads::Light | Reads::Encrypted => Duration::ZERO,
         }
     }
 
     /// How long every phone goes between looks at its bucket, unless pages are pushed to it.
     pub(super) fn tick(&self) -> Option<Duration> {
-        (self.reads == Reads::LightDoze).then_some(DOZE)
+        matches!(self.reads, Reads::LightDoze | Reads::EncryptedDoze).then_some(DOZE)
     }
 }
 
@@ -167,6 +181,20 @@ impl Ending {
 }
 
 impl Setup {
+    pub(super) fn shared(&self) -> Shared {
+        let needs_whole = self.epsilon != 0.0 || self.pace.is_some();
+        let (pace_for, usual_reads) = match self.pace_for {
+            Some(PaceFor::Whole) => (PaceFor::Whole, Reads::Whole),
+            None if needs_whole => (PaceFor::Whole, Reads::Whole),
+            _ => (PaceFor::Light, Reads::Encrypted),
+        };
+        Shared {
+            pace_for,
+            reads: self.reads.unwrap_or(usual_reads),
+            ..self.shared
+        }
+    }
+
     /// Looks at the rosters and the faults, and never at the sends.
     pub(super) fn plan(&self, workload: &Workload) -> Result<Plan> {
         let relays = usize::from(self.relays);
@@ -177,7 +205,7 @@ impl Setup {
             );
         }
         ensure!(
-            self.shared.past == 0 || self.shared.pace_for == PaceFor::Light,
+            self.shared.past == 0 || self.shared().pace_for == PaceFor::Light,
             "--past needs --pace-for light"
         );
         let settings = self.settings()?;
@@ -196,10 +224,10 @@ impl Setup {
         for (entry, roster) in first.organizers.iter_mut().zip(workload.rosters.values()) {
             entry.roster = Some(roster.len() as u32);
         }
-        if self.shared.pace_for == PaceFor::Whole {
+        if self.shared().pace_for == PaceFor::Whole {
             ensure!(
-                matches!(self.shared.reads, Reads::Whole | Reads::Mixed),
-                "light reads need --pace-for light"
+                matches!(self.shared().reads, Reads::Whole | Reads::Mixed),
+                "light and encrypted reads need --pace-for light"
             );
             return Ok(());
         }

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use super::agent_process::{AgentProcess, PASSPHRASE};
 use super::cues::{Clock, page_ms};
+use super::following::{self, Awaited};
 use super::ledger::Ledger;
 use super::record::{Record, Seen, Sent, add_counts};
 use super::roster::{Roster, draft};
@@ -50,7 +51,9 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     let agents = organizers.into_iter().map(|one| (one.id, one.agent));
     let agents: HashMap<Id, Agent> = agents.collect();
     let queues = queues(&stage.workload, &ids.iter().map(|(_, id)| *id).collect());
-    ledger.await_answers(queues.values().map(Vec::len).sum());
+    let awaited = |id| Awaited::new(&stage, id);
+    let copies = ids.iter().map(|(_, id)| awaited(*id).count());
+    ledger.await_answers(queues.values().map(Vec::len).chain(copies).sum());
 
     let clock = times.await_clock()?;
     let traffic = || -> Result<Vec<_>> {
@@ -66,6 +69,14 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
             .iter()
             .map(|it| scope.spawn(|| it.play_faults(workload, clock)));
         let mut threads = Vec::from_iter(faults);
+        for it in &processes {
+            let (stage, awaited) = (&*stage, awaited(it.organizer));
+            threads.push(scope.spawn(move || it.watch(stage, awaited, clock, ledger)));
+        }
+        for (id, agent) in &agents {
+            let (stage, agent) = (stage.clone(), agent.clone());
+            runtime.spawn(awaited(*id).watch(stage, agent, clock.clone(), ledger.clone()));
+        }
         for ((organizer, _), queue) in queues {
             if let Some(it) = processes.iter().find(|it| it.organizer == organizer) {
                 threads
@@ -126,6 +137,10 @@ fn warm_up(stage: &Stage, organizers: &mut [Organizer], times: Times) -> Result<
     let relays = stage.directory().relays.len();
     let linked = |status: Status| status.traffic.relays_linked == relays;
     times.await_ready(LINK_TIMEOUT, || organizers.iter().all(|one| one.is(linked)));
+    if let Some(first) = organizers.first() {
+        let agents = Vec::from_iter(organizers.iter().map(|one| (one.id, &one.agent)));
+        following::enrol(stage, &agents, first.runtime)?;
+    }
     let (started, keyed) = (Instant::now(), |status: Status| {
         status.audience_keys.settled
     });
@@ -143,6 +158,12 @@ fn warm_up(stage: &Stage, organizers: &mut [Organizer], times: Times) -> Result<
     if stage.shared.restart_agents {
         organizers.par_iter_mut().try_for_each(Organizer::restart)?;
     }
+    let all_follow = || {
+        let is_ready = organizers.iter().all(Organizer::follows_her_desks);
+        thread::sleep(if is_ready { Duration::ZERO } else { KEYS_POLL });
+        is_ready
+    };
+    times.await_ready(KEYS_TIMEOUT, all_follow);
     Ok(warm_up_ms)
 }
 
@@ -196,11 +217,17 @@ impl<'a> Organizer<'a> {
         self.runtime.block_on(self.agent.status()).is_ok_and(wanted)
     }
 
+    fn follows_her_desks(&self) -> bool {
+        (self.runtime.block_on(self.agent.following())).is_ok_and(|it| following::is_ready(&it))
+    }
+
     fn into_process(self, stage: &Stage, times: Times) -> Result<AgentProcess> {
         self.runtime.block_on(self.agent.stop());
         let process = AgentProcess::start(self.id, self.dir, !stage.shared.cold)?;
         let relays = Some(stage.directory().relays.len());
-        times.await_ready(LINK_TIMEOUT, || process.relays_linked() == relays);
+        times.await_ready(LINK_TIMEOUT, || {
+            process.relays_linked() == relays && process.follows_her_desks()
+        });
         Ok(process)
     }
 
@@ -221,7 +248,8 @@ fn is_killed(workload: &Workload, organizer: Id) -> bool {
 fn queues(workload: &Workload, organizers: &HashSet<Id>) -> HashMap<(Id, bool), Vec<usize>> {
     let mut queues: HashMap<_, Vec<_>> = HashMap::new();
     for (index, send) in workload.sends.iter().enumerate() {
-        if organizers.contains(&send.organizer) && workload.audience(send).next().is_some() {
+        let is_for_anyone = workload.is_marked(send) || workload.audience(send).next().is_some();
+        if organizers.contains(&send.organizer) && send.desk.is_none() && is_for_anyone {
             let queue = queues.entry((send.organizer, send.urgent));
             queue.or_default().push(index);
         }
@@ -284,7 +312,7 @@ async fn note_saves(
         } = event
         {
             let members: Vec<Id> = people.iter().filter_map(|id| id.parse().ok()).collect();
-            ledger.note_saved((organizer, alert.0), at_ms, members);
+            ledger.note_saved((organizer, alert.0), at_ms, members, people.len() as u64);
         }
     }
 }

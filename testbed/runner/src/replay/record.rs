@@ -15,7 +15,7 @@ use super::Part;
 use super::meter::Load;
 use lantern_workload::Id;
 
-const FILE_PREFIX: &[u8] = b"lantern-replay-part-3\n";
+const FILE_PREFIX: &[u8] = b"lantern-replay-part-4\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -88,6 +88,8 @@ pub struct Received {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Alert {
     pub organizer: OrganizerId,
+    /// Whose she says that it is, if it is passed on.
+    pub writer: Option<OrganizerId>,
     pub id: u64,
     pub kind: Kind,
     pub text_sha256: [u8; 32],
@@ -154,6 +156,7 @@ mod tests {
         let received = Received {
             alerts: vec![Alert {
                 organizer: OrganizerId(1),
+                writer: None,
                 id: 2,
                 kind: Kind::Vote,
                 text_sha256: [3; 32],

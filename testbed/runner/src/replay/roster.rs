@@ -115,6 +115,7 @@ pub fn draft(workload: &Workload, send: &Send) -> Draft {
     let group = groups.find(|(_, members)| *members == workload.recipients(send));
     Draft {
         to: match (&send.to, group) {
+            _ if workload.is_marked(send) => Audience::Everyone,
             _ if !send.groups.is_empty() => Audience::Mix(Box::new(mix(workload, send))),
             (Recipients::All, _) => Audience::Everyone,
             (_, Some((name, _))) => Audience::Group(group_name(name)),
@@ -132,6 +133,7 @@ pub fn draft(workload: &Workload, send: &Send) -> Draft {
             variants: send.translations.iter().map(variant).collect(),
         }),
         merge: send.merge,
+        pass_on: workload.is_marked(send),
         ..Draft::default()
     }
 }

@@ -57,6 +57,14 @@ impl Sample {
         }
     }
 
+    /// Frees the memory of live phones that another process runs.
+    pub fn forget_live(&mut self, is_elsewhere: impl Fn(&Id) -> bool) {
+        for member in self.live.iter().filter(|it| is_elsewhere(it)) {
+            self.organizers.remove(member);
+        }
+        self.organizers.shrink_to_fit();
+    }
+
     pub fn is_live(&self, member: Id) -> bool {
         self.live.binary_search(&member).is_ok()
     }

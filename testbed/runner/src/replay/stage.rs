@@ -2,7 +2,7 @@
 //! and `stage.json` with the organizers' keys and the choices that all parts must share.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,6 +22,7 @@ const FORMAT: u32 = 1;
 const USUAL_PORTS: [u16; 2] = [7400, 7401];
 
 pub struct Stage {
+    pub(super) root: PathBuf,
     pub(super) workload: Workload,
     pub(super) directories: Directories,
     pub(super) shared: Shared,
@@ -65,7 +66,7 @@ impl Stage {
     /// Draws up a federation with a relay on each of `hosts`. Each founds its logs there.
     pub fn prepare(workload: &Workload, root: &Path, setup: &Setup, hosts: &[Host]) -> Result<()> {
         ensure!(!root.exists(), "{} exists already", root.display());
-        ensure!(setup.shared.past == 0, "--past works only on one machine");
+        ensure!(setup.shared().past == 0, "--past works only on one machine");
         let plan = setup.plan(workload)?;
         let (named, relays) = (hosts.len(), plan.relays);
         ensure!(
@@ -80,7 +81,7 @@ impl Stage {
         let federation = plan.found(&addresses, |first| amended = setup.amend(workload, first))?;
         amended?;
         folder::write(root, &federation)?;
-        Self::write(root, &federation, setup.shared)
+        Self::write(root, &federation, setup.shared())
     }
 
     pub(super) fn write(root: &Path, federation: &Local, shared: Shared) -> Result<()> {
@@ -113,6 +114,7 @@ impl Stage {
             root.display()
         );
         Ok(Self {
+            root: root.into(),
             workload,
             directories,
             shared: file.shared,

@@ -3,17 +3,20 @@
 
 use std::collections::BTreeSet;
 
-use lantern_protocol::{Bucket, Round};
+use lantern_protocol::{Bucket, Page, Round};
 
 use super::*;
 
-/// The rounds with a page, of those whose offer time lies between the two.
-fn rounds(world: &World, shard: u16, (from_ms, to_ms): (u64, u64)) -> BTreeSet<Round> {
+/// The pages of the rounds whose offer time lies between the two.
+fn pages(world: &World, shard: u16, (from_ms, to_ms): (u64, u64)) -> impl Iterator<Item = &Page> {
     let directory = &world.keys.directory;
     let bucket = directory.settings.buckets_of(Shard(shard)).next().unwrap();
-    let all = world.logs[&bucket].iter().map(|it| it.header.round);
-    all.filter(|it| (from_ms..to_ms).contains(&directory.offer_time_ms(Shard(shard), *it)))
-        .collect()
+    let offer_ms = move |it: &Page| directory.offer_time_ms(Shard(shard), it.header.round);
+    (world.logs[&bucket].iter()).filter(move |it| (from_ms..to_ms).contains(&offer_ms(it)))
+}
+
+fn rounds(world: &World, shard: u16, span: (u64, u64)) -> BTreeSet<Round> {
+    (pages(world, shard, span).map(|it| it.header.round)).collect()
 }
 
 fn federation(relays: u16, organizers: usize, seed: u64) -> World {
@@ -114,6 +117,15 @@ fn starved(pace: (Option<u16>, u64), speed: u64) -> (usize, usize) {
     let pages = (0..8).map(|shard| rounds(&world, shard, span).len());
     let percent = pages.sum::<usize>() * 100 / (8 * 28);
     println!("{speed}% of {pace:?}: {percent}% of rounds, {elected} new leaders");
+    // A page without its offers would be cheap, and of no use.
+    let columns = (0..8).flat_map(|it| self::pages(&world, it, span).flat_map(Page::columns));
+    let is_absent = Vec::from_iter(columns.map(|it| it.iter().all(|byte| *byte == 0)));
+    let absent = is_absent.iter().filter(|it| **it).count();
+    assert!(
+        20 * absent <= is_absent.len(),
+        "{absent} columns of {} are absent",
+        is_absent.len()
+    );
     (percent, elected)
 }
 
@@ -122,20 +134,16 @@ fn relays_lose_no_round_unless_they_are_short_of_processor_time() {
     for pace in PACES {
         assert_eq!(starved(pace, 136), (100, 0));
         assert_eq!(starved(pace, 100).0, 100);
-        assert!(starved(pace, 73).0 < 100);
+        assert!(starved(pace, 55).0 < 100);
     }
 }
 
 #[test]
-#[should_panic(expected = "open bug: starved-relays-stop")]
 fn relays_short_of_processor_time_slow_down_and_do_not_stop() {
     for pace in PACES {
         for (speed, least_percent) in [(73, 60), (36, 22)] {
             let (percent, elected) = starved(pace, speed);
-            assert!(
-                percent >= least_percent && elected <= 16,
-                "open bug: starved-relays-stop"
-            );
+            assert!(percent >= least_percent && elected <= 16);
         }
     }
 }

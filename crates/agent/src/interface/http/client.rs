@@ -1,4 +1,4 @@
-//! A blocking client of the agent that runs in a folder.
+//! A blocking client of the agent that runs in a folder, or of any for which it has a script's token.
 
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Read};
@@ -19,8 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 pub struct Client {
     http: ureq::Agent,
     endpoint: Endpoint,
-    /// The agent writes each new token over the old one there.
-    announcement: File,
+    /// The agent writes each new token over the old one there. A script has none.
+    announcement: Option<File>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,16 +55,29 @@ impl Client {
             }
             file => file.ok().filter(held),
         };
-        let config = ureq::Agent::config_builder()
-            .proxy(None)
-            .http_status_as_error(false)
-            .timeout_global(Some(timeout));
         let announcement = file.ok_or(ClientError::NotRunning(dir.into()))?;
         Ok(Self {
             endpoint: serde_json::from_reader(&announcement)?,
-            announcement,
-            http: config.build().into(),
+            announcement: Some(announcement),
+            http: http(timeout),
         })
+    }
+
+    /// A script cannot read the agent's folder, so it takes the agent to be of this release.
+    pub fn of_script(url: &str, token: &str) -> Self {
+        Self {
+            http: http(TIMEOUT),
+            endpoint: Endpoint {
+                url: url.trim_end_matches('/').into(),
+                token: token.trim().into(),
+                release: RELEASE.into(),
+            },
+            announcement: None,
+        }
+    }
+
+    pub fn is_script(&self) -> bool {
+        self.announcement.is_none()
     }
 
     /// `path` is relative to `/v1/`.
@@ -110,6 +123,15 @@ impl Client {
         self.request(Method::GET, path, Vec::new())
     }
 
+    /// For a file that a request makes.
+    pub fn make_file<B: Serialize>(
+        &self,
+        path: &str,
+        body: &B,
+    ) -> Result<impl Read + use<B>, ClientError> {
+        self.request(Method::POST, path, serde_json::to_vec(body)?)
+    }
+
     fn request(
         &self,
         method: Method,
@@ -117,13 +139,8 @@ impl Client {
         body: Vec<u8>,
     ) -> Result<impl Read + use<>, ClientError> {
         // Another release could act, and then give an answer that reads as a failure.
-        let release = self
-            .endpoint
-            .release
-            .as_deref()
-            .unwrap_or("0.3.0 or earlier");
-        if release != RELEASE {
-            return Err(ClientError::OtherRelease(release.into()));
+        if self.endpoint.release != RELEASE {
+            return Err(ClientError::OtherRelease(self.endpoint.release.clone()));
         }
         // The token changes when a deputy is removed. Whoever can read the new one goes on with it.
         let cut_short = crate::Error::LoggedOut.to_string();
@@ -141,7 +158,7 @@ impl Client {
     /// Never that of a later run on another port, since any program may have taken the old one.
     fn token(&self) -> String {
         let mut bytes = [0; ENDPOINT_BYTES];
-        let read = self.announcement.read_exact_at(&mut bytes, 0).ok();
+        let read = (self.announcement.as_ref()).and_then(|it| it.read_exact_at(&mut bytes, 0).ok());
         let now = read.and_then(|()| serde_json::from_slice::<Endpoint>(&bytes).ok());
         (now.filter(|it| it.url == self.endpoint.url))
             .map_or_else(|| self.endpoint.token.clone(), |it| it.token)
@@ -171,6 +188,14 @@ impl Client {
             false => Err(ClientError::Problem(parse(body)?)),
         }
     }
+}
+
+fn http(timeout: Duration) -> ureq::Agent {
+    let config = ureq::Agent::config_builder()
+        .proxy(None)
+        .http_status_as_error(false)
+        .timeout_global(Some(timeout));
+    config.build().into()
 }
 
 fn parse<T: DeserializeOwned>(body: impl Read) -> Result<T, ClientError> {

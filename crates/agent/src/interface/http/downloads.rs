@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io;
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::Query;
 use axum::http::header;
@@ -15,7 +16,7 @@ use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::io::ReaderStream;
 
-use crate::{Agent, Error};
+use crate::{Agent, MailMerge, Result};
 
 const PIECE_BYTES: usize = 64 << 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
@@ -29,7 +30,7 @@ pub struct Ticket {
 }
 
 /// It counts as a backup only with a ticket, and once that is said to be saved.
-pub async fn backup(agent: Agent, Query(given): Query<Ticket>) -> Result<Response, Error> {
+pub async fn backup(agent: Agent, Query(given): Query<Ticket>) -> Result<Response> {
     agent.check_owner()?;
     let make = async move {
         let (file, mark) = agent.make_backup().await?;
@@ -40,12 +41,17 @@ pub async fn backup(agent: Agent, Query(given): Query<Ticket>) -> Result<Respons
     download("lantern-agent.backup", make).await
 }
 
-pub async fn people(agent: Agent) -> Result<Response, Error> {
+pub async fn people(agent: Agent) -> Result<Response> {
     let make = async { Ok((agent.export_people().await?, || ())) };
     download("people.xlsx", make).await
 }
 
-pub async fn alerts(agent: Agent) -> Result<Response, Error> {
+pub async fn invitations(agent: Agent, Json(wanted): Json<MailMerge>) -> Result<Response> {
+    let make = async { Ok((agent.export_invitations(wanted).await?, || ())) };
+    download("invitations.xlsx", make).await
+}
+
+pub async fn alerts(agent: Agent) -> Result<Response> {
     let make = async { Ok((agent.export_alerts().await?, || ())) };
     download("alerts.xlsx", make).await
 }
@@ -53,8 +59,8 @@ pub async fn alerts(agent: Agent) -> Result<Response, Error> {
 /// `make` gives the file, and what to do when only its last piece is left to go.
 async fn download<D: FnOnce() + Send + 'static>(
     name: &str,
-    make: impl Future<Output = Result<(File, D), Error>>,
-) -> Result<Response, Error> {
+    make: impl Future<Output = Result<(File, D)>>,
+) -> Result<Response> {
     let permit = UNDER_WAY.acquire().await;
     let (file, done) = make.await?;
     let length = file.metadata()?.len();

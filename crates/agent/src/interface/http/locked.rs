@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::problem;
 use crate::interface::tries::Tries;
-use crate::{Agent, Error, Lock, Options};
+use crate::{Agent, Error, Lock, Options, Result};
 
 /// Starts the agent that is waiting.
 #[derive(Clone)]
@@ -41,7 +41,7 @@ pub struct Credentials {
 
 impl Starter {
     /// The caller must limit guesses. A start goes on if she hangs up.
-    pub async fn unlock(&self, given: Credentials) -> Result<(), Error> {
+    pub async fn unlock(&self, given: Credentials) -> Result<()> {
         let it = self.clone();
         let start = tokio::spawn(async move {
             let started = it.started.lock().await;
@@ -89,7 +89,7 @@ pub async fn wait(
 async fn unlock(
     State((starter, tries)): State<(Starter, Arc<Mutex<Tries>>)>,
     Json(given): Json<Credentials>,
-) -> Result<Json<Value>, Error> {
+) -> Result<Json<Value>> {
     tries.lock().take(SystemTime::now())?;
     starter.unlock(given).await.map(|()| Json(json!({})))
 }

@@ -3,9 +3,11 @@
 mod bodies;
 mod client;
 mod downloads;
+mod following;
 mod locked;
 mod problem;
 mod routes;
+mod scripts;
 mod token;
 
 use std::fs::File;
@@ -20,10 +22,11 @@ use lantern_process::door;
 use tokio::net::TcpListener;
 
 pub use super::tries::Tries;
-use crate::{Agent, Options};
+use crate::{Agent, Error, Options};
 pub use bodies::MAX_BODY_BYTES;
 pub use client::{Client, ClientError};
 pub use door::Caller;
+pub use following::Follow;
 pub use locked::{Credentials, Starter};
 pub use problem::Problem;
 pub use routes::{CutOffs, Erasure, Invitations, OptOuts, routes};
@@ -60,7 +63,8 @@ impl Server {
         self.token.endpoint()
     }
 
-    /// Lets only those who have the token reach `routes`, as whoever unlocked `agent`.
+    /// Lets only those who have the token reach `routes`, as whoever unlocked `agent`. A script reaches
+    /// only those that are listed for it.
     pub fn behind_token(&self, agent: &Agent, routes: Router) -> Router {
         let state = (self.token.clone(), agent.clone());
         routes.layer(from_fn_with_state(state, token::admit))
@@ -74,7 +78,12 @@ impl Server {
         options: Options,
         extra: impl FnOnce(Starter) -> Router,
     ) -> io::Result<Agent> {
-        let guard = |api: Router| api.layer(from_fn_with_state(self.token.clone(), token::require));
+        let guard = |api: Router| {
+            api.layer(from_fn_with_state(
+                (self.token.clone(), Error::Locked),
+                token::require,
+            ))
+        };
         locked::wait(&self.listener, guard, (dir, options), extra).await
     }
 
@@ -83,8 +92,13 @@ impl Server {
         let (token, announcement) = (self.token.clone(), Arc::downgrade(&self.announcement));
         let renew = move || announcement.upgrade().iter().for_each(|it| token.renew(it));
         let _first = agent.unlocker.token_renewal.set(Box::new(renew));
-        let unlock = locked::unlocked(agent.clone())
-            .route_layer(from_fn_with_state(self.token.clone(), token::require));
+        let unlock = locked::unlocked(agent.clone()).route_layer(from_fn_with_state(
+            (
+                self.token.clone(),
+                Error::NotGranted("unlock the agent".into()),
+            ),
+            token::require,
+        ));
         let api = (self.behind_token(&agent, routes(agent.clone()))).merge(unlock);
         match door::serve(&self.listener, extra.nest("/v1", api)).await {}
     }

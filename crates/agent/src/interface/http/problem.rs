@@ -66,11 +66,10 @@ impl From<Error> for Problem {
                     ..Self::from(*cause.clone())
                 };
             }
-            Error::Refused(Refusal::OutboxFull { .. }) | Error::TooManyTries(_) => {
-                StatusCode::TOO_MANY_REQUESTS
-            }
+            Error::Refused(Refusal::OutboxFull { .. } | Refusal::OverRate { .. })
+            | Error::TooManyTries(_) => StatusCode::TOO_MANY_REQUESTS,
             Error::Refused(Refusal::DiskFull) => StatusCode::INSUFFICIENT_STORAGE,
-            Error::Refused(_) | Error::Forbidden => StatusCode::FORBIDDEN,
+            Error::Refused(_) | Error::Forbidden | Error::NotGranted(_) => StatusCode::FORBIDDEN,
             Error::Invalid(_) | Error::NotEnrolled(_) | Error::Unmergeable(_) => {
                 StatusCode::UNPROCESSABLE_ENTITY
             }
@@ -78,14 +77,16 @@ impl From<Error> for Problem {
                 StatusCode::NOT_FOUND
             }
             Error::Locked => StatusCode::LOCKED,
-            Error::WrongPassphrase | Error::LoggedOut => StatusCode::UNAUTHORIZED,
+            Error::WrongPassphrase | Error::LoggedOut | Error::BadToken => StatusCode::UNAUTHORIZED,
             Error::KeyReused
             | Error::Conflict(_)
             | Error::OwnerMustUnlock
             | Error::SharedPhone(_)
             | Error::Renamed(_)
             | Error::Departures(_) => StatusCode::CONFLICT,
-            Error::Stopped | Error::Unresponsive => StatusCode::SERVICE_UNAVAILABLE,
+            Error::Stopped | Error::Unresponsive | Error::Unheard => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         let mut problem = Self::new(status, error.to_string());
@@ -114,7 +115,10 @@ impl IntoResponse for Problem {
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let wait = match self {
-            Self::TooManyTries(seconds) => Some([(header::RETRY_AFTER, seconds.to_string())]),
+            Self::TooManyTries(seconds)
+            | Self::Refused(Refusal::OverRate {
+                wait_s: seconds, ..
+            }) => Some([(header::RETRY_AFTER, seconds.to_string())]),
             _ => None,
         };
         (wait, Problem::from(self)).into_response()

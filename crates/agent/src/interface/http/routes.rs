@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query};
 use axum::http::StatusCode;
@@ -22,8 +23,8 @@ use super::{bodies, downloads};
 use crate::outbox::submission::Submission;
 use crate::roster::person::{check_batch, check_limit};
 use crate::{
-    Agent, AlertId, AlertsQuery, Answers, Decisions, Draft, Error, Lock, Login, Others,
-    PeopleQuery, Preferences, Shown, Upsert,
+    Agent, AlertId, AlertsQuery, Answers, Decisions, Draft, Error, Grant, Lock, Login, Others,
+    PeopleQuery, Preferences, Result, Shown, Upsert,
 };
 
 /// The worker answers between any two pieces of work, so one that takes longer is stuck.
@@ -80,6 +81,19 @@ struct NewPassphrase {
     new_passphrase: String,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewToken {
+    name: String,
+    may: Grant,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OldToken {
+    name: String,
+}
+
 /// The agent, acting as the request's [`Login`] if it has one.
 impl FromRequestParts<Agent> for Agent {
     type Rejection = Infallible;
@@ -116,10 +130,12 @@ pub fn routes(agent: Agent) -> Router {
         .route("/alerts/{id}", get(alert).put(edit))
         .route("/alerts/{id}/previews", post(preview_edit))
         .route("/alerts/{id}/cancel", post(cancel))
+        .route("/alerts/{id}/release", post(release))
         .route("/alerts/{id}/renew", post(renew))
         .route("/backup", get(downloads::backup))
         .route("/backup/{ticket}/saved", post(backup_saved))
         .route("/exports/people", get(downloads::people))
+        .route("/exports/invitations", post(downloads::invitations))
         .route("/exports/alerts", get(downloads::alerts))
         .route("/review", get(review).post(confirm))
         .route("/settings", get(preferences).put(set_preferences))
@@ -132,7 +148,10 @@ pub fn routes(agent: Agent) -> Router {
             get(deputies).post(name_deputy).delete(remove_deputies),
         )
         .route("/deputies/former", delete(forget_former_deputies))
+        .route("/tokens", get(tokens).post(add_token).delete(revoke_tokens))
+        .route("/tokens/renew", post(renew_token))
         .route("/device-key", post(request_device_key))
+        .merge(super::following::routes())
         .fallback(StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::from_fn_with_state(
@@ -228,10 +247,7 @@ async fn send(agent: Agent, Json(draft): Json<Draft>) -> impl IntoResponse {
 }
 
 /// The drafts are counted first, since an empty one takes a hundred times its bytes once it is read.
-async fn send_many(
-    agent: Agent,
-    Json(list): Json<Box<RawValue>>,
-) -> Result<Json<Vec<Value>>, Error> {
+async fn send_many(agent: Agent, Json(list): Json<Box<RawValue>>) -> Result<Json<Vec<Value>>> {
     let invalid = |it: JsonRejection| Error::Invalid(it.body_text());
     let Json(items) =
         Json::<Vec<IgnoredAny>>::from_bytes(list.get().as_bytes()).map_err(invalid)?;
@@ -253,6 +269,27 @@ async fn renew(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
     agent.renew(id).await.map(Json)
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Confirming {
+    confirm: Option<String>,
+}
+
+/// The body may be empty, which names nobody.
+async fn release(
+    agent: Agent,
+    Path(id): Path<AlertId>,
+    Query(Confirming { confirm }): Query<Confirming>,
+    body: Bytes,
+) -> impl IntoResponse {
+    let people = (!body.is_empty())
+        .then(|| Json::from_bytes(&body))
+        .transpose();
+    let people = people.map_err(|it| Error::Invalid(it.body_text()))?;
+    let Json(people) = people.unwrap_or_default();
+    agent.release(id, people, confirm).await.map(Json)
+}
+
 async fn cancel(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
     agent.cancel(id).await.map(Json)
 }
@@ -264,15 +301,17 @@ struct Edited {
     draft: Draft,
     keeps_urgent: bool,
     keeps_merge: bool,
+    keeps_mark: bool,
 }
 
 impl Edited {
     /// The flags that it leaves out stay as the alert has them.
     async fn completed(mut self, agent: &Agent, id: AlertId) -> Result<Draft, crate::Error> {
-        if self.keeps_urgent || self.keeps_merge {
+        if self.keeps_urgent || self.keeps_merge || self.keeps_mark {
             let old = agent.alert(id).await?;
             self.draft.urgent |= self.keeps_urgent && old.urgent;
             self.draft.merge |= self.keeps_merge && old.merge;
+            self.draft.pass_on |= self.keeps_mark && old.pass_on;
         }
         Ok(self.draft)
     }
@@ -283,7 +322,8 @@ impl TryFrom<serde_json::Value> for Edited {
 
     fn try_from(body: serde_json::Value) -> Result<Self, String> {
         let has_to = body.get("to").is_some();
-        let [keeps_urgent, keeps_merge] = ["urgent", "merge"].map(|it| body.get(it).is_none());
+        let [keeps_urgent, keeps_merge, keeps_mark] =
+            ["urgent", "merge", "pass_on"].map(|it| body.get(it).is_none());
         let draft: Draft = serde_json::from_value(body).map_err(|it| it.to_string())?;
         match has_to && draft.to.is_unset() {
             true => Err("`to` names nobody; leave it out to keep the alert's audience".into()),
@@ -291,6 +331,7 @@ impl TryFrom<serde_json::Value> for Edited {
                 draft,
                 keeps_urgent,
                 keeps_merge,
+                keeps_mark,
             }),
         }
     }
@@ -378,7 +419,7 @@ async fn logins(agent: Agent) -> impl IntoResponse {
     agent.logins().map(Json)
 }
 
-async fn set_login(agent: Agent, Json(login): Json<NewLogin>) -> Result<Json<Value>, Error> {
+async fn set_login(agent: Agent, Json(login): Json<NewLogin>) -> Result<Json<Value>> {
     let lock = Lock::new_passphrase(&login.passphrase)?;
     agent.set_login(login.name, lock).await.map(done)
 }
@@ -408,6 +449,22 @@ async fn remove_deputies(agent: Agent, Json(names): Json<Vec<String>>) -> impl I
 
 async fn forget_former_deputies(agent: Agent) -> impl IntoResponse {
     agent.forget_former_deputies().await.map(done)
+}
+
+async fn tokens(agent: Agent) -> impl IntoResponse {
+    agent.tokens().await.map(Json)
+}
+
+async fn add_token(agent: Agent, Json(given): Json<NewToken>) -> impl IntoResponse {
+    agent.add_token(given.name, given.may).await.map(Json)
+}
+
+async fn renew_token(agent: Agent, Json(given): Json<OldToken>) -> impl IntoResponse {
+    agent.renew_token(given.name).await.map(Json)
+}
+
+async fn revoke_tokens(agent: Agent, Json(names): Json<Vec<String>>) -> impl IntoResponse {
+    agent.revoke_tokens(names).await.map(done)
 }
 
 async fn request_device_key(agent: Agent) -> impl IntoResponse {

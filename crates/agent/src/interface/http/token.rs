@@ -18,8 +18,9 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-use super::Problem;
-use crate::Agent;
+use super::{Problem, scripts};
+use crate::tokens::PREFIX;
+use crate::{Agent, Error};
 
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub const ENDPOINT_FILE: &str = "endpoint.json";
@@ -34,8 +35,8 @@ const NO_END: Duration = Duration::from_secs(u32::MAX as u64);
 pub struct Endpoint {
     pub url: String,
     pub token: String,
-    /// The release that the agent runs. Up to 0.3.0 it did not say.
-    pub release: Option<String>,
+    /// The release that the agent runs.
+    pub release: String,
 }
 
 /// Requests that are under way lose their right when the second part is dropped.
@@ -46,7 +47,7 @@ impl Endpoint {
         Self {
             url,
             token: hex::encode(fresh::rng().random::<[u8; 32]>()),
-            release: Some(RELEASE.into()),
+            release: RELEASE.into(),
         }
     }
 
@@ -85,9 +86,7 @@ impl Token {
 
     fn check(&self, request: &Request) -> Result<Arc<()>, Problem> {
         let (endpoint, held) = &*self.0.lock();
-        let given = request.headers().get(header::AUTHORIZATION);
-        let given = given.and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        if given.is_some_and(|given| given.ct_eq(endpoint.token.as_bytes()).into()) {
+        if bearer(request).is_some_and(|given| given.ct_eq(endpoint.token.as_bytes()).into()) {
             request.extensions().get().map(Caller::vouch);
             return Ok(held.clone());
         }
@@ -97,12 +96,24 @@ impl Token {
     }
 }
 
-/// For routes that act as nobody.
+fn bearer(request: &Request) -> Option<&[u8]> {
+    let given = request.headers().get(header::AUTHORIZATION)?;
+    given.as_bytes().strip_prefix(b"Bearer ")
+}
+
+fn scripts_secret(request: &Request) -> Option<Vec<u8>> {
+    let secret = bearer(request).filter(|it| it.starts_with(PREFIX.as_bytes()));
+    secret.map(Vec::from)
+}
+
+/// For routes that act as nobody. Whatever looks like a script's secret gets `for_scripts`, unchecked: a
+/// locked agent cannot read the hashes, and a 401 would tell a good script to give up.
 pub async fn require(
-    State(token): State<Arc<Token>>,
+    State((token, for_scripts)): State<(Arc<Token>, Error)>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    scripts_secret(&request).map_or(Ok(()), |_| Err(for_scripts))?;
     token.check(&request)?;
     Ok(next.run(request).await)
 }
@@ -113,6 +124,14 @@ pub async fn admit(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    if let Some(secret) = scripts_secret(&request) {
+        let login = agent.scripts_login(&secret).await?;
+        request.extensions().get().map(Caller::vouch);
+        let sends = login.script.as_ref().is_some_and(|it| it.sends);
+        scripts::check_route(sends, &request)?;
+        request.extensions_mut().insert(login);
+        return Ok(next.run(request).await);
+    }
     // In this order, or a deputy's token could get the rights of the one that replaces it.
     let (login, held) = (agent.tokens_login(), token.check(&request)?);
     let advice = "the deputy who unlocked the agent is one no longer, so its owner must run `lantern org unlock`";

@@ -2,6 +2,7 @@ use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER;
 use tempfile::TempDir;
 
 use super::*;
+use crate::Error;
 use crate::store::slots::SLOT_BYTES;
 
 fn owner() -> Lock {

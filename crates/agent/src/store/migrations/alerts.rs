@@ -3,7 +3,8 @@
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::rows::{ALERTS, rewrite};
+use super::rows::rewrite;
+use crate::store::migrations::frozen::ALERTS;
 use crate::store::vault::Vault;
 
 const OPEN_ALERTS: i64 = 9;

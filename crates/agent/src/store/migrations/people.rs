@@ -6,7 +6,8 @@ use roaring::RoaringBitmap;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::rows::{ALERTS, PEOPLE, rewrite};
+use super::rows::rewrite;
+use crate::store::migrations::frozen::{ALERTS, PEOPLE};
 use crate::store::vault::Vault;
 
 /// The variants for someone who is on the roster, and for an alert to a list of people.

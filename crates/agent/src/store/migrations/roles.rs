@@ -9,17 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
-use serde::Serialize;
 
-use super::rows::{PEOPLE, rewrite};
-use crate::roster::headings::{NameHeading, is_among, is_for_ids, name_heading, simplify};
-use crate::roster::names::{is_within, name_key};
+use super::rows::rewrite;
+use crate::names::headings::{NameHeading, is_among, is_for_ids, name_heading, simplify};
+use crate::names::{is_within, name_key};
 use crate::store::file;
+use crate::store::migrations::frozen::{IMPORT, Meaning, PEOPLE, PRESENT, ROLES};
 use crate::store::vault::Vault;
 
-const PRESENT: u8 = 1;
-const IMPORT: i64 = 11;
-const ROLES: i64 = 40 << 32;
 /// How the headings end that were taken for ids, and those that were taken for groups. Another
 /// field may only happen to agree with them.
 const IDS: &str = "id no nr num number # ref reference email address";
@@ -27,14 +24,6 @@ const GROUPS: &str = "group groups tag tags taglist usertags can2usertags labels
     grupo grupos groupe groupes gruppe gruppen";
 
 type Person = (String, String, BTreeMap<String, String>, BTreeSet<String>);
-
-#[derive(Serialize)]
-enum Meaning {
-    Id,
-    Name,
-    NamePart,
-    Groups(BTreeSet<String>),
-}
 
 /// What people have under all spellings of a field.
 #[derive(Default)]
@@ -104,7 +93,7 @@ pub fn drop_copies(db: &Transaction, vault: &Vault) -> HookResult {
     })?;
     let no_lists: &[u8] = &[];
     let plain = postcard::to_stdvec(&(meanings, no_lists)).expect("they are plain data");
-    file::write_row(db, ROLES, &vault.seal(&ROLES.to_be_bytes(), plain))?;
+    file::seal_row(db, vault, ROLES << 32, plain)?;
     Ok(())
 }
 
@@ -195,7 +184,7 @@ mod tests {
         };
         let before = rows(PEOPLE);
         drop_copies(&db, &vault).unwrap();
-        let (after, stored) = (rows(PEOPLE), rows(ROLES >> 32).pop());
+        let (after, stored) = (rows(PEOPLE), rows(ROLES).pop());
         let mut roles = Roles::default();
         type Headings = Vec<(String, crate::Meaning, bool)>;
         let headings = stored.map(|it| postcard::from_bytes::<Headings>(&it).unwrap());

@@ -7,10 +7,6 @@ use crate::error::Error;
 use crate::store::file;
 use crate::store::vault::Vault;
 
-pub(super) const PEOPLE: i64 = 4;
-
-pub(super) const ALERTS: i64 = 5;
-
 /// Replaces each row of a table with what `change` makes of its number and its bytes. Damaged rows
 /// stay as they are.
 pub(super) fn rewrite(
@@ -34,7 +30,7 @@ pub(super) fn rewrite(
         last = place;
         let plain = vault.open_or_mend(&place.to_be_bytes(), &sealed);
         if let Some(plain) = plain.and_then(|it| change(place as u32, &it)) {
-            file::write_row(db, place, &vault.seal(&place.to_be_bytes(), plain))?;
+            file::seal_row(db, vault, place, plain)?;
         }
     }
     Ok(())
@@ -42,6 +38,7 @@ pub(super) fn rewrite(
 
 #[test]
 fn a_row_that_a_flipped_bit_has_marked_as_text_is_rewritten_too() {
+    use super::frozen::PEOPLE;
     let (mut db, vault) = (
         rusqlite::Connection::open_in_memory().unwrap(),
         Vault::generate(),

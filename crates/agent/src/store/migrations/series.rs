@@ -7,8 +7,9 @@ use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 use serde::{Deserialize, Serialize};
 
-use super::rows::{ALERTS, rewrite};
+use super::rows::rewrite;
 use crate::store::file;
+use crate::store::migrations::frozen::ALERTS;
 use crate::store::vault::Vault;
 
 const SERIES: i64 = 32 << 32;
@@ -112,7 +113,7 @@ pub fn gather(db: &Transaction, vault: &Vault) -> HookResult {
     for (number, versions) in all {
         let place = SERIES | i64::from(number);
         let plain = postcard::to_stdvec(&versions).expect("it is plain data");
-        file::write_row(db, place, &vault.seal(&place.to_be_bytes(), plain))?;
+        file::seal_row(db, vault, place, plain)?;
     }
     Ok(())
 }

@@ -283,5 +283,5 @@ fn one_that_the_second_copy_lost_leaves_no_key_under_the_old_passphrase() {
     let (sql, old) = ("UPDATE spare_vault SET wrapped_key = ?", Lock::key([2; 32]));
     store.db.execute(sql, [store.vault.wrap(&old)]).unwrap();
     store.reconcile().unwrap();
-    assert!(crate::store::salvage::wrapped_keys(&store.db).all(|it| !old.opens(&it)));
+    assert!(crate::store::opening::wrapped_keys(&store.db).all(|it| !old.opens(&it)));
 }

@@ -1,23 +1,20 @@
 //! The page of the header and the schema, of which the file has no second copy.
 
 use std::fs::File;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
-use super::sound_table;
-use crate::error::Error;
+use crate::error::{Error, Result};
+use crate::store::file::sound_table;
+use crate::store::opening::{ONE_SCHEMA, check_first_page};
 use crate::store::vault::Vault;
-use crate::store::{Store, file, migrations, spares, staging};
-
-/// The formats whose tables are today's.
-const ONE_SCHEMA: RangeInclusive<u32> = 11..=migrations::LATEST;
+use crate::store::{Store, file, spares, staging};
 
 /// The file as it is, or a copy with a new first page. A wrong header can make all others seem broken.
-pub(super) fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>), Error> {
+pub(super) fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTempFile>)> {
     let as_it_is = match file::connect(path).and_then(|db| check_first_page(&db).map(|()| db)) {
         Ok(db) if sound_table(&db).is_some() => return Ok((db, None)),
         Err(error @ Error::AlreadyRunning) => return Err(error),
@@ -35,32 +32,9 @@ pub(super) fn most_readable(path: &Path) -> Result<(Connection, Option<NamedTemp
     }
 }
 
-pub(in crate::store) fn check_first_page(db: &Connection) -> Result<(), Error> {
-    let format = db.pragma_query_value(None, "user_version", |row| row.get(0));
-    let format: u32 = format.or(Err(Error::Unreadable))?;
-    if spares::format(db).is_some_and(|it| it > format) {
-        return Err(Error::Unreadable);
-    }
-    migrations::format(db)?;
-    let schema = |db: &Connection| {
-        let sql =
-            "SELECT group_concat(type || name || tbl_name || sql ORDER BY name) FROM sqlite_schema";
-        db.query_row(sql, [], |row| row.get::<_, String>(0)).ok()
-    };
-    if ONE_SCHEMA.contains(&format) && spares::exist(db)? {
-        let mut model = Connection::open_in_memory()?;
-        migrations::apply(&mut model, &Vault::generate().into())?;
-        spares::complete(&model)?;
-        if schema(db) != schema(&model) {
-            return Err(Error::Unreadable);
-        }
-    }
-    Ok(())
-}
-
 /// A copy of the file with the first page of an empty store. Every store's tables begin on the same
 /// pages, once it has been compacted.
-fn with_new_first_page(path: &Path) -> Result<NamedTempFile, Error> {
+fn with_new_first_page(path: &Path) -> Result<NamedTempFile> {
     let copy = staging::stage(&path.with_file_name("."))?;
     let (db, vault) = (file::connect(copy.path())?, Vault::generate().into());
     Store::with_key(db, copy.path(), vault, &[])?.compact()?;

@@ -4,7 +4,7 @@ use lantern_notification::RATCHET_MS;
 
 use super::steps::*;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertId, AlertsQuery, Concern, Refusal, State};
 
 fn merged(draft: Draft) -> Draft {
@@ -23,7 +23,7 @@ fn a_scheduled_alert_goes_to_the_group_as_it_is_then() {
     bench.put("2", "", &["north."]);
     bench.put("0", "", &[]);
     assert_eq!(bench.alert(alert).recipients, 2);
-    let [group] = bench.worker().groups().try_into().unwrap();
+    let [group] = bench.worker().books.roster.groups().try_into().unwrap();
     assert_eq!((&*group.name, group.people), ("North", 2));
     bench.restart();
     bench.drain_after(alert);
@@ -48,7 +48,7 @@ fn a_text_with_an_emptied_field_is_held_until_it_is_filled_in() {
     bench.put("1", "Bo", &[]);
     let alert = bench.sent(merged(to_all("Hello {{name}}")));
     bench.work();
-    bench.put("1", "", &[]);
+    bench.mend_name("1", "");
     (0..3).for_each(|_| bench.round(|_| true));
     assert_eq!(
         (bench.texts("0"), bench.texts("1")),
@@ -62,7 +62,8 @@ fn a_text_with_an_emptied_field_is_held_until_it_is_filled_in() {
     );
     assert!(bench.warning(Concern::Held).is_some());
 
-    bench.put("1", "Bea", &[]);
+    bench.mend_name("1", "Bea");
+    bench.try_release(alert, &[], None).unwrap();
     bench.drain();
     assert_eq!(bench.texts("1"), ["Hello Bea"]);
     assert_eq!(bench.warning(Concern::Held), None);
@@ -86,7 +87,7 @@ fn a_refused_merge_says_how_many_lack_a_value_and_who() {
 #[test]
 fn scheduled_alerts_take_no_room_from_what_goes_now() {
     let mut bench = Bench::new(50);
-    bench.worker().options.outbox_bound = 100;
+    bench.worker().books.options.outbox_bound = 100;
     let next_month = later(to_all("later"), 30 * RATCHET_MS);
     let outcomes = bench.worker().accept(vec![next_month; 3]);
     assert!(matches!(
@@ -283,7 +284,7 @@ fn expiring(text: &str) -> Draft {
 
 fn pass_its_expiry(bench: &mut Bench) {
     SKIPPED_MS.set(7_200_000);
-    let now_ms = bench.worker().clock.wall_ms();
+    let now_ms = bench.worker().books.clock.wall_ms();
     bench.round = bench.local.directory.settings.round_at(now_ms);
     bench.round(|_| false);
 }
@@ -366,7 +367,7 @@ fn a_stalled_shard_delays_only_its_own_people() {
             .worker()
             .preview(to(&id.to_string(), "hall"), Default::default(), &traffic)
             .unwrap();
-        let is_stalled = bench.worker().roster.bucket(id).unwrap().0 >= 2;
+        let is_stalled = bench.worker().books.roster.bucket(id).unwrap().0 >= 2;
         assert_eq!(
             (preview.delayed == 1, preview.estimated_ms.is_none()),
             (is_stalled, is_stalled)

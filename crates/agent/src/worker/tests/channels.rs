@@ -5,7 +5,7 @@ use lantern_protocol::{Directory, PaceFor};
 use super::room::{is_saved, merged, noise, set, urgent, wait_ms};
 use super::steps::{correction, same};
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertId, Person, Texts, Variant};
 
 pub const PAGE_ROUNDS: u16 = 2;
@@ -67,7 +67,7 @@ impl Bench {
         SKIPPED_MS.set(SKIPPED_MS.get() + PAGE_MS);
         self.round = self.round.next();
         let worker = self.worker();
-        worker.dispatch.sender.handle_time(worker.clock.now());
+        worker.dispatch.sender.handle_time(worker.books.clock.now());
     }
 
     fn fullest_channel(&self) -> u64 {
@@ -100,7 +100,7 @@ fn a_list_takes_a_page_for_each_bundle_of_the_fullest_channel_and_one_for_its_te
 #[test]
 fn a_standing_group_takes_one_page_by_a_cohort_in_each_channel() {
     let mut bench = Bench::light(PEOPLE, 3);
-    bench.worker().options.key_delay = Some(Duration::ZERO);
+    bench.worker().books.options.key_delay = Some(Duration::ZERO);
     bench.settle_keys();
     assert_eq!(bench.status().audience_keys.cohorts, 3 * BUCKETS as u64);
     assert_eq!(bench.shown_at_once(to_all("Meeting")), PEOPLE);
@@ -208,7 +208,7 @@ fn on_a_thin_link_they_count_the_pages_that_a_channel_goes_without() {
     for (parts, wait_ms) in [(Some(3), 18_000), (Some(8), 10_000), (None, 6000)] {
         let worker = bench.worker();
         worker.dispatch.handoff.set_ration(parts);
-        worker.dispatch.sender.handle_time(worker.clock.now());
+        worker.dispatch.sender.handle_time(worker.books.clock.now());
         assert_eq!(
             bench.preview(to("7", "Leave")).unwrap().estimated_ms,
             Some(wait_ms)
@@ -279,7 +279,7 @@ fn a_new_phone_gets_the_rest_in_its_own_channel_and_the_old_one_is_told_in_its()
 #[test]
 fn everyone_on_one_phone_is_in_one_channel() {
     let mut bench = Bench::light(1, 7);
-    let device = bench.worker().listing.device.verifying_key();
+    let device = bench.worker().books.listing.device.verifying_key();
     for id in ["a", "b", "c", "d"] {
         let (key, person) = (bench.phones["0"].key.clone(), Person::with_id(id.into()));
         bench.worker().upsert(vec![same(person)]).unwrap();
@@ -291,4 +291,35 @@ fn everyone_on_one_phone_is_in_one_channel() {
     bench.sent(to_all("Meeting"));
     bench.drain();
     assert_eq!(bench.phones_with("Meeting"), 5);
+}
+
+/// A cohort's record saves nobody, and members' own records wait for all else that is to be shown.
+#[test]
+fn after_a_restart_a_backlog_for_small_cohorts_is_saved_as_it_is_shown() {
+    const ALERTS: usize = 12;
+    let mut bench = Bench::light(48, 3);
+    bench.options.key_delay = Some(Duration::ZERO);
+    bench.restart();
+    bench.settle_keys();
+    let texts = [(); ALERTS].map(|()| noise(&mut bench, 600));
+    let alerts = texts.clone().map(|it| bench.sent(to_all(&it)));
+    bench.restart();
+    let (mut shown, mut saved, start) = ([0; ALERTS], [0; ALERTS], bench.pages);
+    for _ in 0..100 {
+        bench.round(|_| true);
+        for (nth, (alert, text)) in alerts.iter().zip(&texts).enumerate() {
+            if shown[nth] == 0 && bench.phones_with(text) == 48 {
+                shown[nth] = bench.pages - start;
+            }
+            if saved[nth] == 0 && is_saved(&mut bench, *alert) {
+                saved[nth] = bench.pages - start;
+            }
+        }
+    }
+    // Only the first, which waits for no other, goes by its cohorts' records.
+    assert!(
+        !saved.contains(&0) && shown[0] < saved[0],
+        "{shown:?} {saved:?}"
+    );
+    assert_eq!(shown[1..], saved[1..]);
 }

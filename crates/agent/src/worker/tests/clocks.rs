@@ -12,7 +12,7 @@ const HOUR: i64 = HOUR_MS as i64;
 /// Does all that is due while the clock is wrong by so much. The next reading is right again.
 fn work_by(bench: &mut Bench, ahead_ms: i64) -> &mut Worker {
     let worker = bench.worker();
-    worker.clock.misset(ahead_ms);
+    worker.books.clock.misset(ahead_ms);
     (0..4).for_each(|_| worker.work().unwrap());
     worker
 }
@@ -25,15 +25,18 @@ fn send_by(bench: &mut Bench, ahead_ms: i64, draft: Draft) -> AlertId {
 /// As far as the alerts' waits can tell.
 fn reboot(bench: &mut Bench) {
     let worker = bench.worker();
-    for number in worker.outbox.open.numbers.clone() {
-        let changed = worker.outbox.change(&worker.store, number, |it| {
-            for basis in it.waits.send.iter_mut().chain(&mut it.waits.expires) {
-                basis.setting.boot = Default::default();
-            }
-        });
+    for number in worker.books.outbox.open.numbers.clone() {
+        let changed = worker
+            .books
+            .outbox
+            .change(&worker.books.store, number, |it| {
+                for basis in it.waits.send.iter_mut().chain(&mut it.waits.expires) {
+                    basis.setting.boot = Default::default();
+                }
+            });
         changed.unwrap();
     }
-    worker.outbox.flush(&worker.store).unwrap();
+    worker.books.outbox.flush(&worker.books.store).unwrap();
     bench.stop_and_start();
 }
 
@@ -109,9 +112,9 @@ fn uptime_that_gains_with_the_clock_certifies_nothing() {
         bench.round(|_| true);
         let id = bench.sent(later(to_all("Vote"), HOUR_MS / 2));
         let worker = bench.worker();
-        gain(&mut worker.clock, HOUR_MS);
+        gain(&mut worker.books.clock, HOUR_MS);
         worker.work().unwrap();
-        worker.clock.handle_receipt(now_ms());
+        worker.books.clock.handle_receipt(now_ms());
         worker.work().unwrap();
         assert_eq!(bench.alert(id).state, State::Scheduled);
     }
@@ -184,7 +187,11 @@ fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair
             send_ms: Some(now_ms() + 5 * HOUR_MS),
             ..to_all("At a time")
         };
-        bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+        bench
+            .worker()
+            .books
+            .clock
+            .handle_receipt(now_ms() + 2 * HOUR_MS);
         let drafts = [
             later(to_all("Vote"), HOUR_MS),
             expiring("Gas", HOUR_MS),
@@ -196,7 +203,7 @@ fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair
             bench.stop_and_start();
         }
         bench.void_all_pages();
-        bench.worker().clock.handle_receipt(now_ms());
+        bench.worker().books.clock.handle_receipt(now_ms());
         bench.work();
         for time_ms in [
             bench.alert(vote).send_ms,
@@ -213,14 +220,18 @@ fn a_wait_that_was_given_while_all_clocks_were_ahead_is_as_long_after_the_repair
 fn after_a_reboot_such_a_wait_is_counted_from_the_repair_at_the_latest() {
     for ahead_ms in [2 * HOUR_MS, 1000 * HOUR_MS] {
         let mut bench = Bench::new(1);
-        bench.worker().clock.handle_receipt(now_ms() + ahead_ms);
+        bench
+            .worker()
+            .books
+            .clock
+            .handle_receipt(now_ms() + ahead_ms);
         let drafts = [later(to_all("Vote"), HOUR_MS), expiring("Gas", HOUR_MS)];
         let [vote, gas] = drafts.map(|it| send_by(&mut bench, ahead_ms as i64, it));
         reboot(&mut bench);
         let first = bench.local.directory.clone();
         let repaired_ms = now_ms() + HOUR_MS / 4;
         bench.void_all_pages_at(first.settings.round_at(repaired_ms));
-        bench.worker().clock.handle_receipt(now_ms());
+        bench.worker().books.clock.handle_receipt(now_ms());
         bench.work();
         let (vote, gas) = (bench.alert(vote), bench.alert(gas));
         for time_ms in [vote.send_ms, gas.expires_ms.unwrap()] {
@@ -232,12 +243,12 @@ fn after_a_reboot_such_a_wait_is_counted_from_the_repair_at_the_latest() {
 #[test]
 fn a_repair_moves_no_wait_that_was_given_by_a_right_clock() {
     let mut bench = Bench::new(1);
-    bench.worker().clock.handle_receipt(now_ms());
+    bench.worker().books.clock.handle_receipt(now_ms());
     let id = bench.sent(later(to_all("Vote"), 2 * HOUR_MS));
     let send_ms = bench.alert(id).send_ms;
     bench.void_all_pages();
     let worker = work_by(&mut bench, HOUR);
-    worker.clock.handle_receipt(now_ms() + HOUR_MS);
+    worker.books.clock.handle_receipt(now_ms() + HOUR_MS);
     worker.work().unwrap();
     assert_eq!(worker.alert(id).unwrap().send_ms, send_ms);
 }
@@ -245,11 +256,11 @@ fn a_repair_moves_no_wait_that_was_given_by_a_right_clock() {
 #[test]
 fn a_pause_that_uptime_misses_does_not_put_a_wait_off() {
     let mut bench = Bench::new(1);
-    bench.worker().clock.handle_receipt(now_ms());
+    bench.worker().books.clock.handle_receipt(now_ms());
     let id = bench.sent(later(to_all("Vote"), 2 * HOUR_MS));
     let send_ms = bench.alert(id).send_ms;
     let worker = work_by(&mut bench, HOUR);
-    worker.clock.handle_receipt(now_ms() + HOUR_MS);
+    worker.books.clock.handle_receipt(now_ms() + HOUR_MS);
     worker.work().unwrap();
     assert_eq!(worker.alert(id).unwrap().send_ms, send_ms);
 }
@@ -273,8 +284,11 @@ fn a_scheduled_alert_waits_although_all_clocks_jump_ahead_together() {
     bench.round(|_| true);
     let alert = bench.sent(later(to_all("tomorrow"), 86_400_000));
     let worker = bench.worker();
-    worker.clock.misset(2 * 86_400_000);
-    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.books.clock.misset(2 * 86_400_000);
+    worker
+        .books
+        .clock
+        .handle_receipt(worker.books.clock.wall_ms());
     worker.meet_deadlines().unwrap();
     let state = worker.alert(alert).unwrap().state;
     assert_eq!(
@@ -287,7 +301,11 @@ fn a_scheduled_alert_waits_although_all_clocks_jump_ahead_together() {
 #[test]
 fn a_wait_is_as_long_after_a_shard_has_gone_back_while_the_agent_was_off() {
     let mut bench = Bench::new(1);
-    bench.worker().clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+    bench
+        .worker()
+        .books
+        .clock
+        .handle_receipt(now_ms() + 2 * HOUR_MS);
     let vote = send_by(&mut bench, 2 * HOUR, later(to_all("Vote"), HOUR_MS));
     bench.stop_and_start();
     bench.round(|_| true);
@@ -302,7 +320,7 @@ fn a_false_expiry_is_undone_although_this_clock_is_mended_after_the_relays() {
         let id = bench.sent(later(expiring("Gas", HOUR_MS), HOUR_MS / 2));
         let worker = work_by(&mut bench, 2 * HOUR);
         worker.note_shard_time(Shard(0), now_ms() + 2 * HOUR_MS);
-        worker.clock.handle_receipt(now_ms() + 2 * HOUR_MS);
+        worker.books.clock.handle_receipt(now_ms() + 2 * HOUR_MS);
         work_by(&mut bench, 2 * HOUR).flush();
         assert_eq!(bench.alert(id).state, State::Expired);
         if restarts {

@@ -433,7 +433,7 @@ fn a_new_device_corrects_what_the_old_one_may_have_sent_before_the_handover() {
 #[test]
 fn a_correction_misses_nobody_who_was_sent_the_original_while_the_disk_was_full() {
     for (is_scheduled, rounds_before) in [(false, 0), (true, 0), (true, 5)] {
-        crate::worker::clock::SKIPPED_MS.set(0);
+        crate::books::clock::SKIPPED_MS.set(0);
         let mut bench = Bench::new(400);
         bench.round(|_| true);
         let wrong = bench.sent(later(to_all("wrong"), SOON_MS * u64::from(is_scheduled)));
@@ -469,9 +469,9 @@ fn told_on_a_void_page(days: u64) -> Bench {
     let worker = bench.worker();
     let then_ms = now_ms() + days * backups::DAY_MS;
     crate::roster::told::age(
-        (&worker.roster, &worker.store),
+        (&worker.books.roster, &worker.books.store),
         then_ms,
-        &worker.ratchet.floors,
+        &worker.books.ratchet.floors,
     )
     .unwrap();
     bench.phones.values_mut().for_each(|it| it.notices.clear());
@@ -523,4 +523,31 @@ fn a_cancelled_alert_that_a_rotas_leader_publishes_late_can_be_corrected() {
     bench.sent(correction(wrong, "right"));
     bench.drain();
     assert_eq!(bench.texts("0"), ["wrong", "right"]);
+}
+
+/// Bo joins North after the backup, and only the lost copy knows.
+#[test]
+#[should_panic(expected = "open bug: other-copys-audience")]
+fn a_correction_reaches_someone_whom_only_the_other_copy_had_in_the_audience() {
+    let mut bench = Bench::new(2);
+    bench.put("0", "Ana", &["North"]);
+    let alert = bench.sent(later(to_group("North", "Monday"), SOON_MS));
+    let backup = bench.backup().unwrap();
+    bench.put("1", "Bo", &["North"]);
+    bench.drain_after(alert);
+    assert_eq!(bench.texts("1"), ["Monday"]);
+    super::restore::restore(&mut bench, &backup, None);
+    let decisions = crate::Decisions {
+        cancel: vec![alert],
+        ..Default::default()
+    };
+    bench.worker().confirm(decisions).unwrap();
+    let right = bench.sent(correction(alert, "Tuesday"));
+    bench.drain_after(right);
+    assert_eq!(bench.unmarked("0"), ["Tuesday"]);
+    assert_eq!(
+        bench.unmarked("1"),
+        ["Tuesday"],
+        "open bug: other-copys-audience"
+    );
 }

@@ -12,7 +12,7 @@ fn one_flipped_bit_in_any_row_loses_nothing() {
     let mut bench = Bench::new(5);
     bench.send(to_all("hall")).unwrap();
     for (table, number) in [(Table::People, 2), (Table::Alerts, 0), (Table::Keys, 0)] {
-        bench.worker().store.spoil(table, number, 0x10);
+        bench.worker().books.store.spoil(table, number, 0x10);
     }
     bench.restart();
     bench.drain();
@@ -30,7 +30,7 @@ fn a_ruined_row_is_named_and_stops_nothing_else() {
         bench.send(to_all(text)).unwrap();
     }
     for (table, number) in [(Table::People, 2), (Table::People, 4), (Table::Alerts, 1)] {
-        bench.worker().store.spoil(table, number, 0xff);
+        bench.worker().books.store.spoil(table, number, 0xff);
     }
     bench.restart();
     bench.drain();
@@ -47,13 +47,13 @@ fn a_ruined_row_is_named_and_stops_nothing_else() {
     assert!(bench.backup().is_ok());
     let newcomer = vec![Person::with_id("new".into())];
     bench.worker().upsert(newcomer).unwrap();
-    assert_eq!(bench.worker().roster.number("new").unwrap(), 5);
+    assert_eq!(bench.worker().books.roster.number("new").unwrap(), 5);
 }
 
 #[test]
 fn an_entry_that_is_ruined_under_a_running_agent_holds_only_her_alert() {
     let mut bench = Bench::new(5);
-    bench.worker().store.spoil(Table::People, 2, 0xff);
+    bench.worker().books.store.spoil(Table::People, 2, 0xff);
     let alert = bench.send(to_all("hall")).unwrap().alert;
     bench.round(|_| true);
     let status = bench.worker().alert(alert).unwrap();
@@ -116,17 +116,17 @@ fn any_flipped_bit_in_the_file_loses_nothing() {
                 Error::Damaged(_) | Error::Unreadable | Error::UnknownFormat(_)
             );
             assert!(is_tried, "bit {bit} of byte {at}: {damage}");
-            crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK))
-                .or(Err(damage))?;
+            crate::interface::start::salvage(bench.dir.path(), &Lock::key(LOCK)).or(Err(damage))?;
             bench.try_restart()
         });
         let outcome = match restarted {
             Err(error) => panic!("bit {bit} of byte {at}: {error}"),
             Ok(()) => {
                 let (status, worker) = (bench.status(), bench.worker.as_ref().unwrap());
-                for number in worker.roster.enrolled() {
-                    let phone = &bench.phones[worker.roster.id(number).unwrap()];
-                    let pair = unless_damaged(crate::roster::rows::pair(&worker.store, number));
+                for number in worker.books.roster.enrolled() {
+                    let phone = &bench.phones[worker.books.roster.id(number).unwrap()];
+                    let pair =
+                        unless_damaged(crate::roster::rows::pair(&worker.books.store, number));
                     assert!(pair.unwrap().is_some_and(|it| it == *phone.contact.pair()));
                 }
                 let is_whole = (status.enrolled, status.queued) == (200, 20);
@@ -158,11 +158,11 @@ fn a_page_that_is_ruined_under_a_running_agent_is_rebuilt_from_the_other_copy() 
     let path = bench.dir.path().join("agent.db");
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.write_all_at(&[0xff; 4096], 2 * 4096).unwrap();
-    bench.worker().store.drop_cache();
+    bench.worker().books.store.drop_cache();
     assert!(bench.worker().person("7").is_err());
     bench.worker().step(Vec::new());
     assert_eq!(bench.status().problems[0].kind, Concern::Store);
-    bench.worker().health.reload_at = Some(std::time::Instant::now());
+    bench.worker().books.health.reload_at = Some(std::time::Instant::now());
     bench.drain();
     assert_eq!(bench.phones_with("hall"), 200);
     bench.send(to_all("park")).unwrap();
@@ -178,7 +178,7 @@ fn a_flipped_bit_in_the_index_hides_no_alert_and_frees_no_key() {
     let [kept, erased] = drafts.clone().map(|it| bench.sent(it));
     bench.drain();
     bench.worker().erase(&[erased]).unwrap();
-    bench.worker().store.compact().unwrap();
+    bench.worker().books.store.compact().unwrap();
     bench.worker = None;
     let path = bench.dir.path().join("agent.db");
     let db = rusqlite::Connection::open(&path).unwrap();
@@ -210,7 +210,7 @@ fn a_file_that_ends_inside_a_long_alert_is_rebuilt_from_the_other_copy() {
     let mut bench = Bench::new(1);
     let text = hex::encode(Vec::from_iter((0..2000).map(|_| bench.rng.random::<u8>())));
     bench.send(to("0", &text)).unwrap();
-    bench.worker().store.compact().unwrap();
+    bench.worker().books.store.compact().unwrap();
     bench.worker = None;
     let path = bench.dir.path().join("agent.db");
     let sound = std::fs::read(&path).unwrap();
@@ -218,7 +218,7 @@ fn a_file_that_ends_inside_a_long_alert_is_rebuilt_from_the_other_copy() {
     let refused = bench.try_restart();
     assert!(matches!(refused, Err(Error::Unreadable)), "{refused:?}");
     bench.worker = None;
-    crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+    crate::interface::start::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
     bench.restart();
     assert_eq!(bench.status().queued, 1);
 }
@@ -311,7 +311,7 @@ const COPIES: [&str; 2] = ["rows", "spare_rows"];
 /// What may come between the damage and the next start.
 const MEANWHILE: [fn(&Bench); 3] = [
     |_| (),
-    |it| crate::interface::salvage::salvage(it.dir.path(), &Lock::key(LOCK)).unwrap(),
+    |it| crate::interface::start::salvage(it.dir.path(), &Lock::key(LOCK)).unwrap(),
     |it| Agent::change_lock(it.dir.path(), &Lock::key(LOCK), &Lock::key(LOCK)).unwrap(),
 ];
 
@@ -357,8 +357,13 @@ fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
         let mut person = bench.worker().person("0").unwrap().person;
         person.fields.insert("flat".into(), flat.into());
         bench.worker().upsert(vec![person]).unwrap();
-        bench.worker().store.compact().unwrap();
-        bench.worker().store.sealed_rows(Table::People).remove(0)
+        bench.worker().books.store.compact().unwrap();
+        bench
+            .worker()
+            .books
+            .store
+            .sealed_rows(Table::People)
+            .remove(0)
     };
     let (old, new) = (with_flat("1"), with_flat("2"));
     let lose_in_one_more_copy = |bench: &mut Bench| {
@@ -366,7 +371,7 @@ fn a_running_agent_notices_a_lost_write_when_it_reads_the_row() {
         let at = bytes.windows(new.len()).position(|it| it == new).unwrap();
         bytes[at..][..new.len()].copy_from_slice(&old);
         std::fs::write(&path, bytes).unwrap();
-        bench.worker().store.drop_cache();
+        bench.worker().books.store.drop_cache();
         bench.worker().person("0")
     };
     let person = lose_in_one_more_copy(&mut bench).unwrap().person;
@@ -392,7 +397,12 @@ fn an_erased_alert_does_not_come_back_unnoticed() {
             }
             meanwhile(&bench);
             bench.restart();
-            let is_back = !bench.worker().store.sealed_rows(Table::Alerts).is_empty();
+            let is_back = !bench
+                .worker()
+                .books
+                .store
+                .sealed_rows(Table::Alerts)
+                .is_empty();
             let in_both = tables.len() == 2;
             assert_eq!((is_back, bench.status().needs_review), (in_both, in_both));
         }
@@ -415,7 +425,7 @@ fn an_index_that_is_lost_under_a_running_agent_frees_no_key_and_stops_no_cancel(
     let mut bench = Bench::new(1);
     let drafts = ["once", "cancelled"].map(|it| steps::keyed(it, to_all(it)));
     let [once, cancelled] = drafts.clone().map(|it| bench.sent(it));
-    bench.worker().store.lose_index();
+    bench.worker().books.store.lose_index();
     assert_eq!(bench.send(drafts[0].clone()).unwrap().alert, once);
     let is_cancelled = bench.worker().cancel(cancelled).is_ok();
     bench.drain();
@@ -475,7 +485,7 @@ fn a_rebuild_keeps_the_rows_of_two_sound_copies_that_each_lack_one() {
     let alerts =
         ["first", "second"].map(|text| bench.sent(super::steps::later(to_all(text), 3_600_000)));
     bench.tamper("DELETE FROM rows WHERE place = 5 << 32; DELETE FROM spare_rows WHERE place = (5 << 32) + 1");
-    crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+    crate::interface::start::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
     bench.restart();
     assert!(!bench.status().needs_review);
     for alert in alerts {
@@ -486,7 +496,7 @@ fn a_rebuild_keeps_the_rows_of_two_sound_copies_that_each_lack_one() {
 #[test]
 fn a_page_that_is_out_of_order_is_not_taken_for_a_lost_write() {
     let mut bench = Bench::new(1);
-    let mut all = bench.worker().directories();
+    let mut all = bench.worker().books.listing.directories.clone();
     for _ in 0..2 {
         let next = all.latest().taking_effect(all.latest().activation.next());
         let next = all
@@ -528,7 +538,7 @@ fn a_rebuild_keeps_a_row_whose_number_is_damaged_in_one_copy() {
         bench.tamper(&format!(
             "UPDATE {table} SET place = place + 2 WHERE place = 5 << 32"
         ));
-        crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+        crate::interface::start::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
         bench.restart();
         bench.worker().alert(alert).is_ok()
     };

@@ -134,6 +134,22 @@ fn and_after_it_is_edited() {
 }
 
 #[test]
+fn a_repeat_of_a_scheduled_alert_does_not_count_someone_who_has_no_phone() {
+    let mut bench = Bench::new(1);
+    bench.put("1", "Ana", &[]);
+    let both = Draft {
+        to: Audience::People(["0", "1"].map(String::from).into()),
+        ..to_all("Friday")
+    };
+    let draft = keyed("vote", later(both, HOUR_MS));
+    let answers = [draft.clone(), draft].map(|it| bench.send(it).unwrap());
+    assert_eq!(
+        answers.map(|it| (it.repeat, it.recipients)),
+        [(false, 1), (true, 1)]
+    );
+}
+
+#[test]
 fn someone_who_has_a_newer_correction_does_not_count_as_dropped() {
     let mut bench = Bench::new(3);
     let corrects = Some(bench.sent(to_all("Monday")));
@@ -158,7 +174,7 @@ fn someone_who_has_a_newer_correction_does_not_count_as_dropped() {
 #[test]
 fn a_full_outbox_takes_corrections_of_saved_alerts_up_to_twice_its_bound() {
     let mut bench = Bench::new(20);
-    bench.worker().options.outbox_bound = 20;
+    bench.worker().books.options.outbox_bound = 20;
     let wrong = ["safe", "open"].map(|text| {
         let id = bench.sent(to_all(text));
         bench.drain();
@@ -206,7 +222,7 @@ fn a_follow_up_goes_to_those_who_got_the_first_though_that_is_corrected_or_erase
 #[test]
 fn a_follow_up_reaches_someone_who_was_between_phones_when_the_first_was_erased() {
     for (is_listed, is_edited) in [(false, false), (true, false), (false, true)] {
-        crate::worker::clock::SKIPPED_MS.set(0);
+        crate::books::clock::SKIPPED_MS.set(0);
         let mut bench = Bench::new(2);
         let first = bench.sent(to_all("strike"));
         bench.drain();

@@ -7,8 +7,8 @@ use lantern_protocol::{Bucket, RecordFormat, Repair, Shard};
 use rand::RngExt;
 
 use super::*;
+use crate::books::clock::SKIPPED_MS;
 use crate::roster::rows::pair;
-use crate::worker::clock::SKIPPED_MS;
 use crate::{Concern, State};
 
 const SHARDS: [Shard; 2] = [Shard(0), Shard(1)];
@@ -108,7 +108,9 @@ fn an_outage_does_not_put_the_erasure_off() {
     bench.set_clocks(5);
     bench.round(|_| true);
     let today_ms = bench.local.directory.settings.round_start_ms(bench.round);
-    assert!(pair(&bench.worker().store, 0).unwrap().first_day_ms() + 2 * RATCHET_MS > today_ms);
+    assert!(
+        pair(&bench.worker().books.store, 0).unwrap().first_day_ms() + 2 * RATCHET_MS > today_ms
+    );
 }
 
 #[test]
@@ -263,8 +265,11 @@ fn an_alert_that_expired_only_by_false_clocks_goes_after_the_repair() {
     let alerts @ [now, later, called_off] = drafts.map(|it| bench.sent(it));
     bench.set_clocks(3);
     let worker = bench.worker();
-    worker.clock.read();
-    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.books.clock.read();
+    worker
+        .books
+        .clock
+        .handle_receipt(worker.books.clock.wall_ms());
     bench.work();
     assert_eq!(alerts.map(|it| bench.alert(it).state), [State::Expired; 3]);
     bench.worker().cancel(called_off).unwrap();

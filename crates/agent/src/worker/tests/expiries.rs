@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::Concern;
-use crate::worker::clock::SKIPPED_MS;
-use crate::worker::deadlines::DEADLINE_SLICE;
+use crate::books::clock::SKIPPED_MS;
+use crate::duties::deadlines::DEADLINE_SLICE;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -37,7 +37,7 @@ fn cancelling_one_expired_alert_does_not_end_the_warning_about_another() {
     let mut bench = Bench::new(1);
     let [_, last] = [(); 2].map(|()| bench.sent(letter()));
     SKIPPED_MS.set(2 * HOUR_MS);
-    let clock = &mut bench.worker().clock;
+    let clock = &mut bench.worker().books.clock;
     clock.handle_receipt(clock.wall_ms());
     bench.work();
     bench.worker().cancel(last).unwrap();

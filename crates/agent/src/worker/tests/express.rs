@@ -41,7 +41,7 @@ fn an_express_alert_does_not_wait_out_a_round_that_left_no_page() {
         assert!(!bench.offer(|_| true).concat().is_empty());
         clock::SKIPPED_MS.set(clock::SKIPPED_MS.get() + 2000);
         let worker = bench.worker();
-        worker.dispatch.sender.handle_time(worker.clock.now());
+        worker.dispatch.sender.handle_time(worker.books.clock.now());
     }
     bench.drain();
     assert_eq!(bench.texts("0"), ["lone"]);
@@ -99,7 +99,7 @@ fn an_agent_that_may_have_been_resumed_offers_nothing_that_it_signed_before() {
         bench.work();
         let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
         let worker = bench.worker();
-        let mut now = worker.clock.now();
+        let mut now = worker.books.clock.now();
         worker.dispatch.sender.handle_time(now);
         now.unix_ms += paused_ms;
         worker.dispatch.sender.handle_time(now);

@@ -9,8 +9,8 @@ use rustix::io::Errno;
 
 use super::steps::{correction, later};
 use super::*;
+use crate::books::clock::SKIPPED_MS;
 use crate::store::bad_disk::BadDisk;
-use crate::worker::clock::SKIPPED_MS;
 use crate::{AlertsQuery, Concern, Person, Refusal};
 
 /// What the organizer can see of the roster and the outbox, from memory where it is kept there.
@@ -26,7 +26,7 @@ fn view(bench: &mut Bench) -> String {
     let alerts = Vec::from_iter(alerts.iter().map(|it| (it.alert, it.state)));
     let people = worker.people(&PeopleQuery::default()).unwrap().people;
     let counts = (status.people, status.enrolled, status.queued);
-    serde_json::json!([alerts, people, worker.groups(), counts]).to_string()
+    serde_json::json!([alerts, people, worker.books.roster.groups(), counts]).to_string()
 }
 
 fn member(id: &str, groups: &[&str]) -> Person {
@@ -48,13 +48,13 @@ fn under_fault<T>(
     bench.worker().upsert(people.into()).unwrap();
     bench.drain();
     bench.worker().flush();
-    bench.worker().store.drop_cache();
+    bench.worker().books.store.drop_cache();
     let disk = BadDisk::new(bench.dir.path(), failing, error);
     let outcome = work(&mut bench);
     bench.worker().step(Vec::new());
     disk.has_failed().then_some(())?;
     drop(disk);
-    bench.worker().health.reload_at = None;
+    bench.worker().books.health.reload_at = None;
     bench.worker().step(Vec::new());
     bench.worker().flush();
     Some((bench, outcome))
@@ -254,7 +254,7 @@ fn successor_sends_the_old_text_unmarked(back_up: fn(&mut Bench) -> Vec<u8>) -> 
     let successor = restore::restored(&back_up(&mut bench), None).unwrap();
     SKIPPED_MS.set(3_700_000);
     bench.restart();
-    let now_ms = bench.worker().clock.wall_ms();
+    let now_ms = bench.worker().books.clock.wall_ms();
     bench.round = bench.local.directory.settings.round_at(now_ms);
     for _ in 0..10 {
         if bench.alert(wrong).state == crate::State::Scheduled {
@@ -329,7 +329,13 @@ fn an_erased_row_leaves_the_files_and_reaches_freed_blocks_only_sealed() {
     person.fields.insert("flat".into(), "Elm Court".into());
     bench.worker().upsert(vec![person]).unwrap();
     bench.drain();
-    let [row] = (bench.worker().store.sealed_rows(Table::People).try_into()).unwrap();
+    let [row] = (bench
+        .worker()
+        .books
+        .store
+        .sealed_rows(Table::People)
+        .try_into())
+    .unwrap();
     let disk = BadDisk::new(bench.dir.path(), 0..0, Errno::IO);
     bench.worker().remove(vec!["0".into()]).unwrap();
     bench.drain();
@@ -381,10 +387,13 @@ fn an_unfinished_automatic_backup_gives_its_room_back_when_the_store_needs_it() 
     bench.worker().set_preferences(preferences).unwrap();
     bench.worker().back_up().unwrap();
     assert_eq!(copies(&bench), 1);
-    (bench.worker()).attempt(|_| Err(Error::Refused(Refusal::DiskFull)));
+    (bench.worker().books.health).handle_step(Err(Error::Refused(Refusal::DiskFull)));
     bench.worker().flush();
     assert_eq!(
-        (copies(&bench), bench.worker().store.triggers_of_copies()),
+        (
+            copies(&bench),
+            bench.worker().books.store.triggers_of_copies()
+        ),
         (0, 0)
     );
 }
@@ -395,7 +404,7 @@ fn a_backup_is_whole_although_the_stores_key_changes_between_its_slices() {
     bench.sent(to("0", "hall"));
     let mut copying = bench.worker().begin_copy().unwrap();
     assert!(bench.worker().copy_slice(&mut copying).unwrap().is_none());
-    let store = bench.worker.take().unwrap().store;
+    let store = bench.worker.take().unwrap().books.store;
     let store = store.rekey(&Lock::key(LOCK)).unwrap();
     let mut slices = std::iter::repeat_with(|| store.copy_slice(&mut copying).unwrap());
     let mut file = (slices.find_map(|it| it).unwrap().into_backup(0)).unwrap();

@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::restore::restored;
 use super::steps::*;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertId, Decisions, State};
 
 /// Between events. The alert falls due between two.
@@ -89,7 +89,7 @@ impl Handover {
         bench.worker().confirm(decisions).unwrap();
         bench.put("1", "", &["North"]);
         Self {
-            directories: bench.worker().directories(),
+            directories: bench.worker().books.listing.directories.clone(),
             successor: Successor::Linked,
             inherited: (id, bench.alert(id).send_ms),
             newest: (id, "inherited".into()),
@@ -149,7 +149,15 @@ impl Handover {
 
     fn run(&mut self) {
         if self.successor == Successor::Linked {
-            let known = self.bench.worker().directories().latest().version;
+            let known = self
+                .bench
+                .worker()
+                .books
+                .listing
+                .directories
+                .clone()
+                .latest()
+                .version;
             for next in self.directories.iter().skip(known as usize) {
                 self.bench.worker().hear(Notice::Directory(next.clone()));
             }

@@ -1,6 +1,6 @@
 //! Audience keys show an alert sooner, to exactly its recipients, and merged texts share a template.
 
-use lantern_protocol::{RecordFormat, sizing};
+use lantern_protocol::RecordFormat;
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
@@ -28,7 +28,7 @@ fn with_groups() -> Bench {
     bench.drain();
     // Only now, or a set-up that took longer than a round would have delivered some keys.
     bench.options.key_delay = Some(Duration::ZERO);
-    bench.worker().options.key_delay = bench.options.key_delay;
+    bench.worker().books.options.key_delay = bench.options.key_delay;
     bench
 }
 
@@ -52,7 +52,7 @@ impl Bench {
 
     /// By a version that took effect so many rounds ago.
     pub(super) fn change_settings(&mut self, ago: u64, settings: Settings) {
-        let latest = self.worker().listing.directories.latest().clone();
+        let latest = self.worker().books.listing.directories.latest().clone();
         let mut next = latest.successor(Round(settings.round_at(now_ms()).0 - ago));
         next.settings = settings;
         self.local.directory = next.sign(&self.local.federation).unwrap();
@@ -104,7 +104,7 @@ fn everyone_and_a_standing_group_see_an_alert_in_one_round_and_are_saved_by_thei
     let of_notices = bench.status().columns_saved;
     bench.settle_keys();
     assert!(bench.phones.values().all(|it| it.inbox.is_empty()));
-    assert_eq!(bench.worker().outbox.counts.queued, 0);
+    assert_eq!(bench.worker().books.outbox.counts.queued, 0);
     assert!(bench.status().audience_keys.keys_saved >= PEOPLE as u64);
     assert_eq!(bench.status().columns_saved, of_notices);
     let alert = bench.send(to_all("all")).unwrap().alert;
@@ -311,18 +311,21 @@ fn a_merged_text_shares_its_template_and_never_goes_by_a_cohort() {
 
 #[test]
 fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format() {
-    for format in [
-        RecordFormat::Long,
-        RecordFormat::Short,
-        RecordFormat::Bundled,
+    for (format, width) in [
+        (RecordFormat::Long, 402),
+        (RecordFormat::Short, 224),
+        (RecordFormat::Bundled, 204),
     ] {
         let mut bench = Bench::new(3);
         let current = bench.local.directory.settings.clone();
-        let (mut old, width) = (current.clone(), sizing::column_bytes(format));
+        let mut old = current.clone();
         old.set_columns(format, width);
         bench.change_settings(1, old);
-        bench.send(to_all("held")).unwrap();
+        assert_eq!(bench.preview(to_all("held")).unwrap().estimated_ms, None);
+        let id = bench.sent(to_all("held"));
+        bench.restart();
         bench.work();
+        assert_eq!(bench.alert(id).state, State::Queued);
         let (worker, turn) = (bench.worker(), (lantern_protocol::Shard(0), Round(1)));
         assert!(
             !worker.wants_signers()
@@ -334,36 +337,15 @@ fn alerts_wait_and_only_cover_is_offered_while_the_federation_has_an_old_format(
         );
         let problem = &bench.status().problems[0];
         assert_eq!(problem.kind, Concern::OldFormat);
-        assert!(problem.text.contains("lantern fed upgrade"));
+        assert!(
+            problem
+                .text
+                .contains("`lantern fed upgrade` with release 0.7.0")
+        );
         bench.change_settings(0, current);
         bench.drain();
         assert_eq!(bench.phones_with("held"), 3);
     }
-}
-
-#[test]
-fn alerts_wait_while_the_federation_has_a_committee_and_the_status_says_for_what() {
-    let mut bench = Bench::new(3);
-    let rota = bench.local.directory.settings.clone();
-    let selection = Some(lantern_protocol::Selection::Committee);
-    bench.change_settings(
-        1,
-        Settings {
-            selection,
-            ..rota.clone()
-        },
-    );
-    assert_eq!(bench.preview(to_all("held")).unwrap().estimated_ms, None);
-    let id = bench.sent(to_all("held"));
-    bench.restart();
-    assert!(bench.offer(|_| true).concat().is_empty());
-    assert_eq!(bench.alert(id).state, State::Queued);
-    let problem = &bench.status().problems[0];
-    assert_eq!(problem.kind, Concern::Committee);
-    assert!(problem.text.contains("`lantern fed set --selection rota`"));
-    bench.change_settings(0, rota);
-    bench.drain();
-    assert_eq!(bench.phones_with("held"), 3);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use super::restore::{restore, successor};
 use super::steps::*;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertDecision, AlertId, Decisions};
 use Device::{New, Old};
 
@@ -43,12 +43,16 @@ impl Story {
 
     fn of((mut bench, device, alert): (Bench, Identity, AlertId)) -> Self {
         let worker = bench.worker();
-        let (_, mut old) = worker.outbox.find(&worker.store, alert).unwrap();
+        let (_, mut old) = worker
+            .books
+            .outbox
+            .find(&worker.books.store, alert)
+            .unwrap();
         old.start(old.send_ms + backups::DAY_MS);
         Self {
             old_text: old.content_of(0),
-            signed: bench.worker().directories(),
-            published: bench.worker().directories(),
+            signed: bench.worker().books.listing.directories.clone(),
+            published: bench.worker().books.listing.directories.clone(),
             bench,
             device,
             alert,
@@ -99,13 +103,20 @@ impl Story {
         SKIPPED_MS.set(minute * MINUTE_MS);
         let bench = &mut self.bench;
         bench.restart();
-        let known = bench.worker().directories().latest().version;
+        let known = bench
+            .worker()
+            .books
+            .listing
+            .directories
+            .clone()
+            .latest()
+            .version;
         for next in self.published.iter().skip(known as usize) {
             bench.worker().hear(Notice::Directory(next.clone()));
         }
-        let now_ms = bench.worker().clock.wall_ms();
+        let now_ms = bench.worker().books.clock.wall_ms();
         let in_force = self.published.at_time(now_ms).clone();
-        let is_listed = (in_force.organizer_with_key(&bench.worker().listing.key)).is_some();
+        let is_listed = (in_force.organizer_with_key(&bench.worker().books.listing.key)).is_some();
         (bench.round, bench.local.directory) = (in_force.settings.round_at(now_ms), in_force);
         bench.work();
         if is_listed {
@@ -210,7 +221,7 @@ fn a_device_that_has_its_place_back_tells_phones_once_as_after_a_restore() {
     it.sign(&[Old], 30).publish().run_at(40);
     it.review(AlertDecision::Send).run_at(41).bench.drain();
     it.run_at(50).bench.drain();
-    let device = it.bench.worker().listing.device.verifying_key();
+    let device = it.bench.worker().books.listing.device.verifying_key();
     let phone = &it.bench.phones["ana"];
     let told = phone.notices.last().unwrap().standing.unwrap();
     let minute = told.serial.restored_ms.saturating_sub(it.bench.enrolled_ms) / MINUTE_MS;

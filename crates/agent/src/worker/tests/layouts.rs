@@ -146,7 +146,7 @@ fn a_change_to_another_organizers_channels_starts_nothing_again() {
 fn a_correction_reaches_all_whom_a_cohort_of_the_old_layout_showed_the_alert() {
     for [before, after] in &CHANGES[..5] {
         let mut bench = Bench::arranged(*before);
-        bench.worker().options.key_delay = Some(Duration::ZERO);
+        bench.worker().books.options.key_delay = Some(Duration::ZERO);
         bench.settle_keys();
         let wrong = bench.sent(to_all("wrong"));
         let offered = bench.offer_in([1, 0], |_| true);
@@ -173,16 +173,16 @@ fn cohorts_that_are_split_are_made_anew_and_the_others_go_on_serving() {
     for ([before, after], restarts) in CHANGES[..5].iter().flat_map(|it| [(it, false), (it, true)])
     {
         let mut bench = Bench::arranged(*before);
-        bench.worker().options.key_delay = Some(Duration::ZERO);
+        bench.worker().books.options.key_delay = Some(Duration::ZERO);
         bench.settle_keys();
-        bench.worker().options.key_delay = None;
+        bench.worker().books.options.key_delay = None;
         let cohorts = bench.status().audience_keys.cohorts;
         let next = bench.sign_version(|it| lay_out(it, *after));
         let worker = bench.worker();
         worker.hear(Notice::Directory(next));
         if restarts {
             // The store still has the old layout's cohorts.
-            worker.listing.save(&worker.store).unwrap();
+            worker.books.listing.save(&worker.books.store).unwrap();
             bench.restart();
         }
         bench.round(|_| true);
@@ -190,7 +190,7 @@ fn cohorts_that_are_split_are_made_anew_and_the_others_go_on_serving() {
         assert_eq!(bench.status().audience_keys.cohorts < cohorts, is_split);
         assert_eq!(bench.shown_at_once(to_all("first")) < PEOPLE, is_split);
         assert_eq!(bench.phones_with("first"), PEOPLE);
-        bench.worker().options.key_delay = Some(Duration::ZERO);
+        bench.worker().books.options.key_delay = Some(Duration::ZERO);
         bench.settle_keys();
         assert_eq!(bench.shown_at_once(to_all("second")), PEOPLE);
     }
@@ -212,7 +212,7 @@ fn a_queued_alerts_wait_follows_the_new_layout() {
 #[test]
 fn a_repair_at_the_light_pace_has_void_alerts_and_keys_sent_again_in_each_channel() {
     let mut bench = Bench::arranged(Some(3));
-    bench.worker().options.key_delay = Some(Duration::ZERO);
+    bench.worker().books.options.key_delay = Some(Duration::ZERO);
     bench.settle_keys();
     bench.sent(to_all("Meeting"));
     bench.drain();
@@ -271,7 +271,7 @@ fn an_organizer_whom_the_layout_lacks_waits_and_is_told_until_when() {
     );
 
     clock::SKIPPED_MS.set(start_ms - now_ms());
-    bench.local.directory = bench.worker().listing.directories.latest().clone();
+    bench.local.directory = bench.worker().books.listing.directories.latest().clone();
     bench.round = bench.local.directory.activation;
     bench.drain();
     assert_eq!(bench.phones_with("Meeting"), PEOPLE);

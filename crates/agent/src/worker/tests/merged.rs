@@ -1,13 +1,14 @@
 //! A merged text is the one that the organizer confirmed, unless she has said otherwise.
 
-mod editions;
+mod changes;
+mod versions;
 
 use lantern_notification::AlertId;
 use serde_json::json;
 
 use super::steps::*;
 use super::*;
-use crate::{Change, Concern, DepartureKind, Meaning, Person, State};
+use crate::{Change, Concern, Meaning, Person, State};
 
 pub fn merged(draft: Draft) -> Draft {
     Draft {
@@ -39,48 +40,87 @@ fn ballot() -> Draft {
     merged(to_all("use {{Code}}"))
 }
 
-fn kinds<T>(outcome: Result<T, Error>) -> Vec<DepartureKind> {
-    match outcome {
-        Err(Error::Departures(all)) => all.iter().map(|it| it.kind).collect(),
-        outcome => outcome.map(|_| Vec::new()).unwrap(),
+fn one(id: usize, code: &str) -> Vec<Change> {
+    vec![Change::Put(having(id, "Code", code))]
+}
+
+impl Bench {
+    /// With no answers.
+    fn list(&mut self, changes: Vec<Change>) {
+        self.import(changes, json!([])).unwrap();
+    }
+
+    /// For an alert that may have held texts, and so never drains.
+    fn run(&mut self, alert: AlertId) {
+        self.skip_to(alert);
+        (0..10).for_each(|_| self.round(|_| true));
+    }
+
+    fn release(&mut self, alert: AlertId, ids: &[&str]) {
+        self.try_release(alert, ids, None).unwrap();
+    }
+
+    fn count_held(&mut self, alert: AlertId) -> u64 {
+        self.alert(alert).held.map_or(0, |it| it.count)
+    }
+
+    fn count_rows(&mut self) -> [usize; 2] {
+        let tables = [Table::Snapshots, Table::SnapshotBlocks];
+        tables.map(|it| self.worker().books.store.sealed_rows(it).len())
+    }
+
+    /// Whether any block has this value.
+    fn stores(&mut self, value: &str) -> bool {
+        let rows = self.worker().books.store.plain_rows(Table::SnapshotBlocks);
+        rows.iter()
+            .any(|it| String::from_utf8_lossy(it).contains(value))
     }
 }
 
 #[test]
-fn a_change_to_a_value_of_an_unsent_text_is_a_question_and_her_answer_outlasts_a_crash() {
+fn an_unsent_text_keeps_its_values_through_any_change_and_a_crash() {
     for wait_ms in [0, SOON_MS] {
-        for (answer, text) in [("keep", "use rent1"), ("take_new", "use board1")] {
-            let mut bench = with_codes();
-            let alert = bench.sent(later(ballot(), wait_ms));
-            bench.work();
-            for other in [json!([]), json!([{"left": true}])] {
-                let outcome = bench.import(codes("Code", "board"), other);
-                assert_eq!(kinds(outcome), [DepartureKind::Merged]);
-            }
-            let alone = bench.worker().upsert(vec![having(1, "Code", "")]);
-            assert_eq!(kinds(alone), [DepartureKind::Merged]);
-            let answers = json!([{"field": "code", answer: true}]);
-            bench.import(codes("Code", "board"), answers).unwrap();
-            bench.restart();
-            bench.drain_after(alert);
-            assert_eq!(bench.texts("1"), [text]);
-        }
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), wait_ms));
+        bench.list(codes("Code", "board"));
+        bench.worker().upsert(vec![having(2, "Code", "")]).unwrap();
+        bench.restart();
+        bench.drain_after(alert);
+        assert_eq!(
+            ["1", "2"].map(|it| bench.texts(it)),
+            [["use rent1"], ["use rent2"]]
+        );
     }
 }
 
 #[test]
-fn mending_the_second_ballots_code_leaves_the_first_as_it_was_kept() {
-    let mut bench = with_codes();
-    bench.sent(ballot());
+fn each_of_many_people_gets_her_own_values_whoever_has_been_removed() {
+    let mut bench = Bench::new(3);
+    let others = (3..2_600).map(|id| having(id, "Code", &"x".repeat(id % 7)));
+    bench.worker().upsert(others.collect()).unwrap();
+    let some = [255, 256, 257, 2_001, 2_599];
+    for id in [0, 1, 2].into_iter().chain(some) {
+        bench.list(one(id, &format!("rént{id}")));
+    }
+    let labels = some.map(|it| it.to_string());
+    labels.iter().for_each(|id| drop(bench.enrol(id, id)));
+    let mut submission = Submission::from(later(merged(to_all("{{id}}: {{Code}}")), SOON_MS));
+    bench.worker().books.checker().try_ahead(&mut submission);
+    bench.worker().remove(vec!["1".into()]).unwrap();
+    bench.worker().books.checker().try_ahead(&mut submission);
+    assert!(submission.is_ready());
+    let alert = bench.worker().accept(vec![submission]).remove(0).unwrap();
     bench
-        .import(codes("Code", "bored"), json!([{"keep": true}]))
+        .worker()
+        .remove(vec!["254".into(), "2000".into()])
         .unwrap();
-    bench.sent(ballot());
-    bench
-        .import(codes("Code", "board"), json!([{"take_new": true}]))
-        .unwrap();
-    bench.drain();
-    assert_eq!(bench.texts("2"), ["use rent2", "use board2"]);
+    assert!(bench.stores("rént0") && !bench.stores("rént1"));
+    assert_eq!(bench.count_rows(), [1, 11]);
+    bench.list(some.iter().flat_map(|it| one(*it, "board")).collect());
+    bench.drain_after(alert.alert);
+    for id in labels {
+        assert_eq!(bench.texts(&id), [format!("{id}: rént{id}")]);
+    }
 }
 
 fn in_north(person: Person) -> Change {
@@ -100,9 +140,7 @@ fn after_next_ballots_list(earlier: Vec<Change>, before_list: fn(&mut Bench)) ->
     before_list(&mut bench);
     let alert = bench.sent(later(merged(to_group("North", "use {{code}}")), SOON_MS));
     let next = (0..2).map(|id| in_north(having(id, "Code", &format!("board{id}"))));
-    bench
-        .import(next.collect(), json!([{"keep": true}]))
-        .unwrap();
+    bench.list(next.collect());
     (bench, alert)
 }
 
@@ -111,58 +149,162 @@ fn whoever_the_next_list_moves_into_the_audience_keeps_her_value_or_her_blank() 
     let had_code = vec![Change::Put(having(1, "Code", "rent1"))];
     for (earlier, texts) in [(had_code, &["use rent1"][..]), (Vec::new(), &[])] {
         let (mut bench, alert) = after_next_ballots_list(earlier, |_| {});
-        bench.skip_to(alert);
-        (0..10).for_each(|_| bench.round(|_| true));
+        bench.run(alert);
         assert_eq!(bench.texts("0"), ["use rent0"]);
         assert_eq!(bench.texts("1"), texts);
         let mended = vec![in_north(having(1, "Code", "rent1"))];
-        bench.import(mended, json!([{"take_new": true}])).unwrap();
+        bench.list(mended);
+        texts.is_empty().then(|| bench.release(alert, &[]));
         bench.drain();
         assert_eq!(bench.texts("1"), ["use rent1"]);
     }
 }
 
 #[test]
-fn a_kept_value_stands_for_its_field_however_that_is_spelt() {
-    let (mut bench, alert) = after_next_ballots_list(Vec::new(), |_| {});
-    let worker = bench.worker();
-    let number = worker.store.alert_number(alert.0).unwrap();
-    let view = crate::outbox::kept::View::load(&worker.store, number.unwrap(), number).unwrap();
-    let details = view.details((&worker.store, &worker.roles()), 0);
-    assert_eq!(details.unwrap().unwrap().fields["Code"], "rent0");
+fn someone_new_is_held_until_she_is_released_and_then_keeps_what_she_was_given() {
+    for has_started in [false, true] {
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), SOON_MS));
+        bench.list([one(7, "board7"), codes("Code", "board")].concat());
+        bench.enrol("7", "new");
+        has_started.then(|| bench.run(alert));
+        let held = bench.alert(alert).held.unwrap();
+        assert!(held.count == 1 && held.first[0].reason.contains("board7"));
+        assert!(bench.warning(Concern::Held).is_some());
+        bench.list(one(7, "rent7"));
+        has_started.then(|| bench.run(alert));
+        assert!(bench.texts("new").is_empty());
+        bench.release(alert, &[]);
+        assert_eq!(
+            (bench.count_held(alert), bench.warning(Concern::Held)),
+            (0, None)
+        );
+        bench.list(one(7, "third7"));
+        (!has_started).then(|| bench.restart());
+        bench.drain_after(alert);
+        assert_eq!(
+            ["0", "new"].map(|it| bench.texts(it)),
+            [["use rent0"], ["use rent7"]]
+        );
+        assert!(matches!(
+            bench.try_release(alert, &[], None),
+            Err(Error::Conflict(_))
+        ));
+    }
 }
 
 #[test]
-fn someone_new_in_the_next_list_does_not_get_its_value_in_the_earlier_alert() {
-    let remove = |it: &mut Bench| it.worker().remove(vec!["1".into()]).unwrap();
-    let (mut bench, alert) = after_next_ballots_list(Vec::new(), remove);
-    bench.enrol("1", "new");
-    bench.skip_to(alert);
-    (0..10).for_each(|_| bench.round(|_| true));
-    assert!(bench.texts("new").is_empty());
-}
-
-#[test]
-fn a_correction_does_not_take_unasked_the_values_that_its_original_was_kept_from() {
-    let (mut bench, alert) =
-        after_next_ballots_list(vec![in_north(having(1, "Code", "rent1"))], |_| {});
+fn a_release_fills_only_what_is_missing_unless_it_names_her() {
+    let mut bench = Bench::new(1);
+    let tenant = |id, code: &str, flat: &str| {
+        let mut person = having(id, "Code", code);
+        person.fields.insert("Flat".into(), flat.into());
+        Change::Put(person)
+    };
+    bench.list(vec![tenant(0, "rent0", "1A"), tenant(7, "rent7", "")]);
+    let alert = bench.sent(later(merged(to_all("{{Code}} {{Flat}}")), SOON_MS));
+    bench.enrol("7", "new");
+    bench.release(alert, &[]);
+    assert_eq!(bench.count_held(alert), 1);
+    bench.list(vec![tenant(0, "mended", "1A"), tenant(7, "board7", "3C")]);
+    bench.release(alert, &[]);
+    bench.release(alert, &["0"]);
     bench.drain_after(alert);
-    _ = bench.send(merged(correction(alert, "by Friday, use {{Code}}")));
-    bench.drain();
-    assert_eq!(bench.phones_with("by Friday, use board0"), 0);
+    assert_eq!(
+        ["0", "new"].map(|it| bench.texts(it)),
+        [["mended 1A"], ["rent7 3C"]]
+    );
 }
 
 #[test]
-fn an_alert_that_starts_while_a_list_is_staged_is_asked_about_too() {
+fn a_release_is_refused_once_what_she_was_shown_has_changed() {
+    for has_started in [false, true] {
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), SOON_MS));
+        bench.list(one(7, "rent7"));
+        bench.enrol("7", "new");
+        has_started.then(|| bench.run(alert));
+        let seen = bench.alert(alert).release_plan.unwrap();
+        bench.list(one(7, "board7"));
+        has_started.then(|| bench.run(alert));
+        let outcome = bench.try_release(alert, &[], Some(&seen));
+        assert!(matches!(outcome, Err(Error::Conflict(_))));
+        bench.list(one(7, "rent7"));
+        has_started.then(|| bench.run(alert));
+        let seen = bench.alert(alert).release_plan.unwrap();
+        bench.try_release(alert, &[], Some(&seen)).unwrap();
+        bench.drain_after(alert);
+        assert_eq!(bench.texts("new"), ["use rent7"]);
+    }
+}
+
+#[test]
+fn a_release_gives_nothing_to_someone_whom_she_was_not_shown() {
     let mut bench = with_codes();
-    let worker = bench.worker();
-    worker.stage_import(codes("Code", "board"), 0).unwrap();
-    worker.answer_import(&[]).unwrap();
-    while !worker.vet_import().unwrap() {}
-    bench.sent(ballot());
+    let alert = bench.sent(later(ballot(), SOON_MS));
+    bench.list([one(7, "rent7"), one(8, "board8"), one(9, "board9")].concat());
+    bench.enrol("7", "seventh");
+    bench.release(alert, &[]);
+    bench.enrol("8", "eighth");
+    assert_eq!(bench.count_held(alert), 1);
+    let seen = bench.alert(alert).release_plan.unwrap();
+    bench.enrol("9", "ninth");
+    assert!(bench.try_release(alert, &[], Some(&seen)).is_err());
+    assert_eq!(bench.count_held(alert), 2);
+}
+
+#[test]
+fn she_is_shown_every_value_that_a_release_would_fill_in() {
+    let mut bench = Bench::new(1);
+    let tenant = |id, code: &str, flat: &str| {
+        let mut person = having(id, "Code", code);
+        person.fields.insert("Flat".into(), flat.into());
+        vec![Change::Put(person)]
+    };
+    bench.list(tenant(0, "rent0", "1A"));
+    let alert = bench.sent(later(merged(to_all("{{Code}} {{Flat}}")), SOON_MS));
+    bench.list(tenant(7, "rent7", "3C"));
+    bench.enrol("7", "new");
+    let reason = bench.alert(alert).held.unwrap().first.remove(0).reason;
+    assert!(reason.contains("rent7") && reason.contains("3C"));
+}
+
+#[test]
+fn a_newcomer_has_her_name() {
+    let mut bench = Bench::new(1);
+    bench.put("0", "Ana", &[]);
+    let alert = bench.sent(later(merged(to_all("Dear {{name}}")), SOON_MS));
+    bench.put("0", "Anna", &[]);
+    bench.put("7", "Bo", &[]);
+    bench.enrol("7", "new");
+    bench.drain_after(alert);
+    let texts = ["0", "new"].map(|it| bench.texts(it));
+    assert_eq!(texts, [["Dear Ana"], ["Dear Bo"]]);
+}
+
+#[test]
+fn removing_her_or_giving_her_id_to_someone_new_erases_her_values() {
+    let mut bench = with_codes();
+    let alert = bench.sent(later(ballot(), SOON_MS));
+    bench.worker().remove(vec!["0".into()]).unwrap();
+    bench.list(
+        [
+            one(0, "board0"),
+            vec![Change::Replace(having(1, "Code", "board1"))],
+        ]
+        .concat(),
+    );
     assert_eq!(
-        kinds(bench.worker().commit_import()),
-        [DepartureKind::Merged]
+        ["rent0", "rent1", "rent2"].map(|it| bench.stores(it)),
+        [false, false, true]
+    );
+    bench.enrol("0", "new 0");
+    bench.enrol("1", "new 1");
+    bench.run(alert);
+    assert!(bench.texts("new 0").is_empty() && bench.texts("new 1").is_empty());
+    assert_eq!(
+        (bench.count_held(alert), bench.texts("2")),
+        (2, vec!["use rent2"])
     );
 }
 
@@ -173,122 +315,75 @@ fn a_repair_sends_a_saved_text_again_as_it_was() {
         bench.sent(ballot());
         bench.drain();
         restarts.then(|| bench.stop_and_start());
-        bench.import(codes("Code", "board"), json!([])).unwrap();
+        let answers = json!([{"take_new": true}]);
+        bench.import(codes("Code", "board"), answers).unwrap();
+        let renaming = json!([{"field": "Code", "renamed_to": "Key"}]);
+        bench.import(Vec::new(), renaming).unwrap();
         bench.void_all_pages();
+        bench.list(codes("Key", "third"));
         bench.drain();
         assert_eq!(bench.texts("0"), ["use rent0"; 2]);
     }
 }
 
 #[test]
-fn kept_values_are_erased_with_their_person_and_with_their_alert() {
-    let mut bench = with_codes();
-    let alert = bench.sent(ballot());
-    bench.drain();
-    bench.import(codes("Code", "board"), json!([])).unwrap();
-    let rows = |it: &mut Bench| it.worker().store.sealed_rows(Table::KeptValues).len();
-    assert_eq!(rows(&mut bench), 3);
-    bench.worker().remove(vec!["0".into()]).unwrap();
-    assert_eq!(rows(&mut bench), 2);
-    bench.worker().erase(&[alert]).unwrap();
-    bench.import(codes("Code", "third"), json!([])).unwrap();
-    assert_eq!(rows(&mut bench), 0);
-}
-
-#[test]
 fn names_groups_and_what_headings_stand_for_are_kept_too() {
     let mut bench = Bench::new(1);
     bench.put("0", "Ana", &["North"]);
-    let mut roles = bench.worker().roles();
+    let mut roles = bench.worker().books.roster.roles.clone();
     roles.set(
         "Block",
         Some(Meaning::Groups(["north".into()].into())),
         false,
     );
-    bench.import(vec![Change::Roles(roles)], json!([])).unwrap();
+    bench.list(vec![Change::Roles(roles)]);
     bench.sent(merged(to_all("{{name}} {{id}} {{groups}} {{Block}}")));
     let person = Person {
         name: "Anna".into(),
         ..Person::with_id("7".into())
     };
     let from = "0".into();
-    for change in [
-        Change::Roles(Default::default()),
-        Change::Move { from, person },
-    ] {
-        assert!(!kinds(bench.import(vec![change.clone()], json!([]))).is_empty());
-        bench.import(vec![change], json!([{"keep": true}])).unwrap();
-    }
+    bench.list(vec![Change::Roles(Default::default())]);
+    bench.list(vec![Change::Move { from, person }]);
     bench.restart();
     bench.drain();
     assert_eq!(bench.texts("0"), ["Ana 0 North North"]);
 }
 
 #[test]
-fn a_scheduled_alert_follows_its_merged_fields_new_name_and_still_keeps_what_it_kept() {
-    let mut bench = with_codes();
-    let alert = bench.sent(later(ballot(), SOON_MS));
-    bench
-        .import(codes("Code", "board"), json!([{"keep": true}]))
-        .unwrap();
-    let second = bench.sent(later(ballot(), 2 * SOON_MS));
-    let Err(Error::Departures(asked)) = bench.import(codes("Key", "board"), json!([])) else {
-        panic!("the field was taken away unasked");
-    };
-    assert_eq!(asked[0].candidates, ["Key"]);
-    let renaming = json!([{"field": "Code", "renamed_to": "Key"}]);
-    bench.import(codes("Key", "board"), renaming).unwrap();
-    assert!(bench.alert(alert).missing.is_empty());
-    bench.drain_after(second);
-    bench.sent(ballot());
-    bench.drain();
-    assert_eq!(bench.texts("0"), ["use rent0", "use board0", "use board0"]);
-}
-
-#[test]
-fn a_scheduled_alert_warns_of_a_recipient_who_has_no_value_and_goes_once_she_has() {
-    let mut bench = with_codes();
-    let alert = bench.sent(later(ballot(), SOON_MS));
-    let blank = |id| vec![Change::Put(having(id, "Code", ""))];
-    bench.import(blank(0), json!([{"keep": true}])).unwrap();
-    assert_eq!(bench.warning(Concern::NoRecipients), None);
-    bench.import(blank(1), json!([{"take_new": true}])).unwrap();
-    assert_eq!(bench.alert(alert).missing, ["the field \"Code\""]);
-    assert!(bench.warning(Concern::NoRecipients).is_some());
-    bench.skip_to(alert);
-    (0..5).for_each(|_| bench.round(|_| true));
-    bench
-        .worker()
-        .upsert(vec![having(1, "Code", "late")])
-        .unwrap();
-    bench.drain();
-    assert_eq!(
-        ["0", "1"].map(|it| bench.texts(it)),
-        [["use rent0"], ["use late"]]
-    );
-}
-
-#[test]
-fn a_list_with_a_new_column_and_none_for_a_scheduled_alerts_field_is_a_question() {
-    let mut bench = with_codes();
-    bench.sent(later(ballot(), SOON_MS));
-    let mut asked = |headings: &[&str], answers| {
-        let answers: Vec<_> = serde_json::from_value(answers).unwrap();
-        let mut regrouping = bench.worker().regrouping(&answers).unwrap();
-        regrouping.set_headings(&Vec::from_iter(headings.iter().map(|it| it.to_string())));
-        let mut after = having(0, "Code", "rent0");
-        after.fields.insert("Key".into(), "board0".into());
-        regrouping
-            .follow(&having(0, "Code", "rent0"), &mut after)
+fn a_damaged_snapshot_holds_its_texts_and_never_gives_another_alerts_values() {
+    for table in [Table::Snapshots, Table::SnapshotBlocks] {
+        let mut bench = with_codes();
+        let alert = bench.sent(later(ballot(), SOON_MS));
+        let number = bench
+            .worker()
+            .books
+            .store
+            .alert_number(alert.0)
+            .unwrap()
             .unwrap();
-        kinds(bench.worker().check_regrouping(regrouping))
-    };
-    assert_eq!(asked(&["Key"], json!([])), [DepartureKind::Unlisted]);
-    assert_eq!(
-        asked(&["Key"], json!([{"field": "Code", "keep": true}])),
-        []
-    );
-    assert_eq!(asked(&["code", "Key"], json!([])), []);
+        let row = if matches!(table, Table::Snapshots) {
+            number
+        } else {
+            0
+        };
+        for mask in [0x0f, 0xf0, 0x3c] {
+            bench.worker().books.store.spoil(table, row, mask);
+        }
+        bench.worker().erase_damaged().unwrap();
+        assert!(!bench.stores("rent"));
+        bench.list(codes("Code", "board"));
+        bench.sent(merged(to_all("then {{Code}}")));
+        bench.run(alert);
+        assert_eq!(
+            (bench.count_held(alert), bench.texts("0")),
+            (3, vec!["then board0"])
+        );
+        bench.list(codes("Code", "rent"));
+        bench.release(alert, &[]);
+        bench.drain();
+        assert_eq!(bench.texts("0"), ["then board0", "use rent0"]);
+    }
 }
 
 #[test]
@@ -302,7 +397,7 @@ fn a_confirmed_draft_is_refused_if_a_value_has_changed_even_since_it_was_tried_a
         };
         let mut submission = Submission::from(draft.clone());
         while is_tried && !submission.is_ready() {
-            bench.worker().try_ahead(&mut submission);
+            bench.worker().books.checker().try_ahead(&mut submission);
         }
         bench
             .worker()

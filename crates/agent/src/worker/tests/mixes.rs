@@ -305,7 +305,7 @@ fn texts_that_an_earlier_release_took_for_two_spellings_keep_their_readers() {
         });
     }
     let draft = translated(to_all("others"), &[("01A", "a"), ("1A", "b"), ("1 A", "c")]);
-    let (checker, people) = (bench.worker().checker(), (0..4).collect());
+    let (checker, people) = (bench.worker().books.checker(), (0..4).collect());
     let readers = checker.readers(draft.texts.as_ref(), &people).unwrap();
     assert_eq!([0, 1, 2, 3].map(|it| readers.text_of(it)), [0, 1, 2, 3]);
 }
@@ -331,10 +331,13 @@ fn someone_who_is_named_beside_a_group_and_loses_her_phone_counts_as_dropped() {
         3_600_000,
     ));
     bench.worker().cut_off(strings(&["1", "2"]), None).unwrap();
-    crate::worker::clock::SKIPPED_MS.set(3_600_000);
+    crate::books::clock::SKIPPED_MS.set(3_600_000);
     let worker = bench.worker();
-    worker.clock.read();
-    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.books.clock.read();
+    worker
+        .books
+        .clock
+        .handle_receipt(worker.books.clock.wall_ms());
     worker.meet_deadlines().unwrap();
     let status = bench.alert(alert);
     assert_eq!(

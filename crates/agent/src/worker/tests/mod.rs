@@ -1,6 +1,7 @@
 //! The worker against a cluster played by the test, with real phone code reading what it publishes.
 
 mod audience;
+mod calls;
 mod channels;
 mod clocks;
 mod corrections;
@@ -10,6 +11,7 @@ mod eras;
 mod expiries;
 mod express;
 mod faults;
+mod following;
 mod handover;
 mod keys;
 mod late_versions;
@@ -18,6 +20,7 @@ mod life;
 mod merged;
 mod mixes;
 mod outbox;
+mod passing;
 mod phones;
 mod places;
 mod posted;
@@ -30,18 +33,23 @@ mod slices;
 mod standings;
 mod steps;
 mod turns;
+mod unreached;
 mod unseen;
 mod upkeep;
 mod waits;
 mod whole;
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use lantern_local_federation::founding::{self, Local};
 use lantern_notification::{
     Columns, Contact, Content, Invitation, LOOKBACK_PAGES, Layout, MemberKey, Pair, find_codes,
 };
 use lantern_protocol::{Bucket, ChannelKey, PageNumber, Round, Shard, SignedDirectory};
+use lantern_protocol::{Directories, Identity, Settings};
+use lantern_sending::Handoff;
 use lantern_sending::{Arrangement, Outcome, Portion, Published, RealColumn};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -49,12 +57,16 @@ use tempfile::TempDir;
 use tokio::sync::mpsc;
 
 use super::*;
+use crate::books::clock::{self, Clock};
+use crate::books::listing::Listing;
+use crate::duties::backups;
 use crate::outbox::submission::Submission;
-use crate::store::Table;
+use crate::store::{Store, Table, unless_damaged};
 use crate::{
-    Accepted, Agent, Audience, Draft, Enrolment, Event, Lock, PeopleQuery, Preview, ReplyOutcome,
-    Traffic, now_ms,
+    Accepted, Agent, Audience, Draft, Enrolment, Error, Event, Lock, PeopleQuery, Preview,
+    ReplyOutcome, Traffic, now_ms,
 };
+use crate::{Options, device};
 
 const LANES: u16 = 3;
 const BUCKETS: usize = 4;
@@ -183,7 +195,7 @@ impl Bench {
 
     fn worker(&mut self) -> &mut Worker {
         let worker = self.worker.as_mut().unwrap();
-        worker.clock.read();
+        worker.books.clock.read();
         worker
     }
 
@@ -197,20 +209,18 @@ impl Bench {
         let store = Store::open(self.dir.path(), &Lock::key(LOCK))?;
         let (identity, directories) = (device::identity(&store), device::directories(&store));
         let handoff = Arc::new(Handoff::new(&self.local.directory.settings));
-        let worker = Worker::open(
-            store,
-            &identity?,
-            directories?,
-            (handoff, Arc::default()),
-            self.options.clone(),
-        );
-        self.worker.insert(worker?).begin()
+        let listing = Listing::new(&identity?, directories?);
+        let books = Books::open(store, listing, self.options.clone())?;
+        let dispatch = Dispatch::new(&books, handoff, Arc::default())?;
+        let follower = Follower::load(&books.store, &books.listing.directories)?;
+        let worker = Worker::new(books, dispatch, follower);
+        self.worker.insert(worker).begin()
     }
 
     fn pair(&mut self, id: String) -> Enrolment {
         let (key, device) = (
             MemberKey::generate(&mut self.rng),
-            self.worker().listing.device.verifying_key(),
+            self.worker().books.listing.device.verifying_key(),
         );
         let pair = Pair::from_shared_secret(&key.public(), key.public(), &device, self.enrolled_ms);
         self.phones
@@ -222,7 +232,7 @@ impl Bench {
     fn answer(&mut self, label: &str, invitation: &str) -> String {
         let (key, device) = (
             MemberKey::generate(&mut self.rng),
-            self.worker().listing.device.verifying_key(),
+            self.worker().books.listing.device.verifying_key(),
         );
         let invitation: Invitation = invitation.parse().unwrap();
         let (pair, reply) = invitation.accept(&key, &device, &mut self.rng).unwrap();
@@ -284,7 +294,7 @@ impl Bench {
         let mut pages = vec![Vec::new(); BUCKETS];
         for (shard, turn) in settings.all_shards().zip(turns).filter(|it| it.1 > 0) {
             let (offer, handoff) = ((shard, round), self.worker().dispatch.handoff.clone());
-            let (key, directory) = (self.worker().listing.key, self.version(shard).version);
+            let (key, directory) = (self.worker().books.listing.key, self.version(shard).version);
             let portion = match Arrangement::of(self.version(shard), &key) {
                 Arrangement::Whole => Portion::all(Arrangement::Whole, turn),
                 light if light.awaits_layout() => continue,
@@ -329,7 +339,7 @@ impl Bench {
     fn era(&mut self, bucket: Bucket) -> lantern_notification::Era {
         let shard = self.local.directory.settings.shard_of(bucket).unwrap();
         let named = self.version(shard).version;
-        lantern_notification::Era::of(&self.worker().listing.directories, named, shard)
+        lantern_notification::Era::of(&self.worker().books.listing.directories, named, shard)
     }
 
     /// Which of an offer's channels the phone reads in the next page. It works that out by itself.
@@ -381,7 +391,7 @@ impl Bench {
         pages.resize(channels.iter().max().map_or(0, |it| it + 1), Vec::new());
         let pages = Vec::from_iter((0..).zip(pages).map(|(nth, it)| self.page(nth, it)));
         self.pages += 1;
-        let device = self.worker().listing.device.verifying_key();
+        let device = self.worker().books.listing.device.verifying_key();
         for (phone, channel) in self.phones.values_mut().zip(channels) {
             let earlier = &phone.read[phone.read.len().saturating_sub(LOOKBACK_PAGES as _)..];
             let verified = (phone.contact).scan(&phone.key, &device, &pages[channel], earlier);
@@ -412,9 +422,9 @@ impl Bench {
     fn drain(&mut self) {
         for _ in 0..500 {
             self.work();
-            let counts = self.worker().outbox.counts;
+            let counts = self.worker().books.outbox.counts;
             let worker = self.worker();
-            let summary = &worker.roster.summary;
+            let summary = &worker.books.roster.summary;
             let owes_notices = !worker.dispatch.paused
                 && (!summary.untold.is_empty() || summary.serials.is_unmarked());
             if counts.queued + counts.notices == 0 && !owes_notices {

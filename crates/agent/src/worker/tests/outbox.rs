@@ -147,12 +147,12 @@ fn one_key_sends_once_even_across_a_restart() {
         ..to("0", text)
     };
     let both = bench.worker().accept(vec![keyed("hall"), keyed("hall")]);
-    let first = *both[0].as_ref().unwrap();
+    let first = both[0].clone().unwrap();
     assert_eq!(
         *both[1].as_ref().unwrap(),
         Accepted {
             repeat: true,
-            ..first
+            ..first.clone()
         }
     );
     bench.restart();
@@ -171,7 +171,7 @@ fn one_key_sends_once_even_across_a_restart() {
 #[test]
 fn past_its_bound_the_outbox_refuses_all_but_express_alerts_and_drops_nothing() {
     let mut bench = Bench::new(50);
-    bench.worker().options.outbox_bound = 100;
+    bench.worker().books.options.outbox_bound = 100;
     let outcomes = bench.worker().accept(["a", "b", "c"].map(to_all).to_vec());
     assert!(outcomes[0].is_ok() && outcomes[1].is_ok());
     let full = Refusal::OutboxFull {
@@ -334,7 +334,7 @@ fn a_bad_draft_is_an_error_and_spares_its_neighbours() {
 fn a_full_disk_refuses_new_alerts_while_accepted_ones_go_on() {
     let mut bench = Bench::new(20);
     bench.send(to_all("early")).unwrap();
-    bench.worker().store.limit_pages(1);
+    bench.worker().books.store.limit_pages(1);
     let big = vec![to("0", &"x".repeat(MAX_TEXT_BYTES)); 20];
     let outcomes = bench.worker().accept(big.clone());
     assert!(
@@ -347,7 +347,7 @@ fn a_full_disk_refuses_new_alerts_while_accepted_ones_go_on() {
         (bench.phones_with("early"), bench.texts("0").len()),
         (20, 1)
     );
-    bench.worker().store.limit_pages(1_000_000);
+    bench.worker().books.store.limit_pages(1_000_000);
     assert!(bench.worker().accept(big).iter().all(Result::is_ok));
 }
 
@@ -359,7 +359,7 @@ fn the_estimate_is_near_the_time_taken() {
         (
             preview.recipients,
             preview.text_bytes,
-            bench.worker().outbox.counts.queued
+            bench.worker().books.outbox.counts.queued
         ),
         (800, 4, 0)
     );

@@ -25,7 +25,7 @@ fn household() -> Bench {
     let invitation: Invitation = bench.invite("bo", false).parse().unwrap();
     let (key, device) = (
         bench.phones["ana"].key.clone(),
-        bench.worker().listing.device.verifying_key(),
+        bench.worker().books.listing.device.verifying_key(),
     );
     let (pair, reply) = invitation.accept(&key, &device, &mut bench.rng).unwrap();
     let phone = Phone {
@@ -82,6 +82,7 @@ fn a_phone_is_told_when_it_is_enrolled_and_when_it_no_longer_is() {
     assert!(
         bench
             .worker()
+            .books
             .store
             .sealed_rows(Table::FormerPhones)
             .is_empty()
@@ -97,7 +98,7 @@ fn an_alert_waits_behind_few_of_a_great_many_notices() {
     let gone = Vec::from_iter((1..2000).map(|id| id.to_string()));
     bench.worker().remove(gone).unwrap();
     bench.work();
-    assert!((1..=512).contains(&bench.worker().outbox.counts.notices));
+    assert!((1..=512).contains(&bench.worker().books.outbox.counts.notices));
     assert_eq!(bench.status().queued, 0);
 }
 
@@ -208,7 +209,7 @@ fn new_names_do_not_keep_a_merged_alert_from_the_rest_of_their_channel() {
     for id in &channel[..16] {
         bench.round(|_| true);
         renamed.extend(bench.texts(id).is_empty().then_some(id));
-        bench.put(id, "New", &[]);
+        bench.mend_name(id, "New");
     }
     assert!(bench.phones_with(&format!("Old {text}")) > 0);
     bench.drain();
@@ -334,7 +335,14 @@ fn an_import_that_crashes_at_any_step_takes_effect_whole_or_not_at_all() {
         bench.restart();
         bench.work();
         assert_eq!(bench.status().people, if steps > 0 { 3 } else { 0 });
-        assert!(bench.worker().store.sealed_rows(Table::Import).is_empty());
+        assert!(
+            bench
+                .worker()
+                .books
+                .store
+                .sealed_rows(Table::Import)
+                .is_empty()
+        );
     }
 }
 
@@ -342,7 +350,7 @@ fn an_import_that_crashes_at_any_step_takes_effect_whole_or_not_at_all() {
 fn an_import_that_would_pass_the_limit_is_refused_before_it_changes_anything() {
     let mut bench = Bench::new(2);
     bench.worker().remove(ids(&["1"])).unwrap();
-    let room = bench.worker().room();
+    let room = bench.worker().books.roster.room();
     assert_eq!(room as usize, crate::MAX_PEOPLE - 2);
     let put = |id: &str| vec![Change::Put(Person::with_id(id.into()))];
     assert_eq!(bench.worker().stage_import(put("0"), room).unwrap(), room);

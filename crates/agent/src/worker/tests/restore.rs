@@ -176,10 +176,10 @@ fn a_new_passphrase_or_device_shuts_out_the_old_key_and_loses_nothing() {
     bench.worker().remove(vec!["1".into()]).unwrap();
     let alert = bench.sent(keyed("k", to_all("hall")));
     let (old, backup) = (
-        bench.worker().wrapped_key().unwrap(),
+        bench.worker().books.store.wrapped_key().unwrap(),
         bench.backup().unwrap(),
     );
-    let console_key = bench.worker().console_key("");
+    let console_key = bench.worker().books.console_key("");
     let same_device = restored(&backup, None).unwrap();
     assert!(opens_with_key_of(&old, same_device.path()));
     let device = Identity::generate(&mut bench.rng);
@@ -193,7 +193,7 @@ fn a_new_passphrase_or_device_shuts_out_the_old_key_and_loses_nothing() {
     }
     assert!(!opens_with_key_of(&old, bench.dir.path()));
     bench.restart();
-    assert_ne!(bench.worker().console_key(""), console_key);
+    assert_ne!(bench.worker().books.console_key(""), console_key);
     let repeat = bench.send(keyed("k", to_all("hall"))).unwrap();
     assert_eq!((repeat.alert, repeat.repeat), (alert, true));
     bench.put("1", "Bo", &[]);
@@ -214,7 +214,7 @@ fn an_automatic_backup_that_is_overdue_is_a_warning() {
     };
     bench.worker().set_preferences(preferences).unwrap();
     let worker = bench.worker();
-    worker.clock.advance(61_000);
+    worker.books.clock.advance(61_000);
     let status = worker.status(Traffic::new(0, 10_000, now_ms())).unwrap();
     assert!(
         status
@@ -230,6 +230,7 @@ fn list(bench: &mut Bench, device: Option<&Identity>) {
     let mut next = bench.local.directory.successor(activation);
     let mut entry = bench
         .worker()
+        .books
         .listing
         .directories
         .iter()
@@ -415,7 +416,7 @@ fn what_a_successor_cancels_and_is_due_after_the_takeover_has_reached_nobody() {
 
 /// Lists the device from so much later, by the version after the newest.
 fn plan_takeover(bench: &mut Bench, device: &Identity, in_ms: u64) {
-    let latest = bench.worker().listing.directories.latest().clone();
+    let latest = bench.worker().books.listing.directories.latest().clone();
     let mut plan = latest.successor(latest.settings.round_at(now_ms() + in_ms));
     plan.organizers[0].card = device.card();
     bench.publish_directory(plan);
@@ -425,18 +426,18 @@ fn plan_takeover(bench: &mut Bench, device: &Identity, in_ms: u64) {
 fn withdraw_plans(bench: &mut Bench) {
     let (first, plan) = (
         bench.local.directory.clone(),
-        bench.worker().listing.directories.latest().clone(),
+        bench.worker().books.listing.directories.latest().clone(),
     );
     bench.publish_directory(
         plan.successor_with(first.taking_effect(first.settings.round_at(now_ms()))),
     );
-    bench.local.directory = bench.worker().listing.directories.latest().clone();
+    bench.local.directory = bench.worker().books.listing.directories.latest().clone();
 }
 
 fn fall_due(bench: &mut Bench, id: crate::AlertId) {
     std::thread::sleep(Duration::from_millis(5));
     bench.bring_forward(id);
-    bench.worker().clock.handle_receipt(now_ms());
+    bench.worker().books.clock.handle_receipt(now_ms());
     bench.work();
 }
 
@@ -494,7 +495,7 @@ fn a_correction_at_the_instant_of_the_takeover_waits_until_the_doubts_are_settle
     bench.worker().cancel(id).unwrap();
     plan_takeover(&mut bench, &device, 60_000);
     // A step takes drafts before it looks at the directory.
-    crate::worker::clock::SKIPPED_MS.set(61_000);
+    crate::books::clock::SKIPPED_MS.set(61_000);
     let refusal = bench.send(correction(id, "Tuesday"));
     assert!(matches!(refusal, Err(Error::Conflict(_))));
 }
@@ -594,13 +595,16 @@ fn a_restored_ledger_counts_as_spent_until_the_next_window() {
     let cap = f64::from(spending(&mut bench).cap);
     assert_eq!(spending(&mut bench).spent, cap);
     let worker = bench.worker();
-    worker.clock.handle_receipt(now_ms());
+    worker.books.clock.handle_receipt(now_ms());
     worker.step(Vec::new());
     bench.restart();
     assert!(spending(&mut bench).spent == cap && spending(&mut bench).lifetime >= cap);
     let worker = bench.worker();
-    worker.clock.advance(30 * backups::DAY_MS);
-    worker.clock.handle_receipt(worker.clock.wall_ms());
+    worker.books.clock.advance(30 * backups::DAY_MS);
+    worker
+        .books
+        .clock
+        .handle_receipt(worker.books.clock.wall_ms());
     let status = worker.status(Traffic::new(0, 10_000, now_ms())).unwrap();
     assert_eq!(status.budget.unwrap().spent, 0.0);
 }

@@ -5,7 +5,7 @@ use rand::RngExt;
 use super::restore::restored;
 use super::steps::*;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertDecision, AlertId, Decisions, Kind, State};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -29,7 +29,7 @@ fn switch(bench: &mut Bench, other: &mut TempDir) {
 /// The bench plays rounds faster than real time. So the clock catches up, and then two minutes pass with no receipt.
 fn pass_time_offline(bench: &mut Bench) {
     let settings = bench.local.directory.settings.clone();
-    let wall_ms = bench.worker().clock.wall_ms();
+    let wall_ms = bench.worker().books.clock.wall_ms();
     let then_ms = wall_ms.max(settings.round_start_ms(bench.round)) + 120_000;
     SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - wall_ms);
     bench.round = settings.round_at(then_ms);
@@ -37,14 +37,14 @@ fn pass_time_offline(bench: &mut Bench) {
 
 fn pass_time(bench: &mut Bench) {
     pass_time_offline(bench);
-    let clock = &mut bench.worker().clock;
+    let clock = &mut bench.worker().books.clock;
     clock.handle_receipt(clock.wall_ms());
 }
 
 /// The machine's clock is wrong by so much while she writes, and is set right afterwards.
 fn written_by_clock(bench: &mut Bench, ahead_ms: i64, it: Submission) -> Result<AlertId, Error> {
     let worker = bench.worker();
-    worker.clock.misset(ahead_ms);
+    worker.books.clock.misset(ahead_ms);
     Ok(worker.accept(vec![it]).remove(0)?.alert)
 }
 
@@ -339,10 +339,9 @@ fn so_does_each_of_a_whole_thread_that_a_script_hands_in_again() {
     }
 }
 
-/// A limit that the threat model states: her phone hears the same whether the key was used before or not.
 /// A script hands in an alert and its correction for North again after a restore, and Bo has joined North.
 /// Returns what his phone does not mark, which should be the later correction for all.
-fn after_a_repeat_for_a_newcomer(is_in_backup: bool) -> Vec<String> {
+fn after_a_repeat_for_a_newcomer(is_in_backup: bool, is_dated: bool) -> Vec<String> {
     let mut bench = Bench::new(2);
     bench.put("0", "Ana", &["North"]);
     let (earlier, original) = (bench.backup().unwrap(), keyed("first", to_all("first")));
@@ -354,8 +353,10 @@ fn after_a_repeat_for_a_newcomer(is_in_backup: bool) -> Vec<String> {
         earlier
     };
     let mut other = restored(&backup, None).unwrap();
+    pass_time(&mut bench);
     let draft = Draft {
         to: Audience::Group("North".into()),
+        written_ms: is_dated.then(|| bench.worker().books.clock.wall_ms()),
         ..keyed("key", correction(first, "north"))
     };
     let north = bench.sent(draft.clone());
@@ -371,7 +372,10 @@ fn after_a_repeat_for_a_newcomer(is_in_backup: bool) -> Vec<String> {
     bench.put("1", "Bo", &["North"]);
     bench.sent(original);
     bench.drain();
-    assert!(matches!(bench.send(draft), Ok(_) | Err(Error::Conflict(_))));
+    match bench.send(draft) {
+        Err(Error::Conflict(why)) => assert!(!is_dated && why.contains("written_ms")),
+        outcome => assert!(is_dated && outcome.is_ok()),
+    }
     bench.drain();
     assert_eq!(bench.unmarked("0"), ["all"]);
     bench.unmarked("1").into_iter().map(String::from).collect()
@@ -379,24 +383,54 @@ fn after_a_repeat_for_a_newcomer(is_in_backup: bool) -> Vec<String> {
 
 #[test]
 fn nobody_is_told_of_a_correction_that_was_not_for_her_and_a_repeat_does_not_bring_it_to_her() {
-    assert_eq!(after_a_repeat_for_a_newcomer(true), ["all"]);
+    assert_eq!(after_a_repeat_for_a_newcomer(true, false), ["all"]);
+    assert_eq!(after_a_repeat_for_a_newcomer(true, true), ["all"]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: whole-thread-again")]
 fn nor_does_a_repeat_of_a_thread_that_the_backup_knows_nothing_of() {
-    assert_eq!(
-        after_a_repeat_for_a_newcomer(false),
-        ["all"],
-        "open bug: whole-thread-again"
-    );
+    assert_eq!(after_a_repeat_for_a_newcomer(false, false), ["all"]);
+    assert_eq!(after_a_repeat_for_a_newcomer(false, true), ["all"]);
+}
+
+#[test]
+fn a_dated_correction_beats_what_a_restore_forgot_and_is_refused_if_a_later_one_is_known() {
+    let mut bench = Bench::new(1);
+    let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+    let original = keyed("first", to_all("first"));
+    let first = bench.sent(original.clone());
+    pass_time(&mut bench);
+    let earlier_ms = bench.worker().books.clock.wall_ms();
+    bench.sent(correction(first, "forgotten"));
+    bench.drain();
+    switch(&mut bench, &mut other);
+    bench.sent(original);
+    bench.drain();
+    pass_time(&mut bench);
+    let dated = |text, written_ms| Draft {
+        corrects: Some(first),
+        written_ms: Some(written_ms),
+        ..keyed(text, to("0", text))
+    };
+    let now_ms = bench.worker().books.clock.wall_ms();
+    bench.sent(dated("new", now_ms));
+    bench.drain();
+    assert!(matches!(
+        bench.send(dated("old", earlier_ms)),
+        Err(Error::Conflict(_))
+    ));
+    assert!(matches!(
+        bench.send(dated("seconds", now_ms / 1000)),
+        Err(Error::Invalid(_))
+    ));
+    assert_eq!(bench.unmarked("0"), ["new"]);
 }
 
 #[test]
 fn only_keyed_versions_soon_after_an_upgrade_are_untagged() {
     use crate::outbox::revision::{Upgraded, last_byte};
     let mut bench = Bench::new(0);
-    let store = &bench.worker().store;
+    let store = &bench.worker().books.store;
     let byte = |drawn: u64, is_keyed, days: u64| {
         last_byte(store, AlertId(drawn << 16), is_keyed, days * 24 * HOUR_MS).unwrap()
     };
@@ -512,7 +546,7 @@ fn a_slow_clock_dates_no_version_before_the_last_receipt_of_an_earlier_run() {
     pass_time(&mut bench);
     bench.work();
     bench.stop_and_start();
-    let clock = &mut bench.worker().clock;
+    let clock = &mut bench.worker().books.clock;
     let true_ms = clock.wall_ms();
     clock.misset(-86_400_000);
     let present = clock.present();
@@ -552,5 +586,68 @@ fn it_stops_none_that_names_someone_between_phones() {
         bench.worker().cut_off(vec!["1".into()], None).unwrap();
         bench.sent(correction(first, "Wednesday"));
         assert_eq!(bench.alert(second).state, State::Scheduled);
+    }
+}
+
+/// She corrects offline by a clock that is a day slow, the machine restarts, and another copy has corrected too.
+/// Nothing in this store can tell who wrote last.
+#[test]
+fn a_review_asks_whether_a_correction_that_no_receipt_can_date_is_the_last_word() {
+    for is_last_word in [true, false] {
+        let mut bench = Bench::new(1);
+        let first = bench.sent(to_all("first"));
+        bench.drain();
+        let mut other = restored(&bench.backup().unwrap(), None).unwrap();
+        switch(&mut bench, &mut other);
+        pass_time(&mut bench);
+        bench.sent(correction(first, "theirs"));
+        bench.drain();
+        bench.worker().books.store.mark_days_ahead();
+        let stamp = bench.worker().books.store.begin_stamps().unwrap().seal();
+
+        switch(&mut bench, &mut other);
+        pass_time_offline(&mut bench);
+        let draft = correction(first, "hers").into();
+        let hers = written_by_clock(&mut bench, -86_400_000, draft).unwrap();
+        let worker = bench.worker();
+        let number = worker
+            .books
+            .outbox
+            .find(&worker.books.store, hers)
+            .unwrap()
+            .0;
+        let reboot = |it: &mut crate::outbox::Stored| it.revision.move_to_an_earlier_boot();
+        worker
+            .books
+            .outbox
+            .change(&worker.books.store, number, reboot)
+            .unwrap();
+        worker.flush();
+        bench.restart();
+        // A receipt may come before the relays have all had their say.
+        let stamps = bench.worker().books.store.begin_stamps().unwrap();
+        bench.work();
+        pass_time(&mut bench);
+        bench.work();
+        stamps.handle_stamp(&stamp);
+        stamps.handle_all_heard();
+        bench.work();
+        assert_eq!(bench.worker().review().unwrap().unwrap().undated, [hers]);
+
+        let mut decisions = Decisions {
+            other_alerts: Some(AlertDecision::Send),
+            ..Decisions::default()
+        };
+        assert!(bench.worker().confirm(decisions.clone()).is_err());
+        match is_last_word {
+            true => decisions.send.push(hers),
+            false => decisions.cancel.push(hers),
+        }
+        bench.worker().confirm(decisions).unwrap();
+        bench.drain();
+        assert_eq!(
+            bench.unmarked("0"),
+            [if is_last_word { "hers" } else { "theirs" }]
+        );
     }
 }

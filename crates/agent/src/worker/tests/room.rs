@@ -51,17 +51,15 @@ fn with_fields(id: usize, fields: impl IntoIterator<Item = (String, String)>) ->
 pub fn set(bench: &mut Bench, id: usize, fields: &[(&str, &str)]) {
     let fields = fields.iter().map(|it| (it.0.into(), it.1.into()));
     let person = with_fields(id, fields);
-    if bench.worker().upsert(vec![person.clone()]).is_err() {
-        let answers = serde_json::json!([{"take_new": true}]);
-        (bench.import(vec![crate::Change::Put(person.person)], answers)).unwrap();
-    }
+    let answers = serde_json::json!([{"take_new": true}]);
+    (bench.import(vec![crate::Change::Put(person.person)], answers)).unwrap();
 }
 
 pub fn wait_ms(bench: &mut Bench, id: AlertId) -> u64 {
     bench.work();
     let worker = bench.worker();
     let expected_ms = worker.alert(id).unwrap().expected_ms.unwrap();
-    expected_ms.saturating_sub(worker.clock.wall_ms())
+    expected_ms.saturating_sub(worker.books.clock.wall_ms())
 }
 
 pub fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
@@ -71,17 +69,20 @@ pub fn is_saved(bench: &mut Bench, id: AlertId) -> bool {
 /// An outbox with a bound of 100, after twenty tries to schedule an alert for 50 people, each of which then starts.
 fn flooded_by_schedule() -> Bench {
     let mut bench = Bench::new(50);
-    bench.worker().options.outbox_bound = 100;
+    bench.worker().books.options.outbox_bound = 100;
     for _ in 0..20 {
         match bench.send(later(to_all("Reminder"), HOUR_MS)) {
             Ok(accepted) => bench.bring_forward(accepted.alert),
             Err(error) => assert!(matches!(error, Error::Refused(Refusal::OutboxFull { .. }))),
         }
         let worker = bench.worker();
-        worker.clock.handle_receipt(worker.clock.wall_ms());
+        worker
+            .books
+            .clock
+            .handle_receipt(worker.books.clock.wall_ms());
         bench.work();
     }
-    assert!(bench.worker().outbox.counts.queued > 100);
+    assert!(bench.worker().books.outbox.counts.queued > 100);
     bench
 }
 
@@ -101,7 +102,7 @@ fn a_lone_urgent_alert_is_taken_however_many_scheduled_ones_have_started() {
 fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
     for is_edit in [true, false] {
         let mut bench = Bench::new(50);
-        bench.worker().options.outbox_bound = 120;
+        bench.worker().books.options.outbox_bound = 120;
         let wait = |draft| later(draft, HOUR_MS * u64::from(is_edit));
         let ids = [(); 4].map(|()| bench.sent(wait(to("0", "Meeting"))));
         let mut change = |id, draft: Draft| {
@@ -115,7 +116,7 @@ fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
         let taken = ids.map(|id| change(id, to_all("For all")));
         let expected = [true, true, false, false];
         assert_eq!(taken, expected);
-        bench.worker().options.outbox_bound = 1;
+        bench.worker().books.options.outbox_bound = 1;
         let same_size = Submission::edit(ids[3], to("0", "Put right"));
         assert!(!is_edit || bench.worker().accept(vec![same_size])[0].is_ok());
     }
@@ -125,7 +126,7 @@ fn an_edit_or_a_correction_that_widens_an_alert_needs_room() {
 fn an_oversized_template_is_tried_on_nobody() {
     let mut bench = Bench::new(4_100);
     let mut submission = Submission::from(merged(to_all(&"{{id}}".repeat(700))));
-    bench.worker().try_ahead(&mut submission);
+    bench.worker().books.checker().try_ahead(&mut submission);
     assert!(submission.is_ready());
     let outcome = bench.worker().accept(vec![submission]).remove(0);
     assert!(matches!(outcome, Err(Error::Invalid(it)) if it.contains("4096")));
@@ -345,14 +346,14 @@ fn offered_after_a_minute(links_ran: bool) -> usize {
     let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
     let worker = bench.worker();
     let handoff = worker.dispatch.handoff.clone();
-    worker.dispatch.sender.handle_time(worker.clock.now());
+    worker.dispatch.sender.handle_time(worker.books.clock.now());
     for second in 0..=60 {
         if links_ran || second % 60 == 0 {
-            handoff.handle_time(worker.clock.wall_ms());
+            handoff.handle_time(worker.books.clock.wall_ms());
         }
-        worker.clock.advance(1000);
+        worker.books.clock.advance(1000);
     }
-    worker.dispatch.sender.handle_time(worker.clock.now());
+    worker.dispatch.sender.handle_time(worker.books.clock.now());
     let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
     let plans = settings.all_shards().filter_map(take);
     plans.map(|it| it.channels.iter().flatten().count()).sum()
@@ -384,11 +385,14 @@ fn wait_after_an_outage() -> u64 {
     let mut bench = Bench::new(400);
     let id = bench.sent(to_all("Meeting"));
     let worker = bench.worker();
-    worker.clock.advance(8 * HOUR_MS);
-    worker.clock.handle_receipt(worker.clock.wall_ms());
-    worker.dispatch.sender.handle_time(worker.clock.now());
+    worker.books.clock.advance(8 * HOUR_MS);
+    worker
+        .books
+        .clock
+        .handle_receipt(worker.books.clock.wall_ms());
+    worker.dispatch.sender.handle_time(worker.books.clock.now());
     worker.work().unwrap();
-    worker.alert(id).unwrap().expected_ms.unwrap() - worker.clock.wall_ms()
+    worker.alert(id).unwrap().expected_ms.unwrap() - worker.books.clock.wall_ms()
 }
 
 #[test]
@@ -431,14 +435,17 @@ fn a_long_text_arrives_although_the_agent_is_paused_after_each_turn() {
             let receipts = bench.publish(pages);
             bench.receive(receipts);
             let worker = bench.worker();
-            worker.dispatch.sender.handle_time(worker.clock.now());
+            worker.dispatch.sender.handle_time(worker.books.clock.now());
             for second in 0..=60 {
                 if links_ran || second % 60 == 0 {
-                    worker.dispatch.handoff.handle_time(worker.clock.wall_ms());
+                    worker
+                        .dispatch
+                        .handoff
+                        .handle_time(worker.books.clock.wall_ms());
                 }
-                worker.clock.advance(1000);
+                worker.books.clock.advance(1000);
             }
-            worker.dispatch.sender.handle_time(worker.clock.now());
+            worker.dispatch.sender.handle_time(worker.books.clock.now());
         }
         bench.phones_with(&text)
     });

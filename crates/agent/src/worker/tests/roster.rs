@@ -35,7 +35,8 @@ fn importing_again_updates_details_and_keeps_enrolment() {
         Upserted {
             added: 1,
             updated: 2,
-            unchanged: 0
+            unchanged: 0,
+            differing: None
         }
     );
     let second = vec![person("0", "Ana", "south"), person("x", "Xu", "north")];
@@ -44,11 +45,12 @@ fn importing_again_updates_details_and_keeps_enrolment() {
         Upserted {
             added: 0,
             updated: 1,
-            unchanged: 1
+            unchanged: 1,
+            differing: None
         }
     );
     for _ in 0..2 {
-        let groups = bench.worker().groups();
+        let groups = bench.worker().books.roster.groups();
         let groups: Vec<_> = groups
             .iter()
             .map(|it| (it.name.as_str(), it.people, it.enrolled))
@@ -222,7 +224,7 @@ fn certified_time_moves_the_ratchet_and_erases_the_old_rows() {
     bench.enrolled_ms -= 3 * RATCHET_MS;
     let enrolments = (0..1200).map(|id| bench.pair(id.to_string())).collect();
     bench.worker().enrol(enrolments).unwrap();
-    let old_rows = bench.worker().store.sealed_rows(Table::People);
+    let old_rows = bench.worker().books.store.sealed_rows(Table::People);
     let mut expected = bench.phones["1199"].contact.pair().clone();
     let settings = bench.local.directory.settings.clone();
     bench.round = settings.round_at(now_ms() - RATCHET_MS);
@@ -241,7 +243,7 @@ fn certified_time_moves_the_ratchet_and_erases_the_old_rows() {
             .all(|piece| !pieces.contains(piece))
     );
     bench.restart();
-    assert_eq!(pair(&bench.worker().store, 1199).unwrap(), expected);
+    assert_eq!(pair(&bench.worker().books.store, 1199).unwrap(), expected);
 }
 
 #[test]

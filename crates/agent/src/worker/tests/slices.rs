@@ -77,7 +77,7 @@ fn merge_fields_are_tried_in_slices_and_nobody_is_skipped() {
         });
         for _ in 0..2 {
             assert!(!submission.is_ready());
-            bench.worker().try_ahead(&mut submission);
+            bench.worker().books.checker().try_ahead(&mut submission);
         }
         assert!(submission.is_ready());
         submission

@@ -5,7 +5,7 @@ use lantern_notification::{Notice, PersonId, Serial, Standing};
 
 use super::steps::same;
 use super::*;
-use crate::worker::clock::{Clock, SKIPPED_MS};
+use crate::books::clock::{Clock, SKIPPED_MS};
 use crate::{Change, Decisions, Person};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
@@ -16,7 +16,7 @@ impl Bench {
         let invitation: Invitation = self.invite(id, false).parse().unwrap();
         let (key, device) = (
             self.phones[on].key.clone(),
-            self.worker().listing.device.verifying_key(),
+            self.worker().books.listing.device.verifying_key(),
         );
         let (pair, reply) = invitation.accept(&key, &device, &mut self.rng).unwrap();
         let phone = Phone {
@@ -45,12 +45,22 @@ impl Bench {
     fn mark_in(&self, label: &str, nth: usize) -> Option<u64> {
         let (phone, worker) = (&self.phones[label], self.worker.as_ref()?);
         let key = phone.notices.first()?.standing?.mark_key?;
-        key.scan(&worker.listing.device.verifying_key(), &phone.read[nth])
+        key.scan(
+            &worker.books.listing.device.verifying_key(),
+            &phone.read[nth],
+        )
     }
 
     /// The phones that read a mark before any notice of its restore.
     fn forgotten(&self) -> Vec<String> {
-        let device = self.worker.as_ref().unwrap().listing.device.verifying_key();
+        let device = self
+            .worker
+            .as_ref()
+            .unwrap()
+            .books
+            .listing
+            .device
+            .verifying_key();
         let is_forgotten = |(label, phone): &(&String, &Phone)| {
             let (mut contact, mut told_ms) = (Contact::new(phone.contact.pair().clone()), 0);
             phone.read.iter().enumerate().any(|(nth, page)| {
@@ -130,7 +140,13 @@ fn only_a_move_to_another_phone_is_told_as_replaced() {
 fn an_end_ranks_below_her_next_enrolment_however_many_notices_wait_and_however_often_it_is_sent() {
     let mut bench = Bench::new(900);
     bench.drain();
-    bench.worker().roster.summary.untold.insert_range(1..900);
+    bench
+        .worker()
+        .books
+        .roster
+        .summary
+        .untold
+        .insert_range(1..900);
     bench.worker().cut_off(vec!["0".into()], None).unwrap();
     bench.enrol_on("0", "0", "again");
     bench.drain();
@@ -165,7 +181,7 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
         // As high as it could be, if the relays' clocks were ahead too.
         let forgotten = Serial {
             restored_ms: 0,
-            changed_ms: bench.worker().clock.wall_ms(),
+            changed_ms: bench.worker().books.clock.wall_ms(),
         };
         assert!(forgotten.changed_ms > crate::now_ms() + 364 * 86_400_000);
         SKIPPED_MS.set(skipped_ms);
@@ -179,7 +195,7 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
             bench.drain();
             assert!(bench.last_standing("ana").serial > highest);
             highest = bench.last_standing("ana").serial;
-            if !bench.worker().roster.enrolled().is_empty() {
+            if !bench.worker().books.roster.enrolled().is_empty() {
                 bench.worker().cut_off(vec!["ana".into()], None).unwrap();
                 bench.drain();
                 assert_eq!(bench.last_word("ana"), (Removed, ""));
@@ -192,8 +208,8 @@ fn a_change_after_a_restore_outranks_one_that_it_forgot_though_a_clock_was_a_yea
 /// No receipt has come yet. The next reading of the clock is right again.
 fn misset_since_its_start(bench: &mut Bench, ahead_ms: i64) -> &mut Worker {
     let worker = bench.worker();
-    worker.clock = Clock::new();
-    worker.clock.misset(ahead_ms);
+    worker.books.clock = Clock::new();
+    worker.books.clock.misset(ahead_ms);
     worker
 }
 
@@ -280,7 +296,7 @@ fn marks_reach_each_forgotten_phone_and_frighten_no_other_through_losses_and_cra
         bench.go_back_to(&backup);
         bench.worker().confirm(Decisions::default()).unwrap();
         let (mut columns, mut has_crashed) = (0, false);
-        while bench.worker().roster.summary.serials.is_unmarked() {
+        while bench.worker().books.roster.summary.serials.is_unmarked() {
             bench.round(|_| {
                 columns += 1;
                 columns % 5 != 0
@@ -316,7 +332,7 @@ fn the_pages_that_relays_keep_always_have_a_mark_of_the_last_restore() {
         restarts.then(|| bench.restart());
         bench.round.0 += KEPT_ROUNDS * 2 / 3;
         let then_ms = (bench.local.directory.settings).round_start_ms(bench.round);
-        SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - bench.worker().clock.wall_ms());
+        SKIPPED_MS.set(SKIPPED_MS.get() + then_ms - bench.worker().books.clock.wall_ms());
     }
     assert_eq!(times, [times[0]; 4]);
 }
@@ -328,7 +344,7 @@ fn when_a_mark_goes_does_not_show_what_its_channel_holds() {
     bench.go_back_to(&backup);
     bench.worker().confirm(Decisions::default()).unwrap();
     bench.round(|_| true);
-    while bench.worker().outbox.counts.notices > 0 {
+    while bench.worker().books.outbox.counts.notices > 0 {
         let pages = bench.offer(|_| true);
         for receipt in bench.publish(pages) {
             bench.worker().hear(super::Notice::Receipt(receipt));
@@ -344,7 +360,7 @@ fn when_a_mark_goes_does_not_show_what_its_channel_holds() {
             .unwrap();
         bench.worker().sign_bulk(1);
     }
-    assert!(bench.worker().marks_need_work());
+    assert!(bench.worker().with(|it, books| it.marks_need_work(books)));
     bench.round(|_| true);
     assert!(bench.texts("0").is_empty());
     let is_marked = |id: &String| bench.mark_in(id, bench.pages - 1).is_some();

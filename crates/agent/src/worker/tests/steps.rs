@@ -1,14 +1,14 @@
 //! Steps that several tests take.
 
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 use crate::{AlertId, AlertStatus, Person, Renamed, Upsert};
 
 /// Long enough that a test's next few calls come first, on a loaded machine too. No test sleeps that long.
 pub const SOON_MS: u64 = 120_000;
 
 impl Bench {
-    /// She has left any other group, and unsent texts take her new details.
+    /// She has left any other group.
     pub fn put(&mut self, id: &str, name: &str, groups: &[&str]) {
         let person = Person {
             name: name.into(),
@@ -17,12 +17,23 @@ impl Bench {
         };
         match self.worker().upsert(vec![same(person.clone())]) {
             Err(Error::Departures(_)) => {
-                let left = serde_json::json!([{"left": true, "take_new": true}]);
+                let left = serde_json::json!([{"left": true}]);
                 self.import(vec![crate::Change::Put(person)], left)
             }
             outcome => outcome.map(drop),
         }
         .unwrap();
+    }
+
+    /// Unsent texts take her new name.
+    pub fn mend_name(&mut self, id: &str, name: &str) {
+        let person = Person {
+            name: name.into(),
+            ..Person::with_id(id.into())
+        };
+        let answers = serde_json::json!([{"take_new": true}]);
+        self.import(vec![crate::Change::Put(person)], answers)
+            .unwrap();
     }
 
     /// As when the agent is told to stop, and is not killed.
@@ -34,6 +45,20 @@ impl Bench {
 
     pub fn sent(&mut self, draft: Draft) -> AlertId {
         self.send(draft).unwrap().alert
+    }
+
+    pub fn try_release(
+        &mut self,
+        id: AlertId,
+        named: &[&str],
+        confirm: Option<&str>,
+    ) -> Result<(), Error> {
+        let named = Vec::from_iter(named.iter().map(|it| it.to_string()));
+        let mut next = Some(self.worker().begin_release(id, &named, confirm)?);
+        while let Some(rest) = next {
+            next = self.worker().release(rest)?;
+        }
+        Ok(())
     }
 
     pub fn alert(&mut self, id: AlertId) -> AlertStatus {
@@ -49,9 +74,9 @@ impl Bench {
 
     /// Moves the clock and the rounds on to a scheduled alert's time.
     pub fn skip_to(&mut self, id: AlertId) {
-        let wait_ms = (self.alert(id).send_ms).saturating_sub(self.worker().clock.wall_ms());
+        let wait_ms = (self.alert(id).send_ms).saturating_sub(self.worker().books.clock.wall_ms());
         SKIPPED_MS.set(SKIPPED_MS.get() + wait_ms + 1);
-        let now_ms = self.worker().clock.wall_ms();
+        let now_ms = self.worker().books.clock.wall_ms();
         self.round = (self.round).max(self.local.directory.settings.round_at(now_ms));
     }
 
@@ -65,11 +90,15 @@ impl Bench {
     /// Stands for the clock reaching its time.
     pub fn bring_forward(&mut self, id: AlertId) {
         let worker = self.worker();
-        let (number, _) = worker.outbox.find(&worker.store, id).unwrap();
+        let (number, _) = worker.books.outbox.find(&worker.books.store, id).unwrap();
         // The bench counts its rounds, so on a crowded machine their time falls behind the wall's.
-        let now_ms = worker.clock.now_ms();
+        let now_ms = worker.books.clock.now_ms();
         let now = |it: &mut crate::outbox::Stored| it.send_ms = now_ms - 1;
-        worker.outbox.change(&worker.store, number, now).unwrap();
+        worker
+            .books
+            .outbox
+            .change(&worker.books.store, number, now)
+            .unwrap();
         worker.flush();
     }
 

@@ -5,7 +5,7 @@ use lantern_notification::RATCHET_MS;
 use super::room::{is_saved, merged, noise, set, urgent, wait_ms};
 use super::steps::later;
 use super::*;
-use crate::worker::clock::SKIPPED_MS;
+use crate::books::clock::SKIPPED_MS;
 
 const PACE: u16 = 4;
 /// Beside her two, these make turns about 25 or 49 pages apart.
@@ -42,8 +42,11 @@ impl Rota {
         let settings = &self.bench.local.directory.settings;
         SKIPPED_MS.set(settings.round_start_ms(self.bench.round) - now_ms());
         let worker = self.bench.worker();
-        worker.dispatch.handoff.handle_time(worker.clock.wall_ms());
-        worker.dispatch.sender.handle_time(worker.clock.now());
+        worker
+            .dispatch
+            .handoff
+            .handle_time(worker.books.clock.wall_ms());
+        worker.dispatch.sender.handle_time(worker.books.clock.now());
     }
 
     /// Sends it just after she has had a turn, and holds both estimates to the time that it takes.

@@ -19,6 +19,7 @@ fn an_erased_alert_leaves_the_file_and_an_open_one_stays() {
     bench.worker().flush();
     let [row] = bench
         .worker()
+        .books
         .store
         .sealed_rows(Table::Alerts)
         .try_into()
@@ -99,7 +100,7 @@ fn a_receipt_that_fails_costs_no_other_notice() {
     let (ruined, sound) = (bench.sent(to_all("ruined")), bench.sent(to_all("sound")));
     let pages = bench.offer(|_| true);
     bench.worker().flush();
-    bench.worker().store.spoil(Table::Alerts, 0, 0xff);
+    bench.worker().books.store.spoil(Table::Alerts, 0, 0xff);
     for receipt in bench.publish(pages) {
         bench.worker().hear(Notice::Receipt(receipt));
     }
@@ -111,7 +112,17 @@ fn a_receipt_that_fails_costs_no_other_notice() {
     );
     bench.drain();
     bench.restart();
-    assert_eq!(bench.worker().directories().latest().version, 2);
+    assert_eq!(
+        bench
+            .worker()
+            .books
+            .listing
+            .directories
+            .clone()
+            .latest()
+            .version,
+        2
+    );
     bench.drain();
     assert_eq!(bench.alert(sound).state, State::Saved);
     assert!(bench.worker().alert(ruined).is_err());

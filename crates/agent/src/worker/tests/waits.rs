@@ -17,11 +17,11 @@ fn after_an_hour_of_lost_offers_an_alert_is_overdue_and_no_slower() {
     bench.offer(|_| false);
     let worker = bench.worker();
     let fresh = worker.alert(id).unwrap();
-    assert!(!fresh.slowed && wait_ms(&fresh, worker.clock.wall_ms()) < 20_000);
+    assert!(!fresh.slowed && wait_ms(&fresh, worker.books.clock.wall_ms()) < 20_000);
 
-    worker.clock.advance(HOUR_MS);
-    worker.dispatch.sender.handle_time(worker.clock.now());
-    let (stalled, now_ms) = (worker.alert(id).unwrap(), worker.clock.wall_ms());
+    worker.books.clock.advance(HOUR_MS);
+    worker.dispatch.sender.handle_time(worker.books.clock.now());
+    let (stalled, now_ms) = (worker.alert(id).unwrap(), worker.books.clock.wall_ms());
     assert!(!stalled.slowed && wait_ms(&stalled, now_ms) < 20_000);
     let is_overdue = |worker: &Worker| {
         let status = worker.status(Traffic::new(0, 10_000, now_ms)).unwrap();
@@ -90,17 +90,17 @@ fn the_wait_for_a_new_device_to_be_listed_does_not_slow_its_alerts() {
     next.organizers[0].card = device.card();
     bench.publish_directory(next);
     let worker = bench.worker();
-    worker.clock.advance(HOUR_MS);
+    worker.books.clock.advance(HOUR_MS);
     worker.work().unwrap();
     let status = worker.alert(id).unwrap();
-    assert!(!status.slowed && wait_ms(&status, worker.clock.wall_ms()) < 20_000);
+    assert!(!status.slowed && wait_ms(&status, worker.books.clock.wall_ms()) < 20_000);
 }
 
 #[test]
 fn an_alert_that_is_sent_by_a_slow_clock_is_not_slowed() {
     let mut bench = Bench::new(400);
     let true_ms = now_ms() + 24 * HOUR_MS;
-    bench.worker().clock.handle_receipt(true_ms);
+    bench.worker().books.clock.handle_receipt(true_ms);
     let id = bench.sent(to_all("Meeting"));
     assert!(wait_ms(&bench.alert(id), now_ms()) < 20_000);
 }
@@ -109,7 +109,7 @@ fn an_alert_that_is_sent_by_a_slow_clock_is_not_slowed() {
 fn sent_by_a_wrong_clock(ahead_ms: i64) -> (Bench, AlertId) {
     let mut bench = Bench::new(2000);
     let worker = bench.worker();
-    worker.clock.misset(ahead_ms);
+    worker.books.clock.misset(ahead_ms);
     let accepted = worker.accept(vec![to_all("Meeting")]).remove(0);
     worker.flush();
     (bench, accepted.unwrap().alert)
@@ -146,9 +146,13 @@ fn keys_that_the_relays_keep_losing_are_reported() {
 #[test]
 fn after_a_repair_nothing_waits_for_the_time_of_void_receipts() {
     let mut bench = Bench::new(400);
-    bench.worker().clock.handle_receipt(now_ms());
+    bench.worker().books.clock.handle_receipt(now_ms());
     bench.sent(to_all("earlier"));
-    bench.worker().clock.handle_receipt(now_ms() + HOUR_MS);
+    bench
+        .worker()
+        .books
+        .clock
+        .handle_receipt(now_ms() + HOUR_MS);
     let during = bench.sent(to_all("during"));
     bench.void_all_pages();
     let after = bench.sent(to_all("after"));
@@ -165,10 +169,13 @@ fn a_start_with_alerts_queued_sends_before_it_compacts_the_store() {
         is_queued.then(|| bench.sent(to("0", "Leave")));
         bench.restart();
         let worker = bench.worker();
-        worker.want_compaction();
-        assert_eq!(worker.upkeep.compaction.is_due(&worker.clock), !is_queued);
-        worker.clock.advance(HOUR_MS);
-        assert!(worker.upkeep.compaction.is_due(&worker.clock));
+        worker.books.compaction.is_wanted = true;
+        assert_eq!(
+            worker.books.compaction.is_due(&worker.books.clock),
+            !is_queued
+        );
+        worker.books.clock.advance(HOUR_MS);
+        assert!(worker.books.compaction.is_due(&worker.books.clock));
     }
 }
 

@@ -50,7 +50,7 @@ fn half_renamed(before: impl FnOnce(&mut Bench), rest: Vec<Change>) -> Bench {
         renamed_to: Some("Owners".into()),
         ..Answer::default()
     };
-    let answers = Vec::from_iter((worker.outbox.counts.scheduled > 0).then_some(renaming));
+    let answers = Vec::from_iter((worker.books.outbox.counts.scheduled > 0).then_some(renaming));
     worker.answer_import(&answers).unwrap();
     worker.commit_import().unwrap();
     worker.apply_import().unwrap();
@@ -76,7 +76,7 @@ fn a_draft_about_groups_waits_for_the_end_of_a_list_and_a_lone_alert_does_not() 
     }
     let mut bench = half_renamed(|_| {}, Vec::new());
     let mut answer = hand_in(&mut bench, to("2", "Bailiffs"));
-    assert!(bench.worker().roster.summary.importing);
+    assert!(bench.worker().books.roster.summary.importing);
     assert!(answer.try_recv().unwrap()[0].is_ok());
 }
 
@@ -93,9 +93,9 @@ fn a_list_that_a_full_disk_stops_holds_no_scheduled_alert_and_shows_none_its_hal
     let many = (4..2000).map(|id| Change::Put(person(id, &[])));
     let mut bench = half_renamed(schedule, many.collect());
     bench.restart();
-    bench.worker().store.limit_pages(1);
+    bench.worker().books.store.limit_pages(1);
     bench.drain_after(ids[1]);
-    assert!(bench.worker().roster.summary.importing);
+    assert!(bench.worker().books.roster.summary.importing);
     assert_eq!(holders(&bench, "Rent"), ["0", "1", "2"]);
     assert_eq!(holders(&bench, "Strike"), ["3"]);
     assert!(bench.preview(to_group("Landlords", "Rent")).is_err());

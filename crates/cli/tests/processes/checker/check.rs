@@ -9,7 +9,7 @@ use std::process::Command;
 fn lantern(folder: &Path, arguments: &str) -> (bool, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_lantern"));
     let output = command
-        .args(arguments.split(' '))
+        .args(arguments.split_whitespace())
         .current_dir(folder)
         .output()
         .unwrap();
@@ -26,17 +26,23 @@ fn a_cluster_survives_power_loss_and_a_phone_forgery_while_stolen_keys_are_caugh
 
 #[test]
 fn so_does_one_at_the_light_pace() {
-    survives_and_catches("--pace-for light");
+    survives_and_catches("--reads light");
 }
 
 #[test]
-fn three_replicas_learn_nothing_of_a_subscriber_and_both_controls_are_caught() {
-    let arguments = "check replicas control-replicas --pace-for light --seed 1";
+fn so_does_one_whose_phones_read_encrypted() {
+    survives_and_catches("");
+}
+
+#[test]
+fn three_replicas_learn_nothing_of_a_light_reader_nor_six_of_an_encrypted_one_and_controls_are_caught()
+ {
+    let arguments = "check replicas control-replicas --reads light --seed 1";
     let (passed, report) = lantern(crate::support::folder().path(), arguments);
     assert!(passed, "{report}");
     assert_eq!(
         report.matches("caught control-replicas").count(),
-        2,
+        4,
         "{report}"
     );
 }

@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use crate::support::command;
 
 const SMALL: &str = "--relays 6 --buckets 6 --round-ms 500 --peak 20000 --duration 1";
-const LIGHT_PACE: &str = "--pace-for light --page-seconds 1";
+const WHOLE: &str = "--pace-for whole";
+const LIGHT_PACE: &str = "--reads light --page-seconds 1";
 /// Of "hello", by sha256sum.
 const HELLO_SHA256: &str = "2cf24dba5fb0a30e26e83b2ac5b9e29e1b161e5c1fa7425e73043362938b9824";
 
@@ -90,7 +91,10 @@ fn odd_sends_get_exactly_the_rows_that_they_should() {
         &[away(0, "offline"), away(4000, "online")],
     );
     fs::write(root.join("live.jsonl"), "1\n").unwrap();
-    succeed(root, &format!("replay . --out result --phones 1 {SMALL}"));
+    succeed(
+        root,
+        &format!("replay . --out result --phones 1 {WHOLE} {SMALL}"),
+    );
 
     let rows = table(&root.join("result/deliveries.csv"));
     let brief = |row: &Row| {
@@ -126,7 +130,7 @@ fn audience_keys_show_an_alert_before_it_is_saved_through_churn_and_a_restart() 
     let shown_a_round_early = |options: &str| {
         succeed(
             root,
-            &format!("replay . --out result --phones 20 {options} {SMALL}"),
+            &format!("replay . --out result --phones 20 {options} {WHOLE} {SMALL}"),
         );
         let summary = summary(&root.join("result"));
         assert_eq!(
@@ -156,7 +160,10 @@ fn each_member_is_shown_her_own_merged_text() {
     let mut merged = send(0, 1, json!("all"), "h{{name}}o");
     merged["merge"] = true.into();
     write_lines(&root.join("sends.jsonl"), &[merged]);
-    succeed(root, &format!("replay . --out result --cold {SMALL}"));
+    succeed(
+        root,
+        &format!("replay . --out result --cold {WHOLE} {SMALL}"),
+    );
     let rows = table(&root.join("result/deliveries.csv"));
     assert_eq!(rows[0]["text_sha256"], HELLO_SHA256);
     assert!(![HELLO_SHA256, ""].contains(&rows[1]["text_sha256"].as_str()));
@@ -164,7 +171,7 @@ fn each_member_is_shown_her_own_merged_text() {
 
 #[test]
 fn every_kind_of_fault_costs_time_and_nothing_else() {
-    suffer_every_kind_of_fault("--pace-for whole");
+    suffer_every_kind_of_fault(WHOLE);
 }
 
 #[test]
@@ -289,6 +296,32 @@ fn subscribers_get_their_own_language_from_a_small_part_of_each_page() {
 }
 
 #[test]
+fn a_desks_alert_reaches_each_enrolment_once_in_her_language_though_an_agent_is_killed() {
+    let folder = crate::support::folder();
+    let root = folder.path();
+    let recipe = "--members 200 --organizers 4 --overlap 1.5 --languages 3 --text-bytes 60";
+    let fault = "--kill-agents-percent 25 --faults-at 1 --restart-after 1";
+    succeed(
+        root,
+        &format!("workload passed-on {recipe} {fault} --out ."),
+    );
+    succeed(
+        root,
+        &format!("replay . --out result {LIGHT_PACE} --phones 20 {SMALL}"),
+    );
+    let pair = |row: &Row| (row["organizer"].clone(), row["member"].clone());
+    let rows = table(&root.join("result/deliveries.csv"));
+    let enrolments = table(&root.join("roster.csv"));
+    assert!(rows.iter().map(pair).eq(enrolments.iter().map(pair)));
+    let is_shown = |row: &Row| {
+        (&*row["send"], &*row["outcome"]) == ("0", "saved") && !row["shown_ms"].is_empty()
+    };
+    assert!(rows.iter().all(is_shown));
+    let texts = BTreeSet::from_iter(rows.iter().map(|row| &row["text_sha256"]));
+    assert_eq!((rows.len(), texts.len()), (300, 3));
+}
+
+#[test]
 fn sends_stay_pending_when_no_majority_returns() {
     let folder = crate::support::folder();
     let root = folder.path();
@@ -301,7 +334,7 @@ fn sends_stay_pending_when_no_majority_returns() {
     write_lines(&root.join("faults.jsonl"), &[kill]);
     succeed(
         root,
-        &format!("replay . --out result --idle-timeout 1 {SMALL}"),
+        &format!("replay . --out result --idle-timeout 1 {WHOLE} {SMALL}"),
     );
     let summary = summary(&root.join("result"));
     assert_eq!(

@@ -199,8 +199,11 @@ fn details_that_are_not_her_name_change_unasked() {
         ("Name,Emergency contact name", "Ana,Bo Li", "Ana,Di Wu"),
     ] {
         for row in [old, new] {
-            her.import(&format!("ID,{headings}\n1,{row}\n"), "")
-                .unwrap();
+            her.import(
+                &format!("ID,{headings}\n1,{row}\n"),
+                "--send-if Status=Lapsed",
+            )
+            .unwrap();
         }
     }
     assert_eq!(her.person("1").stage, Stage::Enrolled);
@@ -320,11 +323,14 @@ fn a_name_that_is_edited_in_an_export_is_asked_about() {
 fn respelt_ids_are_paired_by_their_names() {
     let her = Organizer::start();
     let list = "ID,Name\n1_12,Ana Ruiz\n11_2,Bo Li\nk7,Cy Dale\n";
-    her.import(list, "").unwrap();
+    her.import(list, "--keep-rows 4").unwrap();
     her.enrol("1_12");
     her.enrol("k7");
     let respelt = list.replace('_', "-");
-    her.assert_asks(&respelt.replace("k7,Cy", "K7,Di"), "--renamed same");
+    her.assert_asks(
+        &respelt.replace("k7,Cy", "K7,Di"),
+        "--renamed same --keep-rows 4",
+    );
     her.import(&respelt, "--renamed same").unwrap();
     let stages = ["1-12", "11-2"].map(|id| her.person(id).stage);
     assert_eq!(stages, [Stage::Enrolled, Stage::NotInvited]);
@@ -357,8 +363,11 @@ fn an_opt_out_follows_her_and_nobody_else() {
     let her = Organizer::start();
     let is_out = |id: &str| her.person(id).opted_out;
     let list = |rows| {
-        her.import(&format!("ID,Name,Opted out\n{rows}\n"), "")
-            .unwrap()
+        her.import(
+            &format!("ID,Name,Opted out\n{rows}\n"),
+            "--keep-doubtful-rows",
+        )
+        .unwrap()
     };
     list("3xAb1,Ana,no\nbo@x.org,Bo,no\n077 900,Cy,yes\nd1,Di,no");
     list("3xAb1,Ana,yes\n3xAB1,Ed,no\nbo@x.org,Bo,\nBo@x.org,Bo,yes");
@@ -461,6 +470,6 @@ fn addresses_that_gave_ids_under_0_4_0_stay_a_field() {
     let backup = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stores/by-address.backup");
     let her = Organizer::restore(&backup);
     assert_eq!(her.person("cy@x.org").person.fields["Email"], "cy@x.org");
-    let said = her.import("Email,Name\ncy@x.org,Cy Dunn\ndi@x.org,Di Wu\n", "");
+    let said = her.import("Email,Name\ncy@x.org,Cy Dunn\nzoe@x.org,Zoe Ek\n", "");
     assert!(said.unwrap().contains("1 new, 0 updated, 1 unchanged"));
 }

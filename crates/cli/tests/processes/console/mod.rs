@@ -260,7 +260,20 @@ fn other_programs_exports_give_their_known_results() {
 #[ignore = "needs the files in ../shared/cases, which are not the project's"]
 fn real_exports_give_their_known_results() {
     let cases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/cases");
-    check_known_results(|name| std::fs::read(cases.join(name)).expect(name));
+    let file = |name: &str| std::fs::read(cases.join(name)).expect(name);
+    check_known_results(file);
+    let her = Organizer::start();
+    for (name, members) in [
+        ("dated-log.csv", 10),
+        ("numbers-below.csv", 8),
+        ("contacts-below.csv", 12),
+        ("applicants-below.csv", 12),
+    ] {
+        let ask = |route| -> Report { her.client.upload(route, file(name)).unwrap() };
+        assert!(ask("imports/preview").problem.is_some(), "{name}");
+        let skipped = ask("imports/preview?skip_doubtful_rows=true");
+        assert_eq!((skipped.problem, skipped.changes.added), (None, members));
+    }
 }
 
 fn check_known_results(file: impl Fn(&str) -> Vec<u8>) {
@@ -288,6 +301,9 @@ fn check_known_results(file: impl Fn(&str) -> Vec<u8>) {
         (notes.people, notes.skipped, &*notes.sample[0].name),
         (3, 2, "José García")
     );
+    assert!(notes.problem.unwrap().contains("row 5"));
+    let kept = ask("imports/preview?keep_rows=5", "notes-in-sheet.csv");
+    assert_eq!((kept.problem, kept.changes.added), (None, 3));
 
     assert_eq!(ask("imports", "libreoffice.csv").changes.added, 10);
     for name in ["libreoffice.xlsx", "libreoffice.ods"] {

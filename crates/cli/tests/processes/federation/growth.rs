@@ -4,8 +4,8 @@ use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use lantern_protocol::NamingError;
 use lantern_protocol::clock::now_ms;
-use lantern_protocol::{NamingError, Selection};
 
 use super::world::World;
 use crate::support::{command, printed};
@@ -31,10 +31,7 @@ fn grow_and_shrink(world: &mut World) {
     }
     rebalance_with_crashes(world, 3);
     let grown = world.newest();
-    assert_eq!(
-        (grown.settings.replicas, grown.selection()),
-        (6, Selection::Rota)
-    );
+    assert_eq!(grown.settings.replicas, 6);
     assert!(
         grown
             .relays
@@ -52,7 +49,6 @@ fn grow_and_shrink(world: &mut World) {
 #[test]
 fn three_relays_become_twelve_and_then_six_others_with_nothing_lost() {
     let mut world = World::founded_with(3, "--buckets 3");
-    assert_eq!(world.newest().selection(), Selection::Rota);
     world.deliver("ana", "first");
     world.kill("phone");
     world.copy("phone", "away");

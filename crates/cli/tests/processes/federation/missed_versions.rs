@@ -1,11 +1,13 @@
 //! Relays and agents whose directory is so old that they and the others no longer list each other.
 
 use std::fs;
+use std::time::Duration;
 
 use lantern_protocol::DirectoryStore;
 use lantern_protocol::clock::now_ms;
 
 use super::world::World;
+use crate::support::within;
 
 fn version_of(world: &World, relay: usize) -> u32 {
     let store = DirectoryStore::new(world.path(&format!("r{relay}/directories")));
@@ -38,14 +40,30 @@ fn restore(world: &mut World, relay: usize) {
     world.start_relay(relay);
 }
 
-#[test]
-fn a_relay_that_was_down_when_it_was_replaced_is_told_by_those_that_it_dials() {
+fn replace_a_dead_relay_by_one_that_is_off() -> World {
     let mut world = World::founded_with(4, "--buckets 1");
     world.kill("r0");
     world.init_relay(4);
     world.ok("fed replace-relay 0 r4/request.json --yes --in 2");
     world.publish("");
     world.wait_until_in_force();
+    world
+}
+
+#[test]
+#[should_panic(expected = "open bug: replacement-awaits-newcomer")]
+fn a_page_names_a_replacement_while_its_newcomer_is_off() {
+    let world = replace_a_dead_relay_by_one_that_is_off();
+    let version = world.newest().version;
+    let named = within(Duration::from_secs(20), || {
+        world.newest_page().filter(|it| it.directory == version)
+    });
+    assert!(named.is_some(), "open bug: replacement-awaits-newcomer");
+}
+
+#[test]
+fn a_relay_that_was_down_when_it_was_replaced_is_told_by_those_that_it_dials() {
+    let mut world = replace_a_dead_relay_by_one_that_is_off();
     world.change("set --retention-days 30 --yes");
     // Where nobody can call on it.
     world.start("r0", "relay --dir r0 run --mesh-listen 127.0.0.1:0");

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use lantern_protocol::founding::{Request, Role};
-use lantern_protocol::{Identity, Selection, sizing};
+use lantern_protocol::{Identity, sizing};
 use serde_json::Value;
 
 use super::world::World;
@@ -51,7 +51,7 @@ fn the_default_settings_fit_the_rosters() {
         (400, "", 1, 400),
         (40_000, "", 40, 40_000),
         (2_000_000, "--yes", 256, 600_000),
-        (500, "--peak 600000", 256, 600_000),
+        (500, "--peak 600000 --retention-days 7", 256, 600_000),
     ] {
         let said = world.ok(&format!(
             "org --dir o{roster} init --name A --roster {roster}"
@@ -76,7 +76,8 @@ fn signed() -> World {
     world.ok("org --dir ana init --name Ana --roster 50000");
     world.ok("org --dir bo init --name Bo --roster 50");
     world.ok("fed init");
-    world.ok("fed found --name M r0/request.json r1/request.json ana/request.json bo/request.json");
+    let requests = "r0/request.json r1/request.json ana/request.json bo/request.json";
+    world.ok(&format!("fed found --name M --pace-for whole {requests}"));
     world
 }
 
@@ -135,7 +136,7 @@ fn relays_have_uplinks_of_their_own_and_the_pace_fits_their_sum() {
     world.ok("org --dir ana init --name Ana --roster 250000");
     world.ok("fed init");
     let relays: String = (0..6).map(|n| format!("r{n}/request.json ")).collect();
-    let settings = "--peak 600000";
+    let settings = "--pace-for whole --peak 600000 --retention-days 0";
     let found = format!("fed found --name M {settings} {relays} ana/request.json");
     world.refused(&format!("{found} --uplink 6=100"), "no such id");
     let said = world.ok(&format!("{found} --uplink 0=1500 --uplink 1=500"));
@@ -187,7 +188,7 @@ fn the_pace_leaves_slack_on_the_uplink_and_says_what_the_peak_then_takes() {
 
     // Each relay has as many phones as one of 48 in a city of 2,000,000.
     let said = world.ok(&format!(
-        "fed found --name M --peak 600000 {relays} ana/request.json"
+        "fed found --name M --pace-for whole --peak 600000 --retention-days 0 {relays} ana/request.json"
     ));
     assert!(
         said.contains("of a relay's 1000 Mbit/s") && said.contains("take about"),
@@ -200,11 +201,8 @@ fn the_pace_leaves_slack_on_the_uplink_and_says_what_the_peak_then_takes() {
         "{said}"
     );
     let pace = world.newest().settings.pace;
-    world.ok("fed set --retention-days 7 --selection rota");
-    assert_eq!(
-        (world.newest().settings.pace, world.newest().selection()),
-        (pace, Selection::Rota)
-    );
+    world.ok("fed set --retention-days 7");
+    assert_eq!(world.newest().settings.pace, pace);
     world.ok("fed set --peak 700000");
     assert_eq!(world.newest().settings.pace, pace);
     world.ok("fed retire-relay 5");

@@ -2,8 +2,7 @@
 
 use super::world::World;
 
-const FOUND: &str =
-    "fed found --name City r0/request.json r1/request.json r2/request.json ana/request.json";
+const FOUND: &str = "fed found --name City --pace-for whole --retention-days 0 r0/request.json r1/request.json r2/request.json ana/request.json";
 
 #[test]
 fn every_command_asks_before_it_overfills_the_uplinks() {

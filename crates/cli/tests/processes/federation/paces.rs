@@ -33,11 +33,13 @@ fn founding_shows_both_paces_and_refuses_what_the_light_one_cannot_have() {
         world.refused(&format!("{found} {LIGHT} {options}"), cause);
     }
     world.refused(
-        &format!("{found} --page-seconds 4"),
+        &format!("{found} --pace-for whole --page-seconds 4"),
         "goes with --pace-for light",
     );
 
-    let unanswered = world.run(&format!("{found} --pace-for light --yes"));
+    let unanswered = world.run(&format!(
+        "{found} --peak 600000 --round-ms 1000 --page-seconds 1"
+    ));
     let said = String::from_utf8(unanswered.stdout.clone()).unwrap();
     crate::support::assert_fails(unanswered, "--retention-days");
     for words in [
@@ -70,6 +72,42 @@ fn founding_shows_both_paces_and_refuses_what_the_light_one_cannot_have() {
 }
 
 #[test]
+fn founding_takes_the_light_pace_and_drops_no_page_unless_that_pace_is_ruled_out() {
+    for (cooperatives, options, why_not) in [
+        (["a", "b"], "", None),
+        (["a", "b"], "--epsilon 0 --page-seconds 8", None),
+        (["a", "b"], "--epsilon 1", Some("budget above zero")),
+        (["a", "b"], "--pace 30", Some("not --pace")),
+        (["a", "b"], "--fit-mbit 10 --yes", Some("cannot carry")),
+        (["a", "a"], "", Some("two shares")),
+    ] {
+        let (world, found) = founders(&cooperatives);
+        let said = world.ok(&format!("{found} {options}"));
+        let reason = said.lines().find(|it| it.contains("gets the whole pace"));
+        assert_eq!(reason.is_some(), why_not.is_some(), "{options}: {said}");
+        assert!(reason.zip(why_not).is_none_or(|(it, why)| it.contains(why)));
+        let settings = &world.newest().settings;
+        assert_eq!(settings.pace_for == PaceFor::Light, why_not.is_none());
+        assert_eq!(settings.retention_rounds, None);
+    }
+}
+
+#[test]
+fn a_federation_with_wide_columns_delivers_at_both_paces() {
+    let world = World::founded_with(
+        2,
+        &format!("--buckets 1 {LIGHT} --page-seconds 1 --column-bytes 408"),
+    );
+    assert_eq!(world.newest().settings.column_bytes, 408);
+    world.deliver("ana", "light");
+    world.ok("fed set --pace-for whole --in 3 --yes");
+    world.publish("--yes");
+    world.wait_for_page_after(world.newest().version - 1);
+    world.agree("whole-pace");
+    world.deliver("ana", "whole");
+}
+
+#[test]
 fn one_cooperative_cannot_have_the_light_pace() {
     let (world, found) = founders(&["a", "a"]);
     world.refused(&format!("{found} {LIGHT} --yes"), "two shares");
@@ -83,7 +121,7 @@ fn no_command_breaks_or_weakens_the_light_pace_unasked_be_it_planned_or_in_force
         let (world, found) = founders(&["a", "a", "b", "c", "d", "e"]);
         let fed = |line: &str| format!("fed --offline {line}");
         if is_planned {
-            world.ok(&found);
+            world.ok(&format!("{found} --pace-for whole"));
             world.refused(&fed("set --pace-for light"), "--retention-days");
             world.refused(&fed(&format!("set {LIGHT} --in 86400")), "a week's notice");
             assert!(

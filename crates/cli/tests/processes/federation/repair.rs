@@ -30,7 +30,7 @@ fn copy_log(world: &World, from: &str, to: &str) {
 /// As a repair of a fork would, or one that release 0.3.0 signed.
 #[test]
 fn a_bare_majority_goes_on_through_a_repair() {
-    let mut world = World::founded_earlier(5, 5, "--buckets 1 --selection rota");
+    let mut world = World::founded_earlier(5, 5, "--buckets 1");
     world.deliver("ana", "before");
     kill(&mut world, &[RelayId(3), RelayId(4)]);
     let last = world.pages(RelayId(0)).pop().unwrap();

@@ -61,7 +61,9 @@ impl World {
         world.ok("org --dir ana init --name Ana --roster 500");
         world.ok("fed init");
         let relays: String = (0..count).map(|n| format!("r{n}/request.json ")).collect();
-        let settings = format!("{options} --round-ms 500 --peak 1000");
+        let is_light = options.contains("--pace-for light");
+        let pace = if is_light { "" } else { "--pace-for whole" };
+        let settings = format!("{options} {pace} --round-ms 500 --peak 1000");
         let costs = world.ok(&format!(
             "fed found --name Mutual {settings} {relays} ana/request.json"
         ));
@@ -180,8 +182,10 @@ impl World {
         let printed = self.ok(&format!("org --dir {organizer} invite m1"));
         let mut words = printed.split_whitespace();
         let invitation = words.find(|word| word.starts_with("lantern:")).unwrap();
+        let is_light = self.newest().layout.is_some();
+        let way = if is_light { "--light-reads" } else { "" };
         let reply = self.ok(&format!(
-            "member --dir phone join --by-hand --federation federation/directories {invitation}"
+            "member --dir phone join --by-hand {way} --federation federation/directories {invitation}"
         ));
         self.ok(&format!("org --dir {organizer} accept {reply}"));
     }

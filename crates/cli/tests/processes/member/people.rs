@@ -38,6 +38,12 @@ fn a_phone_asks_who_a_new_entry_is_and_never_about_one_that_it_knows() {
     assert_eq!(next(), "2 enrolled");
     world.run("org remove --dir org0 ana");
     assert_eq!(next(), "2 removed");
+    let status = world.attempt("member status --dir phone").stdout;
+    let status = String::from_utf8_lossy(&status);
+    assert!(
+        status.contains("Enrolment 2 for Ana: removed\n"),
+        "{status}"
+    );
 
     world.run("org add --dir org0 other --name Ana");
     let invitation = world.run("org invite --dir org0 other");

@@ -70,3 +70,23 @@ fn two_groups_less_a_person_get_one_text_each_through_an_edit_and_a_correction()
     world.shows("cy", &["último"]);
     phones.into_iter().chain([agent]).for_each(kill);
 }
+
+#[test]
+fn an_alert_goes_to_those_whom_it_can_reach_and_says_who_it_cannot() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    world.run("org add --dir first bo", &[]);
+    let send = "org send --dir first --to ana --to bo --to cy --group east flood";
+    for more in [&["--preview"][..], &[]] {
+        let said = world.run(send, more);
+        let lines = "in the group \"east\".\nNot on the roster: \"cy\".\nNot enrolled: \"bo\".";
+        assert!(
+            said.contains("or 1 person") && said.contains(lines),
+            "{said}"
+        );
+    }
+    world.shows("ana", &["flood"]);
+    assert_fails(world.attempt(send, &["--except", "ana"]), "for nobody");
+    [agent, phone].into_iter().for_each(kill);
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lantern_agent::http::Client;
 use lantern_agent::{Concern, Doubt, Happened, KeyRequest, Question, Replies};
+use lantern_cluster::Plan;
 use lantern_notification::MemberCode;
 use lantern_phone::{Phone, PostingState};
 use lantern_protocol::reply_drop::{Batch, PATH, SEALED_BYTES};
@@ -67,7 +68,7 @@ fn a_member_joins_and_leaves_through_the_drop_whoever_is_offline() {
             assert!(Batch::decode(&later).unwrap().replies.is_empty());
             all.replies.len()
         });
-    assert_eq!(Vec::from_iter(held.filter(|it| *it > 0)), [1; 3]);
+    assert_eq!(Vec::from_iter(held.filter(|it| *it > 0)), [1; 4]);
 
     let (agent, client) = world.start("first", &[]);
     happens(&client, "ana", Happened::Joined);
@@ -176,6 +177,56 @@ fn of_two_answers_that_wait_in_the_drops_neither_is_enrolled_until_she_chooses()
         assert!(said.starts_with("Enrolled"), "{said}");
     }
     assert_eq!(status(&client).enrolled, slips.len() as u64);
+    kill(agent);
+}
+
+/// The agent is off while she joins. Five of her six holders then fall silent, and the five that were
+/// silent for her take a stranger's answer.
+#[test]
+fn five_silent_relays_stop_no_join_and_hide_no_earlier_answer() {
+    let mut world = World::of(Plan {
+        relays: 11,
+        ..Plan::small(1)
+    });
+    let (agent, _) = world.start("first", &[]);
+    let [anas, bos] = ["ana", "bo"].map(|id| world.slip(id));
+    kill(agent);
+    (0..5).for_each(|it| world.cluster.kill(it).unwrap());
+    let hers = world.post("ana", &anas);
+    let postings = Phone::open(&world.path("ana")).unwrap().postings();
+    assert_eq!(postings[0].state, PostingState::Posted);
+    (0..5).for_each(|it| world.cluster.start(it).unwrap());
+    (5..10).for_each(|it| world.cluster.pause(it).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| world.post("stranger", &anas));
+        world.post("bo", &bos);
+    });
+
+    let (agent, client) = world.start("first", &[]);
+    happens(&client, "bo", Happened::Joined);
+    assert!(
+        asked(&client, "ana", Doubt::TwoPhones)
+            .codes
+            .contains(&hers)
+    );
+    assert_eq!(status(&client).enrolled, 1);
+    kill(agent);
+}
+
+/// Her phone has never run, so it has heard nothing from this agent.
+#[test]
+fn a_reply_that_is_accepted_after_any_of_her_leave_codes_enrols_no_erased_keys() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let join = "member join --by-hand --federation federation/directories --dir ana";
+    let answer = || world.run(join, &[&world.slip("ana")]);
+    let accept = |code: &str| world.run("org accept --dir first", &[code]);
+    accept(&answer());
+    let second = answer();
+    let mut phone = Phone::open(&world.path("ana")).unwrap();
+    accept(&phone.leave(OrganizerId(0), None).unwrap()[0].code);
+    assert!(accept(&second).starts_with("Opted out"));
+    assert_eq!(status(&client).enrolled, 0);
     kill(agent);
 }
 

@@ -3,10 +3,13 @@
 mod audiences;
 mod deputies;
 mod drop;
+mod following;
 mod interface;
+mod mail_merge;
 mod restore;
 mod sending;
 mod service;
 mod status;
 mod streams;
+mod tokens;
 mod world;

@@ -137,7 +137,7 @@ fn an_agent_of_another_release_is_told_to_do_nothing() {
     let path = world.path("first/endpoint.json");
     let announced = std::fs::read(&path).unwrap();
     let mut endpoint: Value = serde_json::from_slice(&announced).unwrap();
-    for release in [json!(null), json!("9.0.0")] {
+    for release in [json!("0.4.0"), json!("9.0.0")] {
         endpoint["release"] = release;
         std::fs::write(&path, endpoint.to_string()).unwrap();
         for command in [

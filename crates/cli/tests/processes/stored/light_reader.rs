@@ -2,7 +2,7 @@
 
 use super::*;
 
-const RUN: &str = "run --reads light --tick-ms 1000";
+const RUN: &str = "run --reads light";
 
 impl Stores {
     fn has(&self, phone: &str, start: &str) -> bool {
@@ -59,21 +59,26 @@ fn it_is_offered_whole_reads_and_then_the_light_pace_and_loses_nothing() {
 
     processes.push(stores.start_agent("ana"));
     stores.run("org --dir ana review --confirm --alerts send --invitations keep");
-    for change in [
-        "upgrade",
-        "set --epsilon 0 --pace-for light --retention-days 36500",
-    ] {
-        stores.run(&format!("fed {change} --in 2 --yes"));
+    let publish = || {
         stores.run("fed publish --yes");
         stores.run("org --dir ana send --wait --to current Changed");
-    }
+    };
+    stores.move_to_format_4();
+    publish();
+    stores.run("fed set --epsilon 0 --pace-for light --retention-days 36500 --in 2 --yes");
+    publish();
+    // One has agreed to the whole pace's data, and reads on within that. The other has not.
+    stores.is_offered("waits", "light-reads");
+    stores.run("org --dir ana send --to light Unasked");
+    stores.gets("light", "Unasked");
+    assert!(!stores.has("waits", "Unasked"));
     for phone in ["light", "waits"] {
-        stores.is_offered(phone, "light-reads");
         stores.run(&format!("member --dir {phone} agree light-reads"));
     }
     stores.run("org --dir ana send --to light Subscribed");
     stores.gets("light", "Subscribed");
     stores.gets("waits", "Subscribed");
+    stores.gets("waits", "Unasked");
 
     // She has read no whole page, and is still told that those wait.
     stores.is_offered("waits", "whole-pace");

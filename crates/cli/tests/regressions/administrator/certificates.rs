@@ -1,6 +1,7 @@
 //! The certificate that a relay shows to browsers.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
@@ -34,6 +35,87 @@ fn shows_expired(address: &str, trusted: &Certificate) -> bool {
 fn trusting_status(world: &World, relay: u16) -> String {
     let mut status = command(&world.root, &format!("relay --dir r{relay} status"));
     said(&status.env("SSL_CERT_FILE", "chain.pem").output().unwrap())
+}
+
+const WITH_CERTIFICATE: &str = "--web-certificate chain.pem --web-key key.pem";
+
+/// On such a machine too. Returns once the relay answers.
+fn restart_trusting(world: &mut World, relay: u16, options: &str) {
+    let name = format!("r{relay}");
+    world.kill(&name);
+    let line = format!("relay --dir {name} run {options}");
+    world.start_with(&name, &line, |it| _ = it.env("SSL_CERT_FILE", "chain.pem"));
+    world.wait_for("the relay", || {
+        trusting_status(world, relay).contains("agents linked")
+    });
+}
+
+#[test]
+fn every_status_fails_while_a_relay_lacks_its_certificate_or_the_apps_site_is_down() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let direct = [0, 1].map(|it| world.newest().relays[it].public_address.clone());
+    let hosts = direct.iter().map(|it| it.split(':').next().unwrap().into());
+    let made = rcgen::generate_simple_self_signed(Vec::from_iter(hosts)).unwrap();
+    fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    let admin = TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let watched = format!("--admin-listen {admin}");
+    restart_trusting(&mut world, 0, &format!("{watched} {WITH_CERTIFICATE}"));
+    restart_trusting(&mut world, 1, WITH_CERTIFICATE);
+    world.wait_until_clean();
+
+    let site = tokio::runtime::Runtime::new().unwrap();
+    let listener = site
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let app = listener.local_addr().unwrap();
+    fs::write(world.path("federation/index.html"), "The app").unwrap();
+    let files = tower_http::services::ServeDir::new(world.path("federation"));
+    site.spawn(axum::serve(listener, axum::Router::new().fallback_service(files)).into_future());
+    let [a, b] = direct;
+    world.change(&format!(
+        "set --app-address http://{app} --web-address 0=https://{a} --web-address 1=https://{b}"
+    ));
+    let fed_status = |world: &World| {
+        let mut status = command(&world.root, "fed status --relays");
+        status.env("SSL_CERT_FILE", "chain.pem").output().unwrap()
+    };
+    let ask = |path: &str| {
+        let (mut socket, mut answer) = (TcpStream::connect(admin).unwrap(), String::new());
+        write!(
+            socket,
+            "GET {path} HTTP/1.1\r\nhost: {admin}\r\nconnection: close\r\n\r\n"
+        )
+        .unwrap();
+        socket.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    let is_well =
+        |world: &World| fed_status(world).status.success() && ask("/healthz").contains("200 OK");
+    world.wait_for("health", || is_well(&world));
+
+    restart_trusting(&mut world, 0, &watched);
+    world.wait_for("the problem", || {
+        ask("/healthz").contains("browsers are turned away")
+    });
+    assert!(!ask("/metrics").contains("lantern_problems 0"));
+    world.wait_for("the pages", || fed_status(&world).status.code() == Some(1));
+    let found = said(&fed_status(&world));
+    assert!(found.contains("browsers cannot reach relay 0"), "{found}");
+    assert!(
+        found.contains("the app is cut off") && !found.contains("reach relay 1"),
+        "{found}"
+    );
+
+    restart_trusting(&mut world, 0, &format!("{watched} {WITH_CERTIFICATE}"));
+    world.wait_for("health", || is_well(&world));
+    drop(site);
+    let found = fed_status(&world);
+    assert_eq!(found.status.code(), Some(1));
+    assert!(said(&found).contains("the app's site at"));
 }
 
 #[test]
@@ -109,8 +191,34 @@ fn a_status_says_that_a_full_web_server_turns_browsers_away() {
     });
     world.wait_for("the unknown issuer", || status(1).contains("UnknownIssuer"));
     assert!(!world.run("relay --dir r1 status").status.success());
+    restart_trusting(&mut world, 1, WITH_CERTIFICATE);
     let trusting = trusting_status(&world, 1);
     assert!(!trusting.contains("browsers"), "{trusting}");
+}
+
+#[test]
+fn a_relay_that_visits_by_another_way_is_well_although_its_address_leads_elsewhere() {
+    let mut world = World::founded_with(2, "--buckets 1");
+    let router = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = router.local_addr().unwrap().port();
+    // As a router does that lets in only those who come from outside.
+    std::thread::spawn(move || router.incoming().for_each(drop));
+    let made = rcgen::generate_simple_self_signed([HOST.into()]).unwrap();
+    fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
+    fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
+    world.change(&format!("set --web-address 0=https://{HOST}:{port}"));
+    let is_refused = |world: &World| trusting_status(world, 0).contains("browsers are turned away");
+    let via = format!("--web-via {}", world.newest().relays[0].public_address);
+
+    restart_trusting(&mut world, 0, WITH_CERTIFICATE);
+    world.wait_for("the problem", || is_refused(&world));
+    restart_trusting(&mut world, 0, &via);
+    world.wait_for("the missing certificate", || is_refused(&world));
+    restart_trusting(&mut world, 0, &format!("{via} {WITH_CERTIFICATE}"));
+    world.wait_for("health", || !trusting_status(&world, 0).contains("PROBLEM"));
+    // Time for its first visit.
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!is_refused(&world));
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn one_relays_wrong_clock_cuts_off_no_light_reader_though_none_is_spare() {
 }
 
 #[test]
-fn a_join_tells_her_the_terms_and_how_to_refuse() {
+fn a_join_tells_her_the_terms_and_the_other_ways() {
     let world = World::founded_with(2, LIGHT);
     for (name, option) in [("m2", ""), ("m3", "--json")] {
         let printed = world.ok(&format!("org --dir ana invite {name}"));
@@ -36,7 +36,11 @@ fn a_join_tells_her_the_terms_and_how_to_refuse() {
         ));
         let told = String::from_utf8(joined.stderr).unwrap();
         assert!(joined.status.success(), "{told}");
+        assert!(
+            told.lines().next().unwrap().contains("they can withhold"),
+            "{told}"
+        );
         assert!(told.contains("If 2 of those act together"), "{told}");
-        assert!(told.contains("To refuse light reads"), "{told}");
+        assert!(told.contains("agree whole-reads"), "{told}");
     }
 }

@@ -81,7 +81,7 @@ fn a_change_before_the_launch_does_not_keep_the_federation_from_starting() {
     world.ok("fed init");
     let requests = "r0/request.json r1/request.json r2/request.json ana/request.json";
     world.ok(&format!(
-        "fed found --name Mutual --round-ms 500 {requests}"
+        "fed found --name Mutual --pace-for whole --round-ms 500 {requests}"
     ));
     world.ok("fed recovery-key recovery.key --in 1");
     for relay in 0..3 {
@@ -105,7 +105,7 @@ fn a_volunteer_who_is_later_than_another_shards_first_page_can_still_found() {
     world.ok("fed init");
     let relays: String = (0..4).map(|n| format!("r{n}/request.json ")).collect();
     world.ok(&format!(
-        "fed found --name Mutual --buckets 4 --round-ms 500 {relays} ana/request.json"
+        "fed found --name Mutual --pace-for whole --buckets 4 --round-ms 500 {relays} ana/request.json"
     ));
     world.ok("fed recovery-key recovery.key --in 1");
     let mut order = [0, 1, 2, 3];
@@ -257,18 +257,35 @@ fn a_key_that_is_offline_closes_the_versions_of_a_replaced_relay() {
 #[test]
 fn a_change_that_cuts_off_the_app_asks_first_and_fails_the_status() {
     let mut world = World::founded_with(3, "--buckets 1");
-    world.change(
-        "set --app-address https://a.example --web-address 0=https://b.example --web-address 1=https://c.example",
-    );
-    world.wait_until_clean();
+    let [a, b] = [0, 1].map(|it| world.newest().relays[it].public_address.clone());
+    world.change(&format!(
+        "set --app-address https://{a} --web-address 0=https://{a} --web-address 1=https://{b}"
+    ));
     world.init_relay_of(3, "c0");
     let replace = "fed replace-relay 0 r3/request.json --in 2";
     world.refused(replace, "app would be cut off");
-    world.ok(&format!("{replace} --yes"));
+    let signed = world.ok(&format!("{replace} --yes"));
+    assert!(signed.contains("relay 3 has no web address"), "{signed}");
     world.publish("");
     world.wait_for("the problem", || {
         said(&world.run("fed status")).contains("Careful: the app stays cut off")
     });
+}
+
+#[test]
+fn a_replacement_can_be_given_its_web_address_at_once() {
+    let mut world = World::founded_with(3, "--buckets 1");
+    let url = format!("https://{}", world.newest().relays[0].public_address);
+    world.change(&format!("set --app-address {url} --web-address 0={url}"));
+    world.init_relay_of(3, "c0");
+    let signed = world.ok(&format!(
+        "fed replace-relay 0 r3/request.json --web-address {url}/new"
+    ));
+    assert!(!signed.contains("no web address"), "{signed}");
+    assert_eq!(
+        world.newest().relays[2].web_address,
+        Some(format!("{url}/new"))
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! An alert's audience, time and corrections.
 
+mod merged;
 mod typed;
 mod versions;
 

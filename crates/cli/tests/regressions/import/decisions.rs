@@ -12,7 +12,7 @@ fn groups(her: &Organizer, id: &str) -> String {
 fn the_status_of_something_else_opts_out_only_if_she_says_so() {
     let her = Organizer::start();
     for (id, heading) in [("1", "Strike_status"), ("2", "can2_sms_status")] {
-        let list = format!("ID,Name,{heading}\n{id},Bo Li,Opted out\n9,Di Wu,Pledged\n");
+        let list = format!("ID,Name,{heading}\n{id},Member {id},Opted out\n9,Di Wu,Pledged\n");
         let complaint = her.import(&list, "").unwrap_err();
         assert!(
             complaint.contains("may say who has opted out"),
@@ -21,7 +21,8 @@ fn the_status_of_something_else_opts_out_only_if_she_says_so() {
         her.import(&list, &format!("--field {heading}")).unwrap();
         her.import(&list, "").unwrap();
         assert!(!her.person(id).opted_out);
-        her.import(&list, &format!("--opt-out {heading}")).unwrap();
+        let options = format!("--opt-out {heading} --send-if {heading}=Pledged");
+        her.import(&list, &options).unwrap();
         assert_eq!([id, "9"].map(|it| her.person(it).opted_out), [true, false]);
     }
 }

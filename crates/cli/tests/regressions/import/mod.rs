@@ -2,6 +2,7 @@
 
 mod decisions;
 mod slips;
+mod statuses;
 mod tenants;
 
 use std::io::{Cursor, Write};

@@ -53,7 +53,7 @@ fn a_choice_for_a_list_with_no_blanks_opts_out_no_blank_in_the_next() {
     let list = "id,Name,Subscribed\n1,Ana,yes\n";
     her.import(list, "--opt-out Subscribed").unwrap();
     let question = her.import(&format!("{list}2,Bo Li,\n"), "").unwrap_err();
-    assert!(question.contains("whose cell is blank"), "{question}");
+    assert!(question.contains("has a blank in row 3"), "{question}");
 }
 
 #[test]
@@ -75,31 +75,4 @@ fn a_field_and_a_value_can_be_renamed_to_another_spelling() {
     assert!(her.run("sent").contains("{{Tongue}}"));
     let heading = her.import("id,NAME\n1,Ana\n", "--rename-field Name NAME");
     assert!(heading.unwrap_err().contains("stands for"));
-}
-
-#[test]
-fn new_values_release_only_a_value_that_is_given_again() {
-    let her = Organizer::start();
-    her.run("add 1 --field Code=rent1 --field Flat=1A");
-    her.enrol("1");
-    her.run("send --all --merge --at 1h {{Code}}");
-    let is_held = || {
-        let page: lantern_agent::AlertsPage = her.client.get("alerts", &()).unwrap();
-        !page.alerts[0].missing.is_empty()
-    };
-    for id in ["7", "8"] {
-        her.run(&format!("add {id} --field Code=rent{id} --keep-values"));
-        her.enrol(id);
-        her.run(&format!("add {id} --group north --new-values"));
-        her.import(&format!("id,Flat\n{id},3B\n"), "--id id --new-values")
-            .unwrap();
-        assert!(is_held());
-        match id {
-            "7" => her.run("add 7 --field Code=rent7 --new-values"),
-            _ => her
-                .import("id,Code\n8,rent8\n", "--id id --new-values")
-                .unwrap(),
-        };
-        assert!(!is_held());
-    }
 }

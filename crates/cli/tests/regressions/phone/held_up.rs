@@ -16,6 +16,7 @@ fn a_light_reader_goes_on_fetching_and_storing_while_its_app_is_busy_with_an_ale
     let world = World::of(Plan::small(1).light());
     let (agent, _) = world.start("first", &[]);
     kill(world.enrol("first", "ada"));
+    world.run("member agree light-reads --dir ada", &[]);
     let tick = Duration::from_millis(200);
     let reads = Reads::Light(Light::default());
     let (control, folder) = (Control::default(), world.path("ada"));
@@ -49,6 +50,7 @@ fn a_light_reader_outlasts_its_output_and_the_next_run_announces_what_it_could_n
     let world = World::of(Plan::small(1).light());
     let (agent, _) = world.start("first", &[]);
     kill(world.enrol("first", "ada"));
+    world.run("member agree light-reads --dir ada", &[]);
     let mut run = world.command("member run --dir ada --reads light", &[]);
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);

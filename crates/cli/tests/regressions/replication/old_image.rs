@@ -15,7 +15,10 @@ fn nor_among_the_four_that_five_relays_now_get() {
 
 fn assert_holds(size: &str) {
     let root = folder();
-    let mut check = command(&root, &format!("check old-image {size} --seed 1"));
+    let mut check = command(
+        &root,
+        &format!("check old-image --pace-for whole {size} --seed 1"),
+    );
     let report = printed(check.output().unwrap());
     assert_eq!(report.matches(": HELD").count(), 6, "{report}");
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lantern_cluster::{Cluster, Plan};
 use lantern_phone::Client;
-use lantern_protocol::{RelayId, Selection, Settings};
+use lantern_protocol::{RelayId, Settings};
 use lantern_testbed::shim::{Control, Shim};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -29,7 +29,7 @@ impl Trio {
         let root = crate::support::folder();
         let mut settings = Settings::sized_for(3, 1000);
         (settings.buckets, settings.shards, settings.pace) = (1, 1, 1);
-        (settings.round_ms, settings.selection) = (500, Some(Selection::Rota));
+        settings.round_ms = 500;
         let plan = Plan {
             settings,
             relays: 3,

@@ -76,8 +76,9 @@ fn an_alert_in_several_channels_is_shown_once_on_each_phone_across_a_crash() {
     let phones = ["a", "b", "c", "d"];
     for phone in phones {
         let invitation = rota.run(&format!("org --dir o0 invite {phone}"));
-        let join =
-            format!("member join --by-hand --dir {phone} --federation directories {invitation}");
+        let join = format!(
+            "member join --by-hand --light-reads --dir {phone} --federation directories {invitation}"
+        );
         rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
     }
     let letters = StdRng::seed_from_u64(1).sample_iter(Alphanumeric).take(900);

@@ -74,7 +74,10 @@ impl Rota {
             root,
         };
         let invitation = rota.run("org --dir o0 invite m");
-        let join = format!("member join --by-hand --dir m --federation directories {invitation}");
+        let is_light = rota.cluster.federation().directory.layout.is_some();
+        let way = if is_light { "--light-reads" } else { "" };
+        let join =
+            format!("member join --by-hand {way} --dir m --federation directories {invitation}");
         rota.run(&format!("org --dir o0 accept {}", rota.run(&join)));
         // Those who are off keep their turns, and hers may pass while she links.
         let cycle_ms = rota.cluster.federation().directory.cycle_pages() * ROUND_MS;

@@ -10,8 +10,8 @@ mod xlsx;
 
 use lantern_agent::headings::name_heading;
 
+use super::form::is_code;
 use super::options::Choices;
-use super::rows::is_code;
 use super::table::{Row, Table};
 use super::{Error, contain_panics, layout, quote};
 use archive::Archive;

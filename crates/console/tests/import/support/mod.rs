@@ -4,6 +4,10 @@ use lantern_agent::{Group, Roles};
 use lantern_console::import::{self, Entry, List, Options, Report, Role};
 
 pub const SKIP: &str = "skip_bad_rows=true";
+pub const DROP: &str = "skip_doubtful_rows=true";
+/// How the questions about rows and about statuses end.
+pub const ROWS: &str = "keep such rows as people";
+pub const STATUS: &str = "say of each such value";
 pub const KEEP: &str = "keep_doubtful_rows=true";
 
 pub fn read(file: impl AsRef<[u8]>, query: &str) -> Result<(List, Report), String> {

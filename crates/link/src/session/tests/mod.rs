@@ -178,6 +178,7 @@ fn a_peer_that_withholds_one_message_cannot_pile_up_others() {
     let taken = (2..10_000).take_while(|&number| {
         let frame = TcpFrame::Message(
             Header {
+                stretch: Default::default(),
                 number,
                 back: 1,
                 is_piped: false,

@@ -55,7 +55,7 @@ mod tests {
 
     #[test]
     fn reproduces_the_cfrg_vectors() {
-        let file = include_str!("../../../cfrg-ed25519-blinding.json");
+        let file = include_str!("../../../old-vectors/cfrg-ed25519-blinding.json");
         let file: serde_json::Value = serde_json::from_str(file).unwrap();
         let vectors = file["vectors"].as_array().unwrap();
         assert_eq!(vectors.len(), 4);

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use lantern_protocol::{Bucket, Directories, Header, Settings, Shard, SignedDirectory};
 use rand::Rng;
 
+use super::audits::Audits;
 use super::clock::Clock;
 use super::connections::Connections;
 use super::edge::{Edge, Proof};
@@ -50,6 +51,8 @@ pub(super) struct Setup {
     pub cached: bool,
     pub pool: Pool,
     pub began_ms: u64,
+    /// As [`Start::goes_back`].
+    pub hides_place: bool,
 }
 
 pub(super) struct Reading {
@@ -64,6 +67,7 @@ pub(super) struct Reading {
     pub connections: Connections,
     pub order: Order,
     pub edge: Edge,
+    pub audits: Audits,
     reports: Reports,
     /// Times in a row that a directory which a page named did not come.
     directory_failures: u32,
@@ -90,6 +94,7 @@ impl Reading {
                 cached: resources.cached,
                 pool: resources.pool,
                 began_ms: clock.now_ms.get(),
+                hides_place: start.goes_back,
             },
             connections: Connections::new(resources.network, clock.clone(), reached),
             clock,
@@ -100,6 +105,7 @@ impl Reading {
             timetable: Timetable::new(start.trusts_clock, start.known_ms, past_ms),
             order: Order::default(),
             edge: Edge::default(),
+            audits: start.audits,
             reports,
             directory_failures: 0,
         }
@@ -120,6 +126,10 @@ impl Reading {
 
     pub fn report(&self, report: Report) {
         self.reports.borrow_mut().push(report);
+    }
+
+    pub fn report_audits(&self) {
+        self.report(Report::Audits(self.audits.clone()));
     }
 
     pub fn replicas(&self) -> Vec<Source> {

@@ -1,12 +1,14 @@
 //! Which pages may be read whole, and verifying those.
 
 use lantern_protocol::{CertifiedPage, SignedDirectory, page};
+use lantern_subscription::encrypted::Cost;
 
 use super::Reading;
 use crate::buffered::BufferedConnection;
 use crate::chain::VerifiedPage;
-use crate::consent::Way;
+use crate::consent::{Spent, Way};
 use crate::error::Trouble;
+use crate::report::Report;
 use crate::transport::Source;
 
 impl Reading {
@@ -31,7 +33,41 @@ impl Reading {
             self.setup.choices.consent,
             self.directories.version(version)?,
         );
-        consent.way_among(&self.directories, version, self.in_force())
+        let way = consent.way_among(&self.directories, version, self.in_force())?;
+        match way == Way::Encrypted && self.is_small(version) {
+            true => Some(Way::Whole),
+            false => Some(way),
+        }
+    }
+
+    /// Whether its pages take no more data than their encrypted answers would.
+    fn is_small(&self, version: &SignedDirectory) -> bool {
+        Cost::of(version, 1).is_some_and(|it| it.reads_whole)
+    }
+
+    /// What her word covers today beyond her usual way.
+    pub fn spare_bytes(&self) -> u64 {
+        (self.setup.choices.consent).spare_bytes(
+            &self.directories,
+            self.in_force(),
+            self.federation_ms(),
+        )
+    }
+
+    pub fn spend(&mut self, bytes: u64) {
+        self.note_spent((self.setup.choices.consent.spent).and(bytes, self.federation_ms()));
+    }
+
+    /// For what was paid for, and will not come.
+    pub fn refund(&mut self, bytes: u64) {
+        if bytes > 0 {
+            self.note_spent(self.setup.choices.consent.spent.less(bytes));
+        }
+    }
+
+    fn note_spent(&mut self, spent: Spent) {
+        self.setup.choices.consent.spent = spent;
+        self.report(Report::Spent(spent));
     }
 
     fn admit(&self, version: u32) -> Result<(), Trouble> {

@@ -1,13 +1,15 @@
 //! Asking for a backlog in which some pages are read by subscription, each part in its own way.
 //!
 //! The newest part comes first, and the rest in order, so that the cursor moves and little has to be
-//! held. Which pages are asked for depends only on the cursor and on what relays keep.
+//! held. Encrypted answers all come newest first, since replicas can then prepare them once for all who
+//! return together. Which pages are asked for depends only on the cursor and on what relays keep.
 
 mod stopgap;
 
 use std::ops::Range;
 
 use lantern_protocol::feed::{RECENT_PAGES, SPAN_PAGES};
+use lantern_subscription::encrypted::timetable;
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 
 use super::skips::{Skips, Step, Teller};
@@ -16,8 +18,8 @@ use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::edge::Edge;
-use crate::reader::paces::{Hint, Paces, may_name};
-use crate::reader::progress::Progress;
+use crate::reader::paces::{Hint, Paces, layout, may_name};
+use crate::reader::progress::{MAX_HELD_ANSWERS, Progress};
 use crate::reader::pull::Pull;
 use crate::reader::reading::Reading;
 use crate::reader::subscribed::{Claim, Subscriber, URGENT_PAGES};
@@ -30,6 +32,10 @@ const WINDOW_PAGES: u64 = 6 * MAX_FETCH_PAGES;
 /// The same at first, after runs that were too short to move the cursor. It grows with the pages that pass.
 /// A page counts only once every subscription has brought it, so none may run far ahead.
 const FIRST_WINDOW_PAGES: u64 = 8;
+/// How far past the cursor encrypted answers are asked for. The rest of what can be held is for new pages.
+const REACH_PAGES: u64 = MAX_HELD_ANSWERS as u64 * 3 / 4;
+/// The fetches of them that are out at once. A replica answers each on another core.
+const ENCRYPTED_FETCHES: usize = 8;
 /// While the cursor gets no further, for pages that do not extend it or may not be skipped.
 const RETRIES: Backoff = Backoff::new(6, 2000, 120_000);
 
@@ -107,9 +113,12 @@ impl Mixed {
 
     /// Returns whether new pages are now taken to name that version.
     pub fn hint_newest(&mut self, reading: &mut Reading, page: u64, hint: Hint) -> bool {
+        let belied = self.paces.belied_by(reading, hint);
         let is_followed = self.paces.hint_newest(reading, hint);
         if !is_followed {
             self.unplanned.suspect(reading, page, hint);
+        } else if let Some(source) = belied {
+            self.subscriber.leave(reading, source, Trouble::Stale);
         }
         is_followed
     }
@@ -204,8 +213,8 @@ impl Mixed {
         self.subscriber.ask(reading, &mut self.time);
     }
 
-    pub fn hang_up(&mut self) {
-        self.subscriber.hang_up();
+    pub fn hang_up(&mut self, reading: &mut Reading) {
+        self.subscriber.hang_up(reading);
         *self.stopgap = Stopgap::default();
         self.skips.survey.hang_up();
         self.pull.hang_up();
@@ -228,8 +237,7 @@ impl Mixed {
             Some(_) => {}
             None => self.skips.survey.hang_up(),
         }
-        let holders = self.subscriber.lone_holders(reading);
-        self.stopgap.ask(reading, progress, &holders);
+        self.stopgap.ask(reading, progress, &mut self.subscriber);
         let (recent, oldest) = self.lacking(reading, progress);
         if oldest.is_empty() {
             self.pull = Pull::default();
@@ -272,7 +280,32 @@ impl Mixed {
         let [recent, urgent] = [recent_pages, recent_pages.min(URGENT_PAGES)]
             .map(|pages| top.saturating_sub(pages).max(first));
         let recent = [cut(&gaps, recent..urgent), cut(&gaps, urgent..top)].concat();
-        (recent.into_iter().rev().collect(), cut(&gaps, first..end))
+        let rest = match self.goes_backwards(reading, progress, first) {
+            true => {
+                let reach = (first + REACH_PAGES) / MAX_FETCH_PAGES * MAX_FETCH_PAGES;
+                let mut parts = Vec::from_iter(cut(&gaps, first..reach).into_iter().rev());
+                if self.subscriber.is_in_a_crowd() {
+                    let (bucket, unix_ms) = (reading.setup.bucket, reading.federation_ms());
+                    parts.sort_by_key(|it| timetable::place_in_turn(bucket, it.start, unix_ms));
+                }
+                parts.truncate(ENCRYPTED_FETCHES);
+                parts
+            }
+            false => cut(&gaps, first..end),
+        };
+        (recent.into_iter().rev().collect(), rest)
+    }
+
+    /// Only in order do pages show where a layout ends, so the backlog must be thought to have one.
+    fn goes_backwards(&self, reading: &Reading, progress: &Progress, first: u64) -> bool {
+        if !progress.is_ahead() || progress.is_oldest_first() {
+            return false;
+        }
+        let oldest = self.paces.of_page(reading, progress, first);
+        (oldest..=self.paces.of_newest(reading)).all(|it| {
+            reading.way(it) == Some(Way::Encrypted)
+                && layout(reading, it) == layout(reading, oldest)
+        })
     }
 
     /// Returns whether later pages can be asked for beside these.
@@ -288,7 +321,7 @@ impl Mixed {
         let version = self.paces.of_page(reading, progress, pages.start);
         let way = reading.way(version);
         match way {
-            Some(Way::Subscription) => self.subscriber.fetch(reading, version, pages),
+            Some(way) if way.is_subscribed() => self.subscriber.fetch(reading, version, pages),
             Some(Way::Whole) if self.pull.is_idle() && progress.batch.has_room(reading) => {
                 self.pull.ask_replica(reading, pages)
             }
@@ -297,7 +330,7 @@ impl Mixed {
         if progress.is_contradicted() {
             self.note_failure(reading, progress);
         }
-        way == Some(Way::Subscription)
+        way.is_some_and(Way::is_subscribed)
     }
 }
 

@@ -20,14 +20,17 @@ use std::rc::Rc;
 
 use lantern_protocol::feed::SPAN_PAGES;
 
+use super::auditor::Auditor;
 use super::handed::Handed;
 use super::order::Order;
 use super::progress::Progress;
 use super::reading::Reading;
+use super::repairs::Setback;
 use super::search::{Outcome, Search};
 use super::signals::Signals;
 use super::subscribed::Vigil;
 use super::time::by_pages::ByPages;
+use crate::chain::Cursor;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::report::Report;
@@ -45,6 +48,8 @@ pub(super) struct Scheduler {
     handed: Handed,
     time: ByPages,
     search: Option<Box<Search>>,
+    /// While an audit is pending.
+    auditor: Option<Box<Auditor>>,
     has_been_level: bool,
 }
 
@@ -70,6 +75,7 @@ impl Scheduler {
             handed: Handed::new(),
             time: ByPages::default(),
             search: search.map(Box::new),
+            auditor: None,
             has_been_level: false,
         }
     }
@@ -119,6 +125,7 @@ impl Scheduler {
             // No sharing, key or doubt outlasts either, or it would link the phone's addresses.
             (self.mixed, self.handed) = (Mixed::new(reading, progress), Handed::new());
             reading.connections.hang_up();
+            self.auditor = None;
         }
         reading.order.forgive(reading.now_ms());
     }
@@ -151,11 +158,16 @@ impl Scheduler {
                     .and(Some(true))?,
             };
             self.handed.go_on(&mut self.reading, &self.progress);
+            if !self.reading.audits.pending.is_empty() {
+                Box::pin(self.audit()).await?;
+            }
+            self.forget_vouched();
             let is_level = self.is_level(&live);
             let is_searching = self.search.is_some() && Box::pin(self.search(is_level)).await;
             if is_level
                 && !is_searching
                 && self.report_level()
+                && !self.auditor.as_ref().is_some_and(|it| it.is_busy())
                 && (matches!(live, Live::Fed(_)) || !self.mixed.subscriber.awaits_directory())
                 && let Some(every) = self.reading.setup.reads.dozes_for()
             {
@@ -289,6 +301,32 @@ impl Scheduler {
         is_recent
     }
 
+    /// `None` if one has failed, and the phone has gone back to the first page that its pair vouched for.
+    async fn audit(&mut self) -> Option<()> {
+        let Self {
+            reading, progress, ..
+        } = self;
+        let auditor = (self.auditor).get_or_insert_with(|| Auditor::new(progress).into());
+        let front = self.mixed.subscriber.front();
+        let doubted = auditor.go_on(reading, progress, front).await;
+        self.auditor.take_if(|_| reading.audits.pending.is_empty());
+        let Some(doubted) = doubted else {
+            return Some(());
+        };
+        progress.go_back(Setback::To(Cursor::starting_at(doubted.from)));
+        self.mixed = Mixed::new(reading, progress);
+        None
+    }
+
+    fn forget_vouched(&mut self) {
+        let reading = &mut self.reading;
+        let settings = &reading.directories.at(self.progress.round()).settings;
+        let cursor_ms = settings.round_start_ms(self.progress.round());
+        if reading.audits.forget_old(cursor_ms, settings) {
+            reading.report_audits();
+        }
+    }
+
     /// Returns whether the run should wait for the search.
     async fn search(&mut self, is_level: bool) -> bool {
         let Some(search) = &mut self.search else {
@@ -308,8 +346,9 @@ impl Scheduler {
             mixed.subscriber.pause(reading, &mut mixed.time, every_ms);
         }
         if is_fed || every_ms > LONGEST_IDLE_MS {
-            mixed.hang_up();
+            mixed.hang_up(reading);
         }
+        self.auditor.iter_mut().for_each(|it| it.hang_up());
         reading.connections.hang_up();
         // Buckets are woken one after another, so that a relay does not meet all its phones at once.
         let buckets = u64::from(reading.directories.latest().settings.buckets);

@@ -1,33 +1,64 @@
 //! One sharing of the phone's question: which channels it is for, who holds its shares, and for how long.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use lantern_protocol::{RelayId, SignedDirectory};
-use lantern_subscription::frames::{Request, SharingNumber};
-use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, KeyId, SLOTS, Sealed, Sharing, SignedKey};
+use lantern_subscription::encrypted::{Asked, Certified, Sample, Secrets, Seed};
+use lantern_subscription::frames::{Request, SharingNumber, Vouched};
+use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, KeyId, Sealed, Sharing, SignedKey, Terms};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::doubts::Plan;
 use super::leg::{Leg, Sum};
 use super::line::{Line, LineId};
-use super::parts::Part;
-use super::relays::Relays;
+use super::parts::{Part, Slots};
+use super::purpose::{Purpose, most_organizers};
+use super::question::Question;
+use super::relays::{Accepted, Relays};
+use crate::chain::Answer;
+use crate::reader::auditor;
+use crate::reader::audits::Pair;
 use crate::reader::reading::Reading;
+use crate::transport::Source;
 
 /// What any key that is on offer has left. The phone counts that itself, since a key's date is one
 /// relay's word. A key that is gone sooner opens nothing, which is handled like any silent replica.
 const LIFE_MS: u64 = KEY_LIFE_MS - KEY_OFFERED_MS;
 /// So long before then, a sharing is renewed. Phones must not all do that at once.
-const EARLY_MS: std::ops::Range<u64> = 60_000..1_200_000;
+const EARLY_MS: Range<u64> = 60_000..1_200_000;
+/// How long she stays at a front that has had her first partner replaced. It may have wanted the second.
+/// When a replica dies, its own phones move first.
+const STAND_IN_MS: Range<u64> = 30_000..90_000;
 
 pub(super) struct Asking {
-    sharing: Sharing,
+    kind: Kind,
     /// With the number of each one's share, and the key that it was sealed to. Those who were replaced stay.
     holders: Vec<(RelayId, usize, KeyId)>,
     /// The version whose replicas they are.
     directory: SignedDirectory,
     pub began_ms: u64,
     pub has_passed: bool,
-    early_ms: u64,
+    /// What sending its question may take. It is 0 if the front should have had that.
+    pub upload_ms: u64,
+    /// Its partner is not her first choice, on the front's word alone.
+    pub has_stand_in: bool,
+    renews_ms: u64,
+}
+
+enum Kind {
+    Shared(Sharing),
+    Encrypted(Vouching),
+}
+
+/// One pair's answers to a question.
+struct Vouching {
+    pair: Pair,
+    seed: Seed,
+    asked: Asked,
+    secrets: Arc<Secrets>,
+    has_sent_bytes: bool,
 }
 
 /// The line has no good key of this relay's.
@@ -41,7 +72,7 @@ impl Asking {
     pub fn begin(
         reading: &mut Reading,
         relays: &mut Relays,
-        (index, layout): (usize, &SignedDirectory),
+        purpose: &mut Purpose,
         plan: &Plan,
         lines: &[LineId],
     ) -> Result<(Self, Vec<Leg>), Lack> {
@@ -51,24 +82,104 @@ impl Asking {
         {
             return Err(Lack { line, relay });
         }
+        match purpose.is_encrypted() {
+            true => Self::encrypt(reading, relays, purpose, plan, lines[0]),
+            false => Self::share(reading, relays, purpose, plan, lines),
+        }
+    }
+
+    fn new(reading: &mut Reading, relays: &Relays, kind: Kind) -> Self {
+        Self {
+            kind,
+            holders: Vec::new(),
+            directory: relays.directory(reading).clone(),
+            began_ms: reading.now_ms(),
+            has_passed: false,
+            upload_ms: 0,
+            has_stand_in: false,
+            renews_ms: reading.now_ms() + LIFE_MS - reading.rng.random_range(EARLY_MS),
+        }
+    }
+
+    /// Gives the question to a front, by its hash if that will do, with a new seed for the partner.
+    fn encrypt(
+        reading: &mut Reading,
+        relays: &mut Relays,
+        purpose: &mut Purpose,
+        plan: &Plan,
+        id: LineId,
+    ) -> Result<(Self, Vec<Leg>), Lack> {
+        let partner = plan.team.iter().find(|it| **it != id.0);
+        let pair @ [front, relay] = [id.0, *partner.expect("a team has two")];
+        let terms = Terms {
+            bucket: reading.setup.bucket,
+            layout: (purpose.layout.layout_id()).expect("a subscription has a layout"),
+            front: Some(front),
+        };
+        let rng = &mut StdRng::from_rng(&mut reading.rng);
+        let key = *(relays.lines.open[&id].key_of(relay)).ok_or(Lack { line: id, relay })?;
+        let (seed, sealed) = Seed::seal(&terms, (relays.directory(reading), &key), rng)
+            .or(Err(Lack { line: id, relay }))?;
+        let (channels, used) = channels(reading, purpose, rng);
+        let question = (purpose.question)
+            .get_or_insert_with(|| Question::new(reading, &purpose.layout, &channels[..used]));
+        let asked = question.asked.clone();
+        let bytes = question.bytes_for(pair);
+        relays.uploaded_bytes += bytes.as_ref().map_or(0, |it| it.len() as u64);
+        let vouching = Vouching {
+            pair,
+            seed,
+            asked: asked.clone(),
+            secrets: question.secrets.clone(),
+            has_sent_bytes: bytes.is_some(),
+        };
+        let mut asking = Self::new(reading, relays, Kind::Encrypted(vouching));
+        asking.holders.push((relay, 1, key.id()));
+        asking.upload_ms = (bytes.as_ref()).map_or(0, |it| purpose.deadlines.upload_ms(it.len()));
+        asking.has_stand_in = purpose.stays_at.take() == Some(front);
+        // Her partner will have the question, so it is her next front.
+        (reading.order).put_after(Source::Relay(relay), id.source());
+        let before = purpose.last_pair.replace(pair);
+        if asking.has_stand_in {
+            asking.renews_ms = asking.began_ms + reading.rng.random_range(STAND_IN_MS);
+            (before.into_iter().flatten().filter(|it| *it != relay))
+                .for_each(|it| reading.order.put_last(Source::Relay(it)));
+        }
+        let line = (relays.lines.open.get_mut(&id)).expect("it has just been prepared");
+        let sharing = line.new_sharing();
+        line.uploads_ms = line.uploads_ms.max(asking.began_ms) + asking.upload_ms;
+        line.send(&Request::Ask {
+            sharing,
+            terms,
+            question: asked.id,
+            slots: asked.slots as u8,
+            partner: (relay, sealed),
+            bytes,
+        });
+        Ok((asking, vec![Leg::new(id, sharing, true)]))
+    }
+
+    fn share(
+        reading: &mut Reading,
+        relays: &mut Relays,
+        purpose: &Purpose,
+        plan: &Plan,
+        lines: &[LineId],
+    ) -> Result<(Self, Vec<Leg>), Lack> {
         // Its own coins, so that the reader's next ones are the same whichever slots are unused.
         let rng = &mut StdRng::from_rng(&mut reading.rng);
-        let channels = channels(reading, index, layout, rng);
+        let (channels, _) = channels(reading, purpose, rng);
+        let channels = std::array::from_fn(|slot| channels[slot]);
         let sharing = Sharing::new(
-            layout,
+            &purpose.layout,
             (reading.setup.bucket, plan.front),
             channels,
             plan.team.len(),
             rng,
         );
-        let mut asking = Self {
-            sharing: sharing.expect("the channels are of this layout, and a team has two or more"),
-            holders: Vec::new(),
-            directory: relays.directory(reading).clone(),
-            began_ms: reading.now_ms(),
-            has_passed: false,
-            early_ms: reading.rng.random_range(EARLY_MS),
-        };
+        let sharing = sharing.expect("the channels are of this layout, and a team has two or more");
+        let terms = sharing.terms();
+        let mut asking = Self::new(reading, relays, Kind::Shared(sharing));
         let partners = plan
             .team
             .iter()
@@ -80,7 +191,7 @@ impl Asking {
             let own = asking.seal(reading, (relay, share), &relays.lines.open[&line].keys, rng);
             sealed.push((relay, own.ok_or(Lack { line, relay })?));
         }
-        let (terms, mut partners) = (asking.sharing.terms(), sealed.split_off(lines.len()));
+        let mut partners = sealed.split_off(lines.len());
         let subscribe = |(id, (_, own)): (&LineId, _)| {
             let line = relays
                 .lines
@@ -94,7 +205,7 @@ impl Asking {
                 own,
                 partners,
             });
-            Leg::new(*id, sharing)
+            Leg::new(*id, sharing, false)
         };
         Ok((asking, lines.iter().zip(sealed).map(subscribe).collect()))
     }
@@ -106,11 +217,12 @@ impl Asking {
         keys: &[SignedKey],
         rng: &mut StdRng,
     ) -> Option<Sealed> {
-        if !reading.setup.choices.consent.trusts(&self.directory) {
+        let is_trusted = reading.setup.choices.consent.trusts(&self.directory);
+        let (Kind::Shared(sharing), true) = (&mut self.kind, is_trusted) else {
             return None;
-        }
+        };
         let key = keys.iter().find(|it| it.relay == relay)?;
-        let sealed = self.sharing.seal(share, (&self.directory, key), rng).ok()?;
+        let sealed = sharing.seal(share, (&self.directory, key), rng).ok()?;
         self.holders.push((relay, share, key.id()));
         Some(sealed)
     }
@@ -144,21 +256,53 @@ impl Asking {
 
     /// `None` if the check fails.
     pub fn open(&mut self, sum: &Sum) -> Option<Part> {
-        let mut columns = self
-            .sharing
-            .open(&sum.head, sum.header.number, &sum.bytes)?;
+        let Kind::Shared(sharing) = &mut self.kind else {
+            return None;
+        };
+        let mut columns = sharing.open(&sum.head, sum.header.number, &sum.bytes)?;
         self.has_passed = true;
+        let slot = |slot: usize| (sharing.channels()[slot], columns[slot].take());
         Some(Part {
             header: sum.header,
             head: sum.head,
-            slots: std::array::from_fn(|slot| {
-                (self.sharing.channels()[slot], columns[slot].take())
-            }),
+            slots: Slots::Plain(std::array::from_fn(slot)),
         })
     }
 
+    /// Checks the voucher of an encrypted answer, which takes no secret but its seed. A wrong one is disputed.
+    pub fn accept(
+        &mut self,
+        reading: &mut Reading,
+        index: usize,
+        pages: Certified,
+        vouched: &Vouched,
+    ) -> Option<Accepted> {
+        let Kind::Encrypted(it) = &self.kind else {
+            return None;
+        };
+        let halves = (&vouched.shared, &vouched.own);
+        let Some(ciphertext) = it.seed.check(&it.asked, &pages, halves, &vouched.voucher) else {
+            let sample = Sample::of(&it.asked, &pages, halves, 0..pages.parts());
+            auditor::dispute(reading, it.pair, &pages, sample);
+            return None;
+        };
+        self.has_passed = true;
+        Some(Accepted {
+            index,
+            pair: it.pair,
+            asked: it.asked.clone(),
+            pages,
+            answer: Answer::new(it.secrets.clone(), ciphertext),
+        })
+    }
+
+    /// Whether the front was given only the hash of a question.
+    pub fn was_by_hash(&self) -> bool {
+        matches!(&self.kind, Kind::Encrypted(it) if !it.has_sent_bytes)
+    }
+
     pub fn is_due_for_renewal(&self, reading: &Reading) -> bool {
-        reading.now_ms() + self.early_ms >= self.began_ms + LIFE_MS
+        reading.now_ms() >= self.renews_ms
     }
 
     /// Whether its keys are gone, or the replicas in force are no longer those that it was made for.
@@ -178,18 +322,22 @@ impl Asking {
     }
 }
 
-/// A slot that is unused, or whose organizer has no channel in this layout, gets any.
-fn channels(
-    reading: &Reading,
-    index: usize,
-    directory: &SignedDirectory,
-    rng: &mut StdRng,
-) -> [u16; SLOTS] {
-    std::array::from_fn(|slot| {
+/// For all the slots that the subscription could have, and how many of them are her organizers'. A slot that is
+/// unused, or whose organizer has no channel in this layout, gets any.
+fn channels(reading: &Reading, purpose: &Purpose, rng: &mut StdRng) -> (Vec<u16>, usize) {
+    let (directory, most) = (&purpose.layout, most_organizers(purpose.way));
+    let followed = reading
+        .setup
+        .choices
+        .followed
+        .chunks(most)
+        .nth(purpose.index);
+    let followed = followed.unwrap_or_default();
+    let channels = (0..most).map(|slot| {
         let any = rng.random_range(0..directory.settings.pace);
-        let followed = reading.setup.choices.followed.get(SLOTS * index + slot);
-        let hers = followed.zip(directory.layout.as_ref());
+        let hers = followed.get(slot).zip(directory.layout.as_ref());
         hers.and_then(|((organizer, key), layout)| layout.channel(*organizer, *key))
             .unwrap_or(any)
-    })
+    });
+    (channels.collect(), followed.len())
 }

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use lantern_protocol::SignedDirectory;
-use lantern_subscription::frames::{self, Reply, Run, SILENT_WITHIN_MS};
+use lantern_subscription::frames::{self, Reply, Run, SILENT_WITHIN_MS, Vouched};
 
 use super::asking::Asking;
-use super::deadline::{Backlog, Deadlines};
+use super::deadline::Backlog;
 use super::doubts::Plan;
-use super::leg::{AGAIN_MS, Following, Leg, Sum, Wants};
-use super::relays::{Claim, Claimant, Draw, Relays};
+use super::leg::{AGAIN_MS, Following, Leg, Wants};
+use super::parts::{Part, Slots};
+use super::purpose::{Purpose, count};
+use super::relays::{Claim, Claimant, Relays};
 use super::sums::Sums;
+use crate::chain::Unread;
 use crate::error::Trouble;
 use crate::reader::connections::timed_out;
 use crate::reader::paces::Hint;
@@ -23,17 +25,8 @@ const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
 const FIRST_ANSWER_MS: u64 = SILENT_WITHIN_MS / 2 + 400;
 /// A sharing that has lasted so long has served.
 const SERVED_MS: u64 = 30_000;
-
-/// What an attempt is for.
-pub(super) struct Purpose {
-    /// Among the phone's subscriptions.
-    pub index: usize,
-    /// A version with its layout.
-    pub layout: SignedDirectory,
-    pub wants: Wants,
-    pub draw: Draw,
-    pub deadlines: Deadlines,
-}
+/// The longest that word of a crowd excuses a sharing. One liar could bring that word while another withholds her pages.
+const EXCUSED_MS: u64 = 60_000;
 
 pub(super) struct Attempt {
     pub plan: Plan,
@@ -52,6 +45,9 @@ pub(super) struct Attempt {
     /// Its front says that the next new page exists, or has not begun to follow.
     pub owes_page: bool,
     backlog: Backlog,
+    has_heard: bool,
+    /// Since when she has had word of a crowd without a break.
+    crowded_ms: Option<u64>,
 }
 
 impl Attempt {
@@ -67,6 +63,8 @@ impl Attempt {
             pushes: None,
             owes_page: false,
             backlog: Backlog::default(),
+            has_heard: false,
+            crowded_ms: None,
         }
     }
 
@@ -79,18 +77,19 @@ impl Attempt {
 
     /// Asks for what is wanted, and gives up on what has taken too long.
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, purpose: &mut Purpose) {
+        let most = purpose.sort_fetches(reading);
         let (wants, now_ms) = (&purpose.wants, reading.now_ms());
         let (mut owes_new, mut silent) = (false, Vec::new());
         let room = relays
             .lines
             .pipe
-            .room(super::subscriber::count(reading) * self.legs.len());
+            .room(count(reading, purpose.way) * self.legs.len());
         for leg in &mut self.legs {
             let Some(line) = relays.lines.open.get_mut(&leg.line) else {
                 self.is_over = true;
                 return;
             };
-            leg.ask(reading, line, wants, room);
+            leg.ask(reading, line, wants, room.min(most));
             owes_new |=
                 wants.follows && (leg.following != Following::Yes || line.next > wants.next);
             let silent_ms =
@@ -111,13 +110,20 @@ impl Attempt {
         let backlog_ms = purpose
             .deadlines
             .of_backlog(&mut self.backlog, wants, now_ms);
-        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms();
+        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms() + self.asking.upload_ms;
         let is_missed = |at_ms: u64| {
             reading
                 .clock
                 .has_come(at_ms.max(self.asking.began_ms + first_ms))
         };
-        if self.is_spent {
+        // In a crowd she could only ask the same front again.
+        let is_crowded = relays.lines.crowd.lasts(reading);
+        self.crowded_ms = is_crowded.then(|| self.crowded_ms.unwrap_or(now_ms));
+        if is_crowded {
+            purpose.deadlines.note_crowd();
+        }
+        let is_excused = |since_ms: u64| !reading.clock.has_come(since_ms + EXCUSED_MS);
+        if self.is_spent || self.crowded_ms.is_some_and(is_excused) {
             return;
         }
         if page_ms.is_some_and(is_missed) || (self.lags(reading, relays, wants) && is_missed(0)) {
@@ -127,7 +133,14 @@ impl Attempt {
             if self.asking.has_passed || !wants.follows {
                 purpose.deadlines.note_slow_front();
             }
+            // The front need not have named a partner that withholds old pages.
+            if let Some([front, partner]) = purpose.last_pair {
+                relays.doubts.was_busy(front, partner, now_ms);
+            }
             self.give_up(reading);
+        }
+        if self.is_spent && !self.has_heard && self.asking.upload_ms > 0 {
+            purpose.deadlines.note_slow_upload();
         }
     }
 
@@ -160,7 +173,13 @@ impl Attempt {
         reply: Reply,
     ) -> Result<bool, Trouble> {
         let own = &mut self.legs[leg];
+        self.has_heard = true;
         match reply {
+            Reply::Vouched(it) if purpose.is_encrypted() => {
+                return self.take_vouched((reading, relays, purpose), &it);
+            }
+            Reply::Vouched(_) => return Err(Trouble::Malformed),
+            Reply::Run(_) if purpose.is_encrypted() => return Err(Trouble::Malformed),
             Reply::Run(run) => return self.take_run((reading, relays, purpose), leg, run),
             Reply::Next { answer, .. } => {
                 let run = own.run_of(answer)?;
@@ -208,22 +227,58 @@ impl Attempt {
             let Some((sum, part)) = checked else {
                 // Each verdict tests a guess at the check's secret, so there is no second.
                 self.is_over = true;
-                relays
-                    .doubts
-                    .failed_check(self.plan.team.clone(), reading.now_ms());
+                relays.doubts.failed_check(&self.plan, reading.now_ms());
                 reading.report(Report::Left(source, Trouble::WrongColumn));
                 return Ok(false);
             };
-            self.note_page(reading, purpose, &sum);
+            self.note_page(reading, purpose, sum.header.number.0, sum.is_pushed);
             relays.parts.push((purpose.index, source, part));
             has_passed = true;
         }
         Ok(has_passed)
     }
 
-    fn note_page(&mut self, reading: &mut Reading, purpose: &mut Purpose, sum: &Sum) {
-        let (wants, number) = (&mut purpose.wants, sum.header.number.0);
-        if sum.is_pushed {
+    fn take_vouched(
+        &mut self,
+        (reading, relays, purpose): (&mut Reading, &mut Relays, &mut Purpose),
+        vouched: &Vouched,
+    ) -> Result<bool, Trouble> {
+        let (leg, span) = (&self.legs[0], &vouched.span);
+        let (source, named) = (leg.line.source(), (span.directory, span.first.0));
+        let directory = leg.admit(reading, &purpose.layout, named, vouched.is_pushed)?;
+        let is_hers = span.bucket == reading.setup.bucket;
+        let pages = is_hers.then(|| reading.setup.pool.span(directory, span));
+        let pages = pages.flatten().ok_or(Trouble::WrongPage)?;
+        let Some(accepted) = self.asking.accept(reading, purpose.index, pages, vouched) else {
+            self.is_over = true;
+            reading.blame(source, Trouble::WrongColumn);
+            return Ok(false);
+        };
+        for (place, &(header, head)) in accepted.pages.pages().iter().enumerate() {
+            let is_new = vouched.is_pushed || self.legs[0].wakes_to(header.number.0);
+            self.note_page(reading, purpose, header.number.0, is_new);
+            let answer = accepted.answer.clone();
+            let slots = Slots::Encrypted(Unread { answer, place });
+            let part = Part {
+                header,
+                head,
+                slots,
+            };
+            relays.parts.push((purpose.index, source, part));
+        }
+        relays.accepted = Some(accepted.into());
+        Ok(true)
+    }
+
+    fn note_page(
+        &mut self,
+        reading: &mut Reading,
+        purpose: &mut Purpose,
+        number: u64,
+        is_new: bool,
+    ) {
+        let wants = &mut purpose.wants;
+        if is_new {
             // A front that skips new pages has made backlog of them, for which it gets longer.
             if !self.is_spent
                 && self
@@ -251,7 +306,8 @@ impl Attempt {
         fetch: Option<u64>,
         trouble: frames::Trouble,
     ) {
-        use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent, Unopened};
+        use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent, Unasked, Unopened};
+        let is_encrypted = purpose.is_encrypted();
         let (leg, wants, now_ms) = (&mut self.legs[leg], &mut purpose.wants, reading.now_ms());
         let (source, is_own) = (leg.line.source(), claimant.relay == claimant.front);
         let asked =
@@ -288,6 +344,24 @@ impl Attempt {
                         .then_some(Claim::Newest(page, hint(directory))),
                 );
             }
+            Unasked if is_own && self.asking.was_by_hash() => {
+                self.is_over = true;
+                if let Some(question) = &mut purpose.question {
+                    question.note_call(claimant.front);
+                    // It could otherwise use up her data.
+                    if question.has_had_enough(claimant.front) {
+                        reading.blame(source, Trouble::Refused(trouble));
+                        reading.order.put_last(source);
+                    }
+                }
+                // It must not get a second stand-in by this.
+                purpose.stays_at = self.asking.has_stand_in.then_some(claimant.front);
+            }
+            // The pair is crowded, and will have time for it at its departure.
+            Full { wait_ms } if is_encrypted && fetch.is_some() && wants.is_scan(&asked) => {
+                leg.scan_ms = now_ms + u64::from(wait_ms);
+                self.backlog.put_off(leg.scan_ms);
+            }
             // When many phones return together, any other partner is as busy.
             Full { wait_ms } if fetch.is_some() && (is_own || wants.is_scan(&asked)) => {
                 leg.fetch_ms = now_ms + u64::from(wait_ms);
@@ -307,6 +381,7 @@ impl Attempt {
                 relays.doubts_clock |= trouble == Expired;
                 match trouble {
                     Full { wait_ms } => {
+                        (purpose.question.iter_mut()).for_each(|it| it.was_refused = true);
                         reading.blame(source, Trouble::Busy(Duration::from_millis(wait_ms.into())))
                     }
                     // A sharing that has served is ended for good reasons too, as when the replicas change.
@@ -318,12 +393,13 @@ impl Attempt {
     }
 
     /// Seals a partner's seed to another, if one is left whose cooperative has had no share. One that has
-    /// restarted may get it again, under its new key.
+    /// restarted may get it again, under its new key. An encrypted question is asked again instead, and
+    /// only once at the same front.
     fn replace(
         &mut self,
         reading: &mut Reading,
         relays: &mut Relays,
-        purpose: &Purpose,
+        purpose: &mut Purpose,
         claimant: Claimant,
     ) {
         let (Claimant { front, relay: old }, now_ms) = (claimant, reading.now_ms());
@@ -337,7 +413,10 @@ impl Attempt {
             true => relays.doubts.was_busy(front, old, now_ms),
             false => relays.doubts.not_heard(front, old, now_ms),
         }
-        let replicas = relays.candidates(reading, purpose.index, purpose.draw);
+        if purpose.is_encrypted() && !self.is_spent {
+            purpose.stays_at = (!self.asking.has_stand_in).then_some(front);
+        }
+        let replicas = relays.candidates(reading, purpose);
         let stand_ins = relays.doubts.stand_ins(&replicas, front, now_ms);
         let new = relays.lines.open.get_mut(&leg.line).and_then(|line| {
             // The stand-in's key may be hours old. If it is gone, the new one comes before word of that.

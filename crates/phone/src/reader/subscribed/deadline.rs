@@ -1,9 +1,11 @@
 //! By when a subscription must have what it is owed. Only pages move these, and no other reply.
 
+use lantern_subscription::encrypted::timetable;
 use lantern_subscription::frames::SILENT_WITHIN_MS;
 
 use super::doubts::MAY_BE_FAULTY;
 use super::leg::Wants;
+use crate::consent::Way;
 
 /// For a page in the replicas' memory. An honest front names a silent partner, and tries its stand-in, within this.
 const PAGE_MS: u64 = SILENT_WITHIN_MS + 700;
@@ -13,9 +15,20 @@ const SCAN_MS: u64 = 8300;
 const SLOW_PAGE_MS: u64 = 1000;
 /// The most that a backlog then gets beyond its last page.
 const SLOW_MS: u64 = 30_000;
+/// The same for encrypted answers. An honest front may wait 30 s for its turn, and as long for the scan.
+const SLOW_ENCRYPTED_MS: u64 = 65_000;
+/// What each of those adds to a backlog's time from the start, since even an idle pair takes 20 s for a night.
+const ENCRYPTED_PAGE_MS: u64 = 3;
+/// The most that a pair's own word can put the next page of a backlog off.
+const MOST_PUT_OFF_MS: u64 = timetable::TURN_MS;
+/// The uplink that a question is first taken to have: 1 Mbit/s.
+const UPLOAD_BYTES_A_MS: u64 = 125;
+/// Each upload in a row that gets no reply divides that by four, so many times.
+const MAX_SLOW_UPLOADS: u32 = 3;
 
-#[derive(Default)]
 pub(super) struct Deadlines {
+    is_encrypted: bool,
+    slow_uploads: u32,
     /// The next new page, and since when it has been owed.
     page: Option<(u64, u64)>,
     /// Fronts in a row that brought new pages, and not the backlog in its time. After more than can be
@@ -28,9 +41,33 @@ pub(super) struct Deadlines {
 pub(super) struct Backlog {
     recent_ms: Option<u64>,
     since_ms: Option<u64>,
+    /// Since its last page.
+    put_off_ms: u64,
 }
 
 impl Deadlines {
+    pub fn new(way: Way) -> Self {
+        Self {
+            is_encrypted: way == Way::Encrypted,
+            slow_uploads: 0,
+            page: None,
+            slow_fronts: 0,
+        }
+    }
+
+    /// What a new sharing gets for sending so much of a question.
+    pub fn upload_ms(&self, bytes: usize) -> u64 {
+        (bytes as u64 / UPLOAD_BYTES_A_MS) << (2 * self.slow_uploads)
+    }
+
+    pub fn note_slow_upload(&mut self) {
+        self.slow_uploads = MAX_SLOW_UPLOADS.min(self.slow_uploads + 1);
+    }
+
+    pub fn end_uploads(&mut self) {
+        self.slow_uploads = 0;
+    }
+
     /// For the next new page, whichever sharing is to bring it.
     pub fn of_page(&mut self, wants: &Wants, now_ms: u64) -> u64 {
         self.page.take_if(|(page, _)| *page != wants.next);
@@ -48,26 +85,50 @@ impl Deadlines {
         backlog.since_ms = (!wants.fetches.is_empty()).then(|| backlog.since_ms.unwrap_or(now_ms));
         let (since_ms, recent_ms) = (backlog.since_ms?, backlog.recent_ms.map(|it| it + PAGE_MS));
         Some(match self.is_network_slow() {
+            true if self.is_encrypted => since_ms + SLOW_ENCRYPTED_MS + backlog.put_off_ms,
             true => since_ms + SLOW_MS,
             false => recent_ms.unwrap_or(u64::MAX).min(since_ms + SCAN_MS),
         })
     }
 
     pub fn note_old_page(&self, backlog: &mut Backlog, now_ms: u64) {
-        if self.is_network_slow() {
-            backlog.since_ms = backlog.since_ms.map(|it| now_ms.min(it + SLOW_PAGE_MS));
-        }
+        let page_ms = match self.is_network_slow() {
+            true => SLOW_PAGE_MS,
+            false if self.is_encrypted => ENCRYPTED_PAGE_MS,
+            false => return,
+        };
+        backlog.since_ms = backlog.since_ms.map(|it| now_ms.min(it + page_ms));
+        backlog.put_off_ms = 0;
     }
 
     pub fn note_slow_front(&mut self) {
         self.slow_fronts += 1;
     }
 
+    /// No other front would bring this backlog sooner.
+    pub fn note_crowd(&mut self) {
+        self.slow_fronts = MAY_BE_FAULTY;
+    }
+
     pub fn end_backlog(&mut self) {
         self.slow_fronts = 0;
     }
 
+    /// Whether her backlog goes by the timetable, and no longer newest first.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.is_encrypted && self.is_network_slow()
+    }
+
+    /// A pair is left whole, so one move gets away from one liar. More would only lose her place in a crowd.
     fn is_network_slow(&self) -> bool {
-        self.slow_fronts >= MAY_BE_FAULTY
+        self.slow_fronts >= if self.is_encrypted { 1 } else { MAY_BE_FAULTY }
+    }
+}
+
+impl Backlog {
+    /// A replica has told her to come back for it then.
+    pub fn put_off(&mut self, until_ms: u64) {
+        let put_off_ms = until_ms.saturating_sub(self.since_ms.unwrap_or(until_ms));
+        self.put_off_ms = put_off_ms.clamp(self.put_off_ms, MOST_PUT_OFF_MS);
     }
 }

@@ -23,6 +23,23 @@ const BARRED_MS: u64 = 20_000;
 /// The replicas that hold the shares of one sharing.
 pub(super) type Team = BTreeSet<RelayId>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Teams {
+    /// Of so many, who can also be asked directly.
+    Majorities(usize),
+    /// A front and one partner.
+    Pairs,
+}
+
+impl Teams {
+    pub fn size(self) -> usize {
+        match self {
+            Self::Majorities(shares) => shares,
+            Self::Pairs => 2,
+        }
+    }
+}
+
 /// Some candidates, with a bit for each place in the phone's order.
 type Places = u32;
 
@@ -52,6 +69,10 @@ pub(super) struct Candidate {
     pub load: usize,
     /// Decides among partners that are otherwise alike.
     pub draw: u32,
+    /// How often it has been dropped for an encrypted answer.
+    pub strikes: usize,
+    /// Those with whom it has failed an audit.
+    pub accomplices: Vec<RelayId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -67,6 +88,8 @@ pub(super) struct Plan {
 pub(super) struct Doubts {
     /// Oldest first.
     wrong: Vec<(Team, u64)>,
+    /// By front: how many checks have failed there, and when the last did.
+    wrong_fronts: BTreeMap<RelayId, (usize, u64)>,
     /// By front and partner: when the one did not hear the other, and when it may be tried again.
     unheard: BTreeMap<(RelayId, RelayId), (u64, u64)>,
     /// By front and partner: the key that the one last offered for the other.
@@ -74,9 +97,19 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
-    pub fn failed_check(&mut self, team: Team, now_ms: u64) {
-        self.wrong.retain(|(it, _)| *it != team);
-        self.wrong.push((team, now_ms));
+    pub fn failed_check(&mut self, plan: &Plan, now_ms: u64) {
+        self.wrong.retain(|(it, _)| *it != plan.team);
+        self.wrong.push((plan.team.clone(), now_ms));
+        if let Some(front) = plan.front {
+            let (count, at_ms) = self.wrong_fronts.entry(front).or_default();
+            (*count, *at_ms) = (*count + 1, now_ms);
+        }
+    }
+
+    /// A front can spoil the answer of any team. Its first failure is let off, since that may be a
+    /// partner's lie, and each further front sees her address.
+    fn repeated_failures(&self, front: RelayId) -> usize {
+        (self.wrong_fronts.get(&front)).map_or(0, |(count, _)| count - 1)
     }
 
     pub fn not_heard(&mut self, front: RelayId, partner: RelayId, now_ms: u64) {
@@ -108,7 +141,13 @@ impl Doubts {
 
     pub fn forget_old(&mut self, now_ms: u64) {
         self.wrong.retain(|(_, at_ms)| now_ms < at_ms + WRONG_MS);
+        (self.wrong_fronts).retain(|_, (_, at_ms)| now_ms < *at_ms + WRONG_MS);
         (self.unheard).retain(|_, (at_ms, until_ms)| now_ms < (*at_ms + DOUBTED_MS).max(*until_ms));
+    }
+
+    /// Whether any front has lately failed to hear a partner.
+    pub fn has_quarrels(&self) -> bool {
+        !self.unheard.is_empty()
     }
 
     pub fn is_barred(&self, front: RelayId, partner: RelayId, now_ms: u64) -> bool {
@@ -124,6 +163,7 @@ impl Doubts {
         4 * usize::from(
             it.rests_until_ms > 0 || it.is_behind || self.was_just_silent(it.id, now_ms),
         ) + 2 * usize::from(it.has_failed || it.is_slow)
+            + 3 * it.strikes
             + quarrels.count()
     }
 
@@ -161,33 +201,33 @@ impl Doubts {
             .bars(replicas, now_ms)
             .into_iter()
             .filter(|it| *it != 0);
-        bars.filter(|barred| teams(replicas, shares).all(|team| team & barred != 0))
-            .count()
+        bars.filter(|barred| {
+            teams(replicas, shares)
+                .iter()
+                .all(|team| team & barred != 0)
+        })
+        .count()
     }
 
     /// The best way to ask, beside the sharings that are `trying`. `replicas` are in the phone's order.
     pub fn plan(
         &self,
         replicas: &[Candidate],
-        shares: usize,
+        kind: Teams,
         trying: &[Plan],
         now_ms: u64,
     ) -> Option<Plan> {
-        let teams = self.rate(replicas, shares, trying, now_ms);
+        let teams = self.rate(replicas, kind.size(), trying, now_ms);
         let bars = self.bars(replicas, now_ms);
-        let choices = replicas.iter().enumerate().filter_map(|(place, front)| {
-            let serves = |it: &&Rated| it.team >> place & 1 == 1 && it.team & bars[place] == 0;
-            let best =
-                (teams.iter().filter(serves)).min_by_key(|it| (it.just_wrong_ms, it.risk, it.luck));
-            Some((place, front, best?))
-        });
+        let choices = (replicas.iter().enumerate())
+            .filter_map(|(place, front)| Some((place, front, best_at(&teams, place, &bars)?)));
         let choices = Vec::from_iter(choices);
         let ids = |team| members(replicas, team).map(|it| it.id).collect();
         // Asking directly shows her address to all, so it takes more than one front's word.
         let has_front = choices
             .iter()
             .any(|(_, it, _)| !it.has_failed && !it.is_slow);
-        if !has_front && replicas.len() > choices.len() + 1 {
+        if kind != Teams::Pairs && !has_front && replicas.len() > choices.len() + 1 {
             let rest_ms = |team| {
                 members(replicas, team)
                     .map(|it| it.rests_until_ms)
@@ -219,6 +259,7 @@ impl Doubts {
             let reach = (front.is_slow, front.rests_until_ms, front.is_behind);
             (
                 reach,
+                self.repeated_failures(front.id),
                 it.just_wrong_ms,
                 is_tried,
                 it.risk,
@@ -230,6 +271,19 @@ impl Doubts {
             front: Some(front.id),
             team: ids(best.team),
             at_ms: front.rests_until_ms,
+        })
+    }
+
+    /// The best pair with this front, unless that has failed her too.
+    pub fn plan_at(&self, replicas: &[Candidate], front: RelayId, now_ms: u64) -> Option<Plan> {
+        let is_sound = |it: &Candidate| it.id == front && !it.has_failed && !it.is_slow;
+        let place = replicas.iter().position(is_sound)?;
+        let teams = self.rate(replicas, Teams::Pairs.size(), &[], now_ms);
+        let best = best_at(&teams, place, &self.bars(replicas, now_ms))?;
+        Some(Plan {
+            front: Some(front),
+            team: members(replicas, best.team).map(|it| it.id).collect(),
+            at_ms: 0,
         })
     }
 
@@ -253,7 +307,7 @@ impl Doubts {
                 luck: members(replicas, team).map(|it| u64::from(it.draw)).sum(),
             }
         };
-        teams(replicas, shares).map(rated).collect()
+        teams(replicas, shares).into_iter().map(rated).collect()
     }
 
     /// Those who could take a partner's place at this front, best first.
@@ -269,14 +323,29 @@ impl Doubts {
     }
 }
 
-/// Every choice of so many replicas of different cooperatives. A shard has at most seven.
-fn teams(replicas: &[Candidate], shares: usize) -> impl Iterator<Item = Places> {
+/// For the front in this place.
+fn best_at<'a>(teams: &'a [Rated], place: usize, bars: &[Places]) -> Option<&'a Rated> {
+    let serves = |it: &&Rated| it.team >> place & 1 == 1 && it.team & bars[place] == 0;
+    (teams.iter().filter(serves)).min_by_key(|it| (it.just_wrong_ms, it.risk, it.luck))
+}
+
+/// Every choice of so many replicas of different cooperatives. A shard has at most seven. Two
+/// who have failed an audit are not in one, unless no other is left.
+fn teams(replicas: &[Candidate], shares: usize) -> Vec<Places> {
     let fellows = |one: &Candidate| places(replicas, |it| it.cooperative == one.cooperative);
     let fellows = Vec::from_iter(replicas.iter().map(fellows));
-    (0..1 << replicas.len()).filter(move |team: &Places| {
+    let accomplices = |one: &Candidate| places(replicas, |it| one.accomplices.contains(&it.id));
+    let accomplices = Vec::from_iter(replicas.iter().map(accomplices));
+    let is_sound = |team: &Places| members(&accomplices, *team).all(|it| it & team == 0);
+    let mut all = Vec::with_capacity(1 << replicas.len());
+    all.extend((0..1 << replicas.len()).filter(|team: &Places| {
         team.count_ones() as usize == shares
             && members(&fellows, *team).all(|it| (it & team).count_ones() == 1)
-    })
+    }));
+    if all.iter().any(is_sound) {
+        all.retain(is_sound);
+    }
+    all
 }
 
 fn places(replicas: &[Candidate], is_in: impl Fn(&Candidate) -> bool) -> Places {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lantern_protocol::{Hash, Header, Round, SignedDirectory};
-use lantern_subscription::frames::{Answer, MAX_FETCHES, MAX_NEWEST, Request, Run, SharingNumber};
+use lantern_subscription::frames::{
+    Answer, MAX_FETCHES, MAX_NEWEST, MAX_RUN_PAGES, Request, Run, SharingNumber,
+};
 
 use super::line::{Line, LineId};
 use crate::error::Trouble;
@@ -41,6 +43,7 @@ pub(super) enum Following {
 pub(super) struct Leg {
     pub line: LineId,
     pub sharing: SharingNumber,
+    is_encrypted: bool,
     pub following: Following,
     /// How many published pages it starts with.
     pub newest: u8,
@@ -49,6 +52,8 @@ pub(super) struct Leg {
     /// What has stopped short is not asked for again before these.
     pub follow_ms: u64,
     pub fetch_ms: u64,
+    /// Nor are old pages before this.
+    pub scan_ms: u64,
     /// Fetches that it has answered, and that slower replicas still owe.
     answered: Vec<Range<u64>>,
     /// The last page that was pushed.
@@ -71,15 +76,17 @@ impl Wants {
 }
 
 impl Leg {
-    pub fn new(line: LineId, sharing: SharingNumber) -> Self {
+    pub fn new(line: LineId, sharing: SharingNumber, is_encrypted: bool) -> Self {
         Self {
             line,
             sharing,
+            is_encrypted,
             following: Following::No,
             newest: MAX_NEWEST,
             fetches: Vec::new(),
             follow_ms: 0,
             fetch_ms: 0,
+            scan_ms: 0,
             answered: Vec::new(),
             pushed: None,
         }
@@ -113,12 +120,17 @@ impl Leg {
         self.answered.retain(|it| overlaps(&wants.fetches, it));
         for pages in wants.fetches.iter().cloned() {
             let is_asked = overlaps(&self.fetches, &pages) || overlaps(&self.answered, &pages);
-            if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(self.fetch_ms) {
+            let at_ms = (self.fetch_ms).max(self.scan_ms * u64::from(wants.is_scan(&pages)));
+            if !is_asked && line.fetches < MAX_FETCHES && reading.clock.has_come(at_ms) {
                 let asked: u64 = self.fetches.iter().map(|it| it.end - it.start).sum();
                 if asked > 0 && asked + (pages.end - pages.start) > room {
                     break;
                 }
-                self.fetch(line, pages.start..pages.end.min(pages.start + room));
+                // Where other phones' runs end too, if the link has room for one.
+                let end = (pages.start + room) / MAX_RUN_PAGES as u64 * MAX_RUN_PAGES as u64;
+                let is_aligned = self.is_encrypted && end > pages.start;
+                let end = if is_aligned { end } else { pages.start + room };
+                self.fetch(line, pages.start..pages.end.min(end));
             }
         }
     }
@@ -159,6 +171,25 @@ impl Leg {
         })
     }
 
+    /// The version that an answer names, if it has the sharing's layout and the first page was asked for.
+    pub fn admit<'a>(
+        &self,
+        reading: &'a Reading,
+        layout: &SignedDirectory,
+        (version, first): (u32, u64),
+        is_pushed: bool,
+    ) -> Result<&'a SignedDirectory, Trouble> {
+        let directory = (reading.directories.version(version))
+            .filter(|it| it.version == layout.version || it.layout_id() == layout.layout_id());
+        let is_asked = is_pushed || self.fetches.iter().any(|it| it.contains(&first));
+        directory.filter(|_| is_asked).ok_or(Trouble::WrongPage)
+    }
+
+    /// Whether a fetched page is a new one, which the phone has woken to.
+    pub fn wakes_to(&self, page: u64) -> bool {
+        matches!(self.following, Following::Waking(from) if from <= page)
+    }
+
     /// Works out each page's head. `layout` is a version with the sharing's layout.
     pub fn sums(
         &mut self,
@@ -166,14 +197,8 @@ impl Leg {
         layout: &SignedDirectory,
         run: Run,
     ) -> Result<Vec<Sum>, Trouble> {
-        let directory = (reading.directories.version(run.header.directory))
-            .filter(|it| it.version == layout.version || it.layout_id() == layout.layout_id());
-        let is_asked = run.is_pushed
-            || self
-                .fetches
-                .iter()
-                .any(|it| it.contains(&run.header.number.0));
-        let directory = directory.filter(|_| is_asked).ok_or(Trouble::WrongPage)?;
+        let named = (run.header.directory, run.header.number.0);
+        let directory = self.admit(reading, layout, named, run.is_pushed)?;
         let mut sums = Vec::<Sum>::with_capacity(run.answers.len());
         for answer in run.answers {
             let header = match sums.last() {
@@ -187,8 +212,7 @@ impl Leg {
                     directory.settings.pace.into(),
                     &answer.body_hash,
                 ),
-                is_pushed: run.is_pushed
-                    || matches!(self.following, Following::Waking(from) if from <= header.number.0),
+                is_pushed: run.is_pushed || self.wakes_to(header.number.0),
                 bytes: answer.sum,
             });
         }

@@ -1,7 +1,8 @@
 //! The connections that carry subscriptions. Sharings at one replica use one, while it has room.
 //!
 //! A replica that is busy makes a phone wait for its keys, and no sharing is made without fresh ones. So
-//! she keeps her place, in no more queues than it takes to have an honest replica's among them.
+//! she keeps her place, in no more queues than it takes to have an honest replica's among them. While a
+//! majority says that it is crowded, one is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -12,7 +13,8 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{MAX_SHARINGS, Reply, Request, SharingNumber};
 use lantern_subscription::wire::Frame;
 
-use super::doubts::MAY_BE_FAULTY;
+use super::crowd::Crowd;
+use super::doubts::{MAY_BE_FAULTY, Teams};
 use super::pipe::Pipe;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
@@ -26,12 +28,14 @@ use crate::transport::{self, Source};
 const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
-/// The same at a replica that was out of reach, since all its phones return together.
+/// The same at a replica that was out of reach, and for a phone that has no line. Either may be part of a crowd.
 const RETURN_MS: u64 = 3200;
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
 /// For one that the replica's machine has taken.
 pub(in crate::reader) const QUEUED_MS: u64 = 30_000;
+/// In a crowd she joins another queue after this long, in case a liar has her first.
+const CROWDED_MS: u64 = 60_000;
 /// For a line that has brought keys before.
 const SILENT_MS: u64 = 10_000;
 /// Older keys are asked for again, which also shows that the replica has room.
@@ -63,8 +67,14 @@ pub(super) struct Line {
     is_outdated: bool,
     /// The replica was out of reach until its first keys came, and no later ones have.
     is_return: bool,
+    /// Its first keys get [`RETURN_MS`].
+    may_queue: bool,
     /// Since when keys have been awaited.
     asked_ms: Option<u64>,
+    /// When it last showed that she waits in a crowd, or 0.
+    told_ms: u64,
+    /// Until then a question may be on its way, and other requests wait behind it.
+    pub uploads_ms: u64,
     used_ms: u64,
     /// The page that it last said is still to come.
     pub next: u64,
@@ -93,6 +103,7 @@ pub(super) struct Lines {
     dials: u64,
     redials: Backoff,
     pub pipe: Pipe,
+    pub crowd: Crowd,
     /// The replicas whose last line ended before it brought any keys.
     unreached: BTreeSet<RelayId>,
     /// Those of them that were out of room.
@@ -113,12 +124,20 @@ impl Line {
         request.append_to(&mut self.unsent);
     }
 
-    pub fn read(&mut self, reading: &Reading, pipe: &mut Pipe) -> Poll<Result<Reply, Trouble>> {
+    pub fn read(
+        &mut self,
+        reading: &Reading,
+        pipe: &mut Pipe,
+        crowd: &mut Crowd,
+    ) -> Poll<Result<Reply, Trouble>> {
         if let Some(reply) = self.held_back.take() {
             return Poll::Ready(Ok(reply));
         }
         let now_ms = reading.now_ms();
         let reply = self.connection.reply(now_ms);
+        if (self.connection.take_notice()).is_some_and(|it| crowd.hear(reading, &it)) {
+            self.told_ms = now_ms;
+        }
         if self.has_hung(reading) {
             return Poll::Ready(Err(timed_out()));
         } else if self.connection.heard_ms > self.replied_ms {
@@ -129,6 +148,9 @@ impl Line {
         match &reply {
             Reply::Run(run) if !run.is_pushed => {
                 self.burst = Some((began_ms, pages + run.answers.len() as u64))
+            }
+            Reply::Vouched(it) if !it.is_pushed => {
+                self.burst = Some((began_ms, pages + it.span.pages.len() as u64))
             }
             Reply::Fetched { .. } => pipe.carried(pages, now_ms - began_ms),
             _ => {}
@@ -146,8 +168,8 @@ impl Line {
             .clock
             .has_come(match (self.answered, self.connection.heard_ms) {
                 (None, 0) => since_ms + UNREACHED_MS,
-                (None, _) => since_ms + QUEUED_MS,
-                (Some(_), heard_ms) => since_ms.max(heard_ms) + SILENT_MS,
+                (None, _) => since_ms.max(self.told_ms) + QUEUED_MS,
+                (Some(_), heard_ms) => since_ms.max(heard_ms).max(self.uploads_ms) + SILENT_MS,
             })
     }
 
@@ -210,7 +232,7 @@ impl Line {
         let slow_ms = match (self.connection.is_excused(), heard_ms) {
             (true, _) => asked_ms + HANDSHAKE_MS,
             (false, 0) => since_ms + HEAD_START_MS,
-            (false, _) if self.is_return && self.answered.is_none() => since_ms + RETURN_MS,
+            (false, _) if self.may_queue && self.answered.is_none() => since_ms + RETURN_MS,
             (false, _) => heard_ms.clamp(since_ms, since_ms + HANDSHAKE_MS) + HANDSHAKE_MS,
         };
         reading.clock.has_come(slow_ms)
@@ -224,6 +246,7 @@ impl Lines {
             dials: 0,
             redials: REDIALS,
             pipe: Pipe::default(),
+            crowd: Crowd::default(),
             unreached: BTreeSet::new(),
             full: BTreeSet::new(),
             dialled_ms: 0,
@@ -258,7 +281,8 @@ impl Lines {
     /// Whether no replica has answered yet, and one is about to.
     pub fn await_first_keys(&self, reading: &Reading) -> bool {
         self.open.values().all(|it| it.answered.is_none())
-            && (self.open.values()).any(|it| it.is_queued() || !it.is_slow(reading))
+            && (self.crowd.lasts(reading)
+                || (self.open.values()).any(|it| it.is_queued() || !it.is_slow(reading)))
     }
 
     /// Not while more make it wait than can be faulty, since another would be no quicker. If it takes
@@ -266,7 +290,15 @@ impl Lines {
     fn may_dial(&self, reading: &Reading, relay: RelayId) -> bool {
         let queued = self.queued();
         let is_crowded = !queued.is_empty() && queued.union(&self.full).count() > MAY_BE_FAULTY;
+        let has_waited =
+            || !self.open.is_empty() && reading.clock.has_come(self.dialled_ms + CROWDED_MS);
+        let is_fresh = |it: &Line| {
+            let dialled_ms = it.asked_ms.filter(|_| it.answered.is_none());
+            dialled_ms.is_some_and(|ms| !reading.clock.has_come(ms + RETURN_MS))
+        };
         queued.len() <= MAY_BE_FAULTY
+            && !(self.crowd.was_lately(reading) && self.open.values().any(is_fresh))
+            && (!self.crowd.lasts(reading) || has_waited())
             && (!is_crowded || reading.clock.has_come(self.dialled_ms + UNREACHED_MS))
             && (!self.unreached.contains(&relay) || reading.clock.has_come(self.redials.at_ms))
     }
@@ -286,13 +318,15 @@ impl Lines {
 
     /// If the replicas' own answers show that no `shares` of them can serve the newest page, those
     /// that have answered, each with its next page. A replica that is slow counts as able while any of them hears it.
-    /// A majority must have answered, unless the shard goes on without one that is not among the `former`.
+    /// A pair is never asked directly, so it takes a replica that has the page and hears another.
+    /// A majority must have answered, or for a pair more than can be faulty, unless the shard goes on without one that is not among the `former`.
     pub fn lone_holders(
         &self,
         reading: &Reading,
         [replicas, former]: [&[RelayId]; 2],
-        shares: usize,
+        teams: Teams,
     ) -> Vec<(RelayId, u64)> {
+        let shares = teams.size();
         let lines =
             (self.open.iter()).filter(|(id, it)| it.answered.is_some() && replicas.contains(&id.0));
         let lines = BTreeMap::from_iter(lines.map(|(id, line)| (id.0, line)));
@@ -305,9 +339,17 @@ impl Lines {
         };
         let is_late = |it| self.unreached.contains(it) && !former.contains(it);
         let goes_on = replicas.iter().any(is_late) && lines.values().any(|it| it.is_current);
-        let is_stranded = (lines.len() >= shares || goes_on)
-            && lines.values().all(|it| it.keys.len() < shares)
-            && replicas.iter().filter(is_able).count() < shares;
+        let enough = shares.max((replicas.len() / 2).min(MAY_BE_FAULTY) + 1);
+        let is_stranded = (lines.len() >= enough || goes_on)
+            && match teams {
+                Teams::Pairs => {
+                    (lines.iter()).all(|(id, it)| it.keys.len() < shares || !is_able(&id))
+                }
+                Teams::Majorities(_) => {
+                    lines.values().all(|it| it.keys.len() < shares)
+                        && replicas.iter().filter(is_able).count() < shares
+                }
+            };
         let holders = lines.iter().filter(|_| is_stranded);
         holders.map(|(relay, line)| (*relay, line.next)).collect()
     }
@@ -411,7 +453,11 @@ impl Lines {
             answered: None,
             is_outdated: false,
             is_return: self.unreached.contains(&relay),
+            may_queue: self.unreached.contains(&relay)
+                || self.open.values().all(|it| it.answered.is_none()),
             asked_ms: Some(reading.now_ms()),
+            told_ms: 0,
+            uploads_ms: 0,
             used_ms: reading.now_ms(),
             next: 0,
             is_current: false,
@@ -431,7 +477,8 @@ impl Lines {
     pub fn take_keys(&mut self, reading: &mut Reading, id: LineId, keys: Vec<SignedKey>) {
         if let Some(line) = self.open.get_mut(&id) {
             let now_ms = reading.now_ms();
-            let took_ms = line.asked_ms.take().map_or(0, |asked_ms| now_ms - asked_ms);
+            let took_ms =
+                (line.asked_ms.take()).map_or(0, |asked_ms| now_ms - asked_ms.max(line.told_ms));
             (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
             (line.is_outdated, line.used_ms) = (false, now_ms);
             reading.connections.note_dial(&line.connection);
@@ -452,6 +499,7 @@ impl Lines {
 
     pub fn saw_timely_page(&mut self) {
         self.redials.reset();
+        self.crowd.leave();
         self.full.clear();
     }
 
@@ -475,6 +523,7 @@ impl Lines {
         if let Some((&id, line)) = queued.max_by_key(|(id, _)| id.1)
             && self.queues() > MAY_BE_FAULTY
             && line.answered.is_none()
+            && !self.crowd.lasts(reading)
             && reading
                 .clock
                 .has_come(line.connection.heard_ms + UNREACHED_MS)
@@ -485,9 +534,22 @@ impl Lines {
         }
     }
 
+    /// In a crowd she needs only her best place, and each other takes one from somebody else.
+    fn give_up_later_places(&mut self, reading: &Reading) {
+        let told = (self.open.iter()).filter(|(_, it)| it.told_ms > 0 && it.answered.is_none());
+        if let Some((best, asked_ms)) = told.filter_map(|(id, it)| Some((id.1, it.asked_ms?))).min()
+            && self.crowd.lasts(reading)
+        {
+            self.open.retain(|id, it| {
+                id.1 <= best || it.answered.is_some() || it.asked_ms >= Some(asked_ms + CROWDED_MS)
+            });
+        }
+    }
+
     /// Sends what the pass has asked, and closes the lines that nothing needs.
     pub fn flush(&mut self, reading: &mut Reading) {
         self.trade_last_place(reading);
+        self.give_up_later_places(reading);
         let is_seeking = std::mem::take(&mut self.is_seeking);
         self.open.retain(|id, line| {
             let stays = !line.sharings.is_empty()

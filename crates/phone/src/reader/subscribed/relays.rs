@@ -1,11 +1,17 @@
 //! What all of a phone's subscriptions share: its lines, its doubts, and what they have to tell.
 
-use lantern_protocol::{RelayId, SignedDirectory};
-use rand::RngExt;
+use std::sync::Arc;
 
-use super::doubts::{Candidate, Doubts};
+use lantern_protocol::{RelayId, SignedDirectory};
+use lantern_subscription::encrypted::{Asked, Certified};
+
+use super::doubts::{Candidate, Doubts, Teams};
 use super::line::Lines;
 use super::parts::Part;
+use super::purpose::Purpose;
+use crate::chain::Answer;
+use crate::consent::Way;
+use crate::reader::audits::Pair;
 use crate::reader::paces::Hint;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
@@ -19,11 +25,24 @@ pub(super) struct Relays {
     pub in_force: u32,
     /// With the subscription's index, and who sent them.
     pub parts: Vec<(usize, Source, Part)>,
+    /// The encrypted answer that those are from.
+    pub accepted: Option<Box<Accepted>>,
+    /// Of the questions that this pass has sent.
+    pub uploaded_bytes: u64,
     pub claims: Vec<Claim>,
     /// A page came late or a key ended early, by the time that the phone takes it to be.
     pub doubts_clock: bool,
     /// The next new page, if it is overdue and no majority has said that it does not exist.
     pub overdue: Option<u64>,
+}
+
+/// All that an audit of an answer would need.
+pub(super) struct Accepted {
+    pub index: usize,
+    pub pair: Pair,
+    pub asked: Asked,
+    pub pages: Certified,
+    pub answer: Arc<Answer>,
 }
 
 /// Why a replica gave no answer for a page, on its word.
@@ -43,16 +62,6 @@ pub(in crate::reader) struct Claimant {
     pub relay: RelayId,
 }
 
-/// Decides among partners. A subscription keeps it until it has shared, so that its plan stands still.
-#[derive(Clone, Copy)]
-pub(super) struct Draw([u32; 8]);
-
-impl Draw {
-    pub fn new(reading: &mut Reading) -> Self {
-        Self(reading.rng.random())
-    }
-}
-
 impl Relays {
     pub fn new() -> Self {
         Self {
@@ -61,6 +70,8 @@ impl Relays {
             fronts: Vec::new(),
             in_force: 0,
             parts: Vec::new(),
+            accepted: None,
+            uploaded_bytes: 0,
             claims: Vec::new(),
             doubts_clock: false,
             overdue: None,
@@ -74,17 +85,22 @@ impl Relays {
         directories.version(version).unwrap_or(directories.latest())
     }
 
-    /// How many shares a sharing among them has. `None` if none may be made, as when fewer of them
+    /// The teams that a sharing among them can have. `None` if none may be made, as when fewer of them
     /// could collude than the member has agreed to.
-    pub fn shares(&self, reading: &Reading) -> Option<usize> {
+    pub fn teams(&self, reading: &Reading, way: Way) -> Option<Teams> {
         let holders = self.directory(reading);
-        lantern_subscription::shares(holders, reading.setup.shard)
-            .filter(|_| reading.setup.choices.consent.trusts(holders))
+        match way {
+            Way::Encrypted => Some(Teams::Pairs),
+            _ => lantern_subscription::shares(holders, reading.setup.shard)
+                .filter(|_| reading.setup.choices.consent.trusts(holders))
+                .map(Teams::Majorities),
+        }
     }
 
-    /// In the phone's order, for the subscription with this index.
-    pub fn candidates(&self, reading: &Reading, index: usize, draw: Draw) -> Vec<Candidate> {
-        let directory = self.directory(reading);
+    /// In the phone's order.
+    pub fn candidates(&self, reading: &Reading, purpose: &Purpose) -> Vec<Candidate> {
+        let (directory, Purpose { index, draw, .. }) = (self.directory(reading), purpose);
+        let (audits, now_ms) = (&reading.audits, reading.federation_ms());
         let candidate = |source| {
             let ids = directory
                 .replicas(reading.setup.shard)
@@ -93,7 +109,7 @@ impl Relays {
             let (&id, &draw) = ids
                 .into_iter()
                 .find(|(id, _)| Source::Relay(**id) == source)?;
-            let is_load = |it: &&(usize, RelayId)| it.0 != index && it.1 == id;
+            let is_load = |it: &&(usize, RelayId)| it.0 != *index && it.1 == id;
             let (has_failed, until_ms) = reading.order.record(source);
             Some(Candidate {
                 id,
@@ -109,6 +125,10 @@ impl Relays {
                 has_failed: has_failed && !self.lines.is_back(id),
                 load: self.fronts.iter().filter(is_load).count(),
                 draw,
+                strikes: audits.strikes(id, now_ms),
+                accomplices: (directory.replicas(reading.setup.shard).iter().copied())
+                    .filter(|other| audits.have_colluded([id, *other], now_ms))
+                    .collect(),
             })
         };
         reading

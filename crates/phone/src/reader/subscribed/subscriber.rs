@@ -3,20 +3,23 @@
 use std::ops::Range;
 use std::task::Poll;
 
-use lantern_protocol::SignedDirectory;
+use lantern_protocol::{RelayId, SignedDirectory};
 use lantern_subscription::frames::{self, Reply};
 use rand::RngExt;
 
+use super::doubts::Teams;
+use super::fallback::Fallback;
 use super::line::{Line, LineId};
-use super::parts::Parts;
+use super::parts::{Parts, page_of};
+use super::purpose::count;
 use super::relays::{Claim, Claimant, Relays};
 use super::stamps::Stamps;
 use super::subscription::Subscription;
 use super::versions::Versions;
 use crate::buffered::Lead;
-use crate::chain::VerifiedPage;
 use crate::consent::Way;
 use crate::error::Trouble;
+use crate::reader::auditor;
 use crate::reader::paces::Hint;
 use crate::reader::progress::Progress;
 use crate::reader::pull::Sink;
@@ -43,6 +46,7 @@ pub(in crate::reader) struct Subscriber {
     followed: Option<(u32, u32)>,
     /// Since when the time or a directory has been awaited.
     holding_ms: Option<u64>,
+    fallback: Option<Fallback>,
 }
 
 impl Subscriber {
@@ -56,32 +60,98 @@ impl Subscriber {
             vouched: Vouched::default(),
             followed: None,
             holding_ms: None,
+            fallback: None,
         }
     }
 
     /// Ends every sharing.
-    pub fn hang_up(&mut self) {
+    pub fn hang_up(&mut self, reading: &mut Reading) {
+        self.fallback
+            .take()
+            .into_iter()
+            .for_each(|it| it.end(reading));
         self.subscriptions.clear();
         self.relays.lines.open.clear();
         self.followed = None;
     }
 
-    /// Those under a version's layout, which are made if need be. Their number depends on nothing but
+    /// Those under a version's layout and of its way, which are made if need be. Their number depends on nothing but
     /// how many organizers the member follows.
     fn under(
         &mut self,
         reading: &mut Reading,
         directory: &SignedDirectory,
     ) -> impl Iterator<Item = &mut Subscription> + use<'_> {
-        let layout = directory.layout_id();
-        if self.subscriptions.iter().all(|it| it.layout != layout) {
-            let new = (0..count(reading))
-                .map(|index| Subscription::new(reading, index, directory.clone()));
+        let way = self.way(reading, directory.version);
+        let kind = (directory.layout_id(), way);
+        let is_of_kind = move |it: &Subscription| (it.layout, Some(it.purpose.way)) == kind;
+        if let Some(way) = way.filter(|_| !self.subscriptions.iter().any(is_of_kind)) {
+            let new = (0..count(reading, way))
+                .map(|index| Subscription::new(reading, (way, index), directory.clone()));
             self.subscriptions.extend(new);
         }
-        self.subscriptions
-            .iter_mut()
-            .filter(move |it| it.layout == layout)
+        (self.subscriptions.iter_mut()).filter(move |it| is_of_kind(it))
+    }
+
+    /// `None` if the pages of this version do not come by subscription.
+    fn way(&self, reading: &Reading, version: u32) -> Option<Way> {
+        let way = reading.way(version).filter(|it| it.is_subscribed());
+        way.map(|it| self.fallback.as_ref().map_or(it, |_| Way::Encrypted))
+    }
+
+    /// Turns a light reader to encrypted reads, if a pair can serve her. Returns whether it has.
+    pub fn fall_back(&mut self, reading: &mut Reading) -> bool {
+        let version = self.relays.directory(reading).version;
+        if self.way(reading, version) != Some(Way::Subscription)
+            || !self.lone_holders_for(reading, Teams::Pairs).is_empty()
+        {
+            return false;
+        }
+        self.fallback = Fallback::begin(reading);
+        if self.fallback.is_some() {
+            self.change_way(reading);
+        }
+        self.fallback.is_some()
+    }
+
+    /// Pays for what has been asked, and goes back to light reads if they work again or she cannot.
+    fn review_fallback(&mut self, reading: &mut Reading) {
+        let uploaded_bytes = std::mem::take(&mut self.relays.uploaded_bytes);
+        let Some(mut fallback) = self.fallback.take() else {
+            return;
+        };
+        fallback.count(uploaded_bytes);
+        let shares = self.relays.teams(reading, Way::Subscription);
+        let shares = shares.map_or(0, Teams::size);
+        if fallback.is_needless(reading, &mut self.relays.lines, shares)
+            || !fallback.cover(reading, self.fetched_pages())
+        {
+            fallback.end(reading);
+            return self.change_way(reading);
+        }
+        self.fallback = Some(fallback);
+    }
+
+    /// The next pass asks for everything again. The old sharings end as they would for an old layout.
+    fn change_way(&mut self, reading: &Reading) {
+        self.followed = None;
+        for subscription in &mut self.subscriptions {
+            (subscription.purpose.wants, subscription.ahead_ms) = Default::default();
+        }
+        reading.clock.has_come(reading.now_ms() + 1);
+    }
+
+    /// Of the subscription that has the most to bring.
+    fn fetched_pages(&self) -> u64 {
+        let pages = |it: &Subscription| {
+            it.purpose
+                .wants
+                .fetches
+                .iter()
+                .map(|it| it.end - it.start)
+                .sum()
+        };
+        self.subscriptions.iter().map(pages).max().unwrap_or(0)
     }
 
     /// Follows new pages under this version's layout, from page `from` on, and gets ready for the next layout.
@@ -91,7 +161,7 @@ impl Subscriber {
             return;
         }
         self.relays.in_force = version;
-        let subscribed = |it: &&SignedDirectory| reading.way(it.version) == Some(Way::Subscription);
+        let subscribed = |it: &&SignedDirectory| self.way(reading, it.version).is_some();
         let directory = reading
             .directories
             .version(version)
@@ -146,8 +216,13 @@ impl Subscriber {
     }
 
     /// Asks every subscription for these pages, which are thought to name this version.
-    pub fn fetch(&mut self, reading: &mut Reading, version: u32, pages: Range<u64>) {
-        if let Some(directory) = reading.directories.version(version).cloned() {
+    pub fn fetch(&mut self, reading: &mut Reading, version: u32, mut pages: Range<u64>) {
+        if let Some(fallback) = &self.fallback {
+            let room = fallback.room(reading).saturating_sub(self.fetched_pages());
+            pages.start = pages.start.max(pages.end.saturating_sub(room));
+        }
+        let directory = reading.directories.version(version).cloned();
+        if let Some(directory) = directory.filter(|_| !pages.is_empty()) {
             (self.under(reading, &directory))
                 .for_each(|it| it.purpose.wants.fetches.push(pages.clone()));
         }
@@ -160,6 +235,10 @@ impl Subscriber {
             .flat_map(|it| &it.purpose.wants.fetches)
     }
 
+    pub fn is_in_a_crowd(&self) -> bool {
+        (self.subscriptions.iter()).any(|it| it.purpose.deadlines.is_in_a_crowd())
+    }
+
     pub fn is_level(&self) -> bool {
         let mut following = self
             .subscriptions
@@ -167,6 +246,14 @@ impl Subscriber {
             .filter(|it| it.purpose.wants.follows)
             .peekable();
         following.peek().is_some() && following.all(|it| it.is_level(&self.relays))
+    }
+
+    /// One that she counts on.
+    pub fn front(&self) -> Option<RelayId> {
+        let attempts = self.subscriptions.iter().flat_map(|it| &it.attempts);
+        attempts
+            .filter(|it| !it.is_spent)
+            .find_map(|it| it.plan.front)
     }
 
     pub fn awaits_directory(&self) -> bool {
@@ -190,13 +277,18 @@ impl Subscriber {
     }
 
     /// The replicas that can give pages only whole, each with its next page. None while a sharing may work.
-    pub fn lone_holders(&self, reading: &Reading) -> Vec<(lantern_protocol::RelayId, u64)> {
+    pub fn lone_holders(&self, reading: &Reading) -> Vec<(RelayId, u64)> {
+        let way = self.way(reading, self.relays.directory(reading).version);
+        let teams = self.relays.teams(reading, way.unwrap_or(Way::Subscription));
+        self.lone_holders_for(reading, teams.unwrap_or(Teams::Majorities(0)))
+    }
+
+    fn lone_holders_for(&self, reading: &Reading, teams: Teams) -> Vec<(RelayId, u64)> {
         let (in_force, shard) = (self.relays.directory(reading), reading.setup.shard);
         let replicas = in_force.replicas(shard);
         let earlier = reading.directories.iter().take(in_force.version as usize);
         let former = (earlier.map(|it| it.replicas(shard))).rfind(|it| *it != replicas);
-        let shares = self.relays.shares(reading).unwrap_or(0);
-        (self.relays.lines).lone_holders(reading, [replicas, former.unwrap_or(replicas)], shares)
+        (self.relays.lines).lone_holders(reading, [replicas, former.unwrap_or(replicas)], teams)
     }
 
     pub fn is_queued(&self, reading: &Reading) -> bool {
@@ -206,6 +298,10 @@ impl Subscriber {
     /// Asks a front for the replicas' times, until it returns the phone's lead over each that came.
     pub fn poll_clocks(&mut self, reading: &mut Reading) -> Poll<Vec<Lead>> {
         self.stamps.poll(reading, &mut self.relays.lines)
+    }
+
+    pub fn was_in_crowd(&self, reading: &Reading) -> bool {
+        self.relays.lines.crowd.was_lately(reading)
     }
 
     pub fn queues(&self) -> usize {
@@ -272,7 +368,11 @@ impl Subscriber {
             && reading.heed_repair().is_ok()
             && line.batch.has_room(reading)
             && progress.batch.has_room(reading)
-            && let Poll::Ready(reply) = line.read(reading, &mut self.relays.lines.pipe)?
+            && let Poll::Ready(reply) = line.read(
+                reading,
+                &mut self.relays.lines.pipe,
+                &mut self.relays.lines.crowd,
+            )?
         {
             reading.tell_the_date(line.connection.lead);
             if needed_version(id, &reply) > reading.directories.latest().version {
@@ -301,6 +401,7 @@ impl Subscriber {
                 Reply::Time { path, stamps } => self.stamps.hear(reading, id, &path, &stamps),
                 Reply::Following { sharing, .. }
                 | Reply::Run(frames::Run { sharing, .. })
+                | Reply::Vouched(frames::Vouched { sharing, .. })
                 | Reply::Next { sharing, .. }
                 | Reply::Fetched { sharing, .. }
                 | Reply::Trouble { sharing, .. } => {
@@ -325,13 +426,26 @@ impl Subscriber {
         progress: &mut Progress,
         time: &ByDates,
     ) -> Result<(), Trouble> {
+        if let Some(it) = self.relays.accepted.take() {
+            // Otherwise a front could bring on audits by sending one answer again and again.
+            let is_news = |page| progress.lacks(page) && !self.parts.has_answer(it.index, page);
+            if it.pages.pages().iter().any(|it| is_news(it.0.number.0)) {
+                let answer = &it.answer.ciphertext;
+                auditor::choose(reading, (it.pair, &it.asked), &it.pages, answer);
+            } else {
+                // What no audit could choose must not take the place of an answer that is held.
+                (self.relays.parts).retain(|(.., part)| part.header.number.0 < progress.next());
+            }
+        }
         let mut is_late = false;
         for (index, source, part) in std::mem::take(&mut self.relays.parts) {
-            let (header, head) = (part.header, part.head);
+            let (header, way) = (part.header, part.way());
             // A later version may keep the layout, and change the pace by more than she has agreed to.
             let (consent, directories) = (reading.setup.choices.consent, &reading.directories);
             let named = directories.version(header.directory);
-            if named.and_then(|it| consent.way(directories, it)) != Some(Way::Subscription) {
+            if named.and_then(|it| consent.way(directories, it)) != Some(way)
+                && self.way(reading, header.directory) != Some(way)
+            {
                 let hint = Hint {
                     version: header.directory,
                     source,
@@ -352,23 +466,18 @@ impl Subscriber {
                 continue;
             }
             let Some(parts) =
-                (self.parts.add(index, count(reading), part)).or(Err(Trouble::Forked))?
+                (self.parts.add(index, count(reading, way), part)).or(Err(Trouble::Forked))?
             else {
                 continue;
             };
-            let slots = parts.into_iter().flat_map(|it| it.slots);
-            let page = VerifiedPage::of_channels(
-                &reading.directories,
-                reading.setup.bucket,
-                header,
-                head,
-                slots,
-            )?;
+            let page = page_of(reading, parts)?;
+            self.fallback.iter_mut().for_each(Fallback::count_page);
             if reading.newest().is_none_or(|it| it.number < header.number) {
                 is_late = !time.saw(reading, &header);
                 if !is_late {
+                    let is_first = self.relays.lines.crowd.lasts(reading);
                     self.relays.lines.saw_timely_page();
-                    (self.subscriptions.iter_mut()).for_each(Subscription::saw_timely_page);
+                    (self.subscriptions.iter_mut()).for_each(|it| it.saw_timely_page(is_first));
                 }
             }
             progress.batch.count(&page);
@@ -381,6 +490,7 @@ impl Subscriber {
 
     /// Sends what is wanted and has not been asked for.
     pub fn ask(&mut self, reading: &mut Reading, time: &mut ByDates) {
+        self.review_fallback(reading);
         let is_holding = time.is_asking() || !self.versions.is_idle();
         self.holding_ms = is_holding.then(|| self.holding_ms.unwrap_or(reading.now_ms()));
         let may_share =
@@ -409,22 +519,12 @@ impl Subscriber {
     }
 }
 
-/// Of the subscriptions under each layout.
-pub(super) fn count(reading: &Reading) -> usize {
-    reading
-        .setup
-        .choices
-        .followed
-        .len()
-        .div_ceil(lantern_subscription::SLOTS)
-        .max(1)
-}
-
 /// The version of the directory without which a reply cannot be understood.
 fn needed_version(line: LineId, reply: &Reply) -> u32 {
     use frames::Trouble::{Changed, OtherLayout};
     match reply {
         Reply::Run(run) => run.header.directory,
+        Reply::Vouched(it) => it.span.directory,
         Reply::Trouble {
             trouble: OtherLayout { directory, .. } | Changed { directory },
             relay,

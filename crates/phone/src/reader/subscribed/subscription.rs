@@ -1,4 +1,4 @@
-//! Two slots under one layout, and when to share them afresh.
+//! Some slots under one layout, and when to share them afresh.
 //!
 //! A sharing is never given up for a guess. One that is silent or late is kept while others are
 //! tried, and the first of those to pass the check takes over.
@@ -7,12 +7,13 @@ use lantern_protocol::{LayoutId, RelayId, SignedDirectory};
 use lantern_subscription::frames::{Reply, SharingNumber};
 
 use super::asking::{Asking, Lack};
-use super::attempt::{Attempt, Purpose};
-use super::deadline::Deadlines;
+use super::attempt::Attempt;
 use super::doubts::Plan;
-use super::leg::{Following, Wants};
+use super::leg::Following;
 use super::line::LineId;
-use super::relays::{Draw, Relays};
+use super::purpose::{Draw, Purpose};
+use super::relays::Relays;
+use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::reading::Reading;
@@ -21,6 +22,8 @@ use crate::transport::Source;
 /// Once one front has too few partners, the next gets this long before all the others are tried
 /// too. One after another would take too long to show that none has enough.
 const HEAD_START_MS: u64 = 1000;
+/// Between sharings for a layout that has not begun. Its version may not have reached the replicas.
+const AHEAD_AGAIN_MS: u64 = 15_000;
 const MAX_SPENT: usize = 2;
 /// For sharings since a page last came on time. The first can try every four of six replicas.
 const RETRIES: Backoff = Backoff::new(15, 1000, 2500);
@@ -46,18 +49,12 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(reading: &mut Reading, index: usize, layout: SignedDirectory) -> Self {
+    pub fn new(reading: &mut Reading, place: (Way, usize), layout: SignedDirectory) -> Self {
         let mut reviews = REVIEWS;
         reviews.note_try(reading);
         Self {
             layout: layout.layout_id(),
-            purpose: Purpose {
-                index,
-                layout,
-                wants: Wants::default(),
-                draw: Draw::new(reading),
-                deadlines: Deadlines::default(),
-            },
+            purpose: Purpose::new(reading, place, layout),
             ahead_ms: None,
             used_ms: reading.now_ms(),
             is_displaced: false,
@@ -84,11 +81,13 @@ impl Subscription {
         })
     }
 
-    pub fn saw_timely_page(&mut self) {
+    /// The backlog is not known before the page that `is_first` after a crowd.
+    pub fn saw_timely_page(&mut self, is_first: bool) {
         let Purpose {
             wants, deadlines, ..
         } = &mut self.purpose;
-        if wants.fetches.is_empty() {
+        deadlines.end_uploads();
+        if wants.fetches.is_empty() && !is_first {
             deadlines.end_backlog();
         }
         if self.attempts.iter().all(|it| it.is_spent)
@@ -131,6 +130,12 @@ impl Subscription {
     /// `may_share` is false while something is on its way that could make a sharing useless.
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, may_share: bool) {
         let is_idle = !self.is_wanted();
+        if self.purpose.question.is_some() {
+            let holders = relays.directory(reading).clone();
+            if self.purpose.retire_question(reading, &holders) {
+                (self.attempts.iter_mut()).for_each(|it| (it.is_spent, it.is_late) = (true, false));
+            }
+        }
         let mut spent = self.attempts.iter().filter(|it| it.is_spent).count();
         for attempt in &mut self.attempts {
             attempt.go_on(reading, relays, &mut self.purpose);
@@ -162,11 +167,12 @@ impl Subscription {
 
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
-        let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        let shares = relays.shares(reading)?;
-        relays
-            .doubts
-            .plan(&replicas, shares, trying, reading.now_ms())
+        let replicas = relays.candidates(reading, &self.purpose);
+        let (teams, now_ms) = (relays.teams(reading, self.purpose.way)?, reading.now_ms());
+        // Asking the same front again takes no dial and no upload.
+        let stays_at = (self.purpose.stays_at).filter(|_| trying.is_empty());
+        let again = stays_at.and_then(|front| relays.doubts.plan_at(&replicas, front, now_ms));
+        again.or_else(|| relays.doubts.plan(&replicas, teams, trying, now_ms))
     }
 
     /// Moves to a better front, once that has answered. Otherwise a relay that was restarted would
@@ -223,12 +229,15 @@ impl Subscription {
         let tour_ms = if is_touring { self.tour.at_ms } else { 0 };
         let mut new = Vec::new();
         while reading.clock.has_come(self.retries.at_ms.max(tour_ms))
+            // Planning is most of what a phone does while she waits.
+            && (trying.is_empty() || tries_all || !relays.doubts.suspects(&trying).is_empty())
             && let Some(plan) = self.plan(reading, relays, &trying)
             && (trying.is_empty()
                 // After a failed check, each suspect must be left out of one.
                 || !relays.doubts.suspects(&trying).is_subset(&plan.team)
                 || (tries_all && trying.iter().all(|it| it.front != plan.front)))
             && reading.clock.has_come(plan.at_ms)
+            && !self.would_ask_again(reading, relays, &plan)
         {
             relays
                 .fronts
@@ -267,6 +276,15 @@ impl Subscription {
         }
     }
 
+    /// In a crowd, a front that is late with one sharing would be no sooner with another.
+    fn would_ask_again(&self, reading: &Reading, relays: &Relays, plan: &Plan) -> bool {
+        let follows = |it: &Attempt| it.legs.iter().all(|leg| leg.following == Following::Yes);
+        self.purpose.stays_at.is_none()
+            && (self.attempts.iter())
+                .any(|it| it.is_late && it.plan.front == plan.front && follows(it))
+            && relays.lines.crowd.lasts(reading)
+    }
+
     /// Returns false if a key is lacking, which rules the plan out.
     fn begin(
         &mut self,
@@ -275,13 +293,7 @@ impl Subscription {
         plan: &Plan,
         lines: &[LineId],
     ) -> bool {
-        match Asking::begin(
-            reading,
-            relays,
-            (self.purpose.index, &self.purpose.layout),
-            plan,
-            lines,
-        ) {
+        match Asking::begin(reading, relays, &mut self.purpose, plan, lines) {
             Ok((asking, legs)) => {
                 let attempt = self
                     .attempts
@@ -291,14 +303,23 @@ impl Subscription {
                     .replicas()
                     .iter()
                     .any(|it| reading.order.record(*it).0);
-                self.purpose.draw = Draw::new(reading);
+                if !self.purpose.is_encrypted() {
+                    self.purpose.draw = Draw::new(reading);
+                }
                 self.retries.note_try(reading);
+                if let Some(ahead_ms) = &mut self.ahead_ms {
+                    *ahead_ms = reading.now_ms() + AHEAD_AGAIN_MS;
+                }
                 return true;
             }
             Err(Lack { line, relay }) if relay == line.0 => {
                 relays.lines.fail(reading, line, Trouble::NoKey);
             }
-            Err(Lack { line, relay }) => relays.doubts.not_heard(line.0, relay, reading.now_ms()),
+            Err(Lack { line, relay }) => {
+                // By leaving out keys, a front could otherwise choose the stand-in.
+                self.purpose.stays_at = None;
+                relays.doubts.not_heard(line.0, relay, reading.now_ms())
+            }
         }
         false
     }
@@ -310,9 +331,12 @@ impl Subscription {
     }
 
     fn stranded_fronts(&self, reading: &Reading, relays: &Relays) -> usize {
-        let replicas = relays.candidates(reading, self.purpose.index, self.purpose.draw);
-        relays.shares(reading).map_or(0, |shares| {
-            relays.doubts.stranded(&replicas, shares, reading.now_ms())
+        if !relays.doubts.has_quarrels() {
+            return 0;
+        }
+        let replicas = relays.candidates(reading, &self.purpose);
+        relays.teams(reading, self.purpose.way).map_or(0, |teams| {
+            (relays.doubts).stranded(&replicas, teams.size(), reading.now_ms())
         })
     }
 }

@@ -69,7 +69,9 @@ impl Vigil {
         subscriber.watch(reading, watches.then_some(top));
         if !is_late && !progress.is_contradicted() {
             self.looks.reset();
-        } else if reading.clock.has_come(self.looks.at_ms) {
+        } else if (progress.is_contradicted() || !subscriber.was_in_crowd(reading))
+            && reading.clock.has_come(self.looks.at_ms)
+        {
             // Her shard may have moved while she was away.
             let is_deserted = reading.newest() == self.woke_with
                 && reading

@@ -139,6 +139,10 @@ impl Question {
             if agreed.len() >= self.needed.max(2) {
                 return Poll::Ready(Some(middle(agreed)));
             }
+            // Its partners are only slow, and she asks it again soon.
+            if subscriber.was_in_crowd(reading) {
+                return Poll::Ready(None);
+            }
             self.has_asked_front = true;
         }
         // Alerts need the first line more.

@@ -50,6 +50,12 @@ fn a_computer_that_is_off_is_told_once_a_run_and_changes_nothing_else() {
         );
         assert!(shown.is_healthy() && state.go_back(at(0)).is_none());
 
+        // Without the other organizer, no alert can reach her.
+        for blocked in [true, false] {
+            (state.member.set_blocked(OrganizerId(0), None, blocked)).unwrap();
+            assert_eq!(status(&town, &state).is_healthy(), !blocked);
+        }
+
         state.set_watched(OrganizerId(1), true).unwrap();
         let shown = status(&town, &state);
         assert!(!shown.is_healthy() && !shown.cut_off);

@@ -69,7 +69,10 @@ fn only_joining_another_organizer_disturbs_a_reader_and_only_leaving_frees_a_slo
     (1..5).for_each(|id| _ = town.enrol(OrganizerId(id)));
     let (mut state, now) = (town.phone(), at(BEGINS_MS));
     (state.member).add_contact(OrganizerId(0), town.enrol(OrganizerId(0)));
-    state.set_blocked(OrganizerId(1), true, now).unwrap();
+    state
+        .member
+        .set_blocked(OrganizerId(1), None, true)
+        .unwrap();
     state.member.leave(OrganizerId(2), None).unwrap();
     town.send_content(
         OrganizerId(3),

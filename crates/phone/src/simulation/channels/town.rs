@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use lantern_notification::{Alert, Content, Layout, MemberKey, Pair, Priority, Writer};
 use lantern_protocol::{
-    CHANNEL_MEMBERS, Directory, Header, OrganizerId, PaceFor, Page, PageNumber, Places, Selection,
+    CHANNEL_MEMBERS, Directory, Header, OrganizerId, PaceFor, Page, PageNumber, Places,
 };
 use rand::{Rng, RngExt};
 
@@ -37,7 +37,7 @@ impl Town {
     pub fn new(seed: u64, pace_for: PaceFor, sizes: &[u16]) -> Self {
         let world = World::with_organizers(6, sizes, seed, |settings| {
             pace_for_light(settings);
-            (settings.pace_for, settings.selection) = (pace_for, Some(Selection::Rota));
+            settings.pace_for = pace_for;
             settings.page_rounds.take_if(|_| pace_for == PaceFor::Whole);
         });
         let writers = world.local.organizers.iter().map(|it| {
@@ -156,7 +156,7 @@ impl Town {
     /// A phone whose run has begun at the first page.
     pub fn phone(&self) -> State {
         let record = Record::new(Some(Cursor::starting_at(PageNumber(0))), at(BEGINS_MS));
-        let mut state = State::new(
+        let mut state = State::light_reader(
             self.world.first_directory.clone(),
             self.world.member.clone(),
             record,

@@ -3,7 +3,8 @@
 use lantern_protocol::{Directory, OrganizerId, PaceFor, Round};
 
 use super::town::{Town, lay_out};
-use crate::Choice::{self, LightReads, WholePace, WholeReads};
+use crate::Choice::{self, EncryptedReads, LightReads, WholePace, WholeReads};
+use crate::consent::Consent;
 use crate::keeper::{Record, State};
 use crate::report::Report;
 use crate::rows::Rows;
@@ -24,6 +25,23 @@ impl Asked {
         let town = Town::new(1, pace_for, &[1; 5]);
         let state = town.phone();
         Self { town, state }
+    }
+
+    /// At the whole pace, with a word that covers no way of reading at the light one.
+    fn frugal() -> Self {
+        let mut it = Self::new(PaceFor::Whole);
+        it.state.consent = Consent::up_to(0);
+        it
+    }
+
+    /// The way that the phone tells her it has taken.
+    fn notice(&self) -> Option<Choice> {
+        let stored = Rows::of(&self.state, 0).state().unwrap();
+        stored
+            .status(at(self.town.world.now_ms()))
+            .pace
+            .notice?
+            .choice
     }
 
     /// Lets ten rounds pass, and then signs a version that begins in so many more.
@@ -51,7 +69,7 @@ impl Asked {
 
 #[test]
 fn she_is_asked_during_the_notice_and_is_cut_off_from_the_moment_that_it_ends() {
-    let (mut it, mut verdict) = (Asked::new(PaceFor::Whole), Verdict::default());
+    let (mut it, mut verdict) = (Asked::frugal(), Verdict::default());
     it.announce(2, lay_out(2));
     it.town.publish(2);
     let Asked { town, mut state } = it;
@@ -84,7 +102,7 @@ fn she_is_asked_during_the_notice_and_is_cut_off_from_the_moment_that_it_ends() 
 
 #[test]
 fn a_short_run_that_begins_undecided_still_reads_up_to_the_change() {
-    let mut it = Asked::new(PaceFor::Whole);
+    let mut it = Asked::frugal();
     it.town.send(OrganizerId(0), 0, 10);
     it.town.publish(20);
     it.announce(0, lay_out(2));
@@ -147,14 +165,26 @@ fn a_new_light_reader_is_not_asked_about_whole_pages_from_before_its_time() {
 
 #[test]
 fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
-    for (choice, asks_on_return) in [(LightReads, Some(PaceFor::Whole)), (WholeReads, None)] {
+    let ways = [
+        (LightReads, Some(PaceFor::Whole)),
+        (WholeReads, None),
+        (EncryptedReads, None),
+    ];
+    for (choice, asks_on_return) in ways {
         let mut it = Asked::new(PaceFor::Whole);
         assert!(matches!(it.agree(LightReads), Err(Error::NoSuchPace)));
-        for _ in 0..2 {
+        let on_return = if choice == WholeReads {
+            choice
+        } else {
+            EncryptedReads
+        };
+        for unasked in [EncryptedReads, on_return] {
             it.announce(0, lay_out(2));
             it.agree(WholePace).unwrap();
-            assert_eq!(it.standing(), (Some(PaceFor::Light), None));
+            assert_eq!(it.standing(), (None, Some(unasked)));
+            assert_eq!(it.notice(), Some(unasked));
             it.agree(choice).unwrap();
+            assert_eq!(it.notice(), None);
             it.announce(0, |it| {
                 it.organizers[0].roster = Some(100);
                 lay_out(2)(it);
@@ -162,6 +192,7 @@ fn each_change_needs_her_word_unless_it_trusts_and_costs_no_more() {
             assert_eq!(it.standing(), (None, Some(choice)));
             it.announce(5, Directory::pace_for_whole);
             assert_eq!(it.standing(), (asks_on_return, Some(choice)));
+            assert_eq!(it.notice(), (choice == EncryptedReads).then_some(WholePace));
             it.agree(WholePace).unwrap();
             assert_eq!(it.standing(), (None, Some(choice)));
         }
@@ -223,19 +254,23 @@ fn joining_is_her_word_for_what_she_is_told_and_a_lost_row_is_not() {
     );
     let pace = joined.status(now).pace;
     assert_eq!(
-        (pace.question, pace.next.unwrap().choice),
-        (None, Some(LightReads))
+        (pace.question, pace.notice, pace.next.unwrap().choice),
+        (None, None, Some(EncryptedReads))
     );
     assert_eq!(bytes(&joined), 3 * bytes(&it.state));
     let mut rows = Rows::of(&joined, 0);
-    rows.0.remove(&crate::rows::consent::CONSENT);
+    rows.0.remove(&crate::rows::CONSENT);
     it.state = rows.state().unwrap();
-    assert_eq!(it.standing(), (Some(PaceFor::Light), Some(WholePace)));
+    let next = it.state.status(now).pace.next.unwrap();
+    assert_eq!(
+        (next.choice, it.notice()),
+        (Some(EncryptedReads), next.choice)
+    );
 }
 
 #[test]
 fn an_open_question_is_asked_again_when_its_terms_change() {
-    let mut it = Asked::new(PaceFor::Whole);
+    let mut it = Asked::frugal();
     let told = |it: &mut Asked| match it.state.pace_question(at(it.town.world.now_ms())) {
         Some(Event::PaceQuestion(pace)) => Some((pace.from_ms, pace.light?.colluders)),
         _ => None,
@@ -247,4 +282,96 @@ fn an_open_question_is_asked_again_when_its_terms_change() {
         it.shards[0].truncate(4);
     });
     assert_eq!((colluders, told(&mut it)), (4, Some((from_ms, 3))));
+}
+
+/// With 60 channels, so that a page takes more data than an encrypted answer.
+fn large(page_rounds: u16) -> impl FnOnce(&mut Directory) {
+    move |it| {
+        it.organizers[0].roster = Some(56 * lantern_protocol::CHANNEL_MEMBERS);
+        lay_out(page_rounds)(it);
+    }
+}
+
+#[test]
+fn each_run_tells_her_once_of_a_way_that_the_phone_has_taken_until_she_names_one() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(5, large(2));
+    let told = |it: &mut Asked| match it.state.pace_question(at(it.town.world.now_ms()))? {
+        Event::PaceNotice(pace) => Some((pace.choice?, pace.has_begun)),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(
+        (told(&mut it), told(&mut it)),
+        (Some((EncryptedReads, false)), None)
+    );
+    it.town.world.round.0 += 10;
+    assert_eq!(told(&mut it), Some((EncryptedReads, true)));
+    it.state
+        .begin_run(Reads::Stream, at(it.town.world.now_ms()));
+    assert_eq!(told(&mut it), Some((EncryptedReads, true)));
+    it.agree(EncryptedReads).unwrap();
+    it.state
+        .begin_run(Reads::Stream, at(it.town.world.now_ms()));
+    assert_eq!(told(&mut it), None);
+}
+
+#[test]
+fn no_way_is_taken_for_her_that_needs_over_twice_the_data_that_she_agreed_to() {
+    let asked = (Some(PaceFor::Light), None);
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(0, large(2));
+    it.announce(0, large(1));
+    assert_eq!(it.standing(), asked);
+
+    let mut it = Asked::new(PaceFor::Whole);
+    it.state.consent.behind_cache = true;
+    it.announce(0, lay_out(2));
+    assert_eq!(it.standing(), (None, Some(WholeReads)));
+    it.announce(0, large(2));
+    assert_eq!(it.standing(), asked);
+
+    // Encrypted reads would be within a whole reader's data, but would trust two relays to withhold nothing.
+    for choice in [LightReads, EncryptedReads, WholeReads] {
+        let mut it = Asked::new(PaceFor::Whole);
+        it.announce(0, large(6));
+        it.agree(choice).unwrap();
+        it.announce(0, large(2));
+        assert_eq!(it.standing(), asked, "{choice:?}");
+    }
+}
+
+#[test]
+fn her_spare_data_is_as_much_again_as_her_way_takes_even_one_that_was_taken_for_her() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(0, large(3));
+    for choice in [None, Some(EncryptedReads), Some(LightReads)] {
+        choice.inspect(|choice| it.agree(*choice).unwrap());
+        let (directories, consent) = (&it.state.directories, it.state.consent);
+        let usual = choice
+            .unwrap_or(EncryptedReads)
+            .bytes_a_day(directories.latest(), 1);
+        assert_eq!(
+            Some(consent.spare_bytes(directories, directories.latest(), 0)),
+            usual
+        );
+    }
+}
+
+#[test]
+fn an_encrypted_reader_is_asked_only_once_no_second_cooperative_is_left_to_vouch() {
+    let mut it = Asked::new(PaceFor::Whole);
+    it.announce(0, large(2));
+    it.agree(EncryptedReads).unwrap();
+    for count in (2..6).rev() {
+        it.announce(0, |it| {
+            it.settings.replicas = count;
+            it.shards[0].truncate(count.into());
+        });
+        assert_eq!(it.standing(), (None, Some(EncryptedReads)));
+    }
+    it.announce(0, |it| {
+        it.relays[1].cooperative = it.relays[0].cooperative.clone()
+    });
+    let question = it.state.status(at(it.town.world.now_ms())).pace.question;
+    assert_eq!(question.unwrap().encrypted, None);
 }

@@ -9,6 +9,8 @@ pub struct Doors {
     handshake_ms: u64,
     doors: BTreeMap<RelayId, Door>,
     pub handshakes: usize,
+    /// All that they took or turned away.
+    pub dials: BTreeSet<usize>,
 }
 
 /// Connections go by the count of dials when each was opened.
@@ -19,12 +21,6 @@ struct Door {
     free_ms: u64,
 }
 
-pub enum Turn {
-    Come,
-    ToCome,
-    Refused,
-}
-
 impl Doors {
     pub fn new(most_connections: usize, handshake_ms: u64) -> Self {
         Self {
@@ -32,22 +28,30 @@ impl Doors {
             handshake_ms,
             doors: BTreeMap::new(),
             handshakes: 0,
+            dials: BTreeSet::new(),
         }
     }
 
-    pub fn knock(&mut self, relay: RelayId, dial: usize, now_ms: u64) -> Turn {
+    /// Whether it has a connection for this dial.
+    pub fn admit(&mut self, relay: RelayId, dial: usize) -> bool {
+        self.dials.insert(dial);
+        let open = &mut self.doors.entry(relay).or_default().open;
+        open.extend((open.len() < self.most_connections).then_some(dial));
+        open.contains(&dial)
+    }
+
+    /// Whether its turn has come.
+    pub fn shake_hands(&mut self, relay: RelayId, dial: usize, now_ms: u64) -> bool {
         let door = self.doors.entry(relay).or_default();
-        if door.open.len() < self.most_connections && door.open.insert(dial) {
+        if !door.queue.contains(&dial) {
             door.queue.push_back(dial);
         }
-        if !door.open.contains(&dial) {
-            return Turn::Refused;
-        } else if now_ms < door.free_ms || door.queue.pop_front_if(|it| *it == dial).is_none() {
-            return Turn::ToCome;
+        if now_ms < door.free_ms || door.queue.pop_front_if(|it| *it == dial).is_none() {
+            return false;
         }
         door.free_ms = now_ms + self.handshake_ms;
         self.handshakes += 1;
-        Turn::Come
+        true
     }
 
     /// One that leaves before its turn costs no handshake.

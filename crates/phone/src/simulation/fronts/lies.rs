@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use lantern_front::Replica;
+use lantern_front::{Replica, limits};
 use lantern_protocol::{CertifiedPage, RelayId};
 use lantern_subscription::frames::{Answer, Reply, Request, Run, SharingNumber, Trouble};
-use lantern_subscription::partner_frames::{NO_END, ToFront, ToPartner};
+use lantern_subscription::partner_frames::{Batch, Halves, NO_END, ToFront, ToPartner};
 use lantern_subscription::time::{Stamp, root_of};
 use lantern_subscription::{KEY_LIFE_MS, KEY_OFFERED_MS, SealingKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use super::collusion::{Collusion, Questions};
 use super::view::View;
 use crate::simulation::faults::Fault;
 
@@ -25,18 +26,33 @@ pub(super) struct Liar {
     withheld: Vec<(u64, Request)>,
     /// Each sharing's next new page, and whether the phone was sent the one before.
     pushed: BTreeMap<SharingNumber, (u64, bool)>,
+    /// The page at which it last ended a sharing.
+    ended_at: u64,
+    collusion: Collusion,
 }
 
 impl Liar {
     /// Returns the requests that the front gets now, and the replies that are made up.
     pub fn hear(
         &mut self,
-        view: &View,
+        (view, questions): (&View, &mut Questions),
         come: impl Iterator<Item = Request>,
     ) -> (Vec<Request>, Vec<Reply>) {
         let (now_ms, mut requests, mut replies) = (view.now().ms, Vec::new(), Vec::new());
         let withheld = std::mem::take(&mut self.withheld).into_iter();
-        for (came_ms, request) in withheld.chain(come.map(|it| (now_ms, it))) {
+        for (came_ms, mut request) in withheld.chain(come.map(|it| (now_ms, it))) {
+            self.collusion.hear(view, questions, &mut request);
+            if let (
+                Request::Ask {
+                    question,
+                    bytes: None,
+                    ..
+                },
+                Some(Fault::ForgetsQuestions | Fault::WantsUploads),
+            ) = (&mut request, view.fault)
+            {
+                question.0[0] ^= 1;
+            }
             let Request::Fetch { sharing, ref pages } = request else {
                 if let Request::End { sharing: ended } = request {
                     let its = self.withheld.extract_if(
@@ -60,7 +76,9 @@ impl Liar {
                     replies.push(unanswered(&request));
                     continue;
                 }
-                Some(Fault::WithholdsBacklog | Fault::SkipsAPage) => true,
+                Some(Fault::WithholdsBacklog | Fault::WithholdsNewPages | Fault::SkipsAPage) => {
+                    true
+                }
                 Some(Fault::WithholdsOldBacklog) => is_old,
                 Some(Fault::DelaysOldBacklog) => is_old && now_ms < came_ms + DELAY_MS,
                 _ => false,
@@ -73,8 +91,23 @@ impl Liar {
         (requests, replies)
     }
 
-    pub fn tell(&mut self, view: &View, mut reply: Reply) -> Reply {
+    pub fn tell(&mut self, (view, questions): (&View, &Questions), mut reply: Reply) -> Reply {
+        self.collusion.tell(view, questions, &mut reply);
         match (&mut reply, view.fault) {
+            (Reply::Vouched(it), Some(Fault::EndsSharings | Fault::WantsUploads))
+                if it.span.first.0 % 10 == 9 && self.ended_at < it.span.first.0 =>
+            {
+                self.ended_at = it.span.first.0;
+                return Reply::Trouble {
+                    sharing: it.sharing,
+                    relay: view.relay,
+                    fetch: None,
+                    trouble: Trouble::Expired,
+                };
+            }
+            (Reply::Vouched(it), Some(Fault::ForgesCertificates)) => {
+                it.span.certificate.0[0].1.0[0] ^= 1
+            }
             (Reply::Keys { keys, .. }, Some(Fault::GivesOldKeys)) => {
                 let federation = &view.directories.latest().federation;
                 for key in keys.iter_mut().filter(|it| it.relay != view.relay) {
@@ -102,14 +135,22 @@ impl Liar {
         self.push(view, reply)
     }
 
+    /// The phone's seed is not the one that the honest partner half has.
+    pub fn vouch_truly(&self, view: &View, questions: &Questions, mut reply: Reply) -> Reply {
+        self.collusion.vouch(view, questions, &mut reply, None);
+        reply
+    }
+
     /// One that skips pages ticks in place of every third.
     fn push(&mut self, view: &View, reply: Reply) -> Reply {
         let (sharing, (number, follows_on)) = match &reply {
             Reply::Run(run) if run.is_pushed => (run.sharing, (run.header.number.0, true)),
+            Reply::Vouched(it) if it.is_pushed => (it.sharing, (it.span.first.0, true)),
             Reply::Next { sharing, .. } => (*sharing, self.pushed[sharing]),
             _ => return reply,
         };
-        let skips = view.fault == Some(Fault::SkipsAPage) && number % 3 == 0;
+        let skips = (view.fault == Some(Fault::SkipsAPage) && number % 3 == 0)
+            || view.fault == Some(Fault::WithholdsNewPages);
         self.pushed.insert(sharing, (number + 1, !skips));
         match reply {
             _ if skips => Reply::Tick {
@@ -147,7 +188,7 @@ fn unanswered(fetch: &Request) -> Reply {
 pub(super) fn ignores(view: &View, partner: RelayId, frame: &ToFront) -> bool {
     view.fault == Some(Fault::BlamesPartners)
         && partner != view.relay
-        && matches!(frame, ToFront::Batch(_))
+        && matches!(frame, ToFront::Batch(_) | ToFront::Vouchers { .. })
 }
 
 /// What a partner says in place of doing as it is asked.
@@ -159,6 +200,14 @@ pub(super) fn refusal(view: &View, frame: &ToPartner) -> Option<ToFront> {
             Some(ToFront::Stopped {
                 ticket: *ticket,
                 trouble: Trouble::Full { wait_ms: 5000 },
+            })
+        }
+        (ToPartner::Read { ticket, pages, .. }, Some(Fault::PutsScansOff))
+            if pages.end <= view.held.end.saturating_sub(limits::RECENT_PAGES) =>
+        {
+            Some(ToFront::Stopped {
+                ticket: *ticket,
+                trouble: Trouble::Full { wait_ms: 60_000 },
             })
         }
         _ => None,
@@ -174,23 +223,36 @@ pub(super) fn by_clock(view: &View, mut frame: ToFront, ahead_ms: Option<&i64>) 
 }
 
 /// What a partner sends in place of this.
-pub(super) fn as_partner(view: &View, frame: ToFront) -> Vec<ToFront> {
-    let ToFront::Batch(mut batch) = frame else {
-        return vec![frame];
+pub(super) fn as_partner(view: &View, mut frame: ToFront) -> Vec<ToFront> {
+    let (page, tickets) = match &frame {
+        ToFront::Batch(batch) => (batch.page, batch.tickets.clone()),
+        ToFront::Halves(halves) => (halves.span.first.0, halves.tickets.clone()),
+        ToFront::Vouchers { pages, vouchers } => {
+            (pages.start, vouchers.iter().map(|it| it.0).collect())
+        }
+        _ => return vec![frame],
     };
-    let page = batch.page;
     let trouble = match view.fault {
         Some(Fault::Busy) => Trouble::Full { wait_ms: 1000 },
         Some(Fault::NamesVersion(directory)) => Trouble::OtherLayout { page, directory },
         Some(Fault::FlipsABit) => {
-            let mut answers = batch.answers.to_vec();
-            let each = answers.chunks_mut(batch.answers.len() / batch.tickets.len());
-            each.for_each(|it| it[usize::from(view.relay.0)] ^= 1);
-            batch.answers = answers.into();
-            return vec![ToFront::Batch(batch)];
+            match &mut frame {
+                ToFront::Batch(Batch { answers, .. })
+                | ToFront::Halves(Halves { own: answers, .. }) => {
+                    let mut flipped = answers.to_vec();
+                    let each = flipped.chunks_mut(answers.len() / tickets.len());
+                    each.for_each(|it| it[usize::from(view.relay.0)] ^= 1);
+                    *answers = flipped.into();
+                }
+                ToFront::Vouchers { vouchers, .. } => {
+                    vouchers.iter_mut().for_each(|it| it.1.0[0] ^= 1)
+                }
+                _ => {}
+            }
+            return vec![frame];
         }
-        _ => return vec![ToFront::Batch(batch)],
+        _ => return vec![frame],
     };
     let stop = |ticket| ToFront::Stopped { ticket, trouble };
-    batch.tickets.into_iter().map(stop).collect()
+    tickets.into_iter().map(stop).collect()
 }

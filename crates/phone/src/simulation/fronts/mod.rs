@@ -2,6 +2,8 @@
 //!
 //! A replica that dies loses its keys and links. One that [lies](lies) has its frames altered on their way.
 
+pub mod callers;
+mod collusion;
 pub mod doors;
 mod lies;
 mod view;
@@ -9,11 +11,16 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lantern_feed::Network;
-use lantern_front::{Front, Lane, Output, Partner, PhoneId, Prepared, Replica, limits};
+use lantern_front::{
+    Front, Lane, Output, Partner, PhoneId, Prepared, QuestionStore, Replica, limits,
+};
 use lantern_protocol::{Hash, RelayId};
+use lantern_subscription::encrypted::QuestionId;
 use lantern_subscription::frames::{Reply, Request};
 use lantern_subscription::partner_frames::{ToFront, ToPartner};
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 
 use super::faults::Fault;
@@ -41,11 +48,14 @@ pub struct Fronts {
     at_ms: Option<u64>,
     known: Known,
     running: BTreeMap<RelayId, Process>,
+    disks: BTreeMap<RelayId, Arc<Disk>>,
     /// By front and partner.
     links: BTreeMap<(RelayId, RelayId), Link>,
     /// By the count of dials when each was opened.
     pub calls: BTreeMap<usize, Call>,
+    callers: BTreeMap<usize, callers::Caller>,
     tables: HashMap<(Hash, u32), Option<Arc<Prepared>>>,
+    questions: collusion::Questions,
     has_news: bool,
 }
 
@@ -56,6 +66,10 @@ struct Process {
     /// The page after its last.
     end: u64,
 }
+
+/// It outlasts its process.
+#[derive(Default)]
+struct Disk(Mutex<collusion::Questions>);
 
 #[derive(Default)]
 struct Link {
@@ -88,18 +102,24 @@ impl Fronts {
         })
     }
 
-    pub fn upgrade(&mut self, replicas: &mut Replicas, (dial, relay): (usize, RelayId), ms: u64) {
+    fn wake(&mut self, replicas: &mut Replicas, ms: u64) {
         if self.at_ms.is_none() {
             self.step(replicas, (ms - HEAD_START_MS) / REDIAL_MS * REDIAL_MS);
         }
         self.catch_up(replicas, ms);
+    }
+
+    pub fn upgrade(&mut self, replicas: &mut Replicas, (dial, relay): (usize, RelayId), ms: u64) {
+        self.wake(replicas, ms);
         let front = self.running.get_mut(&relay).map(|it| &mut it.front);
         let phone = front.map(|it| it.handle_phone(BUCKET, Network(dial as u32)));
+        self.leave_queue(dial, phone);
         let call = self.call(dial, relay);
         (call.phone, call.is_reset) = (phone, phone.is_none());
     }
 
     pub fn hang_up(&mut self, dial: usize) {
+        self.leave_queue(dial, None);
         if let Some(call) = self.calls.remove(&dial)
             && let Some((process, phone)) = self.running.get_mut(&call.relay).zip(call.phone)
         {
@@ -155,7 +175,8 @@ impl Fronts {
                 continue;
             };
             let come = std::iter::from_fn(|| call.requests.pop_front_if(|it| it.0 <= now_ms));
-            let (requests, replies) = call.liar.hear(view, come.map(|it| it.1));
+            let (requests, replies) =
+                (call.liar).hear((view, &mut self.questions), come.map(|it| it.1));
             self.has_news |= !replies.is_empty();
             call.replies.extend(replies);
             let front = &mut self.running.get_mut(&call.relay).unwrap().front;
@@ -180,9 +201,12 @@ impl Fronts {
         }
         if view.fault == Some(Fault::Dead) {
             self.running.remove(&id);
+            self.callers.retain(|_, it| it.relay != id);
         } else if !self.running.contains_key(&id) {
             let most = self.most_subscriptions.unwrap_or(limits::SUBSCRIPTIONS);
-            self.running.insert(id, Process::start(view, most));
+            let mut process = Process::start(view, most);
+            (process.partner).keep_questions_in(self.disks.entry(id).or_default().clone());
+            self.running.insert(id, process);
         }
     }
 
@@ -247,16 +271,35 @@ impl Fronts {
             if let Output::Fetched(phone, _) = output {
                 process.front.handle_taken(phone);
             }
+            if let Output::Question(partner, _) = output {
+                process.front.handle_forwarded(partner, view);
+            }
             match output {
-                Output::Partner(partner, frame) => {
+                Output::LetIn(caller) => {
+                    let hers =
+                        (self.callers.values_mut()).filter(|it| (it.relay, it.id) == (id, caller));
+                    hers.for_each(|it| it.is_let_in = true);
+                }
+                Output::Partner(partner, frame) | Output::Question(partner, frame) => {
                     (self.links.entry((id, partner)))
                         .and_modify(|it| it.to_partner.push_back(frame));
                 }
                 Output::Phone(phone, replies) | Output::Fetched(phone, replies) => {
                     let mut calls = self.calls.values_mut();
                     if let Some(call) = calls.find(|it| (it.relay, it.phone) == (id, Some(phone))) {
-                        let told = replies.into_iter().map(|it| call.liar.tell(view, it));
-                        call.replies.extend(told);
+                        for reply in replies {
+                            if let (Reply::Vouched(_), Some(Fault::SpoilsRepeats(_))) =
+                                (&reply, view.fault)
+                            {
+                                call.replies.push(call.liar.vouch_truly(
+                                    view,
+                                    &self.questions,
+                                    reply.clone(),
+                                ));
+                            }
+                            call.replies
+                                .push(call.liar.tell((view, &self.questions), reply));
+                        }
                         self.has_news = true;
                     }
                 }
@@ -283,13 +326,23 @@ impl Fronts {
     }
 }
 
+impl QuestionStore for Disk {
+    fn put(&self, id: QuestionId, bytes: Bytes) {
+        self.0.lock().insert(id, bytes);
+    }
+
+    fn get(&self, id: QuestionId) -> Option<Bytes> {
+        self.0.lock().get(&id).cloned()
+    }
+}
+
 impl Process {
     fn start(view: &View, most_subscriptions: usize) -> Self {
         let (id, mut rng) = (view.relay, view.coins());
         let mut partner = Partner::new(id, view.identity(id).clone(), most_subscriptions);
         partner.handle_time(view, &mut rng);
         Self {
-            front: Front::new(id, most_subscriptions),
+            front: Front::new(id, view.identity(id).clone(), most_subscriptions),
             partner,
             rng,
             end: 0,
@@ -307,6 +360,8 @@ impl Process {
         }
         if view.now().ms.is_multiple_of(STEP_MS) {
             self.partner.handle_time(view, &mut self.rng);
+            // Other phones are being turned away too.
+            (self.front).handle_turned_away((view.fault == Some(Fault::Full)).into(), view);
             self.front.handle_time(view);
         }
     }

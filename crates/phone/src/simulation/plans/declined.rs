@@ -83,7 +83,7 @@ fn a_phone_behind_a_cache_asks_about_light_pages_and_gets_them_by_either_remedy(
     for (has_ended, leaves_cache) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = if has_ended { light() } else { whole() };
         let mut trial = Trial::with_trusted_clock(&world, 0);
-        trial.state.consent = crate::consent::Consent::ALWAYS;
+        trial.state.consent = Consent::up_to(6_000_000);
         let first = world.alert_in(20);
         match has_ended {
             true => world.amend(to_whole),

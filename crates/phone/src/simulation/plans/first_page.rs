@@ -4,7 +4,7 @@ use lantern_protocol::PageNumber;
 
 use super::*;
 use crate::chain::Cursor;
-use crate::rows::reading::OWED;
+use crate::rows::OWED;
 
 /// She joins after pages were to become slower, and before relays have heard of that.
 fn joined_meanwhile(
@@ -32,7 +32,8 @@ fn a_new_phone_has_its_first_alert_though_slower_pages_were_published_late() {
 
 #[test]
 fn so_it_has_if_the_light_pace_was() {
-    let (mut world, mut trial, alert) = joined_meanwhile(whole(), lay_out(5));
+    let (mut world, trial, alert) = joined_meanwhile(whole(), lay_out(5));
+    let mut trial = trial.frugal();
     trial.read_on(&mut world, 5);
     trial.answer(&world, Choice::LightReads);
     trial.read_on(&mut world, 10);

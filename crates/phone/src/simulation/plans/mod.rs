@@ -12,6 +12,7 @@ use lantern_protocol::{Directory, RecordFormat};
 use super::world::{ORDINARY, World, lay_out, to_whole};
 use super::{Trial, at, skewed};
 use crate::clock::Moment;
+use crate::consent::Consent;
 use crate::keeper::{Record, State};
 use crate::rows::Rows;
 use crate::{AlertId, Choice, Event, Status};
@@ -73,12 +74,20 @@ impl Trial {
                 directories.add(version.clone()).unwrap();
             }
         }
-        trial.state = State::new(
+        trial.state = State::light_reader(
             directories,
             world.member.clone(),
             Record::new(None, created),
         );
         trial
+    }
+
+    /// With a member who must be asked about the light pace, unless she has joined at it.
+    pub(super) fn frugal(mut self) -> Self {
+        if self.state.consent == Consent::default() {
+            self.state.consent = Consent::up_to(0);
+        }
+        self
     }
 
     /// Runs while so many more pages are made, and then stops.

@@ -1,6 +1,7 @@
 //! Pages that are not at the pace which the phone expects.
 
 use lantern_notification::RATCHET_MS;
+use lantern_subscription::frames::Request;
 
 use super::*;
 use crate::{Light, Reads};
@@ -9,7 +10,7 @@ use crate::{Light, Reads};
 fn pages_of_a_pace_that_was_withdrawn_late_are_asked_about_and_then_read() {
     for (is_light, is_away) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = if is_light { light() } else { whole() };
-        let mut trial = Trial::new(&world, 0);
+        let mut trial = Trial::new(&world, 0).frugal();
         trial.read_on(&mut world, 10);
         let from_ms = world.now_ms();
         let (meanwhile, choice) = match is_light {
@@ -26,6 +27,30 @@ fn pages_of_a_pace_that_was_withdrawn_late_are_asked_about_and_then_read() {
         trial.answer(&world, choice);
         trial.read_on(&mut world, 10);
         trial.assert_is_well(&world, &[meanwhile]);
+    }
+}
+
+#[test]
+fn a_move_from_the_whole_pace_silences_nobody_and_shares_no_question() {
+    let cases = [5, 60].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (channels, is_away) in cases {
+        let mut world = whole();
+        let mut trial = Trial::new(&world, 0);
+        trial.read_on(&mut world, 10);
+        let (from_ms, before) = (world.now_ms(), world.alert_in(5));
+        world.amend(lay_out(channels));
+        let after = world.alert_in(40);
+        if !is_away {
+            trial.run(&world, from_ms..world.now_ms(), 0);
+        }
+        trial.crash();
+        trial.read_on(&mut world, 10);
+        trial.assert_is_well(&world, &[before, after]);
+        let notice = trial.status(&world).pace.notice.unwrap();
+        assert_eq!(notice.choice, Some(Choice::EncryptedReads));
+        let sent = |is: fn(&Request) -> bool| trial.link.frames.iter().any(|it| is(&it.2));
+        assert_eq!(sent(|it| matches!(it, Request::Ask { .. })), channels == 60);
+        assert!(!sent(|it| matches!(it, Request::Subscribe { .. })));
     }
 }
 
@@ -72,7 +97,7 @@ fn a_clock_by_which_an_announced_pace_has_long_begun_costs_no_alert_and_is_named
 #[test]
 fn light_reads_alone_go_on_after_a_crash_soon_after_the_change() {
     let mut world = whole();
-    let mut trial = Trial::new(&world, 0);
+    let mut trial = Trial::new(&world, 0).frugal();
     world.plan(20, lay_out(5));
     world.publish_plans();
     trial.state.directories = world.directories.clone();
@@ -98,7 +123,8 @@ fn a_phone_that_has_a_withdrawal_before_the_relays_asks_about_the_pages_that_the
         world.withdraw();
         world.publish(20);
         let (mut trial, record) = (Trial::new(&world, 0), Record::new(None, at(world.now_ms())));
-        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
+        let mut trial = trial.frugal();
         let alert = world.alert_in(5);
         trial.read_on(&mut world, 3);
         trial.crash();

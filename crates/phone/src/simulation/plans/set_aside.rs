@@ -4,7 +4,7 @@ use lantern_notification::RATCHET_MS;
 use lantern_protocol::{Directories, Identity, RelayId};
 
 use super::*;
-use crate::rows::reading::UNCONFIRMED;
+use crate::rows::UNCONFIRMED;
 use crate::simulation::pieces::run_stored;
 use crate::simulation::storage::stored_phone;
 

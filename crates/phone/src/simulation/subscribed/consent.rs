@@ -6,9 +6,9 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::Choice::{self, LightReads, WholeReads};
-use crate::consent::Way;
+use crate::consent::{Consent, Way};
 use crate::keeper::{Record, State};
-use crate::rows::consent::{CONSENT, OLD_CONSENT};
+use crate::rows::{CONSENT, OLD_CONSENT};
 use crate::rows::{Rows, encode};
 use crate::simulation::at;
 use crate::simulation::world::SHARD;
@@ -46,13 +46,13 @@ fn sign(world: &mut World, rounds: u64, change: impl FnOnce(&mut Directory)) {
 
 fn join(world: &World) -> State {
     let record = Record::new(None, at(world.now_ms()));
-    State::new(world.directories.clone(), world.member.clone(), record)
+    State::light_reader(world.directories.clone(), world.member.clone(), record)
 }
 
 fn told(state: &mut State, world: &World) -> PaceStatus {
     state.add_directories(&world.directories).unwrap();
     *state = Rows::of(state, 0).state().unwrap();
-    state.pace_status(None, at(world.now_ms()))
+    state.paces(at(world.now_ms())).status(None)
 }
 
 fn answer(state: &mut State, world: &World, choice: Choice) {
@@ -83,6 +83,7 @@ fn an_announced_pace_that_is_signed_again_with_fewer_colluders_is_a_new_question
     let mut state = join(&world);
     state.progress.as_of_ms = Some(world.now_ms());
     state.record.checkpoint = state.progress.clone();
+    state.consent = Consent::up_to(0);
     sign(&mut world, 100, to_light);
     assert_eq!(asked(&mut state, &world), Some(4));
     answer(&mut state, &world, LightReads);
@@ -180,7 +181,12 @@ fn whatever_is_signed_she_reads_only_on_terms_that_she_was_shown() {
             let now = told(&mut state, &world).now;
             let terms = now.light.unwrap();
             let is_within = terms.colluders >= fewest && terms.bytes_a_day <= 2 * most;
-            assert!(now.choice.is_none() || is_within, "seed {seed}");
+            let is_allowed = match now.choice {
+                None => true,
+                Some(Choice::EncryptedReads) => now.encrypted.unwrap().bytes_a_day <= 2 * most,
+                Some(choice) => choice == LightReads && is_within,
+            };
+            assert!(is_allowed, "seed {seed}");
             if rng.random() {
                 let mut answered = Vec::new();
                 while let Some(question) = told(&mut state, &world).question {

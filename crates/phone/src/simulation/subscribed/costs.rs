@@ -92,7 +92,7 @@ fn a_nights_backlog_takes_under_10_s_on_10_mbit_and_the_newest_alert_comes_first
 }
 
 #[test]
-fn a_dozing_phone_keeps_its_sharing_and_hears_nothing_between_wake_ups() {
+pub fn a_dozing_phone_keeps_its_sharing_and_hears_nothing_between_wake_ups() {
     let world = with_pages(1, 90);
     for reads in [DOZING, Reads::Light(Light::dozing(DOZING.pause()))] {
         let mut trial = Trial::with_trusted_clock(&world, 0);
@@ -123,7 +123,7 @@ fn fronts_are_chosen_in_proportion_to_their_uplinks() {
 }
 
 #[test]
-fn a_phone_goes_back_to_its_front_once_that_has_been_restarted() {
+pub fn a_phone_goes_back_to_its_front_once_that_has_been_restarted() {
     let world = with_pages(1, 200);
     for seed in seeds(6) {
         let (mut trial, (front, _)) = (Trial::new(&world, seed), first_team(&world, seed));

@@ -31,18 +31,19 @@ fn with_full_replicas(world: &World, seed: u64, count: usize) -> Trial {
     trial
 }
 
-fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> [usize; 2] {
+fn play_crowd(new: fn(&World, u64) -> Trial, down: u16, fault: Fault) -> [usize; 3] {
     play_crowd_at(HANDSHAKE_MS, CURRENT_MS, new, (down, fault)).unwrap()
 }
 
 /// All phones start together, and the first `down` relays have the fault. From `current_ms` after that
-/// has ended, every phone must have every page in time. Returns the handshakes and dials since it began.
+/// has ended, every phone must have every page in time. Returns the handshakes, the dials and the
+/// connections since it began.
 fn play_crowd_at(
     handshake_ms: u64,
     current_ms: u64,
     new: fn(&World, u64) -> Trial,
     (down, fault): (u16, Fault),
-) -> Result<[usize; 2], String> {
+) -> Result<[usize; 3], String> {
     let world = with_pages(1, 20);
     let mut trial = new(&world, 0);
     (0..down).for_each(|id| trial.suffer(RelayId(id), fault, DOWN_MS));
@@ -58,7 +59,9 @@ fn play_crowd_at(
     for now_ms in (BEGINS_MS..world.now_ms()).step_by(HANDSHAKE_MS as usize) {
         wires.borrow_mut().now_ms = now_ms;
         if down > 0 && now_ms == DOWN_MS.start {
-            wires.borrow_mut().link.doors.as_mut().unwrap().handshakes = 0;
+            let link = &mut wires.borrow_mut().link;
+            let doors = link.doors.as_mut().unwrap();
+            (doors.handshakes, doors.dials) = Default::default();
         }
         for (reader, next) in &mut phones {
             for report in reader.step(now_ms).0 {
@@ -80,12 +83,13 @@ fn play_crowd_at(
     }
     let link = &wires.borrow().link;
     let dials = link.dials.iter().filter(|it| it.0 >= DOWN_MS.start);
-    Ok([link.doors.as_ref().unwrap().handshakes, dials.count()])
+    let doors = link.doors.as_ref().unwrap();
+    Ok([doors.handshakes, dials.count(), doors.dials.len()])
 }
 
 #[test]
-fn a_crowd_is_current_within_15_s_of_all_relays_restarting() {
-    let [handshakes, _] = play_crowd(Trial::with_trusted_clock, 6, Fault::Dead);
+pub fn a_crowd_is_current_within_15_s_of_all_relays_restarting() {
+    let [handshakes, ..] = play_crowd(Trial::with_trusted_clock, 6, Fault::Dead);
     assert!(handshakes <= 2 * PHONES, "{handshakes}");
 }
 
@@ -105,7 +109,7 @@ fn so_is_a_crowd_that_starts_together_and_must_ask_the_time() {
 }
 
 /// Each relay needs 24 s to take its phones back, as six do that share a core with 18,000.
-fn restart_starved_relays(current_ms: u64) -> Result<[usize; 2], String> {
+fn restart_starved_relays(current_ms: u64) -> Result<[usize; 3], String> {
     play_crowd_at(
         6 * HANDSHAKE_MS,
         current_ms,
@@ -116,7 +120,8 @@ fn restart_starved_relays(current_ms: u64) -> Result<[usize; 2], String> {
 
 #[test]
 fn a_crowd_adds_little_to_the_work_of_relays_that_are_short_of_processor_time() {
-    let [handshakes, _] = restart_starved_relays(30_000).unwrap();
+    let [handshakes, _, connections] = restart_starved_relays(30_000).unwrap();
+    assert!(connections <= PHONES * 3 / 2, "{connections}");
     assert!(handshakes <= PHONES * 5 / 4, "{handshakes}");
 }
 
@@ -128,7 +133,7 @@ fn it_is_current_within_15_s_of_their_restart_too() {
 
 #[test]
 fn relays_that_fall_behind_together_are_not_dialled_past_their_room() {
-    let [_, dials] = play_crowd(Trial::with_trusted_clock, 6, Fault::OutOfTouch);
+    let [_, dials, _] = play_crowd(Trial::with_trusted_clock, 6, Fault::OutOfTouch);
     assert!(PHONES + dials <= 6 * CONNECTIONS, "{dials} dials");
 }
 
@@ -149,12 +154,97 @@ fn dials_that_hung_machines_took_do_not_keep_a_phone_from_them_once_they_are_bac
 }
 
 #[test]
-fn two_replicas_that_say_they_are_full_cannot_make_a_phone_wait() {
+fn a_phone_that_all_replicas_turn_away_dials_seldom() {
+    let world = with_pages(1, 80);
+    for seed in 0..20 {
+        let trial = with_full_replicas(&world, seed, 6);
+        let dials = trial.link.dials.iter().filter(|it| FULL_MS.contains(&it.0));
+        let dials = dials.count();
+        assert!(dials <= 45, "{dials} dials");
+    }
+}
+
+#[test]
+pub fn two_replicas_that_say_they_are_full_cannot_make_a_phone_wait() {
     let world = with_pages(1, 60);
     for seed in 0..20 {
         let wait_ms = with_full_replicas(&world, seed, 2).longest_wait_ms(&world, 0..u64::MAX);
         assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
     }
+}
+
+/// The first two that she tries stay full to the end, and the others until `others_ms`.
+fn longest_wait_beside_two_liars(seed: u64, others_ms: u64, forges_notices: bool) -> u64 {
+    let world = with_pages(1, 30);
+    let (mut trial, (front, _)) = (Trial::new(&world, seed), first_team(&world, seed));
+    let others = (0..6).map(RelayId).filter(|it| *it != front);
+    for (nth, relay) in [front].into_iter().chain(others).enumerate() {
+        let end_ms = if nth < 2 { u64::MAX } else { others_ms };
+        trial.suffer(relay, Fault::Full, FULL_MS.start..end_ms);
+    }
+    trial.link.forges_notices = forges_notices;
+    trial.run_through(&world);
+    trial.assert_has_all_once(&world);
+    let waits = world.pages.iter().zip(trial.read_ms.values());
+    (waits.map(|(page, read_ms)| read_ms.saturating_sub(page.saved_ms.max(others_ms))))
+        .fold(0, u64::max)
+}
+
+#[test]
+fn nor_can_they_by_saying_that_the_others_are_crowded_too() {
+    for seed in 0..12 {
+        let wait_ms = longest_wait_beside_two_liars(seed, FULL_MS.start, true);
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
+    }
+}
+
+#[test]
+fn nor_by_staying_full_after_a_crowd_has_left_the_others() {
+    for seed in 0..12 {
+        let wait_ms =
+            longest_wait_beside_two_liars(seed, FULL_MS.start + 30_000 + 700 * seed, false);
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
+    }
+}
+
+/// From that time on, the liar takes her dials and only shows her the word of a crowd.
+fn beside_a_crowds_word(world: &World, seed: u64, liar: RelayId, from_ms: u64) -> Trial {
+    let mut trial = Trial::new(world, seed);
+    trial.suffer(liar, Fault::Frozen, from_ms..u64::MAX);
+    trial.link.shows_crowd = Some(liar);
+    trial
+}
+
+#[test]
+pub fn one_liars_word_of_a_crowd_does_not_let_another_withhold_pages_for_ever() {
+    // A minute for which her front is excused, and one between two dials.
+    const MOST_MS: u64 = 2 * 60_000 + PROMISED_MS;
+    let world = with_pages(1, 50);
+    for seed in 0..2 {
+        let (front, _) = first_team(&world, seed);
+        for liar in (0..6).map(RelayId).filter(|it| *it != front) {
+            let mut trial = beside_a_crowds_word(&world, seed, liar, FULL_MS.start);
+            trial.suffer(front, Fault::WithholdsNewPages, FULL_MS.start..u64::MAX);
+            trial.run_through(&world);
+            let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+            assert!(wait_ms <= MOST_MS, "{wait_ms} ms: seed {seed}, {liar:?}");
+            trial.assert_has_all_once(&world);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug: liar-shows-a-crowd")]
+fn a_liar_that_shows_the_true_word_of_a_crowd_cannot_make_a_phone_wait() {
+    let world = with_pages(1, 30);
+    let mut trial = beside_a_crowds_word(&world, 0, first_team(&world, 0).0, BEGINS_MS);
+    trial.run_through(&world);
+    trial.assert_has_all_once(&world);
+    let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: liar-shows-a-crowd: {wait_ms} ms"
+    );
 }
 
 #[test]
@@ -169,6 +259,32 @@ fn a_phone_that_all_replicas_turned_away_is_in_time_once_they_have_room() {
             );
         }
     }
+}
+
+#[test]
+pub fn she_says_that_she_is_cut_off_until_they_have_room() {
+    let world = with_pages(1, 60);
+    let trial = with_full_replicas(&world, 0, 6);
+    let [
+        (_, Event::Current),
+        (cut_ms, Event::CutOff),
+        (back_ms, Event::Current),
+        ..,
+    ] = trial.verdicts[..]
+    else {
+        panic!("{:?}", trial.verdicts);
+    };
+    assert!((FULL_MS.start..FULL_MS.start + 2 * PROMISED_MS).contains(&cut_ms));
+    assert!((FULL_MS.end..FULL_MS.end + PROMISED_MS).contains(&back_ms));
+}
+
+#[test]
+fn a_phone_that_comes_online_waits_3_s_in_one_queue() {
+    let world = with_pages(1, 10);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    (0..6).for_each(|id| trial.suffer(RelayId(id), Fault::Frozen, BEGINS_MS..u64::MAX));
+    trial.run(&world, BEGINS_MS..BEGINS_MS + 3000, 0);
+    assert_eq!(trial.link.dials.len(), 1);
 }
 
 #[test]

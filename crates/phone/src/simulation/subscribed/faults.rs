@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::Reads;
+use crate::simulation::world::READS_ENCRYPTED;
 
 const SILENCES: [Fault; 6] = [
     Fault::Dead,
@@ -37,7 +38,7 @@ const LIES: [Fault; 17] = [
     Fault::NamesVersion(1),
     Fault::NamesVersion(9),
 ];
-const FAILS_MS: u64 = BEGINS_MS + 20_000;
+pub const FAILS_MS: u64 = BEGINS_MS + 20_000;
 
 fn suffering(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
     let mut trial = Trial::new(world, seed);
@@ -48,7 +49,7 @@ fn suffering(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
 }
 
 #[track_caller]
-fn assert_in_time(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
+pub fn assert_in_time(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Trial {
     let trial = suffering(world, seed, faults);
     let wait_ms = trial.longest_wait_ms(world, 0..u64::MAX);
     assert!(
@@ -61,14 +62,15 @@ fn assert_in_time(world: &World, seed: u64, faults: &[(RelayId, Fault)]) -> Tria
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn the_front_and_any_other_replica_may_fall_silent() {
+pub fn the_front_and_any_other_replica_may_fall_silent() {
     for world in [with_pages(1, 20), with_pages(25, 20)] {
         for (seed, fault) in seeds(2).flat_map(|seed| SILENCES.map(|it| (seed, it))) {
             let (front, _) = first_team(&world, seed);
+            let shares = if READS_ENCRYPTED.get() { 2 } else { 4 };
             for other in (0..6).map(RelayId) {
                 let trial = assert_in_time(&world, seed, &[(front, fault), (other, fault)]);
                 assert!(
-                    trial.sharings().iter().all(|it| it.team.len() == 4),
+                    trial.sharings().iter().all(|it| it.team.len() == shares),
                     "{seed} {fault:?}"
                 );
             }
@@ -77,7 +79,7 @@ fn the_front_and_any_other_replica_may_fall_silent() {
 }
 
 #[test]
-fn any_replica_may_lie_or_dawdle_at_either_interval() {
+pub fn any_replica_may_lie_or_dawdle_at_either_interval() {
     for page_rounds in [2, 6] {
         let mut world = World::light(1, &[3], |settings| settings.page_rounds = Some(page_rounds));
         publish(&mut world, 30);
@@ -96,7 +98,7 @@ fn any_replica_may_lie_or_dawdle_at_either_interval() {
 }
 
 #[test]
-fn replicas_that_restart_two_by_two_neither_make_a_phone_late_nor_all_see_her_address() {
+pub fn replicas_that_restart_two_by_two_neither_make_a_phone_late_nor_all_see_her_address() {
     let world = with_pages(1, 20);
     for (seed, fault) in seeds(8).flat_map(|it| [(it, Fault::Dead), (it, Fault::Paused)]) {
         let mut trial = Trial::new(&world, seed);
@@ -149,7 +151,7 @@ fn a_failed_check_is_followed_by_two_sharings_that_leave_out_disjoint_pairs() {
 }
 
 #[test]
-fn with_one_replica_silent_every_four_that_remain_are_tried() {
+pub fn with_one_replica_silent_every_four_that_remain_are_tried() {
     let world = with_pages(1, 20);
     for seed in seeds(2) {
         for (liar, silent) in (0..36).map(|it| (RelayId(it / 6), RelayId(it % 6))) {
@@ -163,7 +165,7 @@ fn with_one_replica_silent_every_four_that_remain_are_tried() {
 }
 
 #[test]
-fn two_liars_are_left_out_too() {
+pub fn two_liars_are_left_out_too() {
     let world = with_pages(1, 20);
     for pair in (0..36).map(|it| [it / 6, it % 6]) {
         assert_in_time(&world, 0, &pair.map(|it| (RelayId(it), Fault::FlipsABit)));
@@ -209,13 +211,13 @@ fn among_cut_links(world: &World, seed: u64) -> Trial {
 }
 
 #[test]
-fn links_that_are_cut_between_replicas_lose_no_alert() {
+pub fn links_that_are_cut_between_replicas_lose_no_alert() {
     let world = with_pages(1, 20);
     seeds(16).for_each(|seed| among_cut_links(&world, seed).assert_has_all_once(&world));
 }
 
 #[test]
-fn links_that_are_cut_between_replicas_make_no_page_late() {
+pub fn links_that_are_cut_between_replicas_make_no_page_late() {
     let world = with_pages(1, 20);
     for seed in seeds(16) {
         let wait_ms = among_cut_links(&world, seed).longest_wait_ms(&world, 0..u64::MAX);
@@ -251,7 +253,7 @@ fn without_a_majority_a_phone_says_so_asks_for_nothing_less_and_is_back_in_time(
 }
 
 #[test]
-fn a_majoritys_words_keep_a_phone_from_dialling_while_its_shard_is_stalled() {
+pub fn a_majoritys_words_keep_a_phone_from_dialling_while_its_shard_is_stalled() {
     let mut world = with_pages(1, 10);
     world.round.0 += 100;
     publish(&mut world, 10);
@@ -263,7 +265,7 @@ fn a_majoritys_words_keep_a_phone_from_dialling_while_its_shard_is_stalled() {
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn random_faults_restarts_and_clocks_lose_nothing() {
+pub fn random_faults_restarts_and_clocks_lose_nothing() {
     let worlds = [with_pages(1, 100), with_pages(5, 100), paces::changing()];
     let faults = [&SILENCES[..], &LIES].concat();
     for seed in seeds(60) {
@@ -306,7 +308,7 @@ fn random_faults_restarts_and_clocks_lose_nothing() {
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
+pub fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
     let faults = [
         &LIES[..],
         &SILENCES,
@@ -333,7 +335,7 @@ fn no_replica_keeps_a_backlog_from_a_phone_that_returns() {
 }
 
 #[test]
-fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
+pub fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
     let world = with_pages(1, 300);
     for (detour_ms, proxy_ms, bytes_per_s) in [
         (600, None, None),
@@ -363,7 +365,7 @@ fn on_a_slow_path_or_behind_a_proxy_a_phone_settles_on_one_sharing() {
 }
 
 #[test]
-fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
+pub fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
     let world = with_pages(1, 20);
     for (seed, fault) in seeds(4).flat_map(|it| [(it, Fault::Stale), (it, Fault::OutOfTouch)]) {
         let (front, _) = first_team(&world, seed);
@@ -379,7 +381,7 @@ fn two_fronts_in_a_row_that_get_no_more_pages_cost_only_their_silences() {
 }
 
 #[test]
-fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
+pub fn a_phone_is_in_time_if_replicas_restart_before_the_last_ones_have_partners() {
     let world = with_pages(1, 20);
     for seed in seeds(60) {
         let mut trial = Trial::new(&world, seed);

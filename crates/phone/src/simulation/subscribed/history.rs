@@ -8,7 +8,7 @@ use crate::simulation::skewed;
 use crate::simulation::world::SHARD;
 
 #[test]
-fn a_new_phone_finds_its_first_page_and_the_time_with_no_whole_page() {
+pub fn a_new_phone_finds_its_first_page_and_the_time_with_no_whole_page() {
     let mut world = following(1);
     world.publish(300);
     let created_ms = world.now_ms();
@@ -26,7 +26,7 @@ fn a_new_phone_finds_its_first_page_and_the_time_with_no_whole_page() {
     ] {
         let mut trial = Trial::new(&world, 0);
         let record = Record::new(None, skewed(created_ms, ahead_ms));
-        trial.state = State::new(world.directories.clone(), world.member.clone(), record);
+        trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
         trial.phone_ahead_ms = ahead_ms;
         trial.run(&world, runs_ms..world.now_ms(), 0);
         assert_eq!(
@@ -47,13 +47,16 @@ fn a_new_phone_finds_its_first_page_and_the_time_with_no_whole_page() {
             matches!(trial.verdicts[..], [(at_ms, Event::Current)] if at_ms < runs_ms + 2000),
             "{ahead_ms}"
         );
-        let known_ms = trial.state.clock_ahead_ms(skewed(world.now_ms(), ahead_ms));
+        let known_ms = trial
+            .state
+            .clock(skewed(world.now_ms(), ahead_ms))
+            .clock_ahead_ms();
         assert!(ahead_ms.abs() < 10_000 || known_ms.unwrap().abs_diff(ahead_ms) < 2000);
     }
 }
 
 #[test]
-fn a_front_that_lags_by_as_much_as_the_clock_is_slow_does_not_pass_for_current() {
+pub fn a_front_that_lags_by_as_much_as_the_clock_is_slow_does_not_pass_for_current() {
     let world = with_pages(1, 60);
     let from_ms = BEGINS_MS + 120_000;
     for seed in seeds(6) {
@@ -74,7 +77,7 @@ fn a_front_that_lags_by_as_much_as_the_clock_is_slow_does_not_pass_for_current()
 }
 
 #[test]
-fn only_pages_past_the_signed_retention_are_skipped() {
+pub fn only_pages_past_the_signed_retention_are_skipped() {
     let mut world = World::light(1, &[3], |settings| settings.retention_rounds = Some(600));
     publish(&mut world, 500);
     let back_ms = world.now_ms();
@@ -103,7 +106,7 @@ fn only_pages_past_the_signed_retention_are_skipped() {
 }
 
 #[test]
-fn a_fork_stops_the_cursor_until_a_repair() {
+pub fn a_fork_stops_the_cursor_until_a_repair() {
     let (mut ours, mut theirs) = (with_pages(1, 20), with_pages(1, 20));
     ours.publish(10);
     publish(&mut theirs, 40);
@@ -133,7 +136,7 @@ fn keeping_all(world: &World) -> Repair {
 }
 
 #[test]
-fn a_repair_takes_a_running_phone_back_under_a_new_sharing() {
+pub fn a_repair_takes_a_running_phone_back_under_a_new_sharing() {
     let (mut void, mut repaired) = (with_pages(1, 20), with_pages(1, 20));
     void.publish(30);
     let (repair, repaired_ms) = (keeping_all(&repaired), void.now_ms() + 20_000);
@@ -148,7 +151,7 @@ fn a_repair_takes_a_running_phone_back_under_a_new_sharing() {
 }
 
 #[test]
-fn so_does_one_that_goes_back_to_a_page_of_the_whole_pace() {
+pub fn so_does_one_that_goes_back_to_a_page_of_the_whole_pace() {
     let [mut void, mut repaired] = [(); 2].map(|()| paces::at_the_whole_pace(20));
     let mut repair = keeping_all(&repaired);
     repair.last_round = Some(Round(repaired.round.0 - 1));
@@ -170,7 +173,7 @@ fn so_does_one_that_goes_back_to_a_page_of_the_whole_pace() {
 }
 
 #[test]
-fn a_change_of_replicas_ends_the_sharing() {
+pub fn a_change_of_replicas_ends_the_sharing() {
     let mut world = with_pages(1, 10);
     let (successor, changed_ms) = (Identity::generate(&mut world.rng), world.now_ms());
     world.amend(|directory| {

@@ -30,7 +30,7 @@ fn longest_backlog_wait_ms(fault: Fault, also: &[RelayId], pages: usize) -> u64 
 }
 
 #[test]
-fn a_front_that_withholds_old_pages_does_not_make_them_late() {
+pub fn a_front_that_withholds_old_pages_does_not_make_them_late() {
     for pages in [20, 200] {
         let wait_ms = longest_backlog_wait_ms(Fault::WithholdsOldBacklog, &[], pages);
         assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
@@ -55,7 +55,7 @@ fn nor_do_two_in_turn() {
 }
 
 #[test]
-fn runs_that_are_too_short_for_the_recent_pages_still_reach_an_old_alert() {
+pub fn runs_that_are_too_short_for_the_recent_pages_still_reach_an_old_alert() {
     let mut world = with_pages(1, 400);
     let mut trial = Trial::with_trusted_clock(&world, 0);
     trial.link.bytes_per_s = Some(6000);
@@ -73,7 +73,7 @@ fn runs_that_are_too_short_for_the_recent_pages_still_reach_an_old_alert() {
 }
 
 #[test]
-fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
+pub fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
     const JOINS: u32 = 12;
     let longest_wait_ms = |apart_ms: u64| {
         let mut world = World::light(1, &[3; JOINS as usize + 1], |_| {});
@@ -102,7 +102,7 @@ fn a_running_phone_reads_on_while_she_joins_one_organizer_after_another() {
 }
 
 #[test]
-fn the_longest_text_and_a_burst_are_shown_in_time() {
+pub fn the_longest_text_and_a_burst_are_shown_in_time() {
     for texts in [&[4096][..], &[ORDINARY; 12]] {
         let mut world = following(1);
         world.publish(20);
@@ -121,7 +121,7 @@ fn a_new_phone_whose_reader_is_replaced_at_once_misses_no_page() {
     let (born_ms, pair) = (world.now_ms(), world.pair_with(OrganizerId(1)));
     let (folder, mut trial) = (tempfile::tempdir().unwrap(), Trial::new(&world, 0));
     let record = Record::new(None, at(born_ms));
-    let state = State::new(world.directories.clone(), world.member.clone(), record);
+    let state = State::light_reader(world.directories.clone(), world.member.clone(), record);
     Store::create(folder.path(), &state).unwrap();
     let join = move |it: &mut State| it.member.add_contact(OrganizerId(1), pair);
     trial.acts.push((born_ms + 1, Box::new(join)));
@@ -139,13 +139,13 @@ fn a_new_phone_whose_reader_is_replaced_at_once_misses_no_page() {
 }
 
 /// A majority is in reach, but one of it lacks the pages and is cut off from the rest.
-const NO_TEAM: [Fault; 6] = {
+pub const NO_TEAM: [Fault; 6] = {
     let cut = Fault::IsCutFrom(1 << 2);
     [Fault::Dead, Fault::Dead, Fault::OutOfTouch, cut, cut, cut]
 };
 
 /// Whether a phone that returns to twenty pages has their alerts in time, with these faults in relay 0 and on.
-fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
+pub fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
     let mut world = World::with_organizers(replicas.into(), &[3], 1, |settings| {
         crate::simulation::world::pace_for_light(settings);
         settings.replicas = replicas;
@@ -160,20 +160,20 @@ fn catches_up_in_time(replicas: u8, faults: &[Fault]) -> bool {
 }
 
 #[test]
-fn a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page() {
+pub fn a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page() {
     assert!(catches_up_in_time(6, &[Fault::Dead; 2]));
     let faults = [Fault::Dead, Fault::Dead, Fault::OutOfTouch];
     assert!(catches_up_in_time(6, &faults));
 }
 
 #[test]
-fn a_backlog_does_not_wait_until_both_of_two_replicas_have_it() {
+pub fn a_backlog_does_not_wait_until_both_of_two_replicas_have_it() {
     assert!(catches_up_in_time(2, &[]));
     assert!(catches_up_in_time(2, &[Fault::ClaimsPruning]));
 }
 
 #[test]
-fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
+pub fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody() {
     assert!(catches_up_in_time(6, &NO_TEAM));
 }
 
@@ -203,7 +203,7 @@ fn with_spare_pages(world: &World, pages: u64) -> Trial {
     let (in_force, consent) = (trial.state.directories.latest(), &mut trial.state.consent);
     let settings = &in_force.settings;
     let left = pages * lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace) as u64;
-    let spent = consent.spare_bytes(in_force, back_ms) - left;
+    let spent = consent.spare_bytes(&world.directories, in_force, back_ms) - left;
     consent.spent = consent.spent.and(spent, back_ms);
     for from_ms in [back_ms, back_ms + 2 * PROMISED_MS] {
         trial.run(world, from_ms..from_ms + PROMISED_MS, 0);
@@ -233,10 +233,17 @@ fn pages_that_a_source_leaves_out_of_its_answer_take_none_of_that() {
             trial.suffer(RelayId(id), fault, BEGINS_MS..u64::MAX);
         }
         let in_force = world.directories.latest();
-        let before = trial.state.consent.spare_bytes(in_force, back_ms);
+        let before = trial
+            .state
+            .consent
+            .spare_bytes(&world.directories, in_force, back_ms);
         trial.run(&world, back_ms..back_ms + PROMISED_MS, 0);
         trial.assert_has_all_once(&world);
-        let spent = before - trial.state.consent.spare_bytes(in_force, back_ms);
+        let spent = before
+            - trial
+                .state
+                .consent
+                .spare_bytes(&world.directories, in_force, back_ms);
         let settings = &in_force.settings;
         let each = lantern_protocol::CertifiedPage::wire_bytes(settings, settings.pace);
         assert_eq!(spent as usize, world.pages.len() * each, "{seed}");

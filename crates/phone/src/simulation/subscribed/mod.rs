@@ -3,6 +3,7 @@
 mod consent;
 mod costs;
 mod crowds;
+mod encrypted;
 mod faults;
 mod history;
 mod late;
@@ -74,6 +75,12 @@ impl Trial {
                 to: *to,
                 team: partners.iter().map(|it| it.0).chain([*to]).collect(),
                 is_direct: terms.front.is_none(),
+            }),
+            Request::Ask { partner, .. } => Some(Shared {
+                at_ms: *at_ms,
+                to: *to,
+                team: [*to, partner.0].into(),
+                is_direct: false,
             }),
             _ => None,
         };

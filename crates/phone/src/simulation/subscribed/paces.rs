@@ -52,7 +52,7 @@ impl Trial {
 }
 
 #[test]
-fn a_live_phone_follows_every_change_in_time() {
+pub fn a_live_phone_follows_every_change_in_time() {
     let world = changing();
     for (seed, reads) in
         seeds(4).flat_map(|seed| [Reads::Stream, Reads::Poll, costs::DOZING].map(|it| (seed, it)))
@@ -74,7 +74,7 @@ fn a_live_phone_follows_every_change_in_time() {
 }
 
 #[test]
-fn a_backlog_is_read_page_by_page_as_its_pace_is_meant_for_wherever_it_begins_and_ends() {
+pub fn a_backlog_is_read_page_by_page_as_its_pace_is_meant_for_wherever_it_begins_and_ends() {
     let world = changing();
     for (left, back) in
         (0..10).flat_map(|back| (0..back).map(move |left| (10 * left + 1, 10 * back + 1)))
@@ -129,7 +129,7 @@ fn a_subscriber_with_whole_pages_unread_is_never_current_and_gets_all_once_she_a
     let (world, mut trial, _) = declined_the_whole_pace();
     assert!(trial.longest_wait_ms(&world, world.pages[280].saved_ms..u64::MAX) <= PROMISED_MS);
     assert!(!(trial.verdicts.iter()).any(|it| matches!(it.1, Event::Current)));
-    let pace = trial.state.pace_status(None, at(world.now_ms()));
+    let pace = trial.state.paces(at(world.now_ms())).status(None);
     assert!(pace.question.is_some_and(|it| it.has_ended));
     trial.state.agree(Choice::WholePace).unwrap();
     trial.run(&world, world.now_ms()..world.now_ms() + PROMISED_MS, 0);
@@ -160,7 +160,7 @@ fn an_undecided_phone_reads_up_to_the_change_and_loses_nothing() {
             .iter()
             .flat_map(|it| [(*it, BEGINS_MS), (*it, changed_ms + 20_000)])
         {
-            let mut trial = Trial::new(&world, 0);
+            let mut trial = Trial::new(&world, 0).frugal();
             trial.run(&world, from_ms..decides_ms, 0);
             assert_eq!(
                 (trial.cursor(), trial.read_ms.len()),
@@ -215,7 +215,7 @@ fn whole_reads_at_the_light_pace_ask_only_replicas() {
 }
 
 #[test]
-fn phones_share_for_a_new_layout_at_different_times_before_it_begins() {
+pub fn phones_share_for_a_new_layout_at_different_times_before_it_begins() {
     let mut world = with_pages(1, 10);
     let (announced, begins) = (world.round, Round(world.round.0 + 300));
     world.round = begins;
@@ -321,5 +321,40 @@ fn a_phone_is_not_cut_off_by_the_first_long_gap_of_a_slower_pace() {
             "{:?}",
             trial.verdicts
         );
+    }
+}
+
+/// Its newest page is of the old pace, and the others' are of the new one. She starts her reader afresh just then,
+/// as by answering its question.
+#[test]
+pub fn a_replica_that_is_cut_off_at_a_change_of_pace_holds_no_phone_back() {
+    let mut to_light = at_the_whole_pace(10);
+    to_light.amend(lay_out(60));
+    let mut to_whole_pace = with_pages(1, 10);
+    to_whole_pace.amend(to_whole);
+    for mut world in [to_whole_pace, to_light] {
+        publish(&mut world, 10);
+        let cut_ms = world.pages[10].saved_ms - 500;
+        for (seed, lone) in seeds(1).flat_map(|seed| (0..6).map(move |it| (seed, it))) {
+            for stops_ms in [BEGINS_MS + 5000, cut_ms, cut_ms + 1500] {
+                let mut trial = agreeing(&world, seed);
+                for relay in 0..6 {
+                    let fault = match relay == lone {
+                        true => Fault::OutOfTouch,
+                        false => Fault::IsCutFrom(1 << lone),
+                    };
+                    trial.suffer(RelayId(relay), fault, cut_ms..u64::MAX);
+                }
+                trial.run(&world, BEGINS_MS..stops_ms, 0);
+                trial.run(&world, cut_ms + 1500..world.now_ms() + PROMISED_MS, 0);
+                let wait_ms = trial.longest_wait_ms(&world, cut_ms..u64::MAX);
+                let dials = trial.link.dials.len();
+                assert!(
+                    wait_ms <= PROMISED_MS && dials < 30,
+                    "{wait_ms} ms and {dials} dials with seed {seed} and relay {lone}"
+                );
+                trial.assert_has_all_once(&world);
+            }
+        }
     }
 }

@@ -160,7 +160,7 @@ fn a_new_network_gets_new_keys_and_a_new_sharing_at_a_front_drawn_afresh() {
 }
 
 #[test]
-fn replicas_that_return_from_an_outage_are_not_asked_directly() {
+pub fn replicas_that_return_from_an_outage_are_not_asked_directly() {
     let world = with_pages(1, 70);
     for (seed, down_ms) in seeds(12).flat_map(|it| [(it, 40_000), (it, 110_000)]) {
         let (mut trial, from_ms) = (Trial::new(&world, seed), BEGINS_MS + 20_000);
@@ -177,7 +177,7 @@ fn replicas_that_return_from_an_outage_are_not_asked_directly() {
 }
 
 #[test]
-fn only_her_front_sees_her_address_in_a_first_run() {
+pub fn only_her_front_sees_her_address_in_a_first_run() {
     let world = with_pages(1, 10);
     let mut trial = Trial::new(&world, 0);
     trial.run_to_the_last_page(&world);
@@ -197,7 +197,7 @@ fn nor_do_others_if_her_clock_is_wrong_and_so_are_two_of_theirs() {
         let dialled = BTreeSet::from_iter(trial.link.dials.iter().map(|it| it.1));
         assert_eq!(dialled.len(), 1, "{seed} {ahead_ms}");
         let now = crate::simulation::skewed(world.now_ms(), ahead_ms);
-        let found_ms = trial.state.clock_ahead_ms(now).unwrap();
+        let found_ms = trial.state.clock(now).clock_ahead_ms().unwrap();
         assert!(found_ms.abs_diff(ahead_ms) < 2000, "{seed} {found_ms}");
     }
 }

@@ -6,8 +6,9 @@ use lantern_notification::{Contact, MemberKey, Notice, Reply};
 use lantern_protocol::{Hash, OrganizerId};
 use serde::Deserialize;
 
-use crate::keeper::{Blocks, EnrolmentState, Left, People, Rank};
-use crate::rows::{Key, MEMBER, Rows, encode};
+use crate::keeper::{EnrolmentState, People, Rank};
+use crate::rows::from_0_7::member::{OLD_MEMBER as MEMBER, OldBlocks, OldLeft};
+use crate::rows::{Key, Rows, encode};
 
 const OLD_MEMBER: Key = (1, 0);
 const TOKENS: Key = (12, 0);
@@ -19,14 +20,14 @@ struct OldMember {
     key: MemberKey,
     last_number: u32,
     enrolments: Vec<OldEnrolment>,
-    left: Vec<Left>,
+    left: Vec<OldLeft>,
 }
 
 #[derive(Deserialize)]
 struct OldEnrolment {
     number: u32,
     organizer: OrganizerId,
-    blocks: Blocks,
+    blocks: OldBlocks,
     state: EnrolmentState,
     name: Option<String>,
     /// When the latest notice was sent.
@@ -132,7 +133,7 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         (
             number,
             0u32,
-            Blocks::default(),
+            OldBlocks::ShownFrom(0),
             state,
             name,
             ms,
@@ -145,10 +146,12 @@ fn each_enrolment_stands_as_it_did_and_only_tokens_join_them() {
         ..Default::default()
     };
     let tokens = Tokens::from_iter(numbered().map(|(number, it)| (number, it.3)));
-    let member = encode(&(&key, 11u32, enrolments, Vec::<Left>::new(), &preferences));
+    let member = encode(&(&key, 11u32, enrolments, Vec::<OldLeft>::new(), &preferences));
     let mut rows = Rows([(OLD_MEMBER, member), (TOKENS, encode(&tokens))].into());
     convert(&mut rows);
-    let (mut member, kept): (crate::Member, crate::Preferences) = rows.get(MEMBER).unwrap();
+    let rows = crate::rows::from_0_7::convert(rows);
+    let (mut member, kept): (crate::Member, crate::Preferences) =
+        rows.get(crate::rows::MEMBER).unwrap();
     assert_eq!((rows.0.len(), kept.keep_ms), (1, Some(5)));
     for (number, (state, name, stamp, _, first)) in numbered() {
         let people = &member.people;

@@ -20,6 +20,7 @@ use crate::message::{Body, RaftMessage, WitnessRequest};
 use crate::planted::{BUG, Bug};
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
+use crate::simulation::lost_majority::forked_by;
 use crate::simulation::network::{Packet, Word};
 use crate::simulation::scenarios::Outcome;
 use crate::simulation::world::{ROUND_MS, proposal};
@@ -455,6 +456,14 @@ fn four_of_five_that_reach_their_witnesses_fork_nothing() {
         Err(Violation::Stuck(_)) => Ok(()),
         outcome => outcome,
     });
+}
+
+#[test]
+#[should_panic(expected = "open bug: five-fork-beside-witnesses")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn nor_do_they_in_a_rare_schedule() {
+    let outcome = run(5, 880_045, Bug::BelievesAnyTerm);
+    forked_by("five-fork-beside-witnesses", outcome);
 }
 
 #[test]

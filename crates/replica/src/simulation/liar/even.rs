@@ -1,6 +1,6 @@
 //! Among two, four or six replicas a liar forks nothing, even with the network and the power on its side.
 
-use lantern_protocol::{Certificate, Hash, RelayId, Shard};
+use lantern_protocol::{Certificate, Hash, RelayId, Round, Shard};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -12,10 +12,11 @@ use crate::lock::Pledges;
 use crate::membership::Change;
 use crate::message::Body;
 use crate::simulation::checker::Violation;
+use crate::simulation::faults::Damage;
 use crate::simulation::liveness::stuck_by;
 use crate::simulation::network::Word;
 use crate::simulation::scenarios::Outcome;
-use crate::simulation::world::ROUND_MS;
+use crate::simulation::world::{ROUND_MS, World};
 use crate::simulation::{assert_each_passes, seeds};
 use crate::store::Pages;
 
@@ -82,6 +83,46 @@ fn a_replica_that_restarts_signs_no_second_page() -> Outcome {
     liar.hold_for(LONG_MS)?;
     assert_eq!(liar.certifiable(), 1);
     Ok(())
+}
+
+/// The second follower signs a page. It is then stopped, and starts again out of the first one's reach.
+fn rivals_after_a_stop(stop: fn(&mut World)) -> Result<usize, Violation> {
+    let mut liar = Liar::among(4, 1);
+    liar.world.back_up(2);
+    liar.cut(&[3], &[1, 2]);
+    liar.branch_unsigned(&[1, 2])?;
+    liar.hold_for(400)?;
+    assert_eq!(liar.certifiable(), 1);
+    stop(&mut liar.world);
+    liar.world.network.heal();
+    liar.cut(&[1], &[2, 3]);
+    liar.world.start(2);
+    // It answers the survey, and tells of no such page.
+    for _ in 0..20 {
+        liar.hold_for(200)?;
+        liar.learn_of_restarts();
+        let (report, wants_reply) = (liar.report.clone(), false);
+        liar.send(Body::Report {
+            report,
+            wants_reply,
+        })?;
+    }
+    assert!(liar.world.machines[2].node.as_ref().unwrap().is_sound());
+    liar.branch_unsigned(&[3, 2])?;
+    liar.hold_for(LONG_MS)?;
+    Ok(liar.certifiable())
+}
+
+#[test]
+fn among_four_a_liar_and_a_power_cut_fork_nothing() {
+    assert_eq!(rivals_after_a_stop(|it| it.cut_power(2)), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "open bug: liar-and-lost-disk")]
+fn nor_do_a_liar_and_a_lost_disk() {
+    let rivals = rivals_after_a_stop(|it| it.damage(2, Damage::Restore)).unwrap();
+    assert_eq!(rivals, 1, "open bug: liar-and-lost-disk");
 }
 
 /// Majorities of two versions may share only the liar.
@@ -310,28 +351,43 @@ fn followers_go_on_after_splits_in_entries_of_any_kind() {
     assert_each_passes(seeds(), split_and_leave);
 }
 
-/// They agree on the page, and yet their logs differ.
+/// They agree on the page, and yet their logs differ. Returns 400 ms later, with the page's round.
+fn tell_one_page_in_two_terms(first: u64) -> Result<(Liar, Round), Violation> {
+    let mut liar = Liar::among(6, first);
+    let (page, last) = (liar.proposal(1, 1, Default::default()), liar.report.last);
+    for audience in [1..first as usize + 1, first as usize + 1..6] {
+        (liar.audience, liar.report.last) = (audience.collect(), last);
+        // It takes a lapse to get a later term believed.
+        liar.world.peers_lose(0, &liar.audience);
+        liar.report.term += 1;
+        liar.commit(Command::Publish(page.clone()))?;
+    }
+    liar.hold_for(400)?;
+    assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
+    Ok((liar, page.round))
+}
+
+#[test]
+#[should_panic(expected = "open bug: one-page-in-two-terms")]
+fn followers_that_were_told_one_page_in_different_terms_certify_it_in_400_ms() {
+    for first in 2..4 {
+        let (liar, _) = tell_one_page_in_two_terms(first).unwrap();
+        let is_certified = liar.world.checker.pages() == liar.chain.next_page + 1;
+        assert!(is_certified, "open bug: one-page-in-two-terms");
+    }
+}
+
 #[test]
 fn followers_that_were_told_one_page_in_different_terms_go_on() {
     assert_each_passes(2..4, |first| {
-        let mut liar = Liar::among(6, first);
-        let (page, last) = (liar.proposal(1, 1, Default::default()), liar.report.last);
-        for audience in [1..first as usize + 1, first as usize + 1..6] {
-            (liar.audience, liar.report.last) = (audience.collect(), last);
-            // It takes a lapse to get a later term believed.
-            liar.world.peers_lose(0, &liar.audience);
-            liar.report.term += 1;
-            liar.commit(Command::Publish(page.clone()))?;
-        }
-        liar.hold_for(400)?;
-        assert_ne!(liar.chain_of(1).applied, liar.chain_of(5).applied);
+        let (mut liar, round) = tell_one_page_in_two_terms(first)?;
         // Neither term has a quorum, so the page needs an election, but no later round.
         assert_eq!(liar.world.checker.pages(), liar.chain.next_page);
         liar.world.publish(1, 8_000)?;
         liar.world.proposing = true;
         liar.world.publish(8, 20_000)?;
         let next = liar.world.machines[1].disk.get(liar.chain.next_page);
-        assert_eq!(next.unwrap().round, page.round);
+        assert_eq!(next.unwrap().round, round);
         Ok(())
     });
 }
@@ -520,8 +576,8 @@ fn followers_go_on_after_they_were_told_of_a_swaps_end_in_different_terms() {
     stuck_by("swap-stopped-by-a-liar", liar.world.publish(1, 120_000));
 }
 
-#[test]
-fn a_liar_adds_only_four_pages_to_those_of_clocks_that_were_ahead() -> Outcome {
+/// How many pages of a false time a liar gets certified after the clocks have been mended.
+fn false_pages_added() -> Result<u64, Violation> {
     const AHEAD_MS: u64 = 3_600_000;
     let mut liar = Liar::among(4, 1);
     liar.world.settled_error_ms = 2 * AHEAD_MS as i64;
@@ -550,6 +606,17 @@ fn a_liar_adds_only_four_pages_to_those_of_clocks_that_were_ahead() -> Outcome {
         )?;
         liar.hold_for(400)?;
     }
-    assert_eq!(liar.world.checker.pages(), pages + 4);
-    Ok(())
+    Ok(liar.world.checker.pages() - pages)
+}
+
+#[test]
+fn a_liar_adds_only_four_pages_to_those_of_clocks_that_were_ahead() {
+    assert_eq!(false_pages_added(), Ok(4));
+}
+
+#[test]
+#[should_panic(expected = "open bug: false-pages-by-a-liar")]
+fn a_liar_adds_no_page_to_those_of_clocks_that_were_ahead() {
+    let added = false_pages_added().unwrap();
+    assert_eq!(added, 0, "open bug: false-pages-by-a-liar");
 }

@@ -16,6 +16,7 @@ use crate::position::Position;
 use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
 use crate::simulation::liveness::stuck_by;
+use crate::simulation::lost_majority::forked_by;
 use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::seeds;
@@ -216,7 +217,6 @@ fn pairs_that_are_never_up_together_do_not_fork() -> Outcome {
     liar.repair()
 }
 
-/// The price of publishing with a bare majority. docs/replication.md states this limit.
 #[test]
 fn a_pair_that_hears_only_the_liar_signs_a_fork_and_a_repair_ends_it() -> Outcome {
     let mut liar = Liar::new();
@@ -316,17 +316,38 @@ fn no_split_forks_while_most_witnesses_answer_and_a_repair_survives_crashes() {
     assert!(forks > 0 || outcomes.len() < 8);
 }
 
-/// A limit that docs/threat-model.md states. Each follower hears the same as when the leader is honest
-/// and the other follower is dead, and must then sign.
-#[test]
-fn among_three_a_liar_and_a_partition_fork_a_shard_and_a_repair_ends_it() -> Outcome {
-    let mut liar = Liar::among(3, 1);
+/// Each follower hears the same as when the leader is honest and the other follower is dead, and must then sign.
+fn tell_each_of_two_apart(liar: &mut Liar) -> Outcome {
     let count = liar.world.machines.len();
     liar.world.network.isolate(&[1], count);
     liar.world.network.isolate(&[2], count);
     liar.branch(&[1])?;
     liar.branch(&[2])?;
-    assert!(matches!(liar.hold_for(LONG_MS), Err(Violation::Fork(_))));
+    liar.hold_for(LONG_MS)
+}
+
+#[test]
+#[should_panic(expected = "open bug: fork-by-a-liar")]
+fn a_liar_and_a_partition_fork_nothing_among_three() {
+    forked_by(
+        "fork-by-a-liar",
+        tell_each_of_two_apart(&mut Liar::among(3, 1)),
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: fork-by-a-liar")]
+fn a_liar_and_a_partition_fork_nothing_among_five() {
+    let mut liar = Liar::new();
+    liar.cut(&[3, 4], &[1, 2, 5, 6, 7, 8, 9]);
+    forked_by("fork-by-a-liar", liar.tell_both_pairs());
+}
+
+#[test]
+fn among_three_a_liar_and_a_partition_fork_a_shard_and_a_repair_ends_it() -> Outcome {
+    let mut liar = Liar::among(3, 1);
+    let outcome = tell_each_of_two_apart(&mut liar);
+    assert!(matches!(outcome, Err(Violation::Fork(_))));
     while liar.world.run_for(500).is_err() {}
     liar.repair()
 }

@@ -8,8 +8,10 @@ use crate::chain::{Chain, Command};
 use crate::membership::{Change, Membership};
 use crate::message::RaftMessage;
 use crate::position::{MAX_COUNTER, Position};
+use crate::simulation::checker::Violation;
+use crate::simulation::liveness::stuck_by;
 use crate::simulation::scenarios::{Outcome, running_among};
-use crate::simulation::world::ROUND_MS;
+use crate::simulation::world::{ROUND_MS, World};
 
 #[test]
 fn tomorrows_round_is_refused_even_if_called_committed() -> Outcome {
@@ -173,26 +175,48 @@ fn hide_a_directory(replicas: u8, flaws: &[Flaw]) -> Outcome {
     liar.world.settle()
 }
 
-#[test]
-#[cfg_attr(not(feature = "slow"), ignore = "slow")]
-fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() -> Outcome {
-    for replicas in [5, 6] {
-        let (mut world, up) = (running_among(replicas, 1), usize::from(replicas) - 2);
-        (up..up + 2).for_each(|index| world.kill(index));
-        world.replace(up + 1, 0);
-        // Pages would not wait for a version that only lists an absent newcomer.
+/// One of the two that are down is replaced by a relay that is off. The leader hears of that 20 s late.
+fn hear_late(replicas: u8, changes_more: bool) -> Result<World, Violation> {
+    let (mut world, up) = (running_among(replicas, 1), usize::from(replicas) - 2);
+    (up..up + 2).for_each(|index| world.kill(index));
+    world.replace(up + 1, 0);
+    if changes_more {
         let plan = world.directories.latest();
         let mut next = plan.successor(plan.activation);
         next.settings.uplink_mbit = Some(999);
         let next = next.sign(&world.local.federation).unwrap();
         world.directories.add(next).unwrap();
-        (1..up).for_each(|index| world.spread_directories(index));
-        world.run_for(20_000)?;
-        world.spread_directories(0);
+    }
+    (1..up).for_each(|index| world.spread_directories(index));
+    world.run_for(20_000)?;
+    world.spread_directories(0);
+    Ok(world)
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_leader_that_hears_late_of_a_directory_loses_no_round_with_two_replicas_down() -> Outcome {
+    for replicas in [5, 6] {
+        let mut world = hear_late(replicas, true)?;
         world.publish(17, 3 * ROUND_MS)?;
         world.settle()?;
     }
     Ok(())
+}
+
+/// Its followers sign pages that name the old version, and so have held none back.
+#[test]
+#[should_panic(expected = "open bug: replacement-awaits-newcomer")]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn its_pages_wait_for_it_to_hear_of_a_directory_that_only_replaces_a_relay() {
+    for replicas in [5, 6] {
+        let mut world = hear_late(replicas, false).unwrap();
+        stuck_by(
+            "replacement-awaits-newcomer",
+            world.publish(17, 3 * ROUND_MS),
+        );
+        world.settle().unwrap();
+    }
 }
 
 /// Each lie is told 1,000 times in 20 s, and fits the log as it then is.

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lantern_protocol::{Bucket, CertifiedPage, Page};
+use lantern_subscription::frames::Reply;
+use lantern_subscription::wire::Frame;
 use lantern_workload::Id;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::fake_replicas::FakeReplicas;
 use super::sealer::{Columns, Form, Sealer};
+use super::tap::{Role, Tap, Teller};
 use crate::check::Options;
 use crate::check::testbed::{Action, Observer, Shape, TIMEOUT, Testbed};
 use crate::shim::Control;
@@ -41,10 +44,23 @@ const RECORD_DELAY: Duration = Duration::from_millis(100);
 
 type Lie = fn(&FakeReplicas, Page) -> CertifiedPage;
 
+/// What a lie to an encrypted reader takes besides a false page, since the replicas run honest code.
+#[derive(Clone, Copy, Default)]
+enum Help {
+    #[default]
+    None,
+    /// The answer for this page says that it is of the neighbouring bucket.
+    Relabel(u64),
+    /// She would rightly take any one of those pages whole, since a majority has certified it.
+    NoWholePages,
+}
+
 struct Forger {
     testbed: Testbed,
     fakes: FakeReplicas,
     rng: ChaCha8Rng,
+    /// Once it stands, the phone reaches the replicas only through it.
+    tap: Option<Tap<Help>>,
 }
 
 pub fn run(options: &Options, folder: &Path) -> Result<Record> {
@@ -128,6 +144,7 @@ impl Forger {
             testbed,
             fakes,
             rng: ChaCha8Rng::seed_from_u64(options.seed),
+            tap: None,
         };
         forger.publish(&[])?;
         Ok(forger)
@@ -209,7 +226,7 @@ impl Forger {
                 fakes.signed_by(&page, &signers)
             }),
             ("another bucket's page", |fakes, mut page| {
-                page.header.bucket = Bucket(page.header.bucket.0 ^ 1);
+                page.header.bucket = neighbour(page.header.bucket);
                 fakes.certified(&page)
             }),
             ("a fork", |fakes, mut page| {
@@ -217,40 +234,70 @@ impl Forger {
                 fakes.certified(&page)
             }),
         ];
-        // A subscriber is sent no certificate, since a majority's answers stand for one.
-        let to_subscribers: [(&str, Lie); 2] = [
-            ("another page at each replica", |fakes, mut page| {
-                page.body = rand::random_iter::<u8>().take(page.body.len()).collect();
-                fakes.certified(&page)
-            }),
-            lies[5],
-        ];
-        let lies = match self.testbed.options.subscribes() {
-            true => &to_subscribers[..],
-            false => &lies[..],
-        };
-        for &(what, lie) in lies {
-            self.fakes.serve(None)?;
-            self.wait_for_phone()?;
-            self.fakes.append(&[]);
-            let last = self.fakes.log[self.fakes.log.len() - 1].clone();
-            let number = last.header.number.0;
-            self.fakes
-                .serve_each(|fakes| Some(lie(fakes, last.clone())))?;
-            let alarms = self.testbed.screens.alarms(VICTIM);
-            // It has to ask before it can be lied to, and it may be resting between tries.
-            let _ = wait_for(LIE, || {
-                (self.testbed.screens.alarms(VICTIM) > alarms)
-                    .then_some(())
-                    .context("no alarm")
-            });
-            let stopped = self.testbed.screens.cursor(VICTIM) <= number;
-            let detected = stopped && self.testbed.screens.alarms(VICTIM) > alarms;
-            self.testbed.record.tamperings.push(Tampering {
-                what: what.into(),
-                detected,
-            });
+        let differing: (&str, Lie) = ("another page at each replica", |fakes, mut page| {
+            page.body = rand::random_iter::<u8>().take(page.body.len()).collect();
+            fakes.certified(&page)
+        });
+        let options = &self.testbed.options;
+        if options.encrypts() {
+            return self.tamper_with_answers(lies, differing);
         }
+        let lies = match options.subscribes() {
+            // A light reader is sent no certificate, since a majority's answers stand for one.
+            true => &[differing, lies[5]][..],
+            false => &lies,
+        };
+        lies.iter().try_for_each(|lie| self.tell(*lie, |_| {}))
+    }
+
+    fn tamper_with_answers(
+        &mut self,
+        lies: [(&str, Lie); 6],
+        differing: (&str, Lie),
+    ) -> Result<()> {
+        // No replica's code answers from a page that names another bucket.
+        let passed_off: Lie = |fakes, mut page| {
+            let bucket = page.header.bucket;
+            page.header.bucket = neighbour(bucket);
+            let mut certified = fakes.certified(&page);
+            certified.page.header.bucket = bucket;
+            certified
+        };
+        let tap = Tap::start(&self.testbed, Help::None)?;
+        let help = |it| *tap.teller.lock() = it;
+        for lie in lies[..4].iter().chain(&lies[5..]) {
+            self.tell(*lie, |_| {})?;
+        }
+        self.tell(("another bucket's page, as hers", passed_off), |_| {})?;
+        self.tell((lies[4].0, passed_off), |page| help(Help::Relabel(page)))?;
+        help(Help::None);
+        // It comes last, since her search for the disputed page raises alarms long afterwards.
+        self.tell(differing, |_| help(Help::NoWholePages))?;
+        self.fakes.serve(None)?;
+        help(Help::None);
+        self.tap = Some(tap);
+        Ok(())
+    }
+
+    /// Lies about one new page, whose number `prepare` is given first, and notes what the phone did.
+    fn tell(&mut self, (what, lie): (&str, Lie), prepare: impl FnOnce(u64)) -> Result<()> {
+        self.fakes.serve(None)?;
+        self.wait_for_phone()?;
+        self.fakes.append(&[]);
+        let last = self.fakes.log[self.fakes.log.len() - 1].clone();
+        let (number, screens) = (last.header.number.0, &self.testbed.screens);
+        prepare(number);
+        let alarms = screens.alarms(VICTIM);
+        self.fakes
+            .serve_each(|fakes| Some(lie(fakes, last.clone())))?;
+        // It has to ask before it can be lied to, and it may be resting between tries.
+        let is_alarmed = || (screens.alarms(VICTIM) > alarms).then_some(());
+        let alarmed = wait_for(LIE, || is_alarmed().context("no alarm"));
+        let detected = alarmed.is_ok() && screens.cursor(VICTIM) <= number;
+        self.testbed.record.tamperings.push(Tampering {
+            what: what.into(),
+            detected,
+        });
         Ok(())
     }
 
@@ -299,4 +346,27 @@ impl Forger {
         self.testbed.read_screens()?;
         self.testbed.stop()
     }
+}
+
+impl Teller for Help {
+    fn tell(&mut self, (_, role): (usize, Role), frame: Vec<u8>) -> Result<Vec<u8>> {
+        let (Self::Relabel(page), Role::Front) = (*self, role) else {
+            return Ok(frame);
+        };
+        let mut reply = Reply::decode(frame.into())?;
+        if let Reply::Vouched(it) = &mut reply
+            && it.span.numbers().contains(&page)
+        {
+            it.span.bucket = neighbour(it.span.bucket);
+        }
+        Ok(reply.encode())
+    }
+
+    fn serves_whole_pages(&self) -> bool {
+        !matches!(self, Self::NoWholePages)
+    }
+}
+
+fn neighbour(bucket: Bucket) -> Bucket {
+    Bucket(bucket.0 ^ 1)
 }

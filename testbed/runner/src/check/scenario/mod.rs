@@ -16,6 +16,7 @@ mod scripts;
 mod sealer;
 mod skipped;
 mod tally;
+mod tap;
 mod twin;
 mod twins;
 mod view;
@@ -39,6 +40,7 @@ use Purpose::{Breaks, Tests};
 use faults::Episode;
 use lantern_judge::record::{Audit, Record};
 use lantern_judge::{Promise, Report, Rule, Run};
+use replicas::everyone;
 use scripts::FAULTS;
 
 /// The faults are dealt out to this many clusters.
@@ -133,6 +135,7 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
         ),
         scenario("privacy-keys", Tests(twins::RULES), twins::keyed),
         scenario("privacy-hindered", Tests(twins::RULES), twins::hindered),
+        scenario("privacy-passed-on", Tests(twins::RULES), twins::passed_on),
         scenario(
             "control-disks",
             Breaks(&[Promise::Saved, Promise::Refusal, Promise::Seizure]),
@@ -157,6 +160,19 @@ fn scenarios(options: &Options) -> Vec<Scenario> {
             "control-replicas-unchecked",
             Breaks(&[Promise::Seizure]),
             |options, _| replicas::run(options.seed, replicas::Setting::Unchecked),
+        ),
+        scenario("replicas-all", Tests(&[Rule::Alike]), |options, _| {
+            everyone::run(options.seed, None)
+        }),
+        scenario(
+            "control-replicas-reacts",
+            Breaks(&[Promise::Seizure]),
+            |options, _| everyone::run(options.seed, Some(everyone::Flaw::Reacts)),
+        ),
+        scenario(
+            "control-replicas-reuses",
+            Breaks(&[Promise::Seizure]),
+            |options, _| everyone::run(options.seed, Some(everyone::Flaw::Reuses)),
         ),
         scenario("forgery", Tests(forgery::RULES), forgery::run),
         scenario(

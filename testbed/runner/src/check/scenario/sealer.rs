@@ -96,6 +96,7 @@ pub fn content(text: String, sent_ms: u64, rng: &mut ChaCha8Rng) -> Content {
         urgent: false,
         notice: None,
         standing: None,
+        passing: Default::default(),
         outranks: Vec::new(),
         revision: None,
         sent_ms,

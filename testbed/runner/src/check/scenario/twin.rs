@@ -44,6 +44,8 @@ pub enum Setting {
     Hindered,
     /// The organizers' lanes would fill three pages.
     Crowded,
+    /// The first organizer is a desk, and the others follow her.
+    Following,
     /// The control: the wire holds back a busy agent's records for a moment.
     Leaky,
 }
@@ -59,6 +61,8 @@ pub enum Workload {
     NewKeys,
     /// The last organizer alerts a very long roster, which keeps her agent signing.
     Huge,
+    /// The desk alerts every member, and marks that. Every other organizer passes it on to them.
+    PassedOn,
     /// One alert to one member: by this organizer, to this of two buckets, after this many rounds.
     One(usize, usize, u64),
 }
@@ -81,7 +85,7 @@ impl Twin {
             // Larger pages get the keys out sooner.
             Setting::KeyedRoster(roster) => (12_000, 3, roster),
             Setting::Crowded => (2_400, 6, 0),
-            Setting::Hindered | Setting::Leaky => (2_400, 3, 0),
+            Setting::Hindered | Setting::Following | Setting::Leaky => (2_400, 3, 0),
         };
         let shape = Shape {
             relays: options.relays,
@@ -127,6 +131,9 @@ impl Twin {
         if let Setting::KeyedRoster(_) = self.setting {
             testbed.wait_for_keys_within(ROSTER_KEYS_TIMEOUT, 2..3)?;
         }
+        if self.setting == Setting::Following {
+            (self.agents[1..].iter()).try_for_each(|it| it.follow(&self.agents[0]))?;
+        }
         testbed.wait_for_keys(0..self.agents.len())?;
         if self.setting == Setting::Hindered {
             let clients = [testbed.nodes(Node::Agent), testbed.nodes(Node::Phone)].concat();
@@ -143,6 +150,7 @@ impl Twin {
         let (organizer, members, per_column) = match (self.setting, workload) {
             (Setting::Roster(more), Workload::Huge) => (2, MEMBERS + more, RECORDS_PER_COLUMN),
             (Setting::Hindered, Workload::Surge) => (0, MEMBERS, RECORDS_PER_COLUMN),
+            (_, Workload::PassedOn) => (0, MEMBERS, RECORDS_PER_COLUMN),
             (_, Workload::Merged) => (0, MEMBERS, NAMES_PER_COLUMN),
             _ => (0, 0, 1),
         };
@@ -168,7 +176,8 @@ impl Twin {
         // half. Such trials go on until it is sure to have one.
         let budget = (directory.settings.budget).filter(|_| self.setting == Setting::Hindered);
         let floor_rounds = budget.map_or(0, |it| u64::from(it.floor_rounds) - 1);
-        options.trial_ms() + (run_rounds + floor_rounds) * options.trial_round_ms
+        let hops = 1 + u64::from(workload == Workload::PassedOn);
+        hops * options.trial_ms() + (run_rounds + floor_rounds) * options.trial_round_ms
     }
 
     /// The view is taken on the clock, however long the agents take to answer.
@@ -183,6 +192,7 @@ impl Twin {
             Workload::Silence | Workload::NewKeys => (0..0, None, 0),
             Workload::Surge | Workload::Merged => (0..self.agents.len(), Some(&everyone[..]), 0),
             Workload::Huge => (2..3, None, 0),
+            Workload::PassedOn => (0..1, None, 0),
             Workload::One(by, to, rounds) => (by..by + 1, Some(&self.members[to..=to]), rounds),
         };
         self.testbed.apps.values().try_for_each(App::catch_up)?;
@@ -212,12 +222,24 @@ impl Twin {
                     (Setting::KeyedRoster(_), _) => Due::Cohort(agent.progress()?.cohort_records),
                     _ => Due::Member,
                 };
-                let id = agent.send(&start_ms.to_string(), members, &text)?;
+                let id = match workload {
+                    Workload::PassedOn => agent.send_marked(&start_ms.to_string(), &text)?,
+                    _ => agent.send(&start_ms.to_string(), members, &text)?,
+                };
                 let id = id.context("refused")?;
                 Ok(Sent { organizer, id, due })
             };
-            let alerts = at_once(senders, send)?;
+            let mut alerts = at_once(senders, send)?;
             sleep_until_ms(end_ms - round_ms / 2);
+            if workload == Workload::PassedOn {
+                // One that comes too late counts as unpublished, and must not spill into the next trial.
+                let copy = |organizer: usize| {
+                    let (id, due) = (self.agents[organizer].copy_of(&alerts[0].id)?, Due::Member);
+                    Ok(Sent { organizer, id, due })
+                };
+                let copies = at_once(1..self.agents.len(), copy)?;
+                alerts.extend(copies);
+            }
             Ok(Played {
                 progress: quieten(&self.agents, &alerts)?,
                 quiet_ms: now_ms(),

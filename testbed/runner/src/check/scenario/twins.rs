@@ -106,6 +106,18 @@ fn compare_huge(
     compare(options, folder, &pairings, trials, setting)
 }
 
+/// It is a surge, and so runs with no budget.
+pub fn passed_on(options: &Options, folder: &Path) -> Result<Record> {
+    let options = &Options {
+        epsilon: 0.0,
+        ..options.clone()
+    };
+    let trials = options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
+    let workloads = [Workload::PassedOn, Workload::Silence];
+    let pairings = [("a passed-on alert against silence", true, workloads)];
+    compare(options, folder, &pairings, trials, Setting::Following)
+}
+
 pub fn hindered(options: &Options, folder: &Path) -> Result<Record> {
     let trials = options.trials(PAIRINGS.len()).max(FEWEST_TRIALS);
     let pairings = hidden(options, &HINDERED_PAIRINGS);
@@ -175,7 +187,11 @@ fn compare(
         tally(&twin.trials, &twin.agents, &mut comparisons)?;
     }
     // Links fall back to TCP without a word, and then their usual traffic would go unexamined.
-    for channel in ["agent-0 to relays by Udp", "relays to relays by Udp"] {
+    let reads = (setting == Setting::Following).then_some("relays to agent-1 by Tcp");
+    for channel in ["agent-0 to relays by Udp", "relays to relays by Udp"]
+        .into_iter()
+        .chain(reads)
+    {
         let mut views = comparisons.iter().flat_map(|one| one.trials.as_flattened());
         ensure!(
             views.all(|view| view.contains_key(channel)),

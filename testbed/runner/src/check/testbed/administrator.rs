@@ -98,11 +98,12 @@ impl Testbed {
         Ok(DirectoryStore::new(self.cluster.directories_dir()).save(&signed)?)
     }
 
-    /// Each member whose phone asks about a change of pace agrees to it.
+    /// Each member whose phone asks or tells of a change of pace agrees to it.
     pub fn agree_to_paces(&self) -> Result<()> {
         for (member, pace_for) in self.screens.take_questions() {
             let way = match pace_for {
                 PaceFor::Whole => "whole-pace",
+                PaceFor::Light if self.options.encrypts() => "encrypted-reads",
                 PaceFor::Light => "light-reads",
             };
             self.lantern(&format!("member --dir {} agree {way}", Node::Phone(member)))?;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ed25519_dalek::VerifyingKey;
 use lantern_agent::{Agent, Enrolment, Lock, Person};
 use lantern_cluster::Cluster;
@@ -12,6 +12,7 @@ use lantern_phone::{Member, Phone};
 use lantern_protocol::{Directories, OrganizerId};
 
 use super::Shape;
+use crate::check::Options;
 use crate::members::{Population, device};
 use lantern_judge::record::Node;
 use lantern_workload::Id;
@@ -33,9 +34,14 @@ pub struct Members {
 
 impl Members {
     /// Writes the folder of every agent and phone.
-    pub fn enrol(cluster: &Cluster, folder: &Path, seed: u64, shape: Shape) -> Result<Self> {
+    pub fn enrol(
+        cluster: &Cluster,
+        folder: &Path,
+        options: &Options,
+        shape: Shape,
+    ) -> Result<Self> {
         let federation = cluster.federation();
-        let population = Population::new(seed, crate::time::now_ms());
+        let population = Population::new(options.seed, crate::time::now_ms());
         let member_keys: Vec<_> = (0..shape.members)
             .map(|member| population.key(member as Id).public())
             .collect();
@@ -49,7 +55,15 @@ impl Members {
         };
         for member in 0..shape.phones {
             let folder = folder.join(Node::Phone(member).to_string());
-            Phone::create(&folder, directories.clone(), members.member(member))?;
+            let mut phone = Phone::create(&folder, directories.clone(), members.member(member))?;
+            if options.subscribes() {
+                phone.agree(options.reads)?;
+            }
+            let encrypted = phone.status().pace.now.encrypted;
+            ensure!(
+                !options.encrypts() || encrypted.is_some_and(|it| !it.reads_whole),
+                "pages are too small for encrypted reads"
+            );
         }
         for (organizer, identity) in federation.organizers[..shape.organizers].iter().enumerate() {
             let roster = shape.members

@@ -129,7 +129,7 @@ impl Testbed {
             ..Record::default()
         };
         Ok(Self {
-            members: Members::enrol(&cluster, folder, options.seed, shape)?,
+            members: Members::enrol(&cluster, folder, options, shape)?,
             screens: Screens::default(),
             fault_log: File::create(folder.join("faults.jsonl"))?,
             http: crate::http::plain_client(),

@@ -100,7 +100,55 @@ impl AgentClient {
         );
         let urgent = members.is_some_and(|members| members.len() == 1);
         let draft = json!({ "key": key, "to": to, "kind": "safety", "urgent": urgent, "text": text, "merge": text.contains(NAME) });
-        match self.call(Method::POST, "alerts", &draft)? {
+        self.hand_in(&draft)
+    }
+
+    /// Enrols this agent with the desk's, and waits until the desk's marked alerts would reach it.
+    pub fn follow(&self, desk: &Self) -> Result<()> {
+        let id = format!("organizer {}", self.organizer);
+        desk.post("people", &json!([{ "id": id }]))?;
+        let invited = desk.post("invitations", &json!({ "ids": [id] }))?;
+        let rule = json!({ "per_hour": lantern_agent::MOST_PER_HOUR });
+        let given = json!({ "invitation": invited[0]["invitation"], "rule": rule });
+        desk.post(
+            "replies",
+            &json!([self.post("following", &given)?["reply"]]),
+        )?;
+        wait_for(KEYS_TIMEOUT, || {
+            let (_, it) = self.call(Method::GET, "following", &Value::Null)?;
+            let is_ready = it["is_current"] == true && it["desks"][0]["standing"] == "active";
+            ensure!(is_ready, "it does not follow the desk yet: {it}");
+            Ok(())
+        })
+    }
+
+    /// To her whole roster, for those who follow her to pass on.
+    pub fn send_marked(&self, key: &str, text: &str) -> Result<Option<String>> {
+        self.hand_in(&json!({ "key": key, "to": "everyone", "text": text, "pass_on": true }))
+    }
+
+    /// Waits until her newest alert passes that one on, and returns its id.
+    pub fn copy_of(&self, alert: &str) -> Result<String> {
+        let serial = alert.parse::<lantern_agent::AlertId>()?.serial();
+        wait_for(KEYS_TIMEOUT, || {
+            let (_, page) = self.call(Method::GET, "alerts?limit=1", &Value::Null)?;
+            let newest = &page["alerts"][0];
+            ensure!(
+                newest["passes_on"]["serial"] == serial,
+                "{alert} is not passed on"
+            );
+            Ok(newest["alert"].as_str().context("no id")?.to_owned())
+        })
+    }
+
+    fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        let (status, answer) = self.call(Method::POST, path, body)?;
+        ensure!(status.is_success(), "{status}: {answer}");
+        Ok(answer)
+    }
+
+    fn hand_in(&self, draft: &Value) -> Result<Option<String>> {
+        match self.call(Method::POST, "alerts", draft)? {
             (status, answer) if status.is_success() => {
                 Ok(Some(answer["alert"].as_str().context("no id")?.to_owned()))
             }
@@ -131,9 +179,7 @@ impl AgentClient {
     pub fn regroup(&self, member: usize, group: usize) -> Result<()> {
         let groups = [format!("group {group}")];
         let person = json!({ "id": member.to_string(), "name": name(member), "groups": groups });
-        let (status, answer) = self.call(Method::POST, "people", &json!([person]))?;
-        ensure!(status.is_success(), "{status}: {answer}");
-        Ok(())
+        self.post("people", &json!([person])).map(drop)
     }
 
     pub fn cancel(&self, alert: &str) -> Result<()> {

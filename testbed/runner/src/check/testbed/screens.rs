@@ -83,10 +83,10 @@ impl Screen {
                 }
             }
             "page" => self.pages[run].extend(event["page"].as_u64()),
-            "pace_question" if event["pace"]["light"].is_null() => {
+            "pace_question" | "pace_notice" if event["pace"]["light"].is_null() => {
                 self.question = Some(PaceFor::Whole)
             }
-            "pace_question" => self.question = Some(PaceFor::Light),
+            "pace_question" | "pace_notice" => self.question = Some(PaceFor::Light),
             "fork" => self.alarms += 1,
             "switched" => self.alarms += u64::from(event["lie"] == true),
             _ => {}

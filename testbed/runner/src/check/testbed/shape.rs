@@ -6,6 +6,8 @@ use lantern_protocol::{Budget, Settings, sizing};
 use crate::check::Options;
 
 const USUAL_ROUND_MS: u32 = 2_000;
+/// With fewer, a page is smaller than an encrypted answer, and phones would read it whole.
+const ENCRYPTED_CHANNELS: u16 = 13;
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -37,7 +39,12 @@ impl Shape {
         let each = settings.pace.div_ceil(2).max(2) * settings.page_rounds.unwrap_or(1);
         let mut lanes = vec![each; self.organizers];
         // The last organizer has no agent: the checker may play her itself.
-        lanes.push(1);
+        let least = if options.encrypts() {
+            ENCRYPTED_CHANNELS
+        } else {
+            0
+        };
+        lanes.push(least.saturating_sub(lanes.iter().sum()).max(1));
         Plan {
             settings,
             relays: self.relays.into(),

@@ -22,7 +22,8 @@ const STARTS_AT_ONCE: usize = 16;
 /// within this time. Later returns are all at once.
 const FIRST_START_GAP_MS: u64 = 5;
 const FIRST_STARTS_MS: u64 = 10_000;
-const LOOK_FOR_ORDERS_MS: u64 = 50;
+/// An idle thread looks at its sockets this often. If it waited on them, a relay on the same machine would pay for waking it.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// A relay shares its uplink by network. These ends of 127.0.x.y are free.
 const NETWORKS: Range<u16> = 0x1000..0xffff;
 
@@ -62,7 +63,6 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
     let began = (Instant::now(), unix_ms());
     let phones = seats.into_iter().map(|seat| {
         let (directories, pool) = (orders.directories.clone(), orders.pool.clone());
-        let is_light = directories.latest().layout.is_some();
         let mut phone = SimulatedPhone::new(
             directories,
             seat.member,
@@ -70,8 +70,11 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
             pool,
             began.1,
         );
-        if is_light && !seat.handset.subscribes {
-            (phone.agree(Choice::WholeReads)).unwrap_or_else(|error| seat.handset.alarm(error));
+        if matches!(
+            seat.handset.choice,
+            Choice::WholeReads | Choice::EncryptedReads
+        ) {
+            (phone.agree(seat.handset.choice)).unwrap_or_else(|error| seat.handset.alarm(error));
         }
         Seated {
             handset: seat.handset,
@@ -96,8 +99,9 @@ pub fn run(seats: Vec<Seat<'_>>, orders: &Orders) -> io::Result<()> {
         let switched_on = crowd.switched_on();
         let count = (starting.partition_point(|index| *index < switched_on)).min(STARTS_AT_ONCE);
         starting.drain(..count).for_each(|index| crowd.start(index));
-        let limit_ms = if count > 0 { 0 } else { LOOK_FOR_ORDERS_MS };
-        crowd.poll(limit_ms)?;
+        if crowd.poll()? + count == 0 {
+            std::thread::sleep(LOOK_EVERY);
+        }
     }
     Ok(())
 }
@@ -132,11 +136,12 @@ impl Crowd<'_> {
         self.step(index);
     }
 
-    /// Steps the phones that have news, and then those whose time has come.
-    fn poll(&mut self, limit_ms: u64) -> io::Result<()> {
-        let timer_ms = self.timers.peek().map_or(u64::MAX, |timer| timer.0.0);
-        let wait_ms = timer_ms.saturating_sub(self.now_ms()).min(limit_ms);
-        for index in self.events.wait(Duration::from_millis(wait_ms))? {
+    /// Steps the phones that have news, and then those whose time has come. Returns how many had news.
+    fn poll(&mut self) -> io::Result<usize> {
+        let mut news = self.events.wait(Duration::ZERO)?;
+        news.sort_unstable();
+        news.dedup();
+        for &index in &news {
             self.step(index);
         }
         let now_ms = self.now_ms();
@@ -152,7 +157,7 @@ impl Crowd<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(news.len())
     }
 
     fn step(&mut self, index: usize) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lantern_notification::Kind;
-use lantern_phone::{Control, Event, Reads};
+use lantern_phone::{Choice, Control, Event, Reads};
 use lantern_protocol::Bucket;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -14,8 +14,7 @@ use crate::replay::record::{Alert, Steps};
 pub struct Handset {
     pub bucket: Bucket,
     pub reads: Reads,
-    /// Whether it gets only its own channels' columns.
-    pub subscribes: bool,
+    pub choice: Choice,
     /// Meters all its runs.
     pub control: Control,
     /// Its loop follows this within a moment.
@@ -33,11 +32,11 @@ pub struct Handset {
 }
 
 impl Handset {
-    pub fn new(bucket: Bucket, reads: Reads, subscribes: bool, first_page: u64) -> Self {
+    pub fn new(bucket: Bucket, reads: Reads, choice: Choice, first_page: u64) -> Self {
         Self {
             bucket,
             reads,
-            subscribes,
+            choice,
             control: Control::default(),
             online: true.into(),
             round: AtomicU64::default(),
@@ -60,6 +59,10 @@ impl Handset {
     pub fn note(&self, event: &Event) {
         match event {
             Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
+            // No phone mutes anything, so only a second copy of a desk's alert may be silent.
+            Event::Silent(it) if it.alert.passed_on.is_some() || it.alert.pass_on.is_some() => {
+                self.shown.lock().push((unix_ms(), as_shown(&it.alert)));
+            }
             Event::Page(page) => self.pass(page.header().round.0),
             Event::Current => self.connected.store(true, Relaxed),
             Event::Fork(fork) => self.alarm(format_args!("{fork:?}")),
@@ -82,6 +85,7 @@ impl Handset {
 pub fn as_shown(alert: &lantern_phone::Alert) -> Alert {
     Alert {
         organizer: alert.organizer,
+        writer: alert.passed_on.as_ref().map(|it| it.writer),
         id: alert.id.0,
         kind: match alert.kind {
             Kind::Vote => lantern_workload::Kind::Vote,

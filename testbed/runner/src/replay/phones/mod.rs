@@ -36,6 +36,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A thread takes no fewer phones than this, unless there are no more. When all subscribe at once,
 /// the phones of a thread wait for each other, and take that for a slow relay.
 const LEAST_CROWD: usize = 250;
+const PARTS_FOR_A_BUCKET: usize = 4;
 
 struct Phones<'a> {
     orders: Orders,
@@ -97,6 +98,18 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
     })
 }
 
+/// This part's live phones. A few parts share each bucket, so that a process's phones have columns in
+/// common, and still do not all get a page at one time.
+fn deal(live: &[Id], part: Part, bucket: impl Fn(Id) -> Bucket + Sync) -> Vec<Id> {
+    let groups = (part.count / PARTS_FOR_A_BUCKET).max(1);
+    let mut live = live.to_vec();
+    if groups > 1 {
+        live.par_sort_by_cached_key(|id| usize::from(bucket(*id).0) % groups);
+    }
+    let [start, end] = [part.index, part.index + 1].map(|it| it * live.len() / part.count);
+    live[start..end].to_vec()
+}
+
 /// A member, their bucket, and what their phone showed at which times of the workload.
 type Showings = (Id, Bucket, Vec<(u64, Alert)>);
 
@@ -118,31 +131,31 @@ impl<'a> Phones<'a> {
         };
         let settings = &stage.directory().settings;
         let shared = &stage.shared;
-        let mine =
-            (phones.sample.live.par_iter().enumerate()).filter(|(place, _)| part.has(*place));
         let bucket = |id| settings.bucket_of(&stage.population.key(id).public());
+        let mine = deal(&phones.sample.live, part, bucket);
         let (past, events) = (stage.past_pages(), stage.workload.phone_events.iter());
         let missed_past = events.filter(|it| past > 0 && it.state == PhoneState::Away);
         let missed_past: HashSet<&Id> = missed_past.flat_map(|it| &it.members).collect();
         let handset = |id| {
             let first = if missed_past.contains(&id) { 0 } else { past };
-            let handset = Handset::new(
-                bucket(id),
-                shared.reads_of(id),
-                shared.subscribes(id),
-                first,
-            );
+            let handset =
+                Handset::new(bucket(id), shared.reads_of(id), shared.choice_of(id), first);
             handset.set_online(first == past);
             handset
         };
-        phones.live = (mine.map(|(_, &id)| (id, handset(id)))).collect();
+        phones.live = mine.par_iter().map(|&id| (id, handset(id))).collect();
+        if shared.tick().is_none() {
+            phones
+                .sample
+                .forget_live(|id| !phones.live.contains_key(id));
+        }
         // A bucket cannot be chosen, so draw keys until each has one.
         let mut taken: Vec<bool> = (0..settings.buckets).map(|b| !part.has(b.into())).collect();
         while taken.contains(&false) {
             let key = MemberKey::generate(&mut rand::rng());
             let bucket = settings.bucket_of(&key.public());
             if !std::mem::replace(&mut taken[usize::from(bucket.0)], true) {
-                let handset = Handset::new(bucket, Reads::Stream, shared.subscribes(0), past);
+                let handset = Handset::new(bucket, Reads::Stream, shared.choice_of(0), past);
                 (phones.watchers).push(Watcher::new(&stage.directories, handset, scratch)?);
                 phones.watchers_keys.push(key);
             }

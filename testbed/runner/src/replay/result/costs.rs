@@ -75,24 +75,22 @@ pub fn full_share_mbit_per_s(relays: &[Load], phones: f64) -> Option<f64> {
     Some(fixed + for_phones * (PHONES_PER_RELAY * relays.len() as u64) as f64 / phones)
 }
 
-/// How many average members have as many subscriptions as these members and so many phones with one.
+/// How many average members cost as much as these members and so many phones with one organizer.
 /// Live phones are drawn from recipients, who have more organizers than most.
-pub fn as_average_subscribers(
+pub fn as_average_members(
     workload: &Workload,
     members: impl Iterator<Item = Id>,
     others: usize,
+    cost_with: impl Fn(usize) -> usize,
 ) -> f64 {
     let mut organizers: HashMap<Id, usize> = HashMap::new();
     for member in workload.rosters.values().flatten() {
         *organizers.entry(*member).or_default() += 1;
     }
-    let subscriptions = |organizers: &usize| organizers.div_ceil(2);
-    let all: usize = organizers.values().map(subscriptions).sum();
-    let theirs: usize = members
-        .filter_map(|it| organizers.get(&it))
-        .map(subscriptions)
-        .sum();
-    ((theirs + others) * organizers.len().max(1)) as f64 / all.max(1) as f64
+    let cost = |organizers: &usize| cost_with(*organizers);
+    let all: usize = organizers.values().map(cost).sum();
+    let theirs: usize = members.filter_map(|it| organizers.get(&it)).map(cost).sum();
+    (theirs + others * cost_with(1)) as f64 * organizers.len().max(1) as f64 / all.max(1) as f64
 }
 
 #[cfg(test)]
@@ -121,7 +119,8 @@ mod tests {
             rosters: [(0, vec![1, 2, 3, 4]), (1, vec![1, 2]), (2, vec![1])].into(),
             ..Workload::default()
         };
-        assert_eq!(as_average_subscribers(&workload, [1].into_iter(), 0), 1.6);
-        assert_eq!(as_average_subscribers(&workload, 1..=4, 0), 4.0);
+        let cost = |organizers: usize| organizers.div_ceil(2);
+        assert_eq!(as_average_members(&workload, 1..=1, 0, cost), 1.6);
+        assert_eq!(as_average_members(&workload, 1..=4, 0, cost), 4.0);
     }
 }

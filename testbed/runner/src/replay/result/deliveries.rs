@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
-use lantern_protocol::{Bucket, OrganizerId};
+use lantern_protocol::Bucket;
 
 use crate::replay::record::{Alert, Answer, Member, Received, Sent};
 use lantern_workload::{Absences, Id, Workload};
@@ -69,7 +69,7 @@ impl<'a> Deliveries<'a> {
             for member in &part.members {
                 for &(at_ms, alert) in &member.shown {
                     let alert = &part.alerts[alert];
-                    let send = matcher.send_of(&organizers, alert.organizer, alert.id);
+                    let send = matcher.send_of(&organizers, alert);
                     matcher.show(member, send, (at_ms, alert));
                 }
             }
@@ -162,9 +162,14 @@ impl<'a> Matcher<'a> {
         Some(())
     }
 
-    fn send_of(&self, organizers: &[Id], organizer: OrganizerId, alert: u64) -> Option<usize> {
-        let organizer = *organizers.get(organizer.0 as usize)?;
-        self.sends_by_alert.get(&(organizer, alert)).copied()
+    /// One that names another writer than it should is nobody's.
+    fn send_of(&self, organizers: &[Id], alert: &Alert) -> Option<usize> {
+        let organizer = *organizers.get(alert.organizer.0 as usize)?;
+        let send = *self.sends_by_alert.get(&(organizer, alert.id))?;
+        let writer = alert
+            .writer
+            .map(|it| organizers.get(it.0 as usize).copied());
+        (writer == self.workload.sends[send].desk.map(Some)).then_some(send)
     }
 
     fn show(&mut self, member: &Member, send: Option<usize>, shown: (u64, &'a Alert)) {

@@ -37,7 +37,7 @@ pub fn write(
 pub fn deliveries(out: &mut impl Write, workload: &Workload, all: &Deliveries) -> io::Result<()> {
     writeln!(
         out,
-        "send,member,outcome,saved_ms,shown_ms,text_sha256,live,bucket,kind"
+        "send,member,outcome,saved_ms,shown_ms,text_sha256,live,bucket,kind,organizer"
     )?;
     for row in all.offered.iter().chain(&all.doubled).chain(&all.unasked) {
         let outcome = row.outcome.map(|outcome| match outcome {
@@ -47,7 +47,7 @@ pub fn deliveries(out: &mut impl Write, workload: &Workload, all: &Deliveries) -
         });
         writeln!(
             out,
-            "{},{},{},{},{},{},{},{},{}",
+            "{},{},{},{},{},{},{},{},{},{}",
             Field(row.send.map(|send| workload.sends[send].line)),
             row.member,
             Field(outcome),
@@ -60,6 +60,7 @@ pub fn deliveries(out: &mut impl Write, workload: &Workload, all: &Deliveries) -
                 row.shown
                     .map(|(_, alert)| format!("{:?}", alert.kind).to_lowercase())
             ),
+            Field(row.send.map(|send| workload.sends[send].organizer)),
         )?;
     }
     Ok(())

@@ -16,7 +16,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use lantern_judge::replay::{self, Facts};
 use lantern_judge::{Rule, Run};
-use lantern_phone::Reads;
+use lantern_phone::{Choice, Reads};
 
 use super::meter::Load;
 use super::record::{PageRow, Received, Record, Seen, Sent, add_counts};
@@ -153,10 +153,12 @@ impl<'a> Evidence<'a> {
         let lanes = directory.organizers.iter().map(|entry| entry.lanes);
         let small = small_organizers(workload);
         let refusals = deliveries.refusals.iter();
-        let way_of = |member| match self.stage.shared.reads_of(member) {
-            Reads::Poll => "poll",
-            Reads::Doze { .. } => "doze",
-            _ if self.stage.shared.subscribes(member) => "light",
+        let shared = &self.stage.shared;
+        let way_of = |member| match (shared.reads_of(member), shared.choice_of(member)) {
+            (Reads::Poll, _) => "poll",
+            (Reads::Doze { .. }, _) => "doze",
+            (_, Choice::LightReads) => "light",
+            (_, Choice::EncryptedReads) => "encrypted",
             _ => "stream",
         };
         let ways = BTreeSet::from_iter(members.clone().map(|it| way_of(it.id)));
@@ -165,10 +167,14 @@ impl<'a> Evidence<'a> {
         // Each bucket has one more phone, which times its pages.
         let all_phones = live_phones + usize::from(settings.buckets);
         let live = members.clone().filter(|it| it.live).map(|it| it.id);
-        let average_phones = match self.stage.shared.subscribes(0) {
-            true => costs::as_average_subscribers(workload, live, settings.buckets.into()),
-            false => all_phones as f64,
+        let cost = |organizers| {
+            shared
+                .choice_of(0)
+                .bytes_a_day(directory, organizers)
+                .unwrap_or(1) as usize
         };
+        let average_phones =
+            costs::as_average_members(workload, live, settings.buckets.into(), cost);
         let agent_traffic = |&(id, [offer_bytes_per_s, receipt_bytes_per_s]): &(Id, [f64; 2])| {
             let traffic = AgentTraffic {
                 members: workload.roster(id).len(),

@@ -29,6 +29,7 @@ fn stage() -> Stage {
     let addresses = vec![(String::new(), String::new()); 4];
     let federation = founding::local(settings, &addresses, &[1], &mut rand::rng()).unwrap();
     let send = Send {
+        desk: None,
         line: 3,
         at_ms: 100,
         organizer: -5,
@@ -41,6 +42,7 @@ fn stage() -> Stage {
         translations: Default::default(),
     };
     Stage {
+        root: Default::default(),
         workload: Workload {
             rosters: [(-5, vec![1, 2, 3])].into(),
             sends: vec![send],
@@ -72,6 +74,7 @@ fn honest_run() -> Run {
     };
     let alert = Alert {
         organizer: OrganizerId(0),
+        writer: None,
         id: ALERT,
         kind: Kind::Vote,
         text_sha256: Sha256::digest("hello").into(),
@@ -146,10 +149,10 @@ fn an_honest_run_has_a_row_for_each_notification() {
     assert!(summary.is_right());
     assert_eq!(
         rows,
-        "send,member,outcome,saved_ms,shown_ms,text_sha256,live,bucket,kind\n\
-         3,1,saved,900,850,HASH,1,0,vote\n\
-         3,2,saved,900,1100,HASH,0,0,vote\n\
-         3,9,refused,,,,0,,\n"
+        "send,member,outcome,saved_ms,shown_ms,text_sha256,live,bucket,kind,organizer\n\
+         3,1,saved,900,850,HASH,1,0,vote,-5\n\
+         3,2,saved,900,1100,HASH,0,0,vote,-5\n\
+         3,9,refused,,,,0,,,-5\n"
     );
     assert_eq!(
         (summary.wait_all.p50_ms, summary.wait_all.p99_ms),
@@ -171,7 +174,7 @@ fn a_saved_notification_that_was_never_shown_is_missing() {
 fn a_second_showing_gets_a_second_row() {
     let (counts, rows) = wrong(|run| run.received.members[0].shown.push((2000, 0)));
     assert_eq!(counts.doubled, 1);
-    assert!(rows.ends_with("3,1,saved,900,2000,HASH,1,0,vote\n"));
+    assert!(rows.ends_with("3,1,saved,900,2000,HASH,1,0,vote,-5\n"));
 }
 
 #[test]
@@ -194,7 +197,7 @@ fn another_text_or_kind_is_wrong() {
 fn showings_to_a_bystander_or_of_an_unknown_alert_are_unasked() {
     let (counts, rows) = wrong(|run| run.received.members[2].shown.push((2000, 0)));
     assert_eq!(counts.unasked, 1);
-    assert!(rows.ends_with("3,3,,,2000,HASH,0,0,vote\n"));
+    assert!(rows.ends_with("3,3,,,2000,HASH,0,0,vote,-5\n"));
     assert_eq!(
         wrong(|run| run.received.alerts[0].organizer.0 = 1)
             .0

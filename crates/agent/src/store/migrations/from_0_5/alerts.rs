@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::groups::{ByName, Id, People, Place, Texts, Threads, To, Wait};
 use crate::now_ms;
 use crate::store::file;
-use crate::store::migrations::rows::{ALERTS, rewrite};
+use crate::store::migrations::frozen::ALERTS;
+use crate::store::migrations::rows::rewrite;
 use crate::store::vault::Vault;
 
 const KEYS: i64 = 1;
@@ -242,11 +243,7 @@ fn inherit(db: &Transaction, vault: &Vault, unstarted: &BTreeMap<u32, (u32, u64)
         return Ok(());
     }
     let plain = postcard::to_stdvec(&(numbers, takeover_ms, rival)).expect("it is plain data");
-    Ok(file::write_row(
-        db,
-        place,
-        &vault.seal(&place.to_be_bytes(), plain),
-    )?)
+    Ok(file::seal_row(db, vault, place, plain)?)
 }
 
 fn all<T: DeserializeOwned>(

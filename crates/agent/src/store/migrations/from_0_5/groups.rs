@@ -12,8 +12,9 @@ use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 use serde::{Deserialize, Serialize};
 
-use crate::roster::names::{name_key, value_key};
-use crate::store::migrations::rows::{ALERTS, rewrite};
+use crate::names::{name_key, value_key};
+use crate::store::migrations::frozen::ALERTS;
+use crate::store::migrations::rows::rewrite;
 use crate::store::vault::Vault;
 use heirs::{FormerFields, FormerGroups};
 use roster::Roster;

@@ -5,13 +5,12 @@
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use crate::store::migrations::rows::{PEOPLE, rewrite};
+use crate::store::migrations::frozen::{PEOPLE, PRESENT, SUMMARY};
+use crate::store::migrations::rows::rewrite;
 use crate::store::vault::Vault;
 
 const FORMER_PHONES: i64 = 7;
-const SUMMARY: i64 = 10;
 const TOLD: i64 = 52;
-const PRESENT: u8 = 1;
 const NEVER_CHANGED: u8 = 0;
 const NEVER_RESTORED: [u8; 6] = [0; 6];
 const NO_STANDING: u8 = 0;

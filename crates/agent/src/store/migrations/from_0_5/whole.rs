@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use rusqlite::Connection;
 
-use crate::store::index::{self, TAG_TABLES};
 use crate::store::spares::{self, ROW_TABLES};
+use crate::store::tags::{self, TAG_TABLES};
 use crate::store::tally::{self, Tally};
 use crate::store::{file, vault::Vault};
 
@@ -26,8 +26,8 @@ pub(super) fn mend(db: &Connection, vault: &Vault) -> rusqlite::Result<bool> {
     }
     (mended.iter()).try_for_each(|(sound, place)| file::write_row(db, *place, &sound.sealed))?;
     is_lost |= db.execute("DELETE FROM rows WHERE place = ?", [LOST_WRITE])? > 0;
-    index::unite(db)?;
-    let [first, second] = TAG_TABLES.map(|it| index::sum(db, vault, it));
+    tags::unite(db)?;
+    let [first, second] = TAG_TABLES.map(|it| tags::sum(db, vault, it));
     Ok(is_lost || first? != second?)
 }
 

@@ -5,11 +5,10 @@ use roaring::RoaringBitmap;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use crate::store::migrations::rows::{PEOPLE, rewrite};
+use crate::store::migrations::frozen::{PEOPLE, PRESENT, SUMMARY};
+use crate::store::migrations::rows::rewrite;
 use crate::store::vault::Vault;
 
-const SUMMARY: i64 = 10;
-const PRESENT: u8 = 1;
 /// As the last field. No larger number ends in this byte.
 const NEVER_CHANGED: u8 = 0;
 const NO_REPLY: u8 = 0;
@@ -49,7 +48,7 @@ fn only_a_phone_that_has_no_mark_key_is_told_again() {
             ..Record::new("ana".into())
         };
         let mut old = postcard::to_stdvec(&Entry::Present(record)).unwrap();
-        old.pop();
+        old.truncate(old.len() - 2);
         write(PEOPLE << 32 | number, old);
     }
     write(
@@ -59,5 +58,6 @@ fn only_a_phone_that_has_no_mark_key_is_told_again() {
     convert(&db, &vault).unwrap();
     let summary: Summary = postcard::from_bytes(&read(SUMMARY << 32)).unwrap();
     assert!(summary.untold.iter().eq([1]));
-    assert!(postcard::from_bytes::<Entry>(&read(PEOPLE << 32)).is_ok());
+    let with_later_field = [&read(PEOPLE << 32)[..], &[0]].concat();
+    assert!(postcard::from_bytes::<Entry>(&with_later_field).is_ok());
 }

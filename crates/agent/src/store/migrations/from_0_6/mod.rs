@@ -6,11 +6,11 @@
 mod enrolments;
 mod roster;
 mod upgraded;
-mod whole;
 
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
+use super::whole;
 use crate::store::vault::Vault;
 
 /// A later subject reads what the earlier ones wrote.
@@ -19,5 +19,5 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     roster::convert(db, vault)?;
     enrolments::convert(db, vault)?;
     upgraded::note(db, vault)?;
-    Ok(whole::sum_up(db, vault, tally)?)
+    Ok(whole::sum_up(db, vault, tally, 13)?)
 }

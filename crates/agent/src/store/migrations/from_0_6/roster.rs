@@ -3,42 +3,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use roaring::RoaringBitmap;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
-use serde::{Deserialize, Serialize};
 
-use super::super::rows::{PEOPLE, rewrite};
-use crate::roster::listed_numbers::ListedNumbers;
-use crate::roster::names::{group_key, value_key};
+use super::super::rows::rewrite;
+use crate::names::{group_key, value_key};
+use crate::store::migrations::frozen::{IMPORT, Meaning, PEOPLE, PRESENT, ROLES};
 use crate::store::vault::Vault;
 
-const IMPORT: i64 = 11;
-const ROLES: i64 = 40;
 const RENAMINGS: i64 = 42;
-const PRESENT: u8 = 1;
+const HIGHEST_NUMBER: u32 = 999_999;
 /// How a staged slice begins if its only change is to the roles.
 const STAGED_ROLES: [u8; 2] = [1, 5];
-
-#[derive(Serialize, Deserialize)]
-enum Meaning {
-    Id,
-    Name,
-    NamePart,
-    Groups(BTreeSet<String>),
-}
 
 type Heading = (String, Meaning, bool);
 type List = (BTreeSet<String>, Vec<(String, u32)>);
 type Names<Key = String> = BTreeMap<Key, String>;
 
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
-    let mut numbers = ListedNumbers::default();
+    let mut numbers = RoaringBitmap::default();
     rewrite(db, vault, PEOPLE, |_, row| {
-        numbers.add(
-            postcard::take_from_bytes(row.strip_prefix(&[PRESENT])?)
-                .ok()?
-                .0,
-        );
+        let (id, _): (&str, _) = postcard::take_from_bytes(row.strip_prefix(&[PRESENT])?).ok()?;
+        let digits = String::from_iter(id.matches(char::is_alphanumeric));
+        numbers.extend(digits.parse().ok().filter(|it: &u32| *it <= HIGHEST_NUMBER));
         None
     })?;
     rewrite(db, vault, ROLES, |_, old| roles(old, &numbers))?;
@@ -49,7 +37,7 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     rewrite(db, vault, RENAMINGS, |_, old| renamings(old))
 }
 
-fn roles(old: &[u8], numbers: &ListedNumbers) -> Option<Vec<u8>> {
+fn roles(old: &[u8], numbers: &RoaringBitmap) -> Option<Vec<u8>> {
     let (mut headings, mut lists): (Vec<Heading>, Vec<List>) = postcard::from_bytes(old).ok()?;
     let rekey = |keys: &mut BTreeSet<String>| *keys = keys.iter().map(|it| group_key(it)).collect();
     for (key, meaning, _) in &mut headings {
@@ -115,7 +103,8 @@ mod tests {
         )];
         let lists = vec![(vec!["home block"], vec![("home block", 2u32)])];
         let old = postcard::to_stdvec(&(headings, lists)).unwrap();
-        let new = roles(&old, &ListedNumbers::default()).unwrap();
+        // With what the next step adds.
+        let new = [roles(&old, &RoaringBitmap::default()).unwrap(), vec![0]].concat();
         let roles: Roles = postcard::from_bytes(&new).unwrap();
         let given = crate::Meaning::Groups([group_key("Block A")].into());
         assert_eq!(roles.find("Home block").unwrap().meaning, given);

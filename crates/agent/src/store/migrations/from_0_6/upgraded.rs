@@ -16,5 +16,5 @@ pub(super) fn note(db: &Transaction, vault: &Vault) -> rusqlite::Result<()> {
         return Ok(());
     }
     let plain = postcard::to_stdvec(&crate::now_ms()).expect("a number is plain data");
-    file::write_row(db, UPGRADED, &vault.seal(&UPGRADED.to_be_bytes(), plain))
+    file::seal_row(db, vault, UPGRADED, plain)
 }

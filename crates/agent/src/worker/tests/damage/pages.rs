@@ -34,7 +34,7 @@ fn whichever_pages_are_stale_nothing_undone_is_sent_unasked_and_she_can_go_on() 
         std::fs::write(&path, bytes).unwrap();
         if bench.try_restart().is_err() {
             bench.worker = None;
-            crate::interface::salvage::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
+            crate::interface::start::salvage(bench.dir.path(), &Lock::key(LOCK)).unwrap();
             bench.restart();
         }
         let needs_review = bench.status().needs_review;

@@ -10,12 +10,18 @@ use crate::{AlertDecision, AlertId, Decisions, InvitationDecision, Preferences};
 /// All that a request could change.
 fn state(bench: &mut Bench) -> String {
     let (view, worker) = (view(bench), bench.worker());
-    worker.store.find_damage().unwrap();
+    worker.books.store.find_damage().unwrap();
     let alerts = worker.alerts(&AlertsQuery::default()).unwrap().alerts;
     let rest = (
         Vec::from_iter(alerts.iter().map(|it| it.send_ms)),
-        (&worker.profile, worker.store.keyholders().unwrap()),
-        (worker.roster.summary.removals, worker.store.damage().0),
+        (
+            &worker.books.profile,
+            worker.books.store.keyholders().unwrap(),
+        ),
+        (
+            worker.books.roster.summary.removals,
+            worker.books.store.damage().0,
+        ),
     );
     view + &serde_json::to_string(&rest).unwrap()
 }
@@ -36,7 +42,7 @@ fn is_all_or_nothing<T>(mut bench: Bench, request: impl Fn(&mut Worker) -> Resul
             std::fs::write(&path, &start).unwrap();
             warm_up(&mut bench);
             let before = state(&mut bench);
-            bench.worker().store.drop_cache();
+            bench.worker().books.store.drop_cache();
             let disk = BadDisk::new(bench.dir.path(), first..first + length, Errno::IO);
             let error = bench.worker().serve(&request).err();
             let has_failed = disk.has_failed();
@@ -89,8 +95,8 @@ fn an_erasure_by_time() {
 fn an_erasure_of_damage() {
     let mut bench = office().0;
     bench.worker().flush();
-    bench.worker().store.spoil(Table::People, 1, 0xff);
-    bench.worker().store.spoil(Table::Alerts, 0, 0xff);
+    bench.worker().books.store.spoil(Table::People, 1, 0xff);
+    bench.worker().books.store.spoil(Table::Alerts, 0, 0xff);
     is_all_or_nothing(bench, Worker::erase_damaged);
 }
 
@@ -200,7 +206,7 @@ fn a_logins_removal() {
 fn a_logins_passphrase() {
     let mut bench = office().0;
     bench.add_login("Bo").unwrap();
-    let old = bench.worker().logins().remove(0);
+    let old = bench.worker().books.logins().remove(0);
     is_all_or_nothing(bench, |it| it.change_passphrase(&old, vec![7], None));
 }
 

@@ -23,8 +23,9 @@ struct Ballot {
     words: String,
     /// For each person, the codes that she may be shown.
     codes: Vec<BTreeSet<String>>,
-    /// The serial of the first list that it was kept from, or the highest of all.
-    edition: usize,
+    /// The code that it has for each, and that its correction takes over.
+    snapshot: Vec<String>,
+    is_corrected: bool,
 }
 
 struct Office {
@@ -61,34 +62,60 @@ impl Office {
         format!("{prefix}{}", self.serial)
     }
 
-    /// A colleague may import a list between her preview and her word.
     fn send(&mut self) {
+        let send_in_ms = self.rng.random_bool(0.3).then_some(3_600_000);
+        self.confirm(
+            Draft {
+                send_in_ms,
+                ..to_all("")
+            },
+            None,
+        );
+    }
+
+    /// Only what has been shown to all, so that every ballot is still to reach everyone.
+    fn correct(&mut self) {
+        let ballots = self.belief.ballots.iter().filter(|it| !it.1.is_corrected);
+        let saved = ballots.filter(|it| self.bench.alert(*it.0).state == State::Saved);
+        let Some((&id, ballot)) = saved.choose(&mut self.rng) else {
+            return;
+        };
+        let new_values = self.rng.random_bool(0.3);
+        let kept = Some(ballot.snapshot.clone()).filter(|_| !new_values);
+        self.confirm(
+            Draft {
+                new_values,
+                ..steps::correction(id, "")
+            },
+            kept,
+        );
+    }
+
+    /// A colleague may import a list between her preview and her word.
+    fn confirm(&mut self, mut draft: Draft, kept: Option<Vec<String>>) {
         let filler = (0..self.rng.random_range(0..3) * 50)
             .map(|_| format!(" {:x}", self.rng.random::<u64>()));
         let words = String::from_iter(filler) + &self.fresh(" vote ");
         let field = self.belief.names.iter().choose(&mut self.rng).unwrap();
-        let mut draft = Draft {
-            merge: true,
-            send_in_ms: self.rng.random_bool(0.3).then_some(3_600_000),
-            ..to_all(&format!("{{{{{field}}}}}{words}"))
-        };
+        (draft.merge, draft.text) = (true, format!("{{{{{field}}}}}{words}"));
         draft.confirm = Some(self.bench.preview(draft.clone()).unwrap().plan);
-        let seen = self.belief.codes.clone();
+        let (seen, corrects) = (self.belief.codes.clone(), draft.corrects);
         self.rng.random_bool(0.25).then(|| self.import());
         match self.bench.send(draft) {
             Ok(accepted) => {
-                let codes = seen.into_iter().map(|it| [it].into()).collect();
-                let edition = usize::MAX;
-                (self.belief.ballots).insert(
-                    accepted.alert,
-                    Ballot {
-                        words,
-                        codes,
-                        edition,
-                    },
-                );
+                let snapshot = kept.unwrap_or(seen);
+                let ballot = Ballot {
+                    words,
+                    codes: snapshot.iter().map(|it| [it.clone()].into()).collect(),
+                    snapshot,
+                    is_corrected: false,
+                };
+                self.belief.ballots.insert(accepted.alert, ballot);
+                if let Some(original) = corrects.and_then(|it| self.belief.ballots.get_mut(&it)) {
+                    original.is_corrected = true;
+                }
             }
-            Err(error) => assert_ne!(seen, self.belief.codes, "{error}"),
+            Err(error) => assert!(kept.is_none() && seen != self.belief.codes, "{error}"),
         }
     }
 
@@ -97,7 +124,7 @@ impl Office {
         self.import_codes(count);
     }
 
-    /// If she is asked, she keeps the old codes, takes the new, or gives the list up.
+    /// She is never asked. Now and then she says that alerts are to take the new codes.
     fn import_codes(&mut self, count: usize) {
         let (mut codes, mut changes) = (self.belief.codes.clone(), Vec::new());
         for person in (0..PEOPLE).sample(&mut self.rng, count) {
@@ -108,46 +135,52 @@ impl Office {
                 ..Person::with_id(person.to_string())
             }));
         }
-        if let Err(error) = self.bench.import(changes.clone(), json!([])) {
-            assert!(matches!(error, Error::Departures(_)), "{error}");
-            let answer = match self.rng.random_range(0..3) {
-                0 => return,
-                1 => {
-                    for ballot in self.belief.ballots.values_mut() {
-                        ballot.edition = ballot.edition.min(self.serial);
-                    }
-                    "keep"
+        let take_new = self.rng.random_bool(0.3);
+        for (person, (old, new)) in self.belief.codes.clone().iter().zip(&codes).enumerate() {
+            for id in self.unsent_to(person).into_iter().filter(|_| take_new) {
+                if self.belief.ballots[&id].snapshot[person] == *old {
+                    self.take(id, person, new);
                 }
-                _ => {
-                    self.take_new(&codes);
-                    "take_new"
-                }
-            };
-            self.bench.import(changes, json!([{answer: true}])).unwrap();
+            }
         }
+        let answers = json!([{"take_new": take_new}]);
+        self.bench.import(changes, answers).unwrap();
         self.belief.codes = codes;
     }
 
-    fn take_new(&mut self, codes: &[String]) {
-        let latest = self.belief.ballots.values().map(|it| it.edition).max();
-        let ballots = (self.belief.ballots.iter_mut()).filter(|it| Some(it.1.edition) == latest);
-        for (id, ballot) in ballots.filter(|it| self.bench.alert(*it.0).state.is_open()) {
-            for (person, allowed) in ballot.codes.iter_mut().enumerate() {
-                if allowed.contains(&self.belief.codes[person]) {
-                    allowed.retain(|_| self.shown.contains(&(*id, person)));
-                    allowed.insert(codes[person].clone());
-                }
-            }
+    fn unsent_to(&mut self, person: usize) -> Vec<AlertId> {
+        let worker = self.bench.worker();
+        let awaits = |id: &&AlertId| {
+            let (_, alert) = worker.books.outbox.find(&worker.books.store, **id).unwrap();
+            alert.is_open() && alert.unsaved().contains(person as u32)
+        };
+        self.belief.ballots.keys().filter(awaits).copied().collect()
+    }
+
+    fn take(&mut self, id: AlertId, person: usize, code: &str) {
+        let ballot = self.belief.ballots.get_mut(&id).unwrap();
+        ballot.codes[person].retain(|_| self.shown.contains(&(id, person)));
+        ballot.codes[person].insert(code.into());
+        ballot.snapshot[person] = code.into();
+    }
+
+    fn release(&mut self) {
+        let person = self.rng.random_range(0..PEOPLE);
+        if let Some(id) = self.unsent_to(person).into_iter().choose(&mut self.rng)
+            && self
+                .bench
+                .try_release(id, &[&person.to_string()], None)
+                .is_ok()
+        {
+            self.take(id, person, &self.belief.codes[person].clone());
         }
     }
 
     fn rename(&mut self) {
         let new = self.fresh("Field ");
         let answers = json!([{"field": self.belief.names.last(), "renamed_to": new}]);
-        match self.bench.import(Vec::new(), answers) {
-            Ok(()) => self.belief.names.push(new),
-            Err(error) => assert!(self.bench.worker().outbox.counts.queued > 0, "{error}"),
-        }
+        self.bench.import(Vec::new(), answers).unwrap();
+        self.belief.names.push(new);
     }
 
     fn round(&mut self) {
@@ -216,6 +249,9 @@ impl Office {
 fn in_any_life_each_delivery_has_the_text_that_she_confirmed() {
     let often: [fn(&mut Office); 3] = [Office::send, Office::import, Office::round];
     let seldom = [
+        Office::correct,
+        Office::correct,
+        Office::release,
         Office::rename,
         Office::time_passes,
         Office::give_phone,

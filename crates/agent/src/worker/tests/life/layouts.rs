@@ -6,7 +6,14 @@ use super::*;
 impl Life {
     /// The relays give the agent the versions that it lacks, as after a restore.
     pub(super) fn send_versions(&mut self) {
-        let known = self.bench.worker().listing.directories.latest().version;
+        let known = self
+            .bench
+            .worker()
+            .books
+            .listing
+            .directories
+            .latest()
+            .version;
         for next in self.versions.iter().filter(|it| it.version > known) {
             self.bench.worker().hear(Notice::Directory(next.clone()));
         }

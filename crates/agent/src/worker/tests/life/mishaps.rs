@@ -16,7 +16,7 @@ impl Life {
     pub(super) fn start_agent(&mut self) {
         self.bench.restart();
         self.send_versions();
-        let stamps = self.bench.worker().store.begin_stamps().unwrap();
+        let stamps = self.bench.worker().books.store.begin_stamps().unwrap();
         self.bench.worker().requeue().unwrap();
         self.stamp.inspect(|it| stamps.handle_stamp(it));
         stamps.handle_all_heard();
@@ -25,7 +25,7 @@ impl Life {
     }
 
     fn leave_stamp(&mut self) {
-        self.bench.worker().store.mark().unwrap();
+        self.bench.worker().books.store.mark().unwrap();
         self.stamp = self.stamps.as_ref().map(|it| it.seal());
     }
 

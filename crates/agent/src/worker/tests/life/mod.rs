@@ -191,7 +191,7 @@ impl Life {
         offered: Vec<u8>,
         permits: &BTreeSet<(String, String)>,
     ) {
-        let device = self.bench.worker().listing.device.verifying_key();
+        let device = self.bench.worker().books.listing.device.verifying_key();
         let page = self.bench.page(channel, offered);
         for (label, phone) in &self.bench.phones {
             let Some(&human) = self
@@ -368,7 +368,7 @@ impl Life {
             self.publish();
             self.bench.worker().settle_doubts().unwrap();
             self.bench.work();
-            if self.bench.worker().outbox.counts.queued == 0 {
+            if self.bench.worker().books.outbox.counts.queued == 0 {
                 break;
             }
         }

@@ -110,6 +110,31 @@ fn an_erased_correction_corrects_nobody_by_a_void_page() {
 }
 
 #[test]
+fn what_lost_pages_had_saved_goes_again_once_however_often_the_links_tell_of_it() {
+    let mut bench = Bench::new(8);
+    let alert = bench.sent(to_all("hall"));
+    bench.drain();
+    let after = (bench.local.directory.settings).round_at(bench.enrolled_ms - 10_000);
+    for saved in [0, 8] {
+        for shard in [Shard(0), Shard(1)] {
+            let round = after.next();
+            let loss = lantern_sending::Loss {
+                shard,
+                after,
+                round,
+            };
+            bench.worker().hear(Notice::Loss(loss));
+        }
+        bench.work();
+        assert_eq!(bench.alert(alert).saved, saved);
+        bench.drain();
+        assert_eq!(bench.alert(alert).saved, 8);
+        bench.worker().flush();
+        bench.restart();
+    }
+}
+
+#[test]
 fn a_receipt_that_comes_just_before_its_repair_saves_nobody() {
     let (mut bench, mut void) = (Bench::new(8), Void::default());
     let alert = bench.sent(to_all("hall"));

@@ -38,7 +38,7 @@ impl Bench {
 
     fn choose_passphrase(&mut self, name: &str, secret: u8) -> Result<(), Error> {
         let worker = self.worker();
-        let old = worker.logins().into_iter().find(|it| it.name == name);
+        let old = worker.books.logins().into_iter().find(|it| it.name == name);
         let slot =
             (worker.deputys_salt(name)?).map(|it| (it, Recipient::of(&lock(name, secret), it)));
         worker.change_passphrase(&old.unwrap(), vec![secret], slot)
@@ -53,7 +53,7 @@ impl Bench {
     }
 
     fn slots(&mut self) -> Vec<u8> {
-        self.worker().wrapped_key().unwrap()
+        self.worker().books.store.wrapped_key().unwrap()
     }
 
     /// Whether the key that `lock` opens in these slots opens today's store.
@@ -82,6 +82,7 @@ fn what_she_kept_opens_nothing_after_her_removal_or_her_next_passphrase() {
     assert!(
         bench
             .worker()
+            .books
             .store
             .alert_number(alert.0)
             .unwrap()
@@ -122,7 +123,7 @@ fn no_restore_brings_back_her_or_a_key_that_she_had() {
         for slots in [&first, &kept, &bench.slots()] {
             assert!(!bench.yields_to(slots, &lock("Bo", 1)));
         }
-        assert!(bench.worker().logins().is_empty());
+        assert!(bench.worker().books.logins().is_empty());
     }
     bench.name_deputy("Cy");
     let states = bench.worker().deputies().unwrap().deputies;
@@ -156,11 +157,14 @@ fn her_copy_reads_the_pages_until_the_device_has_its_new_key_and_none_after() {
             .values()
             .map(|it| postcard::to_stdvec(&it.contact).unwrap());
         let kept = Vec::from_iter(contacts);
-        let old = bench.worker().listing.device.verifying_key();
+        let old = bench.worker().books.listing.device.verifying_key();
         let stranger = MemberKey::generate(&mut bench.rng);
         // For how many members she reads the next alert. She may check its proof against either key.
         let overheard = |bench: &mut Bench, text: &str| {
-            let (first, new) = (bench.pages, bench.worker().listing.device.verifying_key());
+            let (first, new) = (
+                bench.pages,
+                bench.worker().books.listing.device.verifying_key(),
+            );
             bench.send(to_all(text)).unwrap();
             bench.drain();
             assert_eq!(bench.phones_with(text), 40);
@@ -184,13 +188,23 @@ fn her_copy_reads_the_pages_until_the_device_has_its_new_key_and_none_after() {
         bench.worker().request_device_key().unwrap();
         assert_eq!(overheard(&mut bench, "meanwhile"), 40);
 
-        let next = bench.worker().store.keyholders().unwrap().next_device();
+        let next = bench
+            .worker()
+            .books
+            .store
+            .keyholders()
+            .unwrap()
+            .next_device();
         let listed = bench.sign_version(|it| it.organizers[0].card = next.card());
         bench.worker().hear(Notice::Directory(listed));
         bench.work();
         let worker = bench.worker();
         worker.flush();
-        device::take_identity(&worker.store, &worker.directories()).unwrap();
+        device::take_identity(
+            &worker.books.store,
+            &worker.books.listing.directories.clone(),
+        )
+        .unwrap();
         bench.restart();
         assert_eq!(overheard(&mut bench, "at once"), 0);
         bench.settle_keys();
@@ -223,7 +237,7 @@ fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&m
             let case = format!("{first} {length} {crashes} {outcome:?}");
             assert!(is_made || outcome.is_err(), "{case}");
             assert_eq!(bench.yields_to(&kept, &lock("Bo", 1)), !is_made, "{case}");
-            for login in bench.worker().logins() {
+            for login in bench.worker().books.logins() {
                 assert!(
                     bench.yields_to(&now, &lock(&login.name, login.verifier[0])),
                     "{case}"
@@ -245,7 +259,7 @@ fn with_each_failure(change: fn(&mut Bench) -> Result<(), Error>, is_made: fn(&m
 fn a_removal_that_fails_anywhere_is_either_not_made_or_finished() {
     with_each_failure(
         |it| it.remove_deputy("Bo"),
-        |it| it.worker().logins().len() == 1,
+        |it| it.worker().books.logins().len() == 1,
     );
 }
 
@@ -253,6 +267,6 @@ fn a_removal_that_fails_anywhere_is_either_not_made_or_finished() {
 fn a_change_of_passphrase_that_fails_anywhere_leaves_her_one_that_works() {
     with_each_failure(
         |it| it.choose_passphrase("Bo", 2),
-        |it| it.worker().logins()[0].verifier == [2],
+        |it| it.worker().books.logins()[0].verifier == [2],
     );
 }

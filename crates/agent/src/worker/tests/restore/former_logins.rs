@@ -55,7 +55,7 @@ fn her_scheduled_and_queued_alerts_wait_to_be_renewed() {
         let all = ["colleague's", "queued", "scheduled"];
         assert_eq!(bench.shown_after_some_rounds(), all);
         assert_eq!(bench.warning(Concern::Held), None);
-        crate::worker::clock::SKIPPED_MS.set(0);
+        crate::books::clock::SKIPPED_MS.set(0);
     }
 }
 
@@ -103,6 +103,6 @@ fn an_alert_that_the_owner_has_edited_stays_free_when_a_colleague_edits_it() {
         }
         bench.skip_to(id);
         assert_eq!(bench.shown_after_some_rounds(), ["mended"]);
-        crate::worker::clock::SKIPPED_MS.set(0);
+        crate::books::clock::SKIPPED_MS.set(0);
     }
 }

@@ -13,18 +13,18 @@ fn no_posted_reply_is_taken_until_relays_have_said_whether_the_disk_went_back() 
     let posted = [MemberCode::Reply(reply.parse().unwrap())];
     let path = bench.dir.path().join("agent.db");
     let snapshot = std::fs::read(&path).unwrap();
-    let stamps = bench.worker().store.begin_stamps().unwrap();
+    let stamps = bench.worker().books.store.begin_stamps().unwrap();
     stamps.handle_all_heard();
     bench.worker().take_posted(&posted).unwrap();
     assert_eq!(bench.status().enrolled, 1);
     bench.worker().cut_off(vec!["ana".into()], None).unwrap();
-    bench.worker().store.mark().unwrap();
+    bench.worker().books.store.mark().unwrap();
     let stamp = stamps.seal();
 
     bench.worker = None;
     std::fs::write(&path, snapshot).unwrap();
     bench.restart();
-    let stamps = bench.worker().store.begin_stamps().unwrap();
+    let stamps = bench.worker().books.store.begin_stamps().unwrap();
     assert!(bench.worker().take_posted(&posted).is_err());
     stamps.handle_stamp(&stamp);
     stamps.handle_all_heard();
@@ -38,22 +38,23 @@ fn no_posted_reply_is_taken_until_relays_have_said_whether_the_disk_went_back() 
 fn a_review_accounts_for_marks_that_are_ahead_if_relays_tell_of_them_before_it_ends() {
     let mut bench = Bench::new(1);
     let backup = bench.backup().unwrap();
-    bench.worker().store.mark_days_ahead();
-    let stamps = bench.worker().store.begin_stamps().unwrap();
+    bench.worker().books.store.mark_days_ahead();
+    let stamps = bench.worker().books.store.begin_stamps().unwrap();
     let earlier = stamps.seal();
-    (0..100).for_each(|_| bench.worker().store.mark().unwrap());
+    (0..100).for_each(|_| bench.worker().books.store.mark().unwrap());
     let later = stamps.seal();
 
     restore(&mut bench, &backup, None);
-    let stamps = bench.worker().store.begin_stamps().unwrap();
+    let stamps = bench.worker().books.store.begin_stamps().unwrap();
     bench.worker().confirm(Decisions::default()).unwrap();
     // However crowded this machine is.
-    *bench.worker().health.review_ends.as_mut().unwrap() += std::time::Duration::from_secs(3600);
+    *bench.worker().hearing.ends.as_mut().unwrap() += std::time::Duration::from_secs(3600);
     stamps.handle_stamp(&earlier);
     stamps.handle_all_heard();
     bench.work();
-    assert!(!bench.worker().is_ending_review() && !bench.status().needs_review);
-    bench.worker().end_review();
+    let worker = bench.worker();
+    assert!(!worker.hearing.is_ending_review(&worker.books) && !bench.status().needs_review);
+    bench.worker().hearing.ends = None;
     bench.sent(to_all("hall"));
     bench.drain();
     assert_eq!(bench.phones_with("hall"), 1);

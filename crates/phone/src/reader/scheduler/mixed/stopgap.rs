@@ -1,6 +1,7 @@
 //! Reading light pages whole while too few replicas can answer a subscription.
 //!
 //! That trusts nobody, but takes far more data. So it stops at what the member's word covers for the day.
+//! A light reader takes encrypted answers instead, if two replicas can give them.
 
 use std::ops::Range;
 
@@ -8,13 +9,12 @@ use lantern_protocol::feed::SPAN_PAGES;
 use lantern_protocol::{CertifiedPage, Header, RelayId};
 
 use crate::chain::VerifiedPage;
-use crate::consent::Spent;
 use crate::error::Trouble;
 use crate::reader::batch::{BATCH_PAGES, Batch};
 use crate::reader::progress::Progress;
 use crate::reader::pull::{Pull, Sink};
 use crate::reader::reading::Reading;
-use crate::report::Report;
+use crate::reader::subscribed::Subscriber;
 use crate::transport::Source;
 
 /// Replicas that have just started link to each other within this time.
@@ -57,19 +57,15 @@ impl Stopgap {
             // The rest may have come behind a bad page.
             Err(_) => 0,
         };
-        if unsent_bytes > 0 {
-            record(
-                reading,
-                reading.setup.choices.consent.spent.less(unsent_bytes),
-            );
-        }
+        reading.refund(unsent_bytes);
         if let Err((source, trouble)) = outcome {
             reading.blame(source, trouble);
         }
     }
 
-    /// Each of the `holders` comes with the page that it says is still to come. The newest pages go first.
-    pub fn ask(&mut self, reading: &mut Reading, progress: &Progress, holders: &[(RelayId, u64)]) {
+    /// The newest pages go first.
+    pub fn ask(&mut self, reading: &mut Reading, progress: &Progress, subscriber: &mut Subscriber) {
+        let holders = subscriber.lone_holders(reading);
         if holders.is_empty() || !progress.is_placed() || progress.is_contradicted() {
             self.since_ms = None;
             if self.is_idle() {
@@ -86,7 +82,9 @@ impl Stopgap {
         if reading.clock.has_come(since_ms + GRACE_MS)
             && self.is_idle()
             && let Some(&(relay, end)) = holders.iter().filter(is_rested).max_by_key(|it| it.1)
-            && let Some(pages) = newest_gap(progress, end).and_then(|it| pay_for(reading, it))
+            && let Some(gap) = newest_gap(progress, end)
+            && !subscriber.fall_back(reading)
+            && let Some(pages) = pay_for(reading, gap)
         {
             self.owed_bytes = (pages.end - pages.start) * widest_bytes(reading);
             self.pull.ask_of(reading, Source::Relay(relay), pages);
@@ -102,16 +100,13 @@ fn newest_gap(progress: &Progress, end: u64) -> Option<Range<u64>> {
 
 /// As many of the last of these pages as one request takes, and the day's data allows.
 fn pay_for(reading: &mut Reading, gap: Range<u64>) -> Option<Range<u64>> {
-    let (now_ms, in_force) = (reading.federation_ms(), reading.in_force());
     let page_bytes = widest_bytes(reading);
-    let spare_bytes = reading.setup.choices.consent.spare_bytes(in_force, now_ms);
     let most = (RUN_BYTES / page_bytes).clamp(SPAN_PAGES, BATCH_PAGES);
     let count = (gap.end - gap.start)
         .min(most)
-        .min(spare_bytes / page_bytes);
+        .min(reading.spare_bytes() / page_bytes);
     (count > 0).then(|| {
-        let spent = reading.setup.choices.consent.spent;
-        record(reading, spent.and(count * page_bytes, now_ms));
+        reading.spend(count * page_bytes);
         gap.end - count..gap.end
     })
 }
@@ -119,11 +114,6 @@ fn pay_for(reading: &mut Reading, gap: Range<u64>) -> Option<Range<u64>> {
 fn widest_bytes(reading: &Reading) -> u64 {
     let widest = reading.directories.most_channels();
     CertifiedPage::wire_bytes(&reading.in_force().settings, widest) as u64
-}
-
-fn record(reading: &mut Reading, spent: Spent) {
-    reading.setup.choices.consent.spent = spent;
-    reading.report(Report::Spent(spent));
 }
 
 impl Sink for Agreed<'_> {

@@ -12,6 +12,7 @@ use lantern_subscription::{Sealed, SignedKey, Terms};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::network::Watchers;
 use super::town::{DROPPED, Town};
 use crate::check::testbed::Opener;
 
@@ -63,15 +64,7 @@ struct Seen {
 impl Colluders {
     pub fn new(town: Town, setting: Setting, attack: Attack) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(KEYS_SEED);
-        let signed = |relay| {
-            town.relays
-                .said
-                .iter()
-                .find_map(|(from, _, frame)| match frame {
-                    ToFront::Here { key, .. } if *from == relay => Some(*key),
-                    _ => None,
-                })
-        };
+        let signed = |relay| town.keys_told().find(|it| usize::from(it.relay.0) == relay);
         let keys = (0..REPLICAS)
             .map(|it| (Opener::new(rng), signed(it).expect("each has told its key")))
             .collect();
@@ -85,49 +78,6 @@ impl Colluders {
             notes: Vec::new(),
             attacks: 0,
         }
-    }
-
-    pub fn note(&mut self, what: String) {
-        self.notes
-            .push(format!("{}: {what}", self.town.relays.unix_ms()));
-    }
-
-    pub fn request(&mut self, phone: Phone, request: Request) {
-        match &request {
-            Request::Subscribe {
-                sharing,
-                terms,
-                own,
-                partners,
-            } => {
-                let shares = [&[(RelayId(phone.0 as u16), own.clone())], &partners[..]].concat();
-                if self.replicas.is_empty() {
-                    let count = 3 + usize::from(self.setting == Setting::Four);
-                    self.replicas
-                        .extend(shares[..count].iter().map(|(id, _)| usize::from(id.0)));
-                }
-                self.sharings.insert(
-                    (phone, *sharing),
-                    Seen {
-                        terms: *terms,
-                        opened: BTreeMap::new(),
-                        unopened: Vec::new(),
-                        accused: 0,
-                    },
-                );
-                shares
-                    .into_iter()
-                    .for_each(|it| self.take_share((phone, *sharing), it));
-            }
-            Request::Replace {
-                sharing,
-                new,
-                sealed,
-                ..
-            } => self.take_share((phone, *sharing), (*new, sealed.clone())),
-            other => self.note(format!("{other:?}")),
-        }
-        self.town.relays.send(phone, request);
     }
 
     fn take_share(&mut self, sharing: (Phone, SharingNumber), (relay, sealed): (RelayId, Sealed)) {
@@ -148,30 +98,6 @@ impl Colluders {
         } else {
             seen.unopened.push((relay, sealed));
         }
-    }
-
-    pub fn replies(&mut self, phone: Phone) -> Vec<Reply> {
-        let mut replies = self.town.relays.receive(phone);
-        if self.replicas.contains(&phone.0) && self.town.pages.len() > 1 {
-            for reply in &mut replies {
-                match reply {
-                    Reply::Run(run) => run.answers.iter_mut().for_each(|it| self.alter(it)),
-                    Reply::Next { answer, .. } => self.alter(answer),
-                    _ => {}
-                }
-            }
-            if self.attack == Attack::Steer {
-                self.accuse(phone, &mut replies);
-            }
-        }
-        for reply in &replies {
-            self.note(format!(
-                "relay {} sends {} bytes",
-                phone.0,
-                reply.encode().len()
-            ));
-        }
-        replies
     }
 
     fn accuse(&mut self, phone: Phone, replies: &mut Vec<Reply>) {
@@ -305,6 +231,79 @@ impl Colluders {
             answers == again
         ));
         Ok(())
+    }
+}
+
+impl Watchers for Colluders {
+    fn town(&mut self) -> &mut Town {
+        &mut self.town
+    }
+
+    fn note(&mut self, what: String) {
+        self.notes
+            .push(format!("{}: {what}", self.town.relays.unix_ms()));
+    }
+
+    fn request(&mut self, phone: Phone, request: Request) {
+        match &request {
+            Request::Subscribe {
+                sharing,
+                terms,
+                own,
+                partners,
+            } => {
+                let shares = [&[(RelayId(phone.0 as u16), own.clone())], &partners[..]].concat();
+                if self.replicas.is_empty() {
+                    let count = 3 + usize::from(self.setting == Setting::Four);
+                    self.replicas
+                        .extend(shares[..count].iter().map(|(id, _)| usize::from(id.0)));
+                }
+                self.sharings.insert(
+                    (phone, *sharing),
+                    Seen {
+                        terms: *terms,
+                        opened: BTreeMap::new(),
+                        unopened: Vec::new(),
+                        accused: 0,
+                    },
+                );
+                shares
+                    .into_iter()
+                    .for_each(|it| self.take_share((phone, *sharing), it));
+            }
+            Request::Replace {
+                sharing,
+                new,
+                sealed,
+                ..
+            } => self.take_share((phone, *sharing), (*new, sealed.clone())),
+            other => self.note(format!("{other:?}")),
+        }
+        self.town.relays.send(phone, request);
+    }
+
+    fn replies(&mut self, phone: Phone) -> Vec<Reply> {
+        let mut replies = self.town.relays.receive(phone);
+        if self.replicas.contains(&phone.0) && self.town.pages.len() > 1 {
+            for reply in &mut replies {
+                match reply {
+                    Reply::Run(run) => run.answers.iter_mut().for_each(|it| self.alter(it)),
+                    Reply::Next { answer, .. } => self.alter(answer),
+                    _ => {}
+                }
+            }
+            if self.attack == Attack::Steer {
+                self.accuse(phone, &mut replies);
+            }
+        }
+        for reply in &replies {
+            self.note(format!(
+                "relay {} sends {} bytes",
+                phone.0,
+                reply.encode().len()
+            ));
+        }
+        replies
     }
 }
 

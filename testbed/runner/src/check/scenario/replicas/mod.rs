@@ -4,6 +4,7 @@
 //! same coins, so all that the colluders note must be equal line for line, and no noise can hide a leak.
 
 mod colluders;
+pub mod everyone;
 mod network;
 mod town;
 
@@ -108,11 +109,14 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "open bug: lying-fronts-hold-back-alert")]
     fn a_phone_gets_her_alerts_although_three_replicas_alter_answers() {
-        if let Err(error) = run(12, Setting::Three) {
-            assert!(error.to_string().contains("the phone showed"), "{error}");
-            panic!("open bug: lying-fronts-hold-back-alert: {error}");
+        for seed in [2, 5, 12] {
+            run(seed, Setting::Three).unwrap();
         }
+    }
+
+    #[test]
+    fn she_gets_them_from_the_two_honest_fronts_that_four_leave() {
+        run(20_270_110, Setting::Four).unwrap();
     }
 }

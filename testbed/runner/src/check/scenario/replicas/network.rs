@@ -4,17 +4,32 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use lantern_fronts::Phone;
 use lantern_phone::{Connection, Network, Piece, Request, Trouble};
 use lantern_protocol::RelayEntry;
+use lantern_subscription::frames;
 use lantern_subscription::wire::{self, Frame};
 
-use super::colluders::Colluders;
+use super::town::Town;
 
-pub struct Wire(pub Rc<RefCell<Colluders>>);
+/// Replicas that collude.
+pub trait Watchers {
+    fn town(&mut self) -> &mut Town;
+    fn note(&mut self, what: String);
+    fn request(&mut self, phone: Phone, request: frames::Request);
+    fn replies(&mut self, phone: Phone) -> Vec<frames::Reply>;
+
+    /// The body for that path, unless they withhold it.
+    fn get(&mut self, _path: &str) -> Option<Bytes> {
+        None
+    }
+}
+
+pub struct Wire(pub Rc<RefCell<dyn Watchers>>);
 
 struct Line {
-    colluders: Rc<RefCell<Colluders>>,
+    colluders: Rc<RefCell<dyn Watchers>>,
     phone: Phone,
     pieces: VecDeque<Piece>,
     signs: u64,
@@ -26,7 +41,7 @@ impl Network for Wire {
         colluders.note(format!("she dials relay {relay}"));
         Box::new(Line {
             colluders: self.0.clone(),
-            phone: colluders.town.relays.connect(relay.0.into(), 0),
+            phone: colluders.town().relays.connect(relay.0.into(), 0),
             pieces: VecDeque::new(),
             signs: 0,
         })
@@ -56,8 +71,12 @@ impl Connection for Line {
             }
             other => {
                 colluders.note(format!("she sends relay {} {other:?}", self.phone.0));
-                self.pieces
-                    .extend([Piece::Refused(Trouble::Withheld), Piece::End]);
+                let body = match other {
+                    Request::Get(path) => colluders.get(path),
+                    _ => None,
+                };
+                let piece = body.map_or(Piece::Refused(Trouble::Withheld), Piece::Bytes);
+                self.pieces.extend([piece, Piece::End]);
             }
         }
     }
@@ -79,6 +98,6 @@ impl Drop for Line {
     fn drop(&mut self) {
         let mut colluders = self.colluders.borrow_mut();
         colluders.note(format!("she hangs up on relay {}", self.phone.0));
-        colluders.town.relays.fronts[self.phone.0].handle_hang_up(self.phone.1);
+        colluders.town().relays.fronts[self.phone.0].handle_hang_up(self.phone.1);
     }
 }

@@ -13,6 +13,8 @@ use lantern_protocol::{
     Places, RelayId, Settings, SignedDirectory,
 };
 use lantern_serve::Source;
+use lantern_subscription::SignedKey;
+use lantern_subscription::partner_frames::ToFront;
 use lantern_workload::Id;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -23,11 +25,11 @@ use crate::members::{Population, device};
 /// The organizer whose columns the colluders' leader leaves out.
 pub const DROPPED: usize = 0;
 /// The colluders' own. The victim follows her too, in her second slot.
-const THEIRS: usize = 3;
+pub const THEIRS: usize = 3;
 /// Enough in all that a share's bits never select just one by luck.
 const CHANNELS: [u16; 4] = [16; 4];
 const THEIR_MEMBER: Id = 1_000;
-const ALERTS_PAGE: usize = 2;
+pub const ALERTS_PAGE: usize = 2;
 
 /// What the colluders must not learn.
 #[derive(Clone, Copy)]
@@ -62,7 +64,9 @@ impl Town {
             Vec::from_iter((0..REPLICAS).map(|it| (format!("r{it}:1"), format!("r{it}:2"))));
         let local = founding::local(settings, &addresses, &CHANNELS, &mut rng)?;
         let directory = local.directory.clone();
-        let relays = Simulation::new(Arc::new(Archive::of(local)), 1_000);
+        let mut archive = Archive::of(local);
+        archive.signs = true;
+        let relays = Simulation::new(Arc::new(archive), 1_000);
         let population = Population::new(seed, relays.unix_ms());
         Ok(Self {
             relays,
@@ -79,7 +83,25 @@ impl Town {
     }
 
     pub fn victim(&self) -> Member {
-        self.member(self.victim_id(), [self.life.organizer, THEIRS])
+        self.member(self.victim_id(self.life), [self.life.organizer, THEIRS])
+    }
+
+    /// Where that organizer writes to a victim who has that life.
+    pub fn channel(&self, life: Life, organizer: usize) -> Result<u16> {
+        let layout = self.directory.layout.as_ref().context("no layout")?;
+        let key = self.channel_key(self.victim_id(life), organizer);
+        (layout.channel(OrganizerId(organizer as u32), key)).context("no channel")
+    }
+
+    /// Each sealing key that a replica has told a front, as often as it has.
+    pub fn keys_told(&self) -> impl Iterator<Item = SignedKey> {
+        self.relays
+            .said
+            .iter()
+            .filter_map(|(.., frame)| match frame {
+                ToFront::Here { key, .. } => Some(*key),
+                _ => None,
+            })
     }
 
     pub fn publish(&mut self) -> Result<()> {
@@ -103,13 +125,9 @@ impl Town {
             writer.push(
                 &alert,
                 Priority::Express,
-                [(0, &self.pair(self.victim_id(), sender))],
+                [(0, &self.pair(self.victim_id(self.life), sender))],
             );
-            let channel = layout.channel(
-                OrganizerId(sender as u32),
-                self.channel_key(self.victim_id(), sender),
-            );
-            let place = usize::from(channel.context("no channel")?) * width;
+            let place = usize::from(self.channel(self.life, sender)?) * width;
             body[place..][..width]
                 .copy_from_slice(&writer.write_page(1, 0, now_ms, rng).0.concat());
         }
@@ -155,10 +173,10 @@ impl Town {
         Ok(found)
     }
 
-    fn victim_id(&self) -> Id {
+    fn victim_id(&self, life: Life) -> Id {
         let Life {
             member, organizer, ..
-        } = self.life;
+        } = life;
         (0..THEIR_MEMBER)
             .find(|id| self.channel_key(*id, organizer).among(CHANNELS[organizer]) == member)
             .expect("every channel has members")

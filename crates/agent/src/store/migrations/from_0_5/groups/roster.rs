@@ -4,34 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rusqlite::Transaction;
 use rusqlite_migration::HookError;
-use serde::Deserialize;
 
 use super::{ByName, People};
-use crate::roster::headings::is_for_ids;
-use crate::roster::names::{name_key, value_key};
-use crate::store::migrations::rows::{PEOPLE, rewrite};
+use crate::names::headings::is_for_ids;
+use crate::names::{name_key, value_key};
+use crate::store::migrations::frozen::{Heading, IMPORT, Meaning, PEOPLE, PRESENT, ROLES};
+use crate::store::migrations::rows::rewrite;
 use crate::store::vault::Vault;
 
-const PRESENT: u8 = 1;
-const IMPORT: i64 = 11;
-const ROLES: i64 = 40;
-
 type Person = (String, String, BTreeMap<String, String>, BTreeSet<String>);
-
-#[derive(Deserialize)]
-struct Heading {
-    key: String,
-    meaning: Meaning,
-    is_field: bool,
-}
-
-#[derive(Deserialize)]
-enum Meaning {
-    Id,
-    Name,
-    NamePart,
-    Groups(BTreeSet<String>),
-}
 
 /// Groups and fields are by key.
 #[derive(Default)]

@@ -1,0 +1,202 @@
+//! A desk's marked alerts, and the copies that a following agent sends.
+
+use lantern_notification::{Credit, Languages, Passing};
+use lantern_protocol::OrganizerId;
+
+use super::steps::{correction, keyed, later, same};
+use super::*;
+use crate::{AlertId, MAX_TEXT_BYTES, Person, Texts, Variant};
+
+const MEMBERS: usize = 12;
+const FOLLOWERS: [&str; 3] = ["north", "south", "east"];
+
+/// Member 0 reads Spanish, and so does the entry for one of the followers.
+fn desk() -> Bench {
+    let mut bench = Bench::new(MEMBERS);
+    for id in FOLLOWERS {
+        bench.put(id, id, &[]);
+        let invitation: Invitation = bench.invite(id, false).parse().unwrap();
+        let key = MemberKey::generate(&mut bench.rng);
+        let device = bench.worker().books.listing.device.verifying_key();
+        let answered = (invitation.as_follower()).accept(&key, &device, &mut bench.rng);
+        let (pair, reply) = answered.unwrap();
+        bench.phones.insert(id.into(), Phone::new(key, pair));
+        bench.accept(&reply.to_string());
+    }
+    let in_spanish = |id: &str| Person {
+        fields: [("language".into(), "es".into())].into(),
+        ..Person::with_id(id.into())
+    };
+    let people = ["0", "north"].map(|id| same(in_spanish(id)));
+    bench.worker().upsert(people.into()).unwrap();
+    bench.drain();
+    bench
+}
+
+fn spanish(text: &str) -> Vec<Variant> {
+    vec![Variant {
+        values: vec!["es".into()],
+        text: text.into(),
+    }]
+}
+
+fn marked(text: &str, in_spanish: &str) -> Draft {
+    Draft {
+        pass_on: true,
+        texts: Some(Texts {
+            field: "language".into(),
+            variants: spanish(in_spanish),
+        }),
+        ..to_all(text)
+    }
+}
+
+fn last(bench: &Bench, id: &str) -> (String, Passing) {
+    let content = bench.phones[id].inbox.last().unwrap();
+    (content.text.clone(), content.passing.clone())
+}
+
+fn refusal(bench: &mut Bench, draft: Draft) -> String {
+    match bench.send(draft) {
+        Err(Error::Invalid(reason)) => reason,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn followers_get_every_language_of_a_marked_alert_and_members_their_own() {
+    let mut bench = desk();
+    let draft = marked("Flood", "Inundación");
+    let preview = bench.preview(draft.clone()).unwrap();
+    let readers = Vec::from_iter(preview.texts.iter().map(|it| it.recipients));
+    assert_eq!((preview.followers, preview.followers_reached), (3, 3));
+    assert_eq!((preview.pass_on, &readers[..]), (true, &[1, 14][..]));
+    let id = bench.sent(draft);
+    bench.restart();
+    bench.drain();
+    let languages = Passing::Marked(Languages {
+        field: "language".into(),
+        variants: spanish("Inundación"),
+    });
+    for id in FOLLOWERS {
+        assert_eq!(last(&bench, id), ("Flood".into(), languages.clone()));
+    }
+    assert_eq!(last(&bench, "0"), ("Inundación".into(), Passing::Own));
+    assert_eq!(last(&bench, "1"), ("Flood".into(), Passing::Own));
+    let status = bench.alert(id);
+    assert_eq!((status.pass_on, status.readers), (true, readers));
+}
+
+#[test]
+fn a_desk_needs_no_column_of_languages_to_write_in_several() {
+    let (mut bench, mut draft) = (desk(), marked("Flood", "Inundación"));
+    draft
+        .texts
+        .iter_mut()
+        .for_each(|it| it.field = "Idioma".into());
+    assert_eq!(bench.preview(draft.clone()).unwrap().texts[0].recipients, 0);
+    bench.sent(draft);
+    bench.drain();
+    assert_eq!(last(&bench, "0"), ("Flood".into(), Passing::Own));
+    assert!(matches!(last(&bench, "east").1, Passing::Marked(it) if it.variants.len() == 1));
+}
+
+#[test]
+fn followers_get_a_language_by_its_old_name_too_when_the_desk_has_renamed_it() {
+    let mut bench = desk();
+    let scheduled = bench.sent(later(marked("Fire", "Incendio"), 3_600_000));
+    let her = crate::Change::Put(Person {
+        fields: [("language".into(), "Spanish".into())].into(),
+        ..Person::with_id("0".into())
+    });
+    let answer = serde_json::json!({"field": "language", "value": "es", "renamed_to": "Spanish"});
+    bench.import(vec![her], vec![answer].into()).unwrap();
+    bench.sent(marked("Flood", "Inundación"));
+    bench.drain();
+    bench.drain_after(scheduled);
+    assert_eq!(bench.texts("0"), ["Inundación", "Incendio"]);
+    assert_eq!(bench.texts("east"), ["Flood", "Fire"]);
+    for it in &bench.phones["east"].inbox {
+        let Passing::Marked(languages) = &it.passing else {
+            panic!("{} is not marked", it.text);
+        };
+        assert_eq!(languages.variants[0].values, ["Spanish", "es"]);
+    }
+}
+
+#[test]
+fn an_alert_that_is_not_marked_is_a_private_note_even_to_followers() {
+    let mut bench = desk();
+    let preview = bench.preview(to("north", "Call me")).unwrap();
+    assert_eq!(
+        (
+            preview.pass_on,
+            preview.followers,
+            preview.followers_reached
+        ),
+        (false, 3, 1)
+    );
+    bench.sent(to_all("Meeting"));
+    bench.drain();
+    assert_eq!(last(&bench, "north"), ("Meeting".into(), Passing::Own));
+}
+
+#[test]
+fn a_correction_of_a_marked_alert_is_marked_and_none_may_be_merged() {
+    let mut bench = desk();
+    let first = bench.sent(marked("Flood", "Inundación"));
+    bench.drain();
+    let merged = |draft| Draft {
+        merge: true,
+        ..draft
+    };
+    for draft in [marked("{{id}}", "{{id}}"), correction(first, "{{id}}")] {
+        assert!(refusal(&mut bench, merged(draft)).contains("cannot have merged fields"));
+    }
+    bench.sent(correction(first, "All clear"));
+    bench.drain();
+    let expected = ("All clear".into(), Passing::Marked(Languages::default()));
+    assert_eq!(last(&bench, "south"), expected);
+}
+
+#[test]
+fn a_scheduled_alert_is_marked_for_those_who_follow_when_it_starts() {
+    let mut bench = desk();
+    let id = bench.sent(later(marked("Flood", "Inundación"), 60_000));
+    bench.enrol("south", "a phone");
+    bench.drain_after(id);
+    assert_eq!(last(&bench, "a phone"), ("Flood".into(), Passing::Own));
+    assert!(matches!(last(&bench, "east").1, Passing::Marked(_)));
+}
+
+#[test]
+fn languages_that_fit_only_one_by_one_are_refused_and_so_is_a_key_that_was_used_unmarked() {
+    let (mut bench, half) = (desk(), "x".repeat(MAX_TEXT_BYTES / 2));
+    assert!(refusal(&mut bench, marked(&half, &half)).contains("all its languages"));
+    let draft = keyed("flood", to_all("Flood"));
+    bench.sent(draft.clone());
+    let pass_on = true;
+    let again = bench.send(Draft { pass_on, ..draft });
+    assert!(matches!(again, Err(Error::KeyReused)));
+}
+
+#[test]
+fn a_copy_says_whose_it_is_is_never_marked_and_her_own_correction_of_it_is_hers() {
+    let mut bench = desk();
+    let credit = Credit::of(OrganizerId(7), AlertId(99)).unwrap();
+    let copy = |pass_on| Draft {
+        passes_on: Some(credit),
+        pass_on,
+        ..marked("Flood", "Inundación")
+    };
+    assert!(refusal(&mut bench, copy(true)).contains("never passed on again"));
+    let id = bench.sent(copy(false));
+    bench.drain();
+    for (id, text) in [("0", "Inundación"), ("1", "Flood"), ("south", "Flood")] {
+        assert_eq!(last(&bench, id), (text.into(), Passing::PassedOn(credit)));
+    }
+    bench.sent(correction(id, "Not our street"));
+    bench.drain();
+    assert_eq!(last(&bench, "1"), ("Not our street".into(), Passing::Own));
+    assert!(serde_json::from_str::<Draft>(r#"{"passes_on": {"writer": 7, "serial": 1}}"#).is_err());
+}

@@ -1,0 +1,72 @@
+// What in an alert's text can be tapped, and where it leads.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { partsOf } from "../web/links.js";
+
+/** @param {[string, ...string[]][]} cases a text, and all that it leads to */
+function check(cases) {
+  for (const [text, ...hrefs] of cases) {
+    const parts = partsOf(text);
+    assert.deepEqual([text, ...parts.flatMap((it) => it.href ?? [])], [text, ...hrefs]);
+    assert.equal(parts.map((it) => it.text).join(""), text);
+  }
+}
+
+test("a telephone number is dialled as it is written, without its neighbours", () =>
+  check([
+    ["Call (212) 555-0142.", "tel:2125550142"],
+    ["Call 212.555.0142, or 555-0143", "tel:2125550142", "tel:5550143"],
+    ["Tel:1-800-555-0142 24 hours a day", "tel:18005550142"],
+    ["212-555-0142 212-555-0143", "tel:2125550142", "tel:2125550143"],
+    ["(+1 212 555 0142)", "tel:+12125550142"],
+    ["Ring +44 (0)20 7946 0018 24 hours a day", "tel:+442079460018"],
+    ["Ring 020 7946 0018 or 07700 900123", "tel:02079460018", "tel:07700900123"],
+    ["Ring (020 7946 0018)", "tel:02079460018"],
+    ["Ring (020) 7946 0018", "tel:02079460018"],
+    ["Llame al 612 345 678 o al +52 55 5555 0142.", "tel:612345678", "tel:+525555550142"],
+    ["01 99 00 12 34", "tel:0199001234"],
+    ["Call 311, o llame al 911", "tel:311", "tel:911"],
+    ["اتصل على 212-555-0142", "tel:2125550142"],
+  ]));
+
+test("a short last group is left out if it gives the hours, and is never guessed at", () =>
+  check([
+    ["Llame al +34 600 123 456 24 horas", "tel:+34600123456"],
+    ["Llame al 600 12 34 56 24h", "tel:600123456"],
+    [
+      "Ring 07700 900123 7 days a week, or +44 7700 900124 9am to 5pm",
+      "tel:07700900123",
+      "tel:+447700900124",
+    ],
+    ["+34 600 12 34 56 días laborables", "tel:+34600123456"],
+    ["+49 30 2270 12"],
+    ["Llame al 600 123 456 2 veces"],
+  ]));
+
+test("dates, amounts and codes are not numbers to dial", () =>
+  check([
+    ["On 2030-04-30 18:00, 04-30-2030 1800 or 01.02.2030 at 10.30-12.30"],
+    ["$2125550142, 1,200,000, 120.000.000 or 120 000 000"],
+    ["Flat 311, 10001-1234, 2026-2027, rooms 101-1100"],
+    ["Case LT-2125550142, A2125550142 or 212555014233445566"],
+    ["4111 1111 1111 1111"],
+    ["Dial *21*2125550142# now"],
+  ]));
+
+test("a web address leads where it says, without the sentence's punctuation", () =>
+  check([
+    ["See https://example.org/a?b=1#c.", "https://example.org/a?b=1#c"],
+    ["(www.example.org), HTTP://Example.org!", "https://www.example.org/", "http://example.org/"],
+    ["(https://example.org/Rent_(law))", "https://example.org/Rent_(law)"],
+    ["example.org/2125550142", "https://example.org/2125550142"],
+    ["https://ex\u0430mple.org", "https://xn--exmple-4nf.org/"],
+    ["https://example.org/\u202egpj.exe", "https://example.org/"],
+  ]));
+
+test("other schemes and disguised addresses stay text", () =>
+  check([
+    ["javascript:alert(1) data:text/html,x file:///etc/passwd intent://x.example/#Intent sms:1 tel:*21#"],
+    ["https://bank.example@thief.example/ www.bank.example:x@thief.example"],
+    ["ana@www.example.org, a.m./p.m., and/or, https://, www., http://[/"],
+  ]));

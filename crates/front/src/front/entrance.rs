@@ -1,0 +1,519 @@
+//! The one queue in which newcomers wait, and how fast it moves.
+//!
+//! Taking a phone in costs as much as many of her pages, and most of that is the kernel's and the network's work,
+//! which no priority can put last. So she must wait before she sends anything: for her handshake if she has said
+//! that she comes to subscribe, and otherwise for keys, without which she cannot share.
+//!
+//! Only a *window* of newcomers is on its way in, so a relay or a network that slows down gets fewer at once. It widens
+//! with each who is soon served, and narrows when relays are slow. That needs no figure for the machine.
+//! A few networks can fill it, but they cannot keep others out of it, and their queue is no crowd.
+//! See journal/crowds-at-the-door.md.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use lantern_feed::Network;
+use lantern_protocol::RelayId;
+use lantern_subscription::crowding::{Crowded, MOST_CROWDED_MS, Notice};
+use lantern_subscription::partner_frames::{ShareId, ToPartner};
+
+use super::turns::Turns;
+use super::{Following, Front, Output, PhoneId, Sent};
+use crate::{Replica, limits};
+
+/// Partners dial a front that has just started within this time.
+const KEYS_WAIT_MS: u64 = 1000;
+/// The window while nobody waits, or one for every so many subscriptions, which show what the relay can do.
+const USUAL_WINDOW: usize = 32;
+const SUBSCRIPTIONS_A_PLACE: usize = 64;
+/// So that no lie can shut it.
+const LEAST_WINDOW: usize = 4;
+/// Most who ask for keys want only the newest page's number, so those have so many places for each of a caller's.
+const ASKERS_A_PLACE: usize = 8;
+/// One who is served this soon after she was let in makes room for two.
+const SOON_MS: u64 = 2000;
+/// One who takes longer has a slow network, or has gone elsewhere.
+const ENTERING_MS: u64 = 4000;
+/// One who has sent nothing for this long wanted only the keys.
+const ASKS_WITHIN_MS: u64 = 1000;
+/// A replica is slow if it keeps a few newcomers waiting for this long.
+const SLOW_MS: u64 = 800;
+const FEW: usize = 4;
+/// It takes this many to keep another network waiting, or to be a crowd.
+const MANY_NETWORKS: usize = 16;
+/// A partner speaks twice a second. If most take longer, the relay's own network is full.
+const HELD_UP_MS: u64 = 900;
+
+/// For this long after it was slow with a queue, the window is near all that it can take, and widens a quarter as fast.
+const WARY_MS: u64 = 5000;
+
+/// A relay is crowded once phones have queued for this long, and says so this often.
+const SAY_EVERY_MS: u64 = 500;
+/// The same for so long after it has turned one away.
+const TURNS_AWAY_MS: u64 = 1000;
+/// A word lasts for about half of the queue's time, and a millisecond for each who was turned away, but at least this long.
+const LEAST_CROWDED_MS: u64 = 5000;
+
+/// A connection that waits for its handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallerId(u64);
+
+pub(super) struct Entrance {
+    /// These two have places of their own, so that a phone which is served never waits behind a crowd.
+    callers: Queue<CallerId>,
+    askers: Queue<PhoneId>,
+    callers_begun: u64,
+    window: usize,
+    entering: BTreeMap<Entrant, Entry>,
+    /// Those that have not widened the window yet, in askers' places.
+    soon_served: usize,
+    /// By its own doing or its network's, or by that of more partners than could lie.
+    is_slow: bool,
+    wary_until_ms: u64,
+    /// The partners that are slow while the front is not. Newcomers are kept from them.
+    pub slow_partners: BTreeSet<RelayId>,
+    /// Since when somebody has always been waiting.
+    queued_ms: Option<u64>,
+    /// When the relay last began a handshake with any phone.
+    handshake_ms: u64,
+    /// When those who were turned away will have had their millisecond each, and when the last one was.
+    turned_away_ms: Option<(u64, u64)>,
+    /// Each replica's latest, with the time at which it came.
+    words: BTreeMap<RelayId, (Crowded, u64)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Entrant {
+    Caller(CallerId),
+    Phone(PhoneId),
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    network: Network,
+    was_caller: bool,
+    let_in_ms: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// The relay has not begun her handshake.
+    Ungreeted,
+    Greeted,
+    HasKeys {
+        since_ms: u64,
+    },
+    Subscribed {
+        since_ms: u64,
+        share: ShareId,
+    },
+}
+
+/// Networks take turns, and the one who has waited longest goes first.
+struct Queue<T> {
+    turns: Turns,
+    waiting: BTreeMap<(u64, T), Network>,
+    places: BTreeMap<T, u64>,
+}
+
+impl Front {
+    /// A phone that comes to subscribe has dialled. She is to get no handshake before [`Output::LetIn`].
+    pub fn handle_caller(&mut self, network: Network, replica: &impl Replica) -> CallerId {
+        self.entrance.callers_begun += 1;
+        let (caller, was_empty) = (
+            CallerId(self.entrance.callers_begun),
+            self.entrance.callers.is_empty(),
+        );
+        self.entrance.callers.join(caller, network);
+        if was_empty {
+            self.let_callers_in(replica);
+        }
+        caller
+    }
+
+    /// Her handshake has begun.
+    pub fn handle_greeted(&mut self, caller: CallerId, replica: &impl Replica) {
+        let entering = self.entrance.entering.entry(Entrant::Caller(caller));
+        entering.and_modify(|it| (it.let_in_ms, it.stage) = (replica.now().ms, Stage::Greeted));
+    }
+
+    /// Some phone's handshake has begun, whether or not she was a caller.
+    pub fn handle_handshake(&mut self, replica: &impl Replica) {
+        self.entrance.handshake_ms = replica.now().ms;
+    }
+
+    /// She has hung up, or is now this phone, which does not wait again for its first keys.
+    pub fn handle_caller_gone(&mut self, caller: CallerId, phone: Option<PhoneId>) {
+        self.entrance.callers.leave(caller);
+        let entry = self.entrance.entering.remove(&Entrant::Caller(caller));
+        (self.entrance.entering).extend(phone.map(Entrant::Phone).zip(entry));
+        phone.inspect(|it| self.phone(*it).has_queued = true);
+    }
+
+    /// So many more callers have found no connection left.
+    pub fn handle_turned_away(&mut self, count: u64, replica: &impl Replica) {
+        let (now_ms, turned_away_ms) = (replica.now().ms, &mut self.entrance.turned_away_ms);
+        if count > 0 {
+            let ahead_ms = turned_away_ms.map_or(0, |it| it.0.saturating_sub(now_ms)) + count;
+            *turned_away_ms = Some((now_ms + ahead_ms.min(MOST_CROWDED_MS.into()), now_ms));
+        }
+    }
+
+    /// What to tell callers while a majority is crowded, and after how long to tell them again.
+    pub fn notice(&self, replica: &impl Replica) -> Option<(Notice, u64)> {
+        let (now, words) = (replica.now(), self.entrance.words.values());
+        let lasts_ms =
+            |it: &Crowded| u64::from(it.lasts_ms.min(MOST_CROWDED_MS)).max(LEAST_CROWDED_MS);
+        let mut words = Vec::from_iter(words.filter(|it| now.ms < it.1 + lasts_ms(&it.0) / 3));
+        let left_ms = |(word, at_ms): &(Crowded, u64)| lasts_ms(word) + at_ms - now.ms;
+        words.sort_by_key(|it| std::cmp::Reverse(left_ms(it)));
+        let majority = (replica.directories().at_time(now.unix_ms).settings).majority();
+        let again_ms = left_ms(words.get(majority - 1)?) * 2 / 3;
+        let words = words.into_iter().take(u8::MAX.into()).map(|it| it.0);
+        Some((Notice(words.collect()), again_ms))
+    }
+
+    pub(super) fn ask_for_keys(&mut self, phone: PhoneId, replica: &impl Replica) {
+        if std::mem::take(&mut self.phone(phone).has_queued) {
+            return self.give_keys(phone, replica);
+        }
+        let was_empty = self.entrance.askers.is_empty();
+        (self.entrance.askers).join(phone, self.phones[&phone].network);
+        if was_empty && !self.entrance.is_slow {
+            self.let_askers_in(replica);
+        }
+    }
+
+    pub(super) fn watch_entrance(&mut self, replica: &impl Replica) {
+        let (now_ms, mut slow) = (replica.now().ms, BTreeMap::<_, usize>::new());
+        self.forget_entered(replica);
+        // Each network counts once, since its callers also wait behind its own handshakes.
+        let mut ungreeted = HashSet::new();
+        for entry in self.entrance.entering.values() {
+            match entry.stage {
+                Stage::Ungreeted if now_ms >= entry.let_in_ms + SLOW_MS => {
+                    *slow.entry(self.me).or_default() +=
+                        usize::from(ungreeted.insert(entry.network))
+                }
+                Stage::Subscribed { since_ms, share } if now_ms >= since_ms + SLOW_MS => {
+                    let heard =
+                        (self.holding_up(share, replica)).filter(|it| self.hears(*it, now_ms));
+                    heard.for_each(|relay| *slow.entry(relay).or_default() += 1);
+                }
+                _ => {}
+            }
+        }
+        slow.retain(|_, newcomers| *newcomers >= FEW);
+        // By the last look at the clock, since the front itself may have been stopped.
+        let held_up =
+            (self.links.values()).filter(|it| self.watched_at_ms >= it.heard_at_ms + HELD_UP_MS);
+        let is_slow = self.overload.is_late
+            || slow.contains_key(&self.me)
+            || slow.len() > limits::spare_replicas(replica)
+            || 2 * held_up.count() >= self.links.len().max(1);
+
+        let usual = USUAL_WINDOW.max(self.subscriptions.len() / SUBSCRIPTIONS_A_PLACE);
+        let entrance = &mut self.entrance;
+        entrance.is_slow = is_slow;
+        if is_slow && entrance.waiting() > 0 {
+            entrance.wary_until_ms = now_ms + WARY_MS;
+        }
+        let for_a_place = ASKERS_A_PLACE
+            * if now_ms < entrance.wary_until_ms {
+                4
+            } else {
+                1
+            };
+        entrance.slow_partners = slow.into_keys().filter(|_| !is_slow).collect();
+        let (window, more) = (entrance.window, entrance.soon_served / for_a_place);
+        entrance.soon_served %= for_a_place;
+        entrance.window = match (is_slow, entrance.waiting()) {
+            (true, _) => LEAST_WINDOW.max(window - window.div_ceil(20)),
+            (false, 0) if window > usual => window - window.div_ceil(100),
+            (false, 0) => usual.min(window + window.div_ceil(20)),
+            (false, _) => window + more,
+        };
+        self.let_askers_in(replica);
+        self.let_callers_in(replica);
+        self.say_if_crowded(replica);
+    }
+
+    fn let_callers_in(&mut self, replica: &impl Replica) {
+        // They would only be refused.
+        if self.overload.is_full {
+            return;
+        }
+        let all = self.entrance.window;
+        let holders = self.place_holders((true, all), replica);
+        for (caller, network) in self.entrance.callers.admit(all, &holders) {
+            let entry = Entry {
+                network,
+                was_caller: true,
+                let_in_ms: replica.now().ms,
+                stage: Stage::Ungreeted,
+            };
+            self.entrance
+                .entering
+                .insert(Entrant::Caller(caller), entry);
+            self.outputs.push(Output::LetIn(caller));
+        }
+    }
+
+    /// A few always get their keys, since they may need them to leave a slow replica.
+    fn let_askers_in(&mut self, replica: &impl Replica) {
+        let admitted = if self.entrance.is_slow {
+            self.entrance.askers.take(LEAST_WINDOW)
+        } else {
+            let all = ASKERS_A_PLACE * self.entrance.window;
+            let holders = self.place_holders((false, all), replica);
+            self.entrance.askers.admit(all, &holders)
+        };
+        for (phone, _) in admitted {
+            self.give_keys(phone, replica);
+        }
+    }
+
+    /// The network in each of all these places that is taken, for callers or for askers.
+    fn place_holders(
+        &mut self,
+        (for_callers, all): (bool, usize),
+        replica: &impl Replica,
+    ) -> Vec<Network> {
+        if self.entrance.entering.len() >= all {
+            self.forget_entered(replica);
+        }
+        let taken = (self.entrance.entering.values()).filter(|it| it.was_caller == for_callers);
+        taken.map(|it| it.network).collect()
+    }
+
+    fn give_keys(&mut self, phone: PhoneId, replica: &impl Replica) {
+        let since_ms = replica.now().ms;
+        self.note_stage(phone, Stage::HasKeys { since_ms }, since_ms);
+        self.offer_keys(phone, since_ms + KEYS_WAIT_MS, replica);
+    }
+
+    pub(super) fn note_subscription(&mut self, phone: PhoneId, share: ShareId, since_ms: u64) {
+        self.note_stage(phone, Stage::Subscribed { since_ms, share }, since_ms);
+    }
+
+    fn note_stage(&mut self, phone: PhoneId, stage: Stage, now_ms: u64) {
+        let new = Entry {
+            network: self.phones[&phone].network,
+            was_caller: false,
+            let_in_ms: now_ms,
+            stage,
+        };
+        let entry = self.entrance.entering.entry(Entrant::Phone(phone));
+        entry.or_insert(new).stage = stage;
+    }
+
+    /// Takes those out of the window who are served, or who take too long.
+    fn forget_entered(&mut self, replica: &impl Replica) {
+        let (now_ms, mut entering) = (
+            replica.now().ms,
+            std::mem::take(&mut self.entrance.entering),
+        );
+        let (mut served, mut content, mut has_subscriber) = (0, 0, false);
+        entering.retain(
+            |entrant,
+             &mut Entry {
+                 was_caller,
+                 let_in_ms,
+                 stage,
+                 ..
+             }| {
+                let (is_in, count) = match (entrant, stage) {
+                    (_, Stage::Ungreeted) => return true,
+                    (_, Stage::Subscribed { share, .. }) => {
+                        has_subscriber = true;
+                        (
+                            self.holding_up(share, replica).next().is_none(),
+                            &mut served,
+                        )
+                    }
+                    (Entrant::Phone(phone), Stage::HasKeys { since_ms }) => {
+                        let is_quiet = self.phones[phone].uploading == 0;
+                        (
+                            is_quiet && now_ms >= since_ms + ASKS_WITHIN_MS,
+                            &mut content,
+                        )
+                    }
+                    _ => (false, &mut served),
+                };
+                if is_in && now_ms < let_in_ms + SOON_MS {
+                    *count += if was_caller { ASKERS_A_PLACE } else { 1 };
+                }
+                let waits_for_relays = matches!(stage, Stage::Subscribed { .. });
+                !is_in && (waits_for_relays || now_ms < let_in_ms + ENTERING_MS)
+            },
+        );
+        self.entrance.entering = entering;
+        // Where others subscribe, a quiet one's question may be stuck on its way.
+        self.entrance.soon_served += if has_subscriber { served } else { content };
+    }
+
+    /// The replicas that a new subscription waits for: to take its question, or to answer a page that is here.
+    fn holding_up(&self, share: ShareId, replica: &impl Replica) -> impl Iterator<Item = RelayId> {
+        let subscription = self.subscriptions.get(&share);
+        let unserved = subscription.and_then(|it| match it.following {
+            Following::Yes(ticket) => Some(&self.readings[&ticket]).filter(|it| !it.is_served),
+            _ => None,
+        });
+        let unserved = unserved
+            .filter(|it| (replica.pages(it.bucket)).is_some_and(|held| it.adding.next < held.end));
+        let holders = subscription.into_iter().flat_map(|it| &it.holders);
+        let is_awaited = move |relay| {
+            unserved.is_some_and(|it| it.adding.owed_by(relay) == Some(it.adding.next))
+        };
+        let owing = holders.filter(move |it| it.sent == Sent::Forwarding || is_awaited(it.relay));
+        owing.map(|it| it.relay)
+    }
+
+    fn say_if_crowded(&mut self, replica: &impl Replica) {
+        let (now, entrance) = (replica.now(), &mut self.entrance);
+        let is_kept =
+            |it: &&Entry| it.stage == Stage::Ungreeted && now.ms >= it.let_in_ms + SAY_EVERY_MS;
+        let ungreeted = (entrance.entering.values().filter(is_kept)).map(|it| it.network);
+        let ungreeted = Vec::from_iter(ungreeted);
+        let waiting = (entrance.waiting() + ungreeted.len()) as u64;
+        entrance.callers.trim();
+        entrance.askers.trim();
+        entrance.queued_ms = (waiting > 0).then(|| entrance.queued_ms.unwrap_or(now.ms));
+        (entrance.turned_away_ms).take_if(|it| now.ms >= it.0.max(it.1 + TURNS_AWAY_MS));
+        let has_passed = |since_ms| now.ms >= since_ms + SAY_EVERY_MS;
+        // A few networks can make a queue of their own, and a liar could show the word to every phone.
+        let takes_nobody =
+            self.overload.is_full || (!ungreeted.is_empty() && has_passed(entrance.handshake_ms));
+        let has_crowd = entrance.queued_ms.is_some_and(has_passed)
+            && (takes_nobody || entrance.are_many_networks_waiting(&ungreeted));
+        if (has_crowd || entrance.turned_away_ms.is_some())
+            && (entrance.words.get(&self.me)).is_none_or(|it| has_passed(it.1))
+        {
+            let returning = (entrance.turned_away_ms).map_or(0, |it| it.0.saturating_sub(now.ms));
+            let lasts_ms = (500 * waiting / entrance.window as u64 + returning)
+                .clamp(LEAST_CROWDED_MS, MOST_CROWDED_MS.into());
+            let word = Crowded::sign((self.me, &self.identity), now.unix_ms, lasts_ms as u32);
+            entrance.hear(word, now.ms);
+            let others = (self.links.keys()).filter(|it| **it != self.me);
+            for partner in others.filter(|it| !self.questionless.contains(it)) {
+                (self.outputs).push(Output::Partner(*partner, ToPartner::Crowded(word)));
+            }
+        }
+    }
+}
+
+impl Entrance {
+    pub fn new() -> Self {
+        Self {
+            callers: Queue::new(),
+            askers: Queue::new(),
+            callers_begun: 0,
+            window: USUAL_WINDOW,
+            entering: BTreeMap::new(),
+            soon_served: 0,
+            is_slow: false,
+            wary_until_ms: 0,
+            slow_partners: BTreeSet::new(),
+            queued_ms: None,
+            handshake_ms: 0,
+            turned_away_ms: None,
+            words: BTreeMap::new(),
+        }
+    }
+
+    /// Whether a partner that is late has most likely the same load as the front.
+    pub fn is_pressed(&self, now_ms: u64) -> bool {
+        self.is_slow || now_ms < self.wary_until_ms
+    }
+
+    /// Whether phones queue, or did when it was last slow.
+    pub fn is_crowded(&self, now_ms: u64) -> bool {
+        self.queued_ms.is_some() || now_ms < self.wary_until_ms
+    }
+
+    pub fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
+    pub fn hear(&mut self, word: Crowded, now_ms: u64) {
+        self.words.insert(word.relay, (word, now_ms));
+    }
+
+    pub fn hang_up(&mut self, phone: PhoneId) {
+        self.askers.leave(phone);
+        self.entering.remove(&Entrant::Phone(phone));
+    }
+
+    fn waiting(&self) -> usize {
+        self.callers.places.len() + self.askers.places.len()
+    }
+
+    fn are_many_networks_waiting(&self, ungreeted: &[Network]) -> bool {
+        let queued = (self.callers.waiting.values()).chain(self.askers.waiting.values());
+        let mut networks = HashSet::new();
+        (queued.chain(ungreeted)).any(|it| networks.insert(*it) && networks.len() >= MANY_NETWORKS)
+    }
+}
+
+impl<T: Copy + Ord> Queue<T> {
+    fn new() -> Self {
+        Self {
+            turns: Turns::default(),
+            waiting: BTreeMap::new(),
+            places: BTreeMap::new(),
+        }
+    }
+
+    fn join(&mut self, who: T, network: Network) {
+        let turn = (self.places.entry(who)).or_insert_with(|| self.turns.take(network, 1));
+        self.waiting.insert((*turn, who), network);
+    }
+
+    fn leave(&mut self, who: T) {
+        if let Some(turn) = self.places.remove(&who) {
+            self.waiting.remove(&(turn, who));
+        }
+    }
+
+    fn take(&mut self, most: usize) -> Vec<(T, Network)> {
+        let next = || {
+            let ((turn, who), network) = self.waiting.pop_first()?;
+            self.turns.serve(turn);
+            self.places.remove(&who);
+            Some((who, network))
+        };
+        std::iter::from_fn(next).take(most).collect()
+    }
+
+    /// Those who get one of `all` places, of which the `holders` have one each. What a network holds beyond
+    /// its part keeps out only the networks that have their part too.
+    fn admit(&mut self, all: usize, holders: &[Network]) -> Vec<(T, Network)> {
+        let mut admitted = self.take(all.saturating_sub(holders.len()));
+        if self.is_empty() {
+            return admitted;
+        }
+        let (part, mut held) = (all.div_ceil(MANY_NETWORKS), HashMap::<_, usize>::new());
+        for network in holders.iter().chain(admitted.iter().map(|it| &it.1)) {
+            *held.entry(*network).or_default() += 1;
+        }
+        let counted: usize = held.values().map(|it| part.min(*it)).sum();
+        for _ in counted..all {
+            let mut waiting = (self.waiting.iter()).map(|(place, network)| (place.1, *network));
+            let Some((who, network)) = waiting.find(|it| held.get(&it.1) < Some(&part)) else {
+                break;
+            };
+            self.leave(who);
+            *held.entry(network).or_default() += 1;
+            admitted.push((who, network));
+        }
+        admitted
+    }
+
+    fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    fn trim(&mut self) {
+        self.turns.trim(self.is_empty());
+    }
+}

@@ -1,0 +1,257 @@
+//! Opening encrypted subscriptions, with one decoded copy of each question, and giving questions back.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use lantern_encrypted_read::Shape;
+use lantern_protocol::answer::row_bytes;
+use lantern_protocol::{Bucket, LayoutId};
+use lantern_subscription::encrypted::{Question, QuestionId, SLOT_COUNTS, Seed};
+use lantern_subscription::frames::Trouble;
+use lantern_subscription::partner_frames::{ShareId, ToFront};
+use lantern_subscription::{Sealed, SealingKey, Terms};
+
+use super::answering::{Asker, Decoded, Ground};
+use super::client::{Client, Held, HeldQuestion, Opened};
+use super::job::{Job, Lane, LinkId, Work};
+use super::{Partner, blocks};
+use crate::Replica;
+
+const ERRANDS_IN_A_JOB: usize = 8;
+
+/// Where questions outlast their subscriptions and a restart, so that a phone sends hers only once.
+/// Any may be lost, since she can send it again. Only jobs call this.
+pub trait QuestionStore: Send + Sync {
+    /// `id` is their hash. It must not block.
+    fn put(&self, id: QuestionId, bytes: Bytes);
+    /// It may block, and may give damaged bytes.
+    fn get(&self, id: QuestionId) -> Option<Bytes>;
+}
+
+pub(super) type Store = Option<Arc<dyn QuestionStore>>;
+
+#[derive(Default)]
+pub(super) struct Questions {
+    store: Store,
+    grounds: HashMap<(Bucket, LayoutId), Weak<Ground>>,
+    decoded: HashMap<QuestionId, Weak<Decoded>>,
+    opens: u64,
+}
+
+/// The fields of an `OpenQuestion`.
+pub(super) struct Offer {
+    pub terms: Terms,
+    pub question: QuestionId,
+    pub slots: usize,
+    pub seed: Option<Sealed>,
+    pub bytes: Option<Bytes>,
+}
+
+pub(super) enum Errand {
+    Open(Box<Opening>),
+    Recall(QuestionId, Option<Arc<Decoded>>),
+}
+
+pub(super) struct Opening {
+    share: ShareId,
+    number: u64,
+    offer: Offer,
+    key: Option<Arc<SealingKey>>,
+    ground: Arc<Ground>,
+    decoded: Option<Arc<Decoded>>,
+    /// Its share had gone when a job took it.
+    is_closed: bool,
+}
+
+pub(super) enum Finished {
+    Opened(Box<Opening>, Result<Asker, Trouble>),
+    Recalled(QuestionId, Option<Bytes>),
+}
+
+impl Questions {
+    pub fn sweep(&mut self) {
+        self.grounds.retain(|_, it| it.strong_count() > 0);
+        self.decoded.retain(|_, it| it.strong_count() > 0);
+    }
+
+    fn find(&self, id: QuestionId) -> Option<Arc<Decoded>> {
+        self.decoded.get(&id)?.upgrade()
+    }
+}
+
+impl Partner {
+    /// Without a store, it knows only the questions that are open.
+    pub fn keep_questions_in(&mut self, store: Arc<dyn QuestionStore>) {
+        self.questions.store = Some(store);
+    }
+
+    /// The memory that counts against [`Replica::question_bytes`].
+    pub fn question_bytes(&self) -> usize {
+        self.clients.values().map(|it| it.question_bytes).sum()
+    }
+
+    pub(super) fn open_question(
+        &mut self,
+        (link, share): (LinkId, ShareId),
+        offer: Offer,
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let (is_own, terms) = (self.clients[&link].front == self.me, offer.terms);
+        let seed_bytes = offer.seed.as_ref().map(|it| it.ciphertext.len());
+        if terms.front.is_none()
+            || seed_bytes != (!is_own).then_some(Sealed::SEED_BYTES)
+            || !SLOT_COUNTS.contains(&offer.slots)
+        {
+            return Err(Trouble::Invalid);
+        }
+        let key_id = offer.seed.as_ref().map(|it| it.key);
+        let (key, directory) = self.admit((link, share), terms, (key_id, true), replica)?;
+        let shape = Shape::new(directory.settings.pace.into()).or(Err(Trouble::Invalid))?;
+        if (offer.bytes.as_ref()).is_some_and(|it| it.len() != offer.slots * shape.question_bytes())
+        {
+            return Err(Trouble::Invalid);
+        }
+
+        let questions = &mut self.questions;
+        let kept = (questions.grounds.entry((terms.bucket, terms.layout))).or_default();
+        let ground = (kept.upgrade()).unwrap_or_else(|| Ground::new(directory, terms.bucket));
+        *kept = Arc::downgrade(&ground);
+        let decoded =
+            (questions.find(offer.question)).filter(|it| Arc::ptr_eq(&it.ground, &ground));
+        questions.opens += 1;
+        let (number, client) = (questions.opens, self.client(link));
+        // Each open counts in full, since each is answered in full.
+        let bytes = offer.slots * shape.question_memory_bytes();
+        let held = Held {
+            terms,
+            key: key_id,
+            opened: None,
+            question: Some(HeldQuestion { number, bytes }),
+            tickets: Vec::new(),
+        };
+        client.hold(share, held);
+        // These count until their job ends, even if the share is closed before.
+        client.question_bytes += offer.bytes.as_ref().map_or(0, Bytes::len);
+        client.opening.entry(offer.question).or_default().0 += 1;
+        client.errands.push_back(Errand::Open(Box::new(Opening {
+            share,
+            number,
+            offer,
+            key,
+            ground,
+            decoded,
+            is_closed: false,
+        })));
+        Ok(())
+    }
+
+    /// It waits for a question that the front has only just brought.
+    pub(super) fn recall(&mut self, link: LinkId, question: QuestionId) {
+        let (decoded, client) = (self.questions.find(question), self.client(link));
+        match client.opening.get_mut(&question) {
+            Some((_, recalls)) if decoded.is_none() => *recalls += 1,
+            _ => client.errands.push_front(Errand::Recall(question, decoded)),
+        }
+    }
+
+    pub(super) fn take_errands(&mut self) -> Option<Job> {
+        let waiting = (self.clients.iter_mut()).filter(|(_, it)| !it.errands.is_empty());
+        let (link, client) = waiting.min_by_key(|(_, it)| it.used[Lane::Asking as usize])?;
+        let count = ERRANDS_IN_A_JOB.min(client.errands.len());
+        client.take_turn(Lane::Asking, &mut self.turn, count as u64);
+        let mut errands = Vec::from_iter(client.errands.drain(..count));
+        for errand in &mut errands {
+            if let Errand::Open(opening) = errand {
+                opening.is_closed = !opening.is_awaited_by(client);
+            }
+        }
+        let store = self.questions.store.clone();
+        Some(Job(Work::Errands(*link, errands, store)))
+    }
+
+    pub(super) fn take_finished(&mut self, link: LinkId, errand: Finished, replica: &impl Replica) {
+        let Some(client) = self.clients.get_mut(&link) else {
+            return;
+        };
+        let (opening, asker) = match errand {
+            Finished::Opened(opening, asker) => (*opening, asker),
+            Finished::Recalled(question, bytes) => {
+                let frame = ToFront::Recalled { question, bytes };
+                return self.outputs.push((client.front, frame));
+            }
+        };
+        let (share, id) = (opening.share, opening.offer.question);
+        let is_awaited = opening.is_awaited_by(client);
+        client.question_bytes -= opening.offer.bytes.map_or(0, |it| it.len());
+        let (opens, recalls) = client.opening.remove(&id).unwrap_or_default();
+        (client.opening).extend((opens > 1).then(|| (id, (opens - 1, 0))));
+        match asker {
+            _ if !is_awaited => {}
+            Err(trouble) => self.drop_share(link, share, trouble),
+            Ok(mut asker) => {
+                asker.decoded = self.questions.find(id).unwrap_or(asker.decoded);
+                (self.questions.decoded).insert(id, Arc::downgrade(&asker.decoded));
+                self.begin((link, share), Opened::Question(asker.into()), replica);
+            }
+        }
+        (0..recalls).for_each(|_| self.recall(link, id));
+    }
+}
+
+impl Errand {
+    pub fn run(self, store: &Store) -> Finished {
+        match self {
+            Self::Recall(id, decoded) => {
+                let bytes = decoded.and_then(|it| it.question.encode(it.ground.basis()?));
+                Finished::Recalled(id, bytes)
+            }
+            Self::Open(opening) => {
+                let asker = opening.open(store);
+                Finished::Opened(opening, asker)
+            }
+        }
+    }
+}
+
+impl Opening {
+    /// A front may have given its share's name to another meanwhile.
+    fn is_awaited_by(&self, client: &Client) -> bool {
+        let held = client.shares.get(&self.share).and_then(|it| it.question);
+        held.is_some_and(|it| it.number == self.number)
+    }
+
+    fn open(&self, store: &Store) -> Result<Asker, Trouble> {
+        // A hash costs a stranger nothing, and the limits count only what she holds. Bytes are kept all the same.
+        if self.is_closed && self.offer.bytes.is_none() {
+            return Err(Trouble::Unasked);
+        }
+        let (directory, terms) = (&self.ground.directory, &self.offer.terms);
+        let sealed = self.key.as_ref().zip(self.offer.seed.as_ref());
+        let seed = sealed.map(|(key, it)| Seed::open(key, &directory.federation, terms, it));
+        let asker = Asker {
+            seed: seed.map(|it| it.ok_or(Trouble::Unopened)).transpose()?,
+            decoded: self.question(store)?,
+            longest: blocks::longest(row_bytes(&directory.settings), self.offer.slots),
+        };
+        (asker.slots() == self.offer.slots)
+            .then_some(asker)
+            .ok_or(Trouble::Invalid)
+    }
+
+    fn question(&self, store: &Store) -> Result<Arc<Decoded>, Trouble> {
+        let id = self.offer.question;
+        let decode = |bytes: &[u8]| {
+            let question = Question::decode(self.ground.basis()?, bytes)?;
+            let ground = self.ground.clone();
+            (question.id() == id).then(|| Arc::new(Decoded { question, ground }))
+        };
+        let Some(bytes) = &self.offer.bytes else {
+            let stored = || decode(&store.as_ref()?.get(id)?);
+            return self.decoded.clone().or_else(stored).ok_or(Trouble::Unasked);
+        };
+        let decoded = decode(bytes).ok_or(Trouble::Invalid)?;
+        store.iter().for_each(|it| it.put(id, bytes.clone()));
+        Ok(decoded)
+    }
+}

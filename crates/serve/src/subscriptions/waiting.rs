@@ -1,0 +1,112 @@
+//! Callers who wait for the front to let them in, and the notices that keep them from dialling others meanwhile.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lantern_feed::Network;
+use lantern_front::CallerId;
+use lantern_subscription::crowding::Notice;
+use tokio::sync::{oneshot, watch};
+
+use super::desk::Desk;
+use crate::caller::Caller;
+
+#[derive(Default)]
+pub(super) struct Hall {
+    /// The front's, with the time after which a caller is told again.
+    notice: watch::Sender<Option<(Bytes, Duration)>>,
+    /// Since the front last heard of them.
+    turned_away: AtomicU64,
+    has_shaken_hands: AtomicBool,
+}
+
+/// Her place, until she is a phone of the front's.
+pub(crate) struct Ticket {
+    desk: Arc<Desk>,
+    pub(super) caller: CallerId,
+    let_in: oneshot::Receiver<()>,
+}
+
+impl Hall {
+    /// Call it with the front's clock.
+    pub fn review(&self, desk: &Desk) {
+        let notice = desk.front(|front, now| {
+            front.handle_turned_away(self.turned_away.swap(0, Relaxed), now);
+            if self.has_shaken_hands.swap(false, Relaxed) {
+                front.handle_handshake(now);
+            }
+            front.notice(now)
+        });
+        let notice = notice.map(|(it, ms)| (it.encode().into(), Duration::from_millis(ms)));
+        // Only those who have had none are waiting for it.
+        (self.notice)
+            .send_if_modified(|old| std::mem::replace(old, notice).is_none() && old.is_some());
+    }
+
+    pub fn note_handshake(&self) {
+        self.has_shaken_hands.store(true, Relaxed);
+    }
+
+    /// Counts a caller for whom there is no connection, and returns what she can be told.
+    pub fn turn_away(&self) -> Bytes {
+        self.turned_away.fetch_add(1, Relaxed);
+        let notice = self.notice.borrow().clone();
+        notice.map_or_else(|| Notice(Vec::new()).encode().into(), |it| it.0)
+    }
+}
+
+impl Ticket {
+    pub(super) fn take(desk: Arc<Desk>, network: Network) -> Self {
+        let (sender, let_in) = oneshot::channel();
+        let caller = desk.front(|front, now| {
+            let caller = front.handle_caller(network, now);
+            front.callers.insert(caller, sender);
+            caller
+        });
+        Self {
+            desk,
+            caller,
+            let_in,
+        }
+    }
+
+    /// Until she has been let in and then had this `turn`.
+    pub async fn wait<T>(
+        &mut self,
+        phone: &Caller,
+        turn: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let mut notices = self.desk.hall.notice.subscribe();
+        let tell = async {
+            loop {
+                let notice = notices.wait_for(Option::is_some).await.map(|it| it.clone());
+                let (bytes, again) = notice.ok().flatten().ok_or(io::ErrorKind::Other)?;
+                phone.tell(&bytes)?;
+                tokio::time::sleep(again).await;
+            }
+        };
+        let admitted = async {
+            (&mut self.let_in).await.map_err(io::Error::other)?;
+            let turn = turn.await;
+            (self.desk).front(|front, now| front.handle_greeted(self.caller, now));
+            Ok(turn)
+        };
+        tokio::select! {
+            biased;
+            turn = admitted => turn,
+            failed = tell => failed,
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.desk.front(|front, _| {
+            front.callers.remove(&self.caller);
+            front.handle_caller_gone(self.caller, None);
+        });
+    }
+}
