@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn reproduces_the_cfrg_vectors() {
-        let file = include_str!("../../crates/notification/cfrg-ed25519-blinding.json");
+        let file = include_str!("../../crates/notification/old-vectors/cfrg-ed25519-blinding.json");
         let file: serde_json::Value = serde_json::from_str(file).unwrap();
         let vectors = file["vectors"].as_array().unwrap();
         assert_eq!(vectors.len(), 4);
