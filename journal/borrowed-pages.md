@@ -33,4 +33,4 @@ Take three replicas that hold a page and can send nothing to any fourth. She has
 Without new cryptographic assumptions, a private read from one server takes the whole page: if it could have sent less, it would know some column that she does not want. Carrying the page to a fourth takes it whole twice.
 
 That is 2.4 GB a day in a city, where she agreed to 10 MB. Her spare data covers about 90 pages, or six minutes. One bucket's 7,800 phones would also take 1.7 Gbit/s, and a relay has 32 buckets on 1 Gbit/s.
-Lattice schemes read privately from one server with less, but that is another design, and we did not try it.
+Lattice schemes read privately from one server with less. [Encrypted reads](auditing-encrypted-reads.md#a-light-readers-fallback) are one, and she now takes them first if two of the holders hear each other.

@@ -125,7 +125,7 @@ fault of the product, and it stands. Replacing a device that is not revoked now 
 ### The citywide alert on one machine
 
 48 relays and 2,000 live phones. Five relays, three of them of one shard, are killed from 21 s to 56 s. For 15 s each, one is wiped, one rolled back, one paused and two cut off. Waits are
-in seconds, and for light reads they are the live phones'. [Separate machines](separate-machines.md) have their own entry.
+in seconds, and for light reads they are the live phones'. [Separate machines](separate-machines-0.2.0.md) have their own entry.
 
 | ε, reads | Commit | Seed | Load | p50 | p99 | Lone p99 | Longest from saved to shown | Past the 10 s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Checking 0.7.0
 
-**The last check did not pass.** [The README](../README.md#known-issues) lists the open bugs, and [their files](bugs/README.md) say what was tried.
+**The last check did not pass.** [Known issues](../docs/known-issues.md) lists the open bugs, and [their files](bugs/README.md) say what was tried.
 
 `lantern check` ran before the last fixes, on nine cores of a busy machine.
 

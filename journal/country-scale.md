@@ -66,7 +66,7 @@ A phone's answers are the same size in any federation. Her sharings are not: abo
 
 ## What to rent
 
-[The relay's guide](../docs/relay.md#what-to-rent) has the table. Its pages and traffic are computed means, which slices of the large federations bear out. Columns of organizers whose computers are off take no room.
+[The relay's guide](../docs/relay.md#what-to-rent) has the table, which is now for encrypted reads. For light reads it gave a city's relay 4 cores, 4 GB and 175 Mbit/s, and a country's 8 cores with GFNI and AVX-512, 8 GB and 180 Mbit/s. Its pages and traffic are computed means, which slices of the large federations bear out. Columns of organizers whose computers are off take no room.
 Its cores and memory are scaled, with room for failures, from [a city's subscriptions](../docs/relay.md#at-the-light-pace) and from a country's, which took 1.5 GiB beside 0.3 for the agents' links. No whole country has been run.
 
 ## Hard limits

@@ -36,4 +36,31 @@ The mesh links would be cheaper still, but a flood would then share them with of
 
 ## Why an answer waits
 
-Drops have no order among them, so another phone's answer to the same slip may be in one that has not been read. Two unread drops hold nothing up, since they cannot hide all three copies of a reply.
+Drops have no order among them, so another phone's answer to the same slip may be in one that has not been read. A few unread drops hold nothing up, if they cannot hide all the copies of a reply.
+
+A drop that had answered 50 times used to count as read, since 50 full answers empty it. But a busy relay gives as few as six replies in one. It now counts as read once it has given 50,000.
+
+## How many copies
+
+With three copies, [three dead relays stopped every join](bugs/three-silent-relays-stop-joins.md). To do without `f` relays, a code needs `f + 1` copies, and a phone must be able to place them while `f` others are dead. That takes `2f + 1` relays.
+
+| Option | Verdict |
+| --- | --- |
+| A time limit on the wait | A stranger is enrolled when it runs out |
+| Six copies, or as many as the phone could place | Tried, and undone: the phone said "posted" with three |
+| Show the organizer the answers that wait | She would confirm every join on an ordinary day, and learn to accept unread |
+| Post to every relay | A city's drops would each hold every code: 16 times the room, and 48 connections for a join |
+| Relays pass codes to each other | A second replication protocol, and the phone would still need to know when it is done |
+| Half the relays in an even federation, on one side or the other | It survives one more death. But with the network cut in two, a stranger on the agent's side passes an owner on the other |
+| **A majority or six, and the agent reads a majority and all but five** | Chosen |
+
+No rule can protect an answer that reached only relays which the agent does without: to the agent, that is the same as no answer. So "posted" now means the whole quorum, where it meant one copy.
+The phone's retries changed with it. One copy used to put it on the schedule for full drops, whose second wait is ten minutes. Now only refusals do, and they never end the attempts.
+
+The first design forgot the browser app, which reaches only relays with a web address. If few have one, its copies are few, so the agent checks that set too.
+
+It also forgot that federations grow. A second model found by reading that a code with two copies among three relays was passed once the federation had five, and both holders were dead.
+The agent now checks every set of relays that was in force within a drop's promised week. Checking all sets ever would let two founding relays stop a city's joins for good.
+
+**Cost.** A city's code takes six posts for three, so its 48 drops take 400,000 posted codes a week where they took 800,000, repeats included. An organizer who runs one of the 48 relays sees the address of one joiner in eight, for one in 16.
+A federation of four no longer enrols with two relays dead.

@@ -61,7 +61,7 @@ fell 2 to 5 s behind, while the desks were prompt. These are citywide slices, ea
 
 The first form also had one turn for each signer, and a surge p99 of 104 s. We think that signers stood idle while desks woke
 to feed them, and eight pieces may now queue for each. We did not reproduce the 14 and 26 s of the whole city on a
-[starved host](separate-machines.md#lone-alerts-on-a-starved-machine). Once the wire itself is short of CPU, offers come
+[starved host](separate-machines-0.2.0.md#lone-alerts-on-a-starved-machine). Once the wire itself is short of CPU, offers come
 late whatever the desk does.
 
 ## Among personal texts

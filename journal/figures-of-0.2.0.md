@@ -68,7 +68,7 @@ On one machine the same five were joined by a wiped disk, an old disk, a pause a
 | One | 1, light | Mixed | 36.8 s | 81.6 s | 7.5 s | **33 s** |
 
 The light rows count live phones only. Of their notifications, 0.5 to 1.2% missed the promised 10 s. The
-[largest run](separate-machines.md) had a machine for each relay and 102,000 live phones.
+[largest run](separate-machines-0.2.0.md) had a machine for each relay and 102,000 live phones.
 
 ## Other loads
 

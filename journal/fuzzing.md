@@ -106,3 +106,18 @@ The agent's API and the other decoders in the list above still have no target.
 Later the two targets for the agent were made stricter. An alert is compared by its other texts, expiry, original and audience too. Entries must come once each and in order, and a second start must
 list what the first did, or refuse as it did. `agent_store` then passed 4,000 random inputs of one to four edits, in a build with no coverage to guide it. A first try failed on its own account:
 an alert's audience rightly changes when someone in it is lost, so audiences are compared only when nothing is.
+
+## The runs for encrypted reads
+
+The new target `encrypted` edits a question, an answer's frame and a phone's secrets. A front alone must get no other answer accepted, and an audit must tell every altered answer from the true one.
+The other two play real fronts, partners and a phone, with both kinds of subscription.
+
+They were built as above from about aaf32012, before the round's changes to queues and backlogs. Each had one process, no seeds and `-len_control=0`, at a load average near 200 on 32 cores.
+
+| Target | Minutes | Longest input | Inputs | Coverage | Findings |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `encrypted` | 7 | 96 | 46,157 | 4,809 | None |
+| `fronts` | 7 | 256 | 9,476 | 10,410 | None |
+| `subscriber` | 14 | 256 | 1,591 | 15,737 | None |
+
+`subscriber` plays 90 simulated seconds for each input, so it ran too few to say much. A relay's stored questions and a phone's stored audits have no target that edits them.

@@ -13,4 +13,4 @@ A name matches another enrolment of the same phone at most once in 1.5 million l
 | "End all that this phone has" | It would end an enrolment that she made afterwards, if it came late |
 
 An agent of 0.6.0 ignores a joint code. The first design relied on agents being upgraded before phones, and a model testing it lost a leave: the federation upgrades the app for everyone at once.
-So a phone makes one only after a notice has shown that the agent reads it. A notice's kind meant nothing, and is now "safety" in place of "vote". Until then each enrolment has its own code, as before.
+So a phone of 0.7.0 made one only after a notice had shown that the agent reads it, by the kind "safety" in place of "vote". That signal was deleted once older agents no longer had to work.

@@ -1,5 +1,7 @@
 # A merged alert keeps its values
 
+This describes release 0.7.0. [Snapshots](merged-snapshots.md) have replaced it.
+
 **The problem.** A text is made from the roster when its turn comes, and again after a shard's repair. So a change to the roster changed alerts that the organizer had confirmed.
 
 | Option, on paper but for the last | Outcome |

@@ -1,6 +1,6 @@
 # The known issues of 0.6.0
 
-The list as that release gave it, with the figures behind each line. It left out every loss. [The README](../README.md#known-issues) has those that are open now.
+The list as that release gave it, with the figures behind each line. It left out every loss. [Today's list](../docs/known-issues.md) has those that are open now.
 
 | Stalls | Bug |
 | --- | --- |

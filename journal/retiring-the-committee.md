@@ -45,6 +45,8 @@ Digest reads and `lantern check`'s scenarios are not counted here. Relays now ex
 `protocol/src/committee.rs` stays, to check an attestation. A relay may be upgraded while its log ends in a committee's rounds that a peer lacks. Taking those unchecked would let one leader
 write any page under that version, and refusing them could lose a saved one. For the same reason replicas can still sign such a round's receipt, though no agent believes one.
 
+That check and the command below [went in 0.8.0](deleting-old-code.md).
+
 ## Leaving a committee
 
 | Option | Verdict |

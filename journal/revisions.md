@@ -61,11 +61,11 @@ After a restore it counts as written then, so a phone that had only a later corr
 | List the tags of all earlier keyed corrections | It tells a member of corrections that went only to others |
 | **List those that were for her** | Chosen. A first correction pays nothing, and a later one a byte and two more for each |
 
-What remains is someone whom it was not for the first time. Her phone and the restored store hold the same bits whether the key is old or new, so the threat model states that as a limit.
+What remains is someone whom it was not for the first time. Her phone and the restored store hold the same bits whether the key is old or new, so [the caller must say when it was written](bugs/whole-thread-again.md).
 
 ## What is left
 
-- If she writes offline and the machine restarts before any receipt, nothing but its clock knows when that was. The time is cut to the restart, and a restored store drops it. With a slow clock, such a version can still lose to another store's.
+- If she writes offline and the machine restarts before any receipt, nothing but its clock knows when that was. The time is cut to the restart, and a restored store drops it. If relays show that another store has run, [the review asks her](bugs/offline-correction-wrong-clock.md). Otherwise, with a slow clock, such a version can still lose to another store's.
 - Two versions on one phone show their distance. Stores that do not know of each other must put any two times in order, and an order-revealing cipher would need more than 48 bits.
 - A correction that 0.5.0 sent in an original's place has another stem. If 0.5.0 could not note a backup, that backup's original is not marked, so cancel it at the review.
 

@@ -1,5 +1,7 @@
 # A block begins and ends when she says so
 
+This was the design up to 0.7.0. [A switch has replaced it](blocks-and-households.md).
+
 **An alert is skipped only if a block surely held for all the time in which it can have been saved.** Earlier designs chose one time for each alert and each word, and every wrong choice was a bug.
 
 ## When she gave her word

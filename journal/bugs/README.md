@@ -1,8 +1,105 @@
 # Bugs
 
-One file for each bug: what went wrong, why, and what was done about it. Those still open are in [known issues](../../README.md#known-issues). Design decisions are in [the journal](../README.md).
+One file for each bug: what went wrong, why, and what was done about it. [The open ones](#open) come first, and then [the fixed](#fixed). Design decisions are in [the journal](../README.md).
+A prefix such as K14 or N43 is the number that the bug had in the list of its day.
 
-## Imports and the roster
+## Open
+
+Each has a test that is expected to fail. [Known issues](../../docs/known-issues.md) says whom it affects and what to do.
+
+### Imports and the roster
+
+- [A junk row that is like a member's in every cell is imported](junk-like-a-member.md)
+- [Applicants whose ids are like another block's become members](applicants-like-a-block.md)
+- [A long code that Excel has cut is imported if others in its column are whole](cut-code-among-whole.md)
+- [Someone who opted out and was removed can return under a new id](removed-leaver-returns.md)
+- [A leave can still be lost if every copy is](leave-outlasted.md)
+- [A leave posts several codes at once (partly fixed)](leave-posts-in-a-burst.md)
+- [A reboot before the first run shows the day of her slip (partly fixed)](slip-date-shows-after-reboot.md)
+- [A stolen store opens replies of any age](old-replies-open-to-a-thief.md)
+
+### Corrections, edits and scheduled alerts
+
+- [A scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
+- [A wrong clock still dates an offline correction if no relay tells of the other copy](unheard-copy-wrong-clock.md)
+- [A folded copy stays silent when the one that stood for it is corrected](folded-copy-stays-silent.md)
+
+### The agent: sending
+
+- [In a city, a lone alert is not saved within 10 s](lone-alert-waits-its-turn.md)
+- [An agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
+- [K25: a backlog took far longer than its bytes need](slow-backlog.md)
+- [An agent reads a whole mailing before it sends](slow-start-in-a-mailing.md)
+- [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
+- [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
+
+### Backups, restores and handovers
+
+- [A whole disk goes back, and no relay had heard of the change](disk-snapshot.md)
+- [A restore forgets alerts that were accepted after the backup](restore-forgets-accepted.md)
+- [After a fast clock, a restore asked for two reviews (partly fixed)](second-review.md)
+- [A correction misses someone whom only the other copy had in the audience](other-copys-audience.md)
+
+### Phones: reading and showing alerts
+
+- [A light reader with no team waits once her spare data is used](light-spare-data-runs-out.md)
+- [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
+- [Touching an old notification can show the app's server that she had one](old-notification-fetches-worker.md)
+- [A phone whose change of keys was set aside needs the true folder (partly fixed)](set-aside-keys-need-folder.md)
+- [A phone says CUT OFF while its shard is only slow](slow-shard-says-cut-off.md)
+- [Two fronts that dawdle in turn make an old backlog late](two-dawdlers.md)
+- [After a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
+
+### Phones: clocks
+
+- [Behind a cache, a fast clock gives a false `CUT OFF`](fast-clock-behind-cache.md)
+
+### Serving pages
+
+- [After all relays restart, phones' tries can keep them overloaded](restart-storm.md)
+- [A liar that shows true statements of a crowd holds a phone for over a minute](liar-shows-a-crowd.md)
+- [After K12: pages lag when all phones start at once after a reboot](all-phones-restart.md)
+- [T3: lead-ins made new pages lag, and the limits were raised to fit](lead-ins-lag.md)
+- [A relay with no file descriptors refuses pages that are not in its memory](old-pages-without-files.md)
+- [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](scattered-alerts.md)
+- [Relays see about how many organizers she follows](front-counts-organizers.md)
+- [Phones behind a few addresses overfill the links, and the pace stays](few-addresses-overfill.md)
+- [One address can lower the pace while relays are down](one-address-lowers-pace.md)
+
+### Replication: leaders, disks and liars
+
+- [A lying leader can publish a revoked laptop's rounds late](backdated-rounds.md)
+- [A majority of lost disks used page numbers again](lost-majority.md)
+- [A bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
+- [A rollback that leaves no trace, beside a second bad disk, loses a saved page](unseen-rollbacks.md)
+- [Clocks that were ahead past midnight stop a shard until that day, or a repair](clocks-ahead-past-midnight.md)
+- [A majority of copied disks waits for a repair though it lacks nothing](copies-await-repair.md)
+- [A leader that drops one organizer's columns is not replaced](leader-drops-an-organizer.md)
+- [A liar stops three replicas, or five that it also cuts apart](odd-shard-stopped-by-a-liar.md)
+- [A replica that missed clocks that were ahead cannot help its shard go back (partly fixed)](replica-missed-false-time.md)
+- [A lie about a change of voters can stop a shard](swap-stopped-by-a-liar.md)
+- [A lying leader adds four pages of a false time](false-pages-by-a-liar.md)
+- [A liar can fork five replicas that reach their witnesses](five-fork-beside-witnesses.md)
+- [One liar and a partition fork a shard of three or five](fork-by-a-liar.md)
+- [Among four replicas, a liar and a lost disk together fork a shard](liar-and-lost-disk.md)
+- [A page that a liar sends in two terms waits for an election](one-page-in-two-terms.md)
+
+### Replication: replacing and adding relays
+
+- [After reboots a shard waited for a dead successor, and the advice went in a circle (partly fixed)](reboots-await-successor.md)
+- [A revocation stopped a shard while most of its listed replicas were down (partly fixed)](change-while-newcomer-is-late.md)
+- [Pages do not name a replacement until its newcomer runs](replacement-awaits-newcomer.md)
+
+### Administration and running a relay
+
+- [Mending clocks that were ahead undid a revocation](mended-clocks-undo-revocation.md)
+- [A revocation can lose its ten seconds with no question](revocation-comes-early.md)
+
+## Fixed
+
+These were fixed, or went with the design that had them. An entry may still call a part open, as it was on that day. What remains of it today is listed above, or is a limit in [the threat model](../../docs/threat-model.md).
+
+### Imports and the roster
 
 - ["Already enrolled" for a code that enrolled nobody](agent-already-enrolled-is-not.md)
 - [A used slip enrolled the phone that answered second](agent-later-answer-wins.md)
@@ -34,14 +131,11 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N22: an import forgot the roles that she chose](import-forgets-roles.md)
 - [K7: a failed allocation in an import ended the agent](import-out-of-memory.md)
 - [Five small faults of importing and printing](import-small-misreadings.md)
-- [A junk row that is like a member's in every cell is imported (open)](junk-like-a-member.md)
 - [A reply that had waited was posted after she left](kept-reply-outlives-leave.md)
 - [A last member with no phone stopped a clean import](last-member-is-doubted.md)
 - [N50: a leave code was rejected beside its reply code, or after a cut-off](leave-code-rejected.md)
 - [Leaving by a replaced enrolment left nothing](leave-for-one-person-leaves-nothing.md)
 - [A leave could be lost, and nobody was told](leave-lost-unnoticed.md)
-- [A leave can still be lost if every copy is (open)](leave-outlasted.md)
-- [A leave posts several codes at once (open)](leave-posts-in-a-burst.md)
 - [One list of people gave a phone to a newcomer](list-names-id-twice.md)
 - [Leaving a dead enrolment voided her new invitation](member-app-leave-voids-new-invitation.md)
 - [A mover stayed in her old block](mover-stays-in-old-block.md)
@@ -63,7 +157,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A dismissed answer was enrolled by its next copy](repeat-enrols-dismissed.md)
 - [The next copy of a waiting answer enrolled its phone](repeat-enrols-waiting.md)
 - [A phone's repeats of a code could be used up, or silenced](repeats-of-codes.md)
-- [A reply that is accepted between two leaves enrols erased keys (open)](reply-between-leaves.md)
+- [A reply that is accepted between two leaves enrolled erased keys](reply-between-leaves.md)
 - [`GET /review` answered any login](review-answers-any-login.md)
 - [One small list changed what every other list meant](roles-cross-lists.md)
 - [A row landed on someone who was added by hand](row-lands-on-typed-number.md)
@@ -73,12 +167,11 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N53: one of two sheets was taken without a word](second-sheet.md)
 - [N21, N14: an alert saw half of a list of people, or waited for ever on one](send-in-mid-import.md)
 - [N41: a row with an unquoted comma was imported out of line](shifted-row.md)
-- [A reboot before the first run shows the day of her slip (open in part)](slip-date-shows-after-reboot.md)
 - [Ending a spare enrolment opted her out](spare-leave-opts-out.md)
 - [The fallback on whole pages counted data that never came](stopgap-overcounts.md)
 - [With no team, a light reader waited for replicas that were silent](stopgap-waits-for-silent.md)
 - [The next tenant got the last one's phone under a heading with "Street"](street-in-heading.md)
-- [Three silent relays stop all enrolment from the drop (open)](three-silent-relays-stop-joins.md)
+- [Three silent relays stopped all enrolment from the drop](three-silent-relays-stop-joins.md)
 - [People whose box under Subscribed was not ticked went on getting alerts](unticked-subscribed-is-sent-to.md)
 - [Refusing text messages opted a member out of alerts](user-action-network-sms-opts-out.md)
 - [A column that she chose as a field opted a member out](user-field-column-opts-out.md)
@@ -89,8 +182,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A valid address was refused, and a refusal gave a false reason](valid-cell-refused.md)
 - [Deleting her correction took a housemate's text](wrong-answer-loses-text.md)
 - [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
+- [A join seemed lost around a reboot of all relays (no bug)](join-behind-a-cut-off.md)
+- [A list with any new column was refused while an alert was scheduled](upgrade-new-column-is-refused.md)
 
-## Corrections, edits and scheduled alerts
+### Corrections, edits and scheduled alerts
 
 - [An alert that the owner had freed was held again](adopted-alert-held-again.md)
 - [`confirm` let a changed merged text through](agent-confirm-misses-merged-text.md)
@@ -112,7 +207,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N33: someone who was shown an alert, cut off and enrolled again got no correction](correction-skips-reenrolled.md)
 - [A correction went beyond the audience of the version that it corrected](correction-widens.md)
 - [A deleted correction from 0.6.0 can be shown again](deleted-correction-returns.md)
-- [Open: a scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
 - [An edit of the text dropped merging and urgency](edit-drops-merge-and-urgency.md)
 - [A colleague's edit just before hers counted as seen](edit-just-before.md)
 - [An edit let in the people of a left-out group that was partly renamed](edit-lets-heirs-in.md)
@@ -132,7 +226,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Someone got neither of two corrections](neither-correction.md)
 - [A lone newcomer got the next ballot's code, and a held one could not be given his own](newcomer-before-the-list.md)
 - [A newcomer blocked every edit of a kept ballot](newcomer-blocks-edit.md)
-- [Open: a correction that is written offline is dated by a wrong clock](offline-correction-wrong-clock.md)
+- [A correction that was written offline was dated by a wrong clock](offline-correction-wrong-clock.md)
 - [After a restore, a repeated correction passed for the last word](old-correction-again.md)
 - [A scheduled correction outranked one that was written after it](older-correction-outranks-newer.md)
 - [An hour without its leading zero is refused](one-digit-hour-refused.md)
@@ -155,9 +249,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A standing alert was refused after a renaming](user-renamed-field-refused-in-text.md)
 - [An import blanked a scheduled alert's field](user-scheduled-merge-field-taken-away.md)
 - ["Yes" at the question sent nothing](user-yes-sends-nothing.md)
-- [Open: a whole thread is handed in again after a restore](whole-thread-again.md)
+- [A whole thread was handed in again after a restore](whole-thread-again.md)
+- [A finished ballot's correction had the next ballot's code](correction-takes-next-code.md)
+- [A correction mixed up two columns after one took the other's name](reused-column-name.md)
+- [A release sent values that she had not been shown](release-takes-unseen-values.md)
+- [Erasing an alert that had no snapshot let a correction take today's values](erased-alert-without-snapshot.md)
 
-## The console
+### The console
 
 - [An answer about one person removed another](answer-saves-other-person.md)
 - [A cancelled alert's warning stays on a new text](cancelled-warning-stays.md)
@@ -189,7 +287,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N27: "Yes, use mine" sent her text to a colleague's audience, or put a wrong translation back](use-mine.md)
 - [Typing on after Send hid that the alert had gone](went-notice-is-wiped.md)
 
-## The agent: sending
+### The agent: sending
 
 - [A long queue's expiry held up urgent alerts](crowd-expiry-stalls-agent.md)
 - [N72: alerts that had ended held up later ones](dead-places.md)
@@ -198,7 +296,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A lying leader could hide a run that then counted as saved](fakes-without-receipts.md)
 - [After a crash, a new phone got an alert that was saved for the old one](guards-new-phone-gets-earlier-alert.md)
 - [N67: idle connections stopped the agent](idle-connections.md)
-- [In a city, a lone alert is not saved within 10 s (open)](lone-alert-waits-its-turn.md)
 - [An agent that was often away for minutes never called a long alert saved](long-gaps-repeat.md)
 - [N85: on a rota a long text was sent again and again](long-text-feeds-on-itself.md)
 - [N85, second part: on a rota with long cycles, a long text went out about twice](long-text-goes-twice.md)
@@ -225,22 +322,17 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N83: on a rota the status passed for minutes while a shard was dead](rota-stall-unreported.md)
 - [N84: on a rota one late offer halved her lanes for good](rota-thin-link.md)
 - [N75: scheduled alerts passed the outbox's bound](scheduled-past-bound.md)
-- [An agent saved nobody for four minutes, with lists that phones could read (open)](shown-lists-saved-late.md)
+- [An agent saved nobody for four minutes, with lists that phones could read](shown-lists-saved-late.md)
 - [K10: alerts that were shown and never called saved](shown-never-saved.md)
-- [Open: an agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
 - [K20: with a committee, alerts are tried seldom after a long outage (closed)](slow-after-outage.md)
-- [K25: a backlog took far longer than its bytes need](slow-backlog.md)
-- [An agent reads a whole mailing before it sends (open)](slow-start-in-a-mailing.md)
-- [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [After a sleep, a healthy rota was called stalled until her next turn](stalled-after-waking.md)
 - [K32: an agent whose disk stalled missed offers](stalled-disk.md)
 - [After an outage, a healthy rota was called stalled until her next turn](stalled-while-waiting.md)
 - [With a committee, a starved agent misses tries (closed)](starved-agent-misses-tries.md)
-- [K16: on a busy machine an agent saves almost nothing (one cause fixed, the rest open)](starved-agent.md)
-- [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
+- [K16: on a busy machine an agent saves almost nothing](starved-agent.md)
 - [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
 
-## The agent: its store and clock
+### The agent: its store and clock
 
 - [A crash between the two copies, on a full disk, left an erased text in `mirror.db`](crash-leaves-erased-text.md)
 - [N15: erasing an alert was reported as damage](erasing-is-damage.md)
@@ -270,7 +362,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [One failed write brought a review at the agent's next start](brief-full-disk-brings-review.md)
 - [A false expiry stood if the agent's clock was mended last](agent-mended-last-stays-expired.md)
 
-## Backups, restores and handovers
+### Backups, restores and handovers
 
 - [A member whom a handover forgot still said "enrolled"](agent-handover-forgets-unnoticed.md)
 - [A reply was taken before relays had told of a rollback](agent-rollback-takes-reply-before-review.md)
@@ -283,7 +375,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K2 and K3: a folder that was put back went unnoticed, or dialled round its proxy](copied-folder.md)
 - [A folder from before a change of passphrase was put back unnoticed](copy-from-before-new-key.md)
 - [A successor's correction went as a plain alert after the old device had come back](correction-before-old-device-returns.md)
-- [A whole disk goes back, and no relay had heard of the change (open)](disk-snapshot.md)
 - [A successor's edit made her agent forget that the old device sends the alert](edit-before-takeover.md)
 - [Someone whom only another copy had enrolled got no correction](enrolled-elsewhere-uncorrected.md)
 - [N17: a backup that failed counted as made](failed-backup-counts.md)
@@ -305,7 +396,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K3, again: a copy that lacked only the proxy dialled relays directly](proxy-not-witnessed.md)
 - [A laptop that was replaced answered `enrolled`](replaced-laptop-enrols.md)
 - [N96: a laptop that was off when it was replaced never learnt of it](replaced-while-off.md)
-- [A restore forgets alerts that were accepted after the backup (open)](restore-forgets-accepted.md)
 - [K33: a restore understated the budget that was spent](restore-forgets-spending.md)
 - [After a restore, a correction missed someone who was entered before the review](restore-group-grew.md)
 - [A forgotten phone that missed the mark said "enrolled"](restore-mark-pruned.md)
@@ -313,18 +403,17 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A device that had its place back told no phone](returned-device-tells-nobody.md)
 - [Colleagues who waited for the review locked its owner out](review-locks-owner-out.md)
 - [After a lost write, the review spoke of a backup that did not exist](review-of-no-backup.md)
-- [After a fast clock, a restore asked for two reviews (partly fixed)](second-review.md)
 - [Saving one file could delete another that was being made](swept-backup.md)
 - [A backup from an unwritable disk failed if another was saved in the same folder](swept-fallback-copy.md)
 - [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
 - [An unrelated change to the directory held a successor's scheduled alert](void-plan-holds-alerts.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](withdrawn-handover.md)
 
-## Phones: reading and showing alerts
+### Phones: reading and showing alerts
 
 - [The app cannot join an organizer whose listing has yet to take effect](app-cannot-join-new-organizer.md)
 - [A backlog can undo a block that was lifted](backlog-undoes-block.md)
-- [Behind a cache, a block can begin at the wrong time (open)](block-behind-cache.md)
+- [Behind a cache, a block can begin at the wrong time](block-behind-cache.md)
 - [N104 in part, and two new ones: a block hid the wrong alerts](block-by-page.md)
 - [A block hid an earlier alert that false clocks had dated ahead](block-hides-alert-from-the-future.md)
 - [Unticking "I will carry my codes" did not post her leave](carried-leave-stays-unposted.md)
@@ -354,24 +443,21 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A light reader needed a majority that each hold the page](light-needs-four-holders.md)
 - [A repair back across a change of pace cut light readers off](light-reader-misses-repair.md)
 - [A first run showed a light reader's address to three replicas](light-reader-shows-address.md)
-- [A light reader with no team waits once her spare data is used (open)](light-spare-data-runs-out.md)
 - [A long alert had too early a date](long-alert-dated-early.md)
 - [A phone that lost a row forgot `--by-hand`](lost-row-forgets-by-hand.md)
-- [With three lying fronts, a phone can show no alert](lying-fronts-hold-back-alert.md)
+- [With three lying fronts, a phone could show no alert](lying-fronts-hold-back-alert.md)
 - [Many cut links between replicas made a subscriber late](many-cut-links.md)
 - [A block lost earlier alerts, and an unblock brought blocked ones back](member-app-block-loses-earlier.md)
 - [Deleting her alert erased her housemate's](member-app-delete-takes-housemates.md)
 - [Anyone's join ended her block](member-app-join-lifts-block.md)
 - ["You have left" after she had joined again](member-app-left-after-rejoining.md)
 - [Once he had left, his alerts read as hers](member-app-names-vanish.md)
-- [After an outage over midnight, a blocked alert is shown (open)](midnight-outage-undoes-block.md)
+- [After an outage over midnight, a blocked alert is shown](midnight-outage-undoes-block.md)
 - [Two people of one name on one phone counted as one reader](namesakes-share-corrections.md)
 - [A newcomer who is added alone gets the next ballot's code](newcomer-alone-gets-next-value.md)
 - [Touching a notification showed the app's server that she had one](notification-fetches-worker.md)
 - [With two tabs, the app could lose hold of a notification](notification-forgotten.md)
 - [An alert with a false date is judged by her word from when the phone went off](old-block-judges-future-alert.md)
-- [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
-- [Touching an old notification can show the app's server that she had one (open)](old-notification-fetches-worker.md)
 - [A restore forgot a phone from before 0.6.0 unnoticed](old-phones-have-no-mark-key.md)
 - [Her answer was taken for terms that she had not been shown](open-question-changes-unasked.md)
 - [A notice kept her word while its terms got weaker](operator-fewer-colluders-unasked.md)
@@ -420,24 +506,24 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A running phone never said UNREADABLE](run-never-says-unreadable.md)
 - [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 - [The phone dropped the second of two versions with one id](same-id-twice.md)
-- [A phone whose change of keys was set aside needs the true folder (open in part)](set-aside-keys-need-folder.md)
 - [A federation of one cooperative could not grow to three](shared-pair-cannot-grow.md)
 - [Short runs behind a cache never read their backlog](short-runs.md)
-- [A phone says CUT OFF while its shard is only slow (open)](slow-shard-says-cut-off.md)
 - [A change to slower pages made phones say CUT OFF](slower-pace-cuts-off.md)
 - [Four small faults in what an organizer is told](small-faults-of-reports.md)
 - [`fed status` was well while the app was cut off](status-well-while-app-cut-off.md)
 - [A dozing phone stayed healthy after its run had stopped](stopped-dozer-says-healthy.md)
 - [A phone hid warnings and joined threads although its tokens said otherwise](tokens-overruled.md)
-- [Two fronts that dawdle in turn make an old backlog late (open)](two-dawdlers.md)
 - [Two faulty replicas made a subscriber late](two-faulty-partners.md)
-- [Open: after a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
 - [A block that could not be dated held wanted alerts back](undated-block-holds-alerts.md)
 - [Unticking "I will carry my codes" posted nothing](unticking-posts-nothing.md)
 - [A housemate's enrolment hid one that waited](waiting-housemate-counts-as-well.md)
 - [A housemate who joined as the wrong person lost his copy](wrong-person-loses-copy.md)
+- [A phone that every replica turned away kept dialling](full-replicas-dialled-often.md)
+- [After a slow stop, a phone reported none of the pages that it had missed](record-slow-stop-skips-page-events.md)
+- [A relay that was cut off at a change of pace held phones back](lone-relay-at-a-change-of-pace.md)
+- [A phone stopped uploading a question that every front had lost twice](question-never-uploaded-again.md)
 
-## Phones: clocks
+### Phones: clocks
 
 - [A wrong clock silenced a live alert, or called it expired, just before `WRONG CLOCK`](alert-before-clock.md)
 - [After a repair a dozing phone kept the time of the void pages](dozer-keeps-false-time.md)
@@ -452,14 +538,13 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [After an unblocking, a phone whose uptime had gained skipped new alerts](unblock-uptime-ahead.md)
 - [A phone that had been off erased new alerts as they came](clients-delete-after-erases-unseen.md)
 - [A light reader that was paused for hours stayed cut off](core-paused-light-reader-stays-cut-off.md)
-- [Behind a cache, a fast clock gives a false `CUT OFF` (open)](fast-clock-behind-cache.md)
 - [One relay's wrong clock cut off light readers](fast-relay-cuts-off-light.md)
 - [A fast clock and an announced change stopped all reading](phone-fast-clock-never-reads.md)
 - [One fast relay of two kept `run --once` from ending](phone-once-hangs-on-fast-relay.md)
-- [A block across a reboot goes by a clock that was changed (open)](block-by-a-changed-clock.md)
+- [A block across a reboot goes by a clock that was changed](block-by-a-changed-clock.md)
 - [Behind a cache, a fast clock put a block off](fast-clock-puts-block-off.md)
 
-## Phones: storage
+### Phones: storage
 
 - [A bad sector in one copy of an older phone's store read as a full disk](bad-sector-seems-full.md)
 - [K12: a crash left an alert in the inbox unannounced](crash-unannounced.md)
@@ -473,29 +558,24 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N1, N2: after a crash a phone lost an alert of several columns](pieces-out-of-order.md)
 - [New: after a power cut a phone announced its last alerts again](power-cut-repeats-alerts.md)
 - [New: a torn write made a phone announce several alerts again](torn-note-repeats-alerts.md)
+- [A phone with a slow disk said `current` while an alert was late](phone-slow-disk-says-current.md)
 
-## Serving pages
+### Serving pages
 
-- [After all relays restart, phones' tries can keep them overloaded](restart-storm.md)
-- [After K12: pages lag when all phones start at once after a reboot](all-phones-restart.md)
 - [A relay's `date` header stayed in the future after its clock was put right](date-stands-still.md)
 - [K27: dozing phones were late, and a client that redials was never greedy](dozing-phones-late.md)
 - [K24, what is left: nearly all phones behind five addresses or fewer](few-addresses.md)
 - [With every follower down and two replicas frozen, a phone in ten was late](frozen-replicas.md)
 - [A subscriber was late while two replicas' disks were full](full-fronts.md)
 - [K28: pages were late after all relays restarted](late-after-all-restart.md)
-- [T3: lead-ins made new pages lag, and the limits were raised to fit](lead-ins-lag.md)
-- [A relay with no file descriptors refuses pages that are not in its memory (open)](old-pages-without-files.md)
 - [A relay that refused pages kept a polling phone from the others](poll-kept-by-a-refusing-relay.md)
 - [Many pollers behind few addresses fell behind when a third of the phones returned](pollers-behind-few-addresses.md)
 - [K24, on real processes: light readers and polling phones that returned in a crowd were late](pulling-phones-late.md)
 - [K24: phones that return in a crowd missed the 10 s](returning-phones-late.md)
-- [K25, on a rota: an alert that began long before a crowd's return waits for the backlog](scattered-alerts.md)
 - [N18: after a power cut, the newest saved page was not served](served-page-after-power-cut.md)
 - [Returning streams were late beside pollers behind two addresses](streams-beside-pollers.md)
 - [A wrong clock emptied a relay's drop](agent-wrong-clock-empties-drop.md)
 - [A relay that is cut off calls published pages unpublished](core-stale-relay-says-unpublished.md)
-- [Relays see about how many organizers she follows (open)](front-counts-organizers.md)
 - [One address's backlog went ahead of others' new pages](guards-greedy-fetches-starve-whole-readers.md)
 - [One address kept new subscribers out at the partners](guards-one-address-fills-partners.md)
 - [Erased shares stayed in a relay's memory](guards-shares-stay-in-memory.md)
@@ -507,12 +587,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A full relay refused the partners that it needed](partners-wait-with-phones.md)
 - [A recorded handshake held a replica's reserved places](copied-knock.md)
 - [Dozing phones were late in a crowd, and after all relays restarted](dozing-in-a-crowd.md)
-- [Phones behind a few addresses overfill the links, and the pace stays (open)](few-addresses-overfill.md)
 - [A knock from a fast clock held a replica's reserved place](future-knock-holds-place.md)
-- [One address can lower the pace while relays are down (open)](one-address-lowers-pace.md)
 - [One slow relay slowed every copy in its shards](one-slow-uplink-slows-every-copy.md)
 
-## Light reads, which subscriptions replaced
+### Light reads, which subscriptions replaced
 
 - [A blocked organizer delayed a light reader's other alerts](blocked-organizer-delays.md)
 - [A fellow recipient can use up a light reader's fetches (closed)](forged-marks.md)
@@ -527,7 +605,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N101: a restarted light reader said only "Up to date."](phone-warning-not-repeated.md)
 - [N61: a slow app stopped a light reader's fetches](reader-held-up.md)
 
-## Replication: leaders, disks and liars
+### Replication: leaders, disks and liars
 
 - [On a rota, an agent that reaches only a minority of the replicas sends nothing](agent-reaches-a-minority.md)
 - [N89: a follower whose clock was behind stopped the shard once it restarted](clock-behind-after-restart.md)
@@ -543,7 +621,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N78, N89: a leader that did its shard no good kept the lead](leader-that-cannot-hand-over.md)
 - [On a rota, a leader that had lost an agent and a replica kept the lead](leader-without-agent.md)
 - [K13: a lone replica with an old disk gave used numbers to new pages](lone-replica-old-disk.md)
-- [K14, K15, K17, K18, K22: what is still open in replication](open-replication.md)
+- [K14, K15, K17, K18, K22: what was then open in replication](open-replication.md)
 - [A replica that resumed from a pause called its old head current](paused-says-current.md)
 - [K15: two seats can fake a hash in a committee's receipt (gone with the committee)](short-receipt-hashes.md)
 - [Six replicas bore a slow disk less well than five](six-with-a-slow-disk.md)
@@ -553,30 +631,22 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [K22: one lying leader stops its shards until a repair](stopped-by-a-liar.md)
 - [N89: with committees and five relays, two wrong clocks stopped every shard](two-wrong-clocks.md)
 - [K15: a log from before committees took pages that none signed](unattested-until-the-first.md)
-- [Open: a lying leader can publish a revoked laptop's rounds late](backdated-rounds.md)
 - [A restarted replica said `current` while it lacked old pages](core-current-with-holes.md)
 - [Two clocks that had once been fast stopped a shard before a planned revocation](core-past-fast-clocks-stop-shard.md)
 - [A needed replica that rebooted with a slow clock stopped its shard](core-reboot-with-slow-clock-stops-shard.md)
 - [A leader that was slow on purpose kept its shard](idling-leader.md)
 - [Slower pages that were published late shortened the retention](late-pace-prunes-early.md)
-- [A majority of lost disks used page numbers again](lost-majority.md)
-- [Open: a bare majority of three or five stops after one of it reboots](reboot-with-two-down.md)
-- [Open: a rollback that leaves no trace, beside a second bad disk, loses a saved page](unseen-rollbacks.md)
 - [Two torn logs of three stopped a shard](torn-logs-stop-shard.md)
-- [Clocks that were ahead past midnight stop a shard until that day, or a repair](clocks-ahead-past-midnight.md)
-- [Open: a majority of copied disks waits for a repair though it lacks nothing](copies-await-repair.md)
 - [A shard that had once been repaired used page numbers again](repaired-shard-forgets.md)
 - [Relays that are short of processor time stop, and do not only slow down](starved-relays-stop.md)
+- [Under deep starvation some alerts waited for its end](starved-shard-stalls.md)
 - [Closing a version cut phones off from pages of the future](closed-future-pages-strand-phones.md)
-- [Open: a leader that drops one organizer's columns is not replaced](leader-drops-an-organizer.md)
-- [Open: a liar stops three replicas, or five that it also cuts apart](odd-shard-stopped-by-a-liar.md)
-- [Open in part: a replica that missed clocks that were ahead cannot help its shard go back](replica-missed-false-time.md)
 - [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
-- [Open: a lie about a change of voters can stop a shard](swap-stopped-by-a-liar.md)
 - [A test's lying leader withheld nothing from its followers](hoarding-leader-hoarded-nothing.md)
 - [A shard skipped rounds on links that were nearly full](nearly-full-links-lose-rounds.md)
+- [A shard whose relays were all copied to new machines waited for a repair](whole-move-awaits-repair.md)
 
-## Replication: replacing and adding relays
+### Replication: replacing and adding relays
 
 - [A follower that was cut from its leader linked a dropped relay again](cut-follower-relinks.md)
 - [Among six with two down, replacing a successor that was still copying stopped the shard](dropped-learner.md)
@@ -591,7 +661,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [One pause in a swap of voters stopped a shard for good](pause-in-a-swap.md)
 - [One follower's pause linked a replaced relay again](pause-relinks-replaced.md)
 - [N87: one reboot during a replacement stopped the shard](reboot-during-replacement.md)
-- [After reboots a shard waited for a dead successor, and the advice went in a circle (mended in part)](reboots-await-successor.md)
 - [N88: replacing a relay stopped pages for up to 36 s](replacement-stalls-pages.md)
 - [No alert was saved while a lone replica's successor copied the archive](unlisted-leader-publishes-filler.md)
 - [Agents refused every invite once all replicas had been replaced](all-replaced-silences-agents.md)
@@ -602,12 +671,11 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [Relays that were replaced while down went on with the old log](replaced-relays-return.md)
 - [A restored relay never rejoined if the others had moved or been replaced](restored-relay-knows-nobody.md)
 - [Two new relays published their folder](two-newcomers-publish.md)
-- [A revocation stopped a shard while most of its listed replicas were down (mended in part)](change-while-newcomer-is-late.md)
 - [One death stopped a shard whose newcomer was late](death-while-newcomer-is-late.md)
 - [Relays that were moved waited for a newcomer that had been withdrawn](withdrawn-newcomer-stops-move.md)
 - [`fed status` called a working shard stopped](status-stopped-with-late-newcomer.md)
 
-## Repairs and forks
+### Repairs and forks
 
 - [Alerts that were sent around a repair of clocks waited for the false time](alerts-wait-for-void-time.md)
 - [Clocks that were ahead together erase keys that a repair needs again (fixed)](clocks-ahead-erase-keys.md)
@@ -624,7 +692,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [N5: `fed repair` voided what was saved while its question waited](stale-question.md)
 - [A wait that was given while all clocks were ahead ends late (fixed)](wait-from-void-time.md)
 
-## Administration and running a relay
+### Administration and running a relay
 
 - [N6, N60: the administrator's clock closed true pages, or put a revocation off for hours](administrators-clock.md)
 - [N93: a change before the launch left a federation that never started](change-before-launch.md)
@@ -648,7 +716,6 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [`fed set` signed web addresses that no browser can use](unusable-web-addresses.md)
 - ["3 of 2 other relays answer"](user-three-of-two-relays.md)
 - [The guide let a replaced relay be switched off too soon](guide-frees-replaced-relay-early.md)
-- [Mending clocks that were ahead undid a revocation](mended-clocks-undo-revocation.md)
 - [`fed publish` gave up on relays whose disks were only slow](publish-gives-up-on-slow-disks.md)
 - [Withdrawing a change also dropped a later plan for the same thing](withdrawal-drops-other-plan.md)
 - [A repair after false clocks shuts out a device that nobody revoked](repair-shuts-out-new-device.md)
@@ -659,8 +726,10 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [A relay that had no connections left said that it was healthy](tops-full-relay-is-healthy.md)
 - [A newcomer's disk of any size passed its preflight](tops-newcomer-disk-says-room.md)
 - [A self-signed certificate passed the relay's status](untrusted-certificate-is-healthy.md)
+- [`fed status` listed live relays as missing](live-relays-called-missing.md)
+- [Three small faults in operators' files](operators-files.md)
 
-## Upgrades
+### Upgrades
 
 - [A copy of the folder from before the upgrade escaped the witness](copy-from-before-the-witness.md)
 - [A flipped bit in an older store's format number converted it wrongly, in place](flipped-format.md)
@@ -684,7 +753,7 @@ One file for each bug: what went wrong, why, and what was done about it. Those s
 - [An upgrade brought back a deleted alert](upgrade-brings-back-deleted.md)
 - [An upgraded phone said that it had missed pages which it had read](upgrade-says-missed.md)
 
-## Tests and checks
+### Tests and checks
 
 - [On six cores, `lantern check` starved its own clusters and called promises broken](check-starves-itself.md)
 - [`lantern check` fails promise 5 when a backlog meets a budget's floor](check-stops-waiting.md)

@@ -8,6 +8,6 @@
 
 **Fix.** An answer waits for as long as three drops are unread, since those could hide another. A relay that is retired, or has given a full drop's worth, counts as read.
 
-**Cost.** While three relays are out of the agent's reach, nobody is enrolled from the drop. Her status says so, and codes can be entered by hand. That is [an open bug](three-silent-relays-stop-joins.md).
+**Cost.** While three relays are out of the agent's reach, nobody is enrolled from the drop. Her status says so, and codes can be entered by hand. [More copies](three-silent-relays-stop-joins.md) have since raised that to six.
 
-**Test.** `a_reply_waits_for_dead_relays_only_if_they_could_hide_an_earlier_one`.
+**Test.** `whichever_relays_are_dead_no_later_answer_passes_a_posted_one`.

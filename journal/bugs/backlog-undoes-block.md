@@ -12,3 +12,5 @@ A repair takes the same path. In the simulation, a repair while the phone is off
 **Cost.** A block that 0.6.0 stored has no such note, and is still cut short.
 
 **Tests.** `so_it_is_if_the_relays_clocks_were_ahead_before_the_block` and `so_it_is_if_the_shard_was_repaired_before_the_block`.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

@@ -11,3 +11,5 @@
 **Cost.** Such a list asks at every import unless it has "checked" or "ticked", since a remembered choice may be of a file with no blanks.
 
 **Tests.** `a_blank_under_subscribed_is_a_question_where_nothing_else_says_no`, `a_choice_for_a_list_with_no_blanks_opts_out_no_blank_in_the_next`.
+
+Since 0.8.0 a blank is [a status like any other](../import-rules.md): it is asked about once, beside a "no" too. The first test is now `a_blank_among_statuses_or_under_subscribed_is_a_question`.

@@ -1,4 +1,4 @@
-# Behind a cache, a block can begin at the wrong time (open)
+# Behind a cache, a block can begin at the wrong time
 
 **Found by** the model that fixed [fast-clock-puts-block-off](fast-clock-puts-block-off.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The phone is never told the time, and [a fast clock looks like a lag](fast-clock-behind-cache.md).
 
-**Tests.** `behind_a_cache_a_block_by_a_fast_clock_outlasts_a_restart` and `behind_a_cache_that_lags_an_alert_from_before_a_block_is_shown` are expected to fail.
-
 **Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.
+
+**Fix.** [A block is now a switch with no dates](../blocks-and-households.md), and what is read during it is kept apart.
+
+**Test.** `what_is_read_during_a_block_is_kept_apart_whatever_the_clocks_say`.

@@ -11,3 +11,5 @@
 **Cost.** After a restart with no run, the phone is sure of no later time than its last page, so the alerts of the block come back. Blocks that 0.4.0 had lifted are forgotten.
 
 **Test.** `a_block_hides_what_was_saved_while_it_lasted_whenever_that_is_read`, and `after_a_repair_a_phone_on_the_void_branch_…`, which now blocks and unblocks first.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

@@ -13,3 +13,5 @@
 **What is left.** After a restart, the block begins by her clock or at the restart, whichever is earlier. Blocked alerts from before then can come.
 
 **Test.** `a_fast_clock_behind_a_cache_does_not_put_a_block_off`.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

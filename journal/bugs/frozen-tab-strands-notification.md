@@ -8,4 +8,7 @@
 
 **Fix.** After 2 s a tab takes the lock away from the frozen one, and no tab works without it. A second lock keeps two from both doing that.
 
-**Test.** "Beside a frozen tab, two others still take turns", in `device.test.js`.
+**Test.** "Beside a frozen tab, two others still take turns", in `device.test.js`. It shows that tabs take turns, and not that no notification is stranded.
+
+A stricter test races 1,000 notifications against a tab that never stops taking the lock. It passed once in 146 s on two cores, and had no verdict after ten minutes on twelve. We did not trace why.
+Since its time has no bound, it is kept as `frozen-tab-race` in [experiments](../../experiments/unchecked-fixes/README.md), and is not among the tests.

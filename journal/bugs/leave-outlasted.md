@@ -5,7 +5,7 @@
 **How it shows.** A member leaves, and her phone never runs again, so it repeats nothing. Her three copies then go before the agent reads them: it is off for over a week in which those drops fill, or the relays lose them, or it is restored from before the key that they are sealed to. She stays on the roster, and nobody is told.
 
 **One part is fixed.** A second model checked the argument, and found that it did not cover a drop with room, which erased replies after 90 days. They now stay until their room is needed.
-Anyone can fetch and keep them, so that limit hid nothing from someone who was watching. But a thief who gets an agent's keys can now fetch and open older codes.
+Anyone can fetch and keep them, so that limit hid nothing from someone who was watching. But a thief who gets an agent's keys can now [fetch and open older codes](old-replies-open-to-a-thief.md).
 `replies_outlast_a_torn_write_and_restarts_until_their_room_is_needed` replaces a test that required the erasure.
 
 **Proof for the rest.** A drop is bounded, and may not learn whom a reply is for. It is full, one agent has read none of it, and one more code comes.

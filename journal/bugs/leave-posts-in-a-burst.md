@@ -1,4 +1,4 @@
-# A leave posts several codes at once (open)
+# A leave posts several codes at once (open in part)
 
 **Found by** a model testing the clients.
 
@@ -13,8 +13,10 @@
 
 **Fix.** Enrolments that end together have [one code](../joint-leave.md), which fits one post.
 
-**What is left.** A leave of over 11 enrolments takes a second code. A phone that has had no notice since its agent was upgraded from 0.6.0 makes one for each.
+A phone used to wait for a notice before it made such a code, for the sake of agents of 0.6.0. It no longer does.
 
-**Test.** `a_leave_posts_as_a_join_does`. Two tests of what is left are expected to fail: `a_leave_of_twelve_enrolments_posts_as_a_join_does` and `a_leave_posts_as_a_join_does_if_her_only_notices_came_from_release_0_6_0`.
+**What is left.** A leave of over 11 enrolments takes a second code. If one person's enrolments are split between the two, [a reply can be entered between them](reply-between-leaves.md).
+
+**Tests.** `a_leave_posts_as_a_join_does` and `a_leave_posts_as_a_join_does_before_any_notice_has_come`. `a_leave_of_twelve_enrolments_posts_as_a_join_does` is expected to fail.
 
 **A second reading,** by another model and with no code: what is left needs a larger post or a delayed code, and delay has lost leaves. That is a cost, and no proof.

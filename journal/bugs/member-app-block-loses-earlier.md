@@ -11,3 +11,5 @@
 **Cost.** An alert that an unsettled block may cover waits until the phone knows the time or is up to date. One that went in the last 2 s of a block may be shown. Alerts that 0.6.0 has already skipped do not come back.
 
 **Tests.** `simulation/blocks.rs`, at both paces, with right and wrong clocks, and with a restart in between.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

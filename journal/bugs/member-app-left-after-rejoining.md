@@ -6,8 +6,6 @@
 
 **Cause.** Leave codes were listed for ever.
 
-**Fix.** The status drops an organizer's leave codes once everyone who left her has been enrolled again.
+**Fix.** Each leave code records its enrolment, and the status drops it once that person is enrolled again. The first fix went by organizer, so if two had left and one was back, both codes still showed.
 
-**Cost.** If two people left and one is back, both codes still show.
-
-**Tests.** `she_is_not_said_to_have_left_once_she_is_enrolled_again`.
+**Tests.** `she_is_not_said_to_have_left_once_she_is_enrolled_again` and `of_two_who_left_only_the_one_who_is_back_is_no_longer_said_to_have_left`.

@@ -1,4 +1,4 @@
-# After an outage over midnight, a blocked alert is shown (open)
+# After an outage over midnight, a blocked alert is shown
 
 **Found by** the model that wrote [the rule for blocks](../when-a-block-begins.md), as that rule's cost.
 
@@ -8,6 +8,8 @@
 
 **Why it stays.** Trusting the date loses a wanted alert in the other case, which `a_block_that_begins_while_the_shard_waits_for_a_false_time_hides_no_earlier_alert` forbids. Pages would have to show which it was. That has not been tried.
 
-**Test.** `a_block_that_begins_in_an_outage_over_midnight_holds` is expected to fail.
-
 **Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.
+
+**Fix.** [A block is now a switch with no dates](../blocks-and-households.md), and what is read during it is kept apart.
+
+**Test.** `what_is_read_during_a_block_is_kept_apart_whatever_the_clocks_say`.

@@ -9,3 +9,5 @@
 **Fix.** That guess is gone. By [the rule for blocks](../when-a-block-begins.md), the alert waits for the pages around it, and is skipped only if a block covers all the time between them.
 
 **Test.** `a_block_that_she_lifted_while_off_hides_no_later_alert_with_a_false_date`.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

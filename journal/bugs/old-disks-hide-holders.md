@@ -10,6 +10,8 @@
 
 A change there would not be enough. The replica with the old disk gives its word, so some phones never dial the third. The test does not cover that part.
 
+Encrypted reads are no way out, since a replica that is alone has no partner. They have the same bug: the phone asks a majority whether a page exists, and here all of that majority say no. If a holder is among those asked, an encrypted reader does turn to whole pages.
+
 **Test.** `a_team_that_lacks_the_pages_does_not_hide_the_replica_that_has_them`, which is expected to fail.
 
 **Attempt.** [One patch](../../experiments/phone-rules/README.md) failed.

@@ -8,4 +8,6 @@
 
 **Why it stays.** A page cannot turn that check off. Taking notifications back as the app closes would take unread alerts off her screen.
 
-**Test.** There is none. The tests' browser is headless, so it has no notification to touch, and an event that a script makes does not cause the check. It also takes a browser whose own clock moves on by a day.
+**Test.** `closed.test.js` expects it. Chromium runs under libfaketime, whose offset moves on by 25 hours. A headless browser has no notification to touch, so the test has the browser start the worker, as a touch does, and then stop it.
+Its controls are that the same act asks nothing on the same day, and that the new day alone asks nothing.
+An event that a script makes does not cause the check, and nor does a start alone: a worker with a debugger attached never stops by itself.

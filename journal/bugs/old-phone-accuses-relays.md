@@ -6,3 +6,5 @@
 With the real 0.5.0 and five replicas (`RELAYS=5 crates/cli/tests/stores/upgrade`), a new run now says only `CUT OFF` and 426.
 
 **Limit.** A feed that is open at the change still gives one warning. A phone that polls says it at every try, because a page is one cacheable answer for all readers. Neither says that it is up to date.
+
+**Since 0.8.0** only a phone that names its format gets 426. Phones of earlier releases are upgraded with the relays.

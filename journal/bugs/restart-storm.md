@@ -86,3 +86,14 @@ So no order of admission meets the limit, and a return must get cheaper. The pat
 **Tests.** 240 phones against relays that can fill up are all current within 15 s of a restart, a majority's return, a pause or a common start.
 See also `relays_that_fall_behind_together_are_not_dialled_past_their_room`, `a_phone_that_has_a_place_in_a_queue_seldom_dials_the_replicas_that_are_full`, `a_crowd_adds_little_to_the_work_of_relays_that_are_short_of_processor_time` and `the_threads_that_serve_subscribers_go_before_those_that_shake_hands`.
 `it_is_current_within_15_s_of_their_restart_too` is the expected failure.
+
+## The fourth attempt
+
+[Returns got cheaper](../returning-crowds.md), but not by enough. The expected failure fixes a handshake's cost, so it needs 24 s whatever phones and relays decide. It can pass only once a measured return justifies a lower cost in it.
+
+## The fifth attempt
+
+Phones now [keep to one queue](../crowds-at-the-door.md) on a majority's signed word. In the expected failure's crowd they make under 1.5 connections each, which is now a test.
+That failure stays. Its relays shake hands with 40 phones each, at 600 ms a time, so no order of service can be done in 15 s.
+
+In [one run on separate machines](../where-the-time-goes.md#a-restart-of-every-relay), all 48 relays restarted in a surge under 300,000 encrypted readers. Nothing was lost and nothing collapsed, but the p99 was 71 s, and 27% of the live notifications missed the 10 s. Phones were current after 14 s as a rule, and 80 s at most.

@@ -20,4 +20,6 @@ A second model checked this. No order of her letters helps either: a third of th
 | A floor that carries it | Three organizers need four columns in every round, which is most of the check's full pace. Among a city's 300, the full pace is too little |
 | Runs that end within 45 s | Each repeats the text, so the list ends later, and a long text alone does not fit |
 
+It does not share the cause of [shown-lists-saved-late](shown-lists-saved-late.md). Its test uses no cohort, so no text goes twice. The floor simply has too few columns.
+
 **Tests.** `an_agent_with_a_backlog_saves_something_every_45_s_after_a_budget_begins` passes, since its backlog now goes before the pace falls. `so_does_one_whose_letters_do_not_lift_a_standing_budget` sends the same letters three minutes later with no claim, and is expected to fail.

@@ -22,6 +22,8 @@
 
 The last two meet the test's limits, and were not taken. The last cannot have handled all those rounds' offers, and the test counts a page without them too. A real relay also has no single queue to reorder, so the product would be as it is.
 
-**Open.** The next step is to measure a real relay under a processor quota. The full pace returns within 14 s of the strain's end.
+**Fix.** A real relay now has that order of service, measures its lag, and skips rounds. [The journal](../starved-relays.md) has the design and the figures.
 
-**Test.** `relays_short_of_processor_time_slow_down_and_do_not_stop` is expected to fail.
+With half of the time that they need, real relays at first published only 11 to 26% of their pages. [Later changes](../slow-leaders.md) took that to over 40%.
+
+**Tests.** `relays_short_of_processor_time_slow_down_and_do_not_stop` has its old limits, and now also demands that the pages hold their offers. `relays_that_get_a_seventh_of_the_processor_go_on_saving_alerts` runs real processes, and [at first failed at times](starved-shard-stalls.md).

@@ -8,3 +8,5 @@
 `held-rounds-in-a-partition`, in a federation that has signed nothing since 0.2.0.
 
 **Test.** `a_log_from_before_committees_takes_no_new_page_that_none_signed`.
+
+**Since 0.8.0** no attestation is verified, and this test is gone. [Deleting old code](../deleting-old-code.md) says why.

@@ -10,3 +10,5 @@ And whenever the phone learns the time, no lifted block may end after it. The ke
 **Cost.** If a right clock is set back before `unblock`, more alerts from the block are shown.
 
 **Test.** `no_alert_after_an_unblocking_is_skipped_whichever_clock_has_gained`.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

@@ -9,3 +9,5 @@
 **Fix.** Once it has caught up, it dates her words by the newest page, and keeps no such date. Only alerts that the block then covers go on waiting. Going by her own clock [put blocks off](fast-clock-puts-block-off.md).
 
 **Test.** `a_phone_that_never_learns_the_time_shows_what_was_sent_outside_the_block`.
+
+**Since 0.8.0** [a block has no dates](../blocks-and-households.md), so this fix and its tests are gone.

@@ -18,3 +18,5 @@ They could shorten the loss but not rule it out, as they may all be silent too. 
 The expected failures have no agent. If every replica answers and none looks lost, the gate opens at once, and so can come before the receipt.
 
 **A third reader's verdict.** The replicas have no fix left, since each twin is a run in which they must go on. Agents could narrow it further, by keeping the receipt on disk and sending again when its page is replaced. That is untried, and could not save the page.
+
+**Narrowed again.** Agents now [keep the receipt on disk, and send again](lost-majority.md#the-survivor-waits-and-the-agent-remembers) when they find its page replaced. So the loss is noticed, its alerts go again and `fed status` asks for a repair, even if the agent was off. That was run on real processes with copied folders, and not with block-level rollbacks. The page's number is still used twice, and the two expected failures stay.

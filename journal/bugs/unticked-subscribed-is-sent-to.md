@@ -9,3 +9,5 @@
 **Fix.** In a column of opt-ins that has "checked" or "ticked", a blank is a no. Someone may only never have been asked, so the import stops until the organizer chooses that column.
 
 **Test.** `a_box_that_is_not_ticked_under_subscribed_is_a_question`.
+
+Since 0.8.0 a blank is [a status like any other](../import-rules.md), and the test is `a_blank_among_statuses_or_under_subscribed_is_a_question`.

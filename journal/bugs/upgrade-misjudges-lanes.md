@@ -13,3 +13,5 @@
 **Fix.** Each organizer's lanes are read by the version that gave them, which bounds her roster. The total of members only moves her within those bounds. Tests hold these histories to 2.5 times, and 0.5.0's rota to 1.25.
 
 **Limit.** A city's committee gave six lanes to every roster over 54,500. Those now get from 17 to over 300, and nothing in a directory tells them apart: a roster of 318,000 gets 31 for 105. So the tests hold them to their mean, and `fed upgrade` names them for `resize-organizer`.
+
+**Since 0.8.0** only release 0.7.0 has `fed upgrade`. [Deleting old code](../deleting-old-code.md) says why.
