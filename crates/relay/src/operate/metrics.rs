@@ -6,7 +6,6 @@ use lantern_relay_core::Output;
 use lantern_replica::Role;
 use lantern_round::ToAgent;
 use lantern_serve::{Stats, SubscriptionCounts};
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -88,17 +87,14 @@ impl Counters {
     }
 }
 
-pub(super) fn render(counters: &Counters, status: &Status, phones: Stats) -> String {
+pub(super) fn gather(counters: &Counters, status: &Status, phones: Stats) -> Registry {
     let mut registry = Registry::with_prefix("lantern");
     counters.register(&mut registry);
     register_uplink(&mut registry, phones);
     register_subscriptions(&mut registry, phones.subscriptions);
     register_gauges(&mut registry, status, phones.connections);
     register_shards(&mut registry, &status.shards);
-
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string takes any text");
-    text
+    registry
 }
 
 fn register_uplink(registry: &mut Registry, phones: Stats) {
