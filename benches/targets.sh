@@ -79,6 +79,7 @@ rows=(
     "crowd-all       | everyone $crowd --reconnect-percent 100 --offline-for 16 --faults-at 43 | --cold --duration 77"
     "machines-city   | citywide $city --probes-over 48 --kill ${DEAD:-$(((relays + 9) / 10))} --silent --faults-at 3 --restart-after 35 | --cold --full-uplinks"
     "machines-restart | citywide $city --probes-over 48 --kill $relays --silent --faults-at 3 --restart-after 10 | --cold --full-uplinks"
+    "machines-return | citywide $city --probes-over 70 --kill $relays --faults-at 40 --restart-after 10 | --cold"
     "machines-country | everyone $country --probes-over 48 | --cold --drops"
     "groups          | $groups | $whole"
     "lists           | citywide --probes 100 | --cold $whole"
