@@ -42,7 +42,7 @@ The first 168 seeds with every kind of event all passed. They had 1,750 sends, 5
 
 In all, 360 seeds between 0 and 361 have run, over two builds. Seeds 233 and 347 failed, and the ledger was wrong in both. A scheduled alert was cancelled after a backup, and corrected after the restore. The restored agent cannot know whom the lost one reached, so it rightly sends the correction to the whole audience. The ledger now allows that, and only then. Seed 78 owes nobody anything, so run by itself it trips the check against an empty test.
 
-Seeds 362 to 1,001 then ran on c2221247, which makes 1,000 over three builds. All passed but 714. There a restored agent refuses a new version of an alert that may have gone out from the lost device, and tells her to cancel and correct it. The world allows no refusal of a version that someone needs. That looks like a gap in the world and not in the agent, but it has not been traced.
+Seeds 362 to 1,001 then ran on c2221247, which makes 1,000 over three builds. All passed but 714. There a restored agent refuses a new version of an alert that may have gone out from the lost device, and tells her to cancel and correct it. The world allowed no refusal of a version that someone needs. The agent was right: the alert was still scheduled in the backup, the lost computer had sent it, and an edit would have hidden that members hold the old text. The ledger now allows that refusal only where the lost computer had really started the alert, and the seed passes.
 
 ## Planted bugs
 

@@ -52,6 +52,8 @@ pub struct Version {
     pub stopped_ms: Option<u64>,
     pub is_cancelled: bool,
     pub is_forgotten: bool,
+    /// It waits in the backup, and the lost computer had started it.
+    pub went_unrecorded: bool,
     pub claims: BTreeMap<Who, Claim>,
 }
 
@@ -119,6 +121,7 @@ impl Version {
             stopped_ms: None,
             is_cancelled: false,
             is_forgotten: false,
+            went_unrecorded: false,
             claims: BTreeMap::new(),
         }
     }
@@ -361,6 +364,7 @@ impl Ledger {
                 version.is_forgotten = true;
                 version.stop(now_ms);
             } else if backup.waiting.contains(&index) && version.stopped_ms.is_none() {
+                version.went_unrecorded |= !version.is_waiting;
                 version.is_waiting = true;
                 version.claims.values_mut().for_each(|it| it.is_due = false);
             }

@@ -93,6 +93,12 @@ impl Life {
         self.tell(if is_edit { "edit" } else { "correction" }, details);
         if is_edit {
             let accepted = self.call(organizer, |it| async move { it.edit(id, draft).await });
+            // An edit would hide that members have the old text, so she is told to correct it.
+            if self.ledger.versions[earlier].went_unrecorded
+                && matches!(accepted, Err(Error::Conflict(_)))
+            {
+                return None;
+            }
             self.ids
                 .push(self.unless_for_nobody(accepted, earlier)?.alert);
             self.ledger.versions[earlier].stop(now_ms());
