@@ -7,12 +7,13 @@ use lantern_protocol::founding::placement;
 use lantern_protocol::{Directory, RelayId, Round, Settings, Shard};
 use serde::Serialize;
 
+use crate::browsers::{self, WebHealth};
 use crate::contact::{self, OrganizerHealth};
 use crate::error::Error;
 use crate::folder::Folder;
 use crate::network::{Network, ReplicaReport};
 use crate::survey::Survey;
-use crate::{browsers, sync};
+use crate::sync;
 
 /// 1 is for a mesh that needs attention, and 2 for a mistake in the arguments.
 const EXIT_STOPPED: u8 = 3;
@@ -38,6 +39,7 @@ pub struct Health {
     pub problems: Vec<String>,
     pub relays: Vec<RelayHealth>,
     pub shards: Vec<ShardHealth>,
+    pub web: WebHealth,
     /// How many more relays, largest first, could be lost before the pace falls.
     pub spare_relays: Option<usize>,
     /// `None` without the federation's pass.
@@ -52,6 +54,7 @@ pub struct Health {
 #[derive(Serialize)]
 pub struct RelayHealth {
     pub relay: RelayId,
+    pub answers: bool,
     pub release: Option<String>,
     /// With this machine, or else with another relay.
     pub last_contact_ms: Option<u64>,
@@ -65,6 +68,9 @@ pub struct RelayHealth {
     pub detours: usize,
     /// Of all its shards together.
     pub missing_pages: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// Until its disk is full. `None` also if retention stops the logs from growing first.
+    pub disk_days: Option<u64>,
     /// What the relay tells its own volunteer.
     pub warnings: Vec<String>,
 }
@@ -92,6 +98,7 @@ impl Health {
         Self {
             spare_relays: (!loads.is_empty()).then(|| load::spare_relays(&loads)),
             problems: Vec::new(),
+            web: WebHealth::default(),
             organizers: None,
             cannot_send: 0,
             has_old_records: false,
@@ -109,7 +116,9 @@ impl Health {
         let mut health = Self::of(&survey);
         let stale = sync::staleness(&held, &survey.directories);
         health.problems.extend(stale.map(|stale| stale.to_string()));
-        health.problems.extend(browsers::problems(&survey, network));
+        let (web, problems) = browsers::visit(&survey, network);
+        health.web = web;
+        health.problems.extend(problems);
         // The folder may be on a disk that cannot be written.
         _ = survey.reached().map(|it| folder.store_reached(&it));
         let are_rounds_held = health.shards.iter().any(|it| it.stopped.is_none());
@@ -159,6 +168,7 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
     let last_release = || Some(heard?.release?.to_string());
     RelayHealth {
         relay,
+        answers: report.is_some(),
         release: report
             .map(|report| report.release.clone())
             .or_else(last_release),
@@ -177,6 +187,8 @@ fn relay_health(survey: &Survey, relay: RelayId) -> RelayHealth {
         turns_phones_away: report
             .is_some_and(|it| it.subscriptions.is_full || it.lacks_connections),
         missing_pages,
+        disk_free_bytes: report.and_then(|it| it.disk_free_bytes),
+        disk_days: report.and_then(|it| it.disk_days),
         warnings: Vec::from_iter(warnings.cloned()),
     }
 }

@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use lantern_feed::Load;
 use lantern_protocol::{
-    Bucket, CertifiedPage, Hash, LastContact, PageNumber, Pass, PublicKey, RelayEntry, RelayId,
-    Round, Shard, SignedDirectory,
+    Bucket, CertifiedPage, Directories, Hash, LastContact, PageNumber, Pass, PublicKey, RelayEntry,
+    RelayId, Round, Shard, SignedDirectory,
 };
 use serde::Deserialize;
 
@@ -15,16 +15,26 @@ pub trait Network: Sync {
     fn now_ms(&self) -> u64;
     fn dial(&self, relay: &RelayEntry) -> Box<dyn Connection + '_>;
     /// Looks as a browser would for what should be at that address.
-    fn visit(&self, url: &str, site: Site) -> Result<(), Unheard>;
+    fn visit(&self, url: &str, site: Site) -> Result<Visit, Unheard>;
     /// Runs the jobs numbered up to `count`, so that dead relays cost one wait between them.
     fn at_once(&self, count: usize, job: &(dyn Fn(usize) + Sync));
 }
 
 #[derive(Clone, Copy)]
 pub enum Site<'a> {
-    Relay(RelayId),
-    /// The app, of the federation with this first directory.
-    App(&'a SignedDirectory),
+    /// A relay, for the app at this address if there is one.
+    Relay(RelayId, Option<&'a str>),
+    /// The app, of the federation with these directories.
+    App(&'a Directories),
+}
+
+/// What was seen at a site that works.
+#[derive(Clone, Copy)]
+pub struct Visit {
+    /// When its certificate expires, in Unix seconds.
+    pub expiry: Option<i64>,
+    /// At the app's site, the newest version in its copy of the directories.
+    pub copied: Option<u32>,
 }
 
 pub trait Connection {
@@ -57,6 +67,8 @@ pub struct Report {
     pub detours: usize,
     #[serde(default)]
     pub lacks_connections: bool,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_days: Option<u64>,
     pub shards: Vec<ReplicaReport>,
     /// The shards that it only follows, and of which it has seen two certified histories.
     #[serde(default)]

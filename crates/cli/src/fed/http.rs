@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
 
-use lantern_federation::network::{Connection, Network, Report, Site, Unheard};
+use lantern_federation::network::{Connection, Network, Report, Site, Unheard, Visit};
 use lantern_phone::Client;
 use lantern_protocol::{
     Bucket, CertifiedPage, LastContact, PageNumber, Pass, PublicKey, RelayEntry, SignedDirectory,
@@ -38,11 +38,12 @@ impl Network for Http {
         });
     }
 
-    fn visit(&self, url: &str, site: Site) -> Result<(), Unheard> {
+    fn visit(&self, url: &str, site: Site) -> Result<Visit, Unheard> {
         let outcome = match site {
-            Site::Relay(id) => visit::relay(id, url, None),
-            Site::App(first) => visit::app(url, first),
+            Site::Relay(id, app) => visit::relay(id, url, None, app).map(|it| (it, None)),
+            Site::App(all) => visit::app(url, all).map(|(it, copied)| (it, Some(copied))),
         };
+        let outcome = outcome.map(|(expiry, copied)| Visit { expiry, copied });
         outcome.map_err(|error| unheard(format!("{error:#}")))
     }
 

@@ -9,6 +9,7 @@ mod cost;
 mod describe;
 mod found;
 mod http;
+mod metrics;
 mod paces;
 mod rebalance;
 mod repair;

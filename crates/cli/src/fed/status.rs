@@ -1,12 +1,15 @@
 //! `lantern fed status`.
 
+use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use lantern_federation::health::Health;
 use lantern_federation::{Folder, ids};
 
 use super::http::Http;
+use super::metrics;
 use crate::terminal::{plain, time};
 
 #[derive(clap::Args)]
@@ -16,9 +19,20 @@ pub struct Args {
     /// Leave the organizers out of the exit code.
     #[arg(long)]
     relays: bool,
+    /// Stay up, and serve Prometheus's /metrics at this address, such as 127.0.0.1:9466. Anyone who can
+    /// reach it sees which organizers are online.
+    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["json", "relays"])]
+    serve: Option<SocketAddr>,
+    /// The pause between two surveys.
+    #[arg(long, value_name = "SECONDS", requires = "serve", default_value_t = 15,
+        value_parser = clap::value_parser!(u64).range(1..=60))]
+    every: u64,
 }
 
 pub fn run(folder: &Folder, args: Args) -> Result<ExitCode> {
+    if let Some(address) = args.serve {
+        match metrics::serve(folder, address, Duration::from_secs(args.every))? {}
+    }
     let health = Health::take(folder, &Http)?;
     match args.json {
         true => println!("{:#}", serde_json::to_value(&health)?),

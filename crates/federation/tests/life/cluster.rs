@@ -334,7 +334,11 @@ impl Network for Wires {
         (0..count).for_each(job);
     }
 
-    fn visit(&self, _: &str, _: lantern_federation::network::Site) -> Result<(), Unheard> {
+    fn visit(
+        &self,
+        _: &str,
+        _: lantern_federation::network::Site,
+    ) -> Result<lantern_federation::network::Visit, Unheard> {
         unreachable!("no life lists a web address")
     }
 

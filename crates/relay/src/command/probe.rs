@@ -35,7 +35,7 @@ async fn ask<T: DeserializeOwned>(relay: &RelayEntry, path: &str) -> Result<(T, 
     let connector = TlsConnector::from(tls::anonymous_client(relay.card.signing));
     let stream = connector.connect(tls::server_name(), socket).await?;
     let began = Instant::now();
-    let answer = visit::get(stream, &relay.public_address, path).await?;
+    let answer = visit::get(stream, &relay.public_address, path, None).await?;
     let status = serde_json::from_slice(&visit::body(answer)?);
     Ok((status.context("its status is malformed")?, began.elapsed()))
 }

@@ -33,7 +33,7 @@ pub(super) fn problems(web: &WebCertificate, now_ms: u64) -> impl Iterator<Item 
 
 /// What is wrong at the web address just now.
 pub(crate) fn visit_now(me: RelayId, url: &str, via: Option<&str>) -> Option<String> {
-    let error = visit::relay(me, url, via).err()?;
+    let error = visit::relay(me, url, via, None).err()?;
     Some(format!(
         "browsers are turned away at {url:?} ({error:#}); see that the relay has its \
          `--web-certificate`, or that nginx runs, with a valid certificate and the limits of relay.conf"

@@ -4,6 +4,7 @@ mod dead;
 mod folders;
 mod growth;
 mod lost_disks;
+mod metrics;
 mod missed_versions;
 mod mistakes;
 mod organizers;
