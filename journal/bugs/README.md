@@ -23,10 +23,15 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [A scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
 - [A wrong clock still dates an offline correction if no relay tells of the other copy](unheard-copy-wrong-clock.md)
 - [A folded copy stays silent when the one that stood for it is corrected](folded-copy-stays-silent.md)
+- [A desk's languages are matched by name](languages-by-name.md)
+- [A correction that expires before it is passed on leaves the earlier text](expired-correction-leaves-text.md)
+- [A restored agent passes on what she had cancelled](restore-passes-on-cancelled.md)
+- [A restored agent leaves out a correction of another kind](restore-misses-other-kind.md)
 
 ### The agent: sending
 
 - [In a city, a lone alert is not saved within 10 s](lone-alert-waits-its-turn.md)
+- [A short urgent alert waits behind a long one](short-waits-behind-long.md)
 - [An agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
 - [K25: a backlog took far longer than its bytes need](slow-backlog.md)
 - [An agent reads a whole mailing before it sends](slow-start-in-a-mailing.md)
@@ -45,6 +50,7 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [A light reader with no team waits once her spare data is used](light-spare-data-runs-out.md)
 - [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
 - [Touching an old notification can show the app's server that she had one](old-notification-fetches-worker.md)
+- [A range is taken for a telephone number](range-is-dialled.md)
 - [A phone whose change of keys was set aside needs the true folder (partly fixed)](set-aside-keys-need-folder.md)
 - [A phone says CUT OFF while its shard is only slow](slow-shard-says-cut-off.md)
 - [Two fronts that dawdle in turn make an old backlog late](two-dawdlers.md)

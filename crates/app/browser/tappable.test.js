@@ -70,3 +70,8 @@ test("other schemes and disguised addresses stay text", () =>
     ["https://bank.example@thief.example/ www.bank.example:x@thief.example"],
     ["ana@www.example.org, a.m./p.m., and/or, https://, www., http://[/"],
   ]));
+
+test("a range is not a number to dial", () => {
+  const isText = partsOf("Rents of 950-1200 a month").every((it) => !it.href);
+  assert.throws(() => assert(isText, "open bug: range-is-dialled"), /open bug/);
+});

@@ -323,3 +323,19 @@ fn after_a_restart_a_backlog_for_small_cohorts_is_saved_as_it_is_shown() {
     );
     assert_eq!(shown[1..], saved[1..]);
 }
+
+#[test]
+#[should_panic(expected = "open bug: short-waits-behind-long")]
+fn a_short_urgent_alert_passes_a_long_one_in_its_channel() {
+    let mut bench = Bench::light(1, 1);
+    let long = noise(&mut bench, 4000);
+    for text in [&long, "short"] {
+        bench.sent(urgent(to("0", text)));
+        bench.round(|_| true);
+    }
+    bench.round(|_| true);
+    let was_soon = bench.texts("0").contains(&"short");
+    bench.drain();
+    assert_eq!(bench.texts("0").len(), 2);
+    assert!(was_soon, "open bug: short-waits-behind-long");
+}

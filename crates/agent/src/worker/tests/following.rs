@@ -1,6 +1,7 @@
 //! Passing on, from the moment that the follower's phone has verified an alert. The test plays the desk and that phone.
 
 mod lives;
+mod open;
 
 use lantern_notification::{InvitationSecret, Passing};
 use lantern_protocol::OrganizerId;
