@@ -87,8 +87,8 @@ pub use roster::values::Tally;
 pub use roster::{Happened, Movement};
 pub use sending::budget::Spending;
 pub use status::{
-    AudienceKeys, BackupStatus, Concern, Finding, Organizer, Outage, Sending, ShardTraffic, Status,
-    Traffic,
+    AudienceKeys, BackupStatus, Concern, Finding, Monitor, Organizer, Outage, Sending,
+    ShardTraffic, Status, Traffic, Vitals,
 };
 pub use store::Lock;
 pub use store::staging::save as save_file;

@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 
 use crate::outbox::alert::Event;
 use crate::profile::Route;
+use crate::status::Monitor;
 
 #[derive(Clone)]
 pub struct Options {
@@ -23,6 +24,7 @@ pub struct Options {
     pub witness_folder: Option<PathBuf>,
     /// Whether to fetch the relays' drops. Only a trial whose members never post should turn it off.
     pub fetches_drops: bool,
+    pub monitor: Option<Monitor>,
 }
 
 impl Default for Options {
@@ -33,6 +35,7 @@ impl Default for Options {
             route: None,
             witness_folder: None,
             fetches_drops: true,
+            monitor: None,
             key_delay: Some(Duration::from_secs(180)),
         }
     }

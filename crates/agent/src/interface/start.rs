@@ -156,7 +156,10 @@ impl Agent {
         }));
         let follower = Follower::load(&books.store, &books.listing.directories)?;
         let proxy = books.profile.route.proxy()?;
-        let worker = Box::new(Worker::new(books, dispatch, follower));
+        let monitor = books.options.monitor.as_ref();
+        let signs = monitor.map(|it| it.watch(links.shared(), &dispatch, &books));
+        let mut worker = Box::new(Worker::new(books, dispatch, follower));
+        worker.signs = signs;
         agent.unlocker.deputy.lock().clone_from(&deputy);
         let (requeue, requeued) = job(|it| {
             it.begin()?;

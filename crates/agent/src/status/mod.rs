@@ -1,6 +1,7 @@
 //! How an agent is doing.
 
 mod finding;
+mod monitor;
 mod traffic;
 
 use std::path::PathBuf;
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub use finding::{Concern, Finding};
 pub use lantern_sending::{Outage, ShardTraffic, Traffic};
+pub(crate) use monitor::Signs;
+pub use monitor::{Monitor, Vitals};
 pub(crate) use traffic::{link_problems, slow_shards, stopped_shards};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

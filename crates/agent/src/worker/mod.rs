@@ -9,6 +9,8 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use lantern_notification::Priority;
 use tokio::sync::oneshot;
 
@@ -25,6 +27,7 @@ use crate::duties::{alerts, deadlines, following, handover, notices, repair, upk
 use crate::following::Follower;
 use crate::links::Notice;
 use crate::outbox::submission::Submission;
+use crate::status::Signs;
 use crate::{Accepted, Result};
 pub use schedule::{Queues, queues};
 
@@ -46,6 +49,8 @@ pub struct Worker {
     pub backups: Backups,
     pub erasing: Erasing,
     pub follower: Follower,
+    /// For a monitor, if there is one.
+    pub signs: Option<Arc<Signs>>,
     shard_times: ShardTimes,
     losses: Losses,
     /// Jobs that wait for the roster to be whole.
@@ -59,6 +64,7 @@ impl Worker {
             books,
             dispatch,
             follower,
+            signs: None,
             imports: Imports::default(),
             prints: Prints::default(),
             hearing: Hearing::default(),

@@ -92,6 +92,9 @@ impl Worker {
                 });
                 self = pass.await.expect("the worker does not panic");
             }
+            if let Some(signs) = &self.signs {
+                signs.update(&self.dispatch, &self.books);
+            }
             if has_permit || !self.dispatch.wants_signers(&self.books) {
                 next_permit.set(SigningPermit::wait(self.dispatch.sender.columns()));
             }

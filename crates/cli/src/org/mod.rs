@@ -7,6 +7,7 @@ mod deputies;
 mod export;
 mod following;
 mod import;
+mod monitor;
 mod passphrase;
 mod people;
 mod replies;

@@ -13,7 +13,7 @@ use lantern_protocol::files;
 use serde_json::{Value, json};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::passphrase;
+use super::{monitor, passphrase};
 
 const UNIT: &str = "lantern-agent.service";
 
@@ -61,6 +61,9 @@ pub struct Args {
     /// Where to serve the local interface, in plain HTTP.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7411")]
     listen: SocketAddr,
+    /// Where to serve /healthz and /metrics, in plain HTTP and with no token [default: nowhere].
+    #[arg(long, value_name = "IP:PORT")]
+    admin_listen: Option<SocketAddr>,
     /// Refuse alerts while this many notifications are unsaved.
     #[arg(long, value_name = "N", default_value_t = Options::default().outbox_bound)]
     outbox_bound: u64,
@@ -116,7 +119,7 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
     let is_stale = locked
         && args.proxy == Some(Route::default())
         && std::env::var_os("LANTERN_PROXY").is_some_and(|it| it == "none");
-    let options = Options {
+    let mut options = Options {
         outbox_bound: args.outbox_bound,
         route: args.proxy.filter(|_| !is_stale),
         key_delay: key_delay.map_or(usual.key_delay, |it| it.0),
@@ -125,6 +128,9 @@ async fn serve(dir: &Path, args: Args, locked: bool, key_delay: Option<KeyDelay>
     check_stopped(dir)?;
     let lock = (!locked).then(passphrase::lock).transpose()?;
     lantern_process::run_as_service();
+    if let Some(address) = args.admin_listen {
+        options.monitor = Some(monitor::start(address).await?);
+    }
     let mut agent = None;
     let serving = async {
         if let Some(lock) = lock {
@@ -218,6 +224,7 @@ fn install(dir: &Path, args: &Args) -> Result<()> {
 fn unit(program: &Path, dir: &Path, args: &Args) -> Result<String> {
     let (program, dir) = (quoted(program)?, quoted(dir)?);
     let (listen, bound) = (args.listen, args.outbox_bound);
+    let admin = (args.admin_listen).map_or(String::new(), |it| format!(" --admin-listen {it}"));
     Ok(format!(
         "[Unit]
 Description=Lantern organizer's agent
@@ -225,7 +232,7 @@ StartLimitIntervalSec=0
 
 [Service]
 # The colon keeps dollar signs in the paths as they are.
-ExecStart=:{program} org run --locked --dir {dir} --listen {listen} --outbox-bound {bound}
+ExecStart=:{program} org run --locked --dir {dir} --listen {listen} --outbox-bound {bound}{admin}
 Restart=always
 RestartSec=5
 # The roster and the keys must reach neither a core dump nor swap.

@@ -6,6 +6,7 @@ mod drop;
 mod following;
 mod interface;
 mod mail_merge;
+mod monitoring;
 mod restore;
 mod sending;
 mod service;
