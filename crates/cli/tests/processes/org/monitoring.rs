@@ -58,7 +58,7 @@ fn a_monitor_sees_what_stops_alerts_and_nothing_of_them() {
     assert!(complains("locked") && shows(&["locked 1", "problems 1"]).is_some());
 
     world.run("org --dir first unlock", &[]);
-    let well = ["locked 0", "problems 0", "needs_review 0", "offering 1"];
+    let well = ["locked 0", "problems 0", "barred 0", "offering 1"];
     wait("good metrics", || shows(&well));
     wait("health", || {
         (ask(&address, "GET /healthz") == (200, ["ok".into()].into())).then_some(())
@@ -80,10 +80,14 @@ fn a_monitor_sees_what_stops_alerts_and_nothing_of_them() {
 
     world.run("org --dir first backup copy.backup", &[]);
     kill(agent);
-    world.run("org --dir spare restore copy.backup", &[]);
+    world.run("org --dir spare restore copy.backup --new-device", &[]);
     let (agent, _) = world.start("spare", &["--admin-listen", &address]);
+    let second = "org --dir first run --listen 127.0.0.1:0 --admin-listen";
+    assert_fails(world.attempt(second, &[&address]), "change --admin-listen");
     assert!(complains("reviewed") && shows(&["locked 0", "needs_review 1"]).is_some());
     world.run("org --dir spare review --confirm --alerts cancel", &[]);
-    wait("the end of the review", || shows(&["needs_review 0"]));
+    let unlisted = ["needs_review 0", "barred 1"];
+    wait("the end of the review", || shows(&unlisted));
+    assert!(complains("directory"));
     kill(agent);
 }

@@ -25,6 +25,7 @@ fn an_installed_agent_waits_for_its_passphrase_at_each_start() {
         fs::set_permissions(world.path(program), fs::Permissions::from_mode(0o700)).unwrap();
     }
     let mut install = world.command("org --dir first install --listen 127.0.0.1:0", &[]);
+    install.args(["--admin-listen", "127.0.0.1:0"]);
     install
         .env("PATH", world.path(""))
         .env("XDG_CONFIG_HOME", world.path("config"));
@@ -34,6 +35,7 @@ fn an_installed_agent_waits_for_its_passphrase_at_each_start() {
     let unit = fs::read_to_string(world.path("config/systemd/user/lantern-agent.service")).unwrap();
     let (_, line) = unit.split_once("/lantern\" ").unwrap();
     let line = line.lines().next().unwrap().replace('"', "");
+    assert!(line.ends_with(" --admin-listen 127.0.0.1:0"), "{line}");
 
     for _boot in 0..2 {
         let agent = world.spawn(&line, &[]);
