@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, get } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -27,7 +27,11 @@ const app = link.origin;
 let requests = 0;
 const server = createServer((request, response) => {
   requests++;
-  get(app + request.url, (it) => it.pipe(response.writeHead(it.statusCode ?? 502, it.headers)));
+  const asking = get(app + request.url, (it) =>
+    it.pipe(response.writeHead(it.statusCode ?? 502, it.headers)),
+  );
+  // The demo may stop first.
+  asking.on("error", () => response.destroy());
 }).listen(0, "127.0.0.1");
 await once(server, "listening");
 link.port = String(/** @type {import("node:net").AddressInfo} */ (server.address()).port);
@@ -75,7 +79,9 @@ test("expected to fail: a notification that is touched a day later shows the ser
   assert(!(await asksWithin(5000, touch)), "a touch shows on the same day");
 
   const tomorrow = Date.now() + 24 * 3_600_000;
-  writeFileSync(clock, "+25h");
+  // The browser must never find the file empty.
+  writeFileSync(`${clock}.new`, "+25h");
+  renameSync(`${clock}.new`, clock);
   const dawn = () => until("the next day", async () => Number(await blank.evaluate("Date.now()")) > tomorrow);
   assert(!(await asksWithin(5000, dawn)), "it asks with no touch");
   const hasAsked = await asksWithin(60_000, touch);

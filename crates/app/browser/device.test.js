@@ -192,8 +192,9 @@ step("an open app has the browser check its worker twice a day, so that no notif
   );
   await tab.goto(app);
   await until("the first check", () => tab.evaluate("checks === 1"));
+  await tab.evaluate(() => navigator.serviceWorker.ready);
   await tab.clock.fastForward("11:00:00");
   assert.equal(await tab.evaluate("checks"), 1);
   await tab.clock.fastForward("01:00:00");
-  await until("the second", () => tab.clock.fastForward("00:20").then(() => tab.evaluate("checks === 2")));
+  await until("the second", () => tab.evaluate("checks === 2"));
 });

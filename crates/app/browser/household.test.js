@@ -40,7 +40,7 @@ step("both join, and his join leaves her block alone", async () => {
   await visit(page, "organizers");
   await press(page, /^Block: /);
   await confirm(page, "Go back");
-  assert.equal(await page.locator("#standing.good").count(), 1);
+  await page.locator("#standing.good").waitFor();
   await press(page, /^Block: /);
   await confirm(page, "Block");
   await status(page, "You have blocked");

@@ -213,7 +213,8 @@ step("a link says where it leads, and nothing connects to it until she opens it"
   await page.getByRole("heading", { name: `Open ${host}?` }).waitFor();
   await inspect(page, "link");
   await confirm(page, "Go back");
-  await link.press("Enter");
+  // The link ignores presses until it has heard her answer, a frame later.
+  await link.and(page.locator(":not([aria-busy])")).press("Enter");
   await see(page, "may see that you opened it");
   assert.equal(connections, 0);
   const [opened] = await Promise.all([phone.waitForEvent("page"), confirm(page, "Open")]);

@@ -45,7 +45,9 @@ async function requestsOf(storageState, organizer, reader) {
   }
   await page.goto(String(printed.match(/http\S+/)));
   await press(page, /^Join( as someone else)?$/);
-  await see(page, "Almost there");
+  await page.locator("#offer").waitFor({ state: "hidden" });
+  // Otherwise her code is posted, and she may be enrolled already.
+  if (reader !== "caught up") await see(page, "Almost there");
   await twin.close();
   return asked;
 }

@@ -44,7 +44,8 @@ step("she follows a desk from its invitation, and is told what is wrong with ano
   await inspect("rule");
   await button("Save the rule").click();
   await see("Its alerts (safety, eviction) go to everyone once you approve each.");
-  await page.locator("#desks .tag", { hasText: "Following" }).waitFor();
+  // Her reply goes through the relays' drops, and a post that is slow is repeated after half a minute.
+  await page.locator("#desks .tag", { hasText: "Following" }).waitFor({ timeout: 180_000 });
 });
 
 step("she passes on only what she has read, and drops another", async () => {

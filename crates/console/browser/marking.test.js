@@ -63,6 +63,8 @@ step("a marked alert takes no personal details, and she is asked first", async (
 });
 
 step("its correction is marked, and she cannot undo that", async () => {
+  // Its card is drawn anew until then, which can swallow a click.
+  await card("The river is rising.").locator(".tag", { hasText: "Saved" }).waitFor();
   await card("The river is rising.").getByRole("button", { name: "Correct" }).click();
   await see("This corrects your alert");
   assert.deepEqual([await choice().isChecked(), await choice().isDisabled()], [true, true]);

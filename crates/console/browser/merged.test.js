@@ -10,6 +10,7 @@ import {
   go,
   inbox,
   inspect,
+  lastPreview,
   org,
   page,
   question,
@@ -77,6 +78,8 @@ scene("a newcomer is held until she is released", async () => {
   hurry(alert);
   await reaches("F1", "Pin 1");
   await go("Sent");
+  // Each piece of news draws its card anew, which can swallow a click.
+  await card("Pin {{Pin}}").getByText("Saved for 1 of").waitFor();
   const release = card("Pin {{Pin}}").getByRole("button", { name: /^Release/ });
   await release.click();
   await question().getByText('"2" on the roster').waitFor();
@@ -84,6 +87,7 @@ scene("a newcomer is held until she is released", async () => {
   await answer("Yes, release");
   await see("nobody was released");
   org("add", "F2", "--field", "Pin=3");
+  await card("Pin {{Pin}}").getByText('"3" on the roster').waitFor();
   await release.click();
   await question().getByText('"3" on the roster').waitFor();
   await answer("Yes, release");
@@ -132,6 +136,7 @@ scene("an edit that clears the expiry leaves the alert with none", async () => {
 scene("a press on Send counts although the preview moves the button, unless she slides off it", async () => {
   await write("Everyone", "Pressed.");
   await see("Goes to");
+  await lastPreview();
   await page.evaluate("self.sends = 0; addEventListener('submit', () => sends++, true)");
   await button("Send").hover();
   await page.mouse.down();

@@ -6,7 +6,7 @@ import { answer, button, demo, go, inspect, logIn, org, page, see, step } from "
 const secret = page.getByLabel("The token for");
 /** @param {string} token @param {string} group */
 async function send(token, group) {
-  const headers = { authorization: `Bearer ${token}` };
+  const headers = { authorization: `Bearer ${token}`, connection: "close" };
   const data = { to: { group }, text: "A storm is coming." };
   return (await page.request.post(`${demo.url}/v1/alerts`, { headers, data })).status();
 }
