@@ -122,7 +122,7 @@ fn print_remark(remark: &Remark, survey: &Survey) {
             ids(organizers)
         ),
         Remark::MembersAreAsked => println!(
-            "Phones will ask their members about this. Once it is in force, a phone that asks gets no alert until its member has agreed."
+            "Phones may ask their members about this. Once it is in force, a phone that asks gets no alert until its member has agreed."
         ),
         Remark::PaceKept => println!(
             "The pace and the layout stay as they are now, since phones need notice of either. \
