@@ -22,32 +22,46 @@ pub struct Crowded {
     pub relay: RelayId,
     pub clock_ms: u64,
     pub lasts_ms: u32,
+    /// For a caller from a network that has nobody else in the queue. Networks take turns, so no caller waits less.
+    pub least_wait_ms: u32,
     pub signature: Signature,
 }
 
 /// What a relay tells a phone that waits, or that it turns away. Nothing in it is verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Notice(pub Vec<Crowded>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Notice {
+    pub words: Vec<Crowded>,
+    /// This relay expects to let her in within a few seconds.
+    pub is_near: bool,
+}
 
 wire::fields!(Crowded {
     relay,
     clock_ms,
     lasts_ms,
+    least_wait_ms,
     signature
 });
+wire::fields!(Notice { words, is_near });
 
 impl Crowded {
-    pub fn sign((relay, identity): (RelayId, &Identity), clock_ms: u64, lasts_ms: u32) -> Self {
+    pub fn sign(
+        (relay, identity): (RelayId, &Identity),
+        clock_ms: u64,
+        lasts_ms: u32,
+        least_wait_ms: u32,
+    ) -> Self {
         Self {
             relay,
             clock_ms,
             lasts_ms,
-            signature: identity.sign(PURPOSE, &message(clock_ms, lasts_ms)),
+            least_wait_ms,
+            signature: identity.sign(PURPOSE, &message(clock_ms, lasts_ms, least_wait_ms)),
         }
     }
 
     pub fn verifies(&self, signer: &PublicKey) -> bool {
-        let message = message(self.clock_ms, self.lasts_ms);
+        let message = message(self.clock_ms, self.lasts_ms, self.least_wait_ms);
         signer.verifies(PURPOSE, &message, &self.signature)
     }
 }
@@ -55,7 +69,7 @@ impl Crowded {
 impl Notice {
     pub fn encode(&self) -> Vec<u8> {
         let mut body = Vec::new();
-        self.0.put(&mut body);
+        self.put(&mut body);
         [&RECORD[..], &(body.len() as u16).to_be_bytes(), &body].concat()
     }
 
@@ -74,13 +88,16 @@ impl Notice {
             return Ok(None);
         };
         *bytes = rest[length..].to_vec();
-        let words = Field::take(&mut body)?;
-        body.is_empty()
-            .then_some(Some(Self(words)))
-            .ok_or(Malformed)
+        let notice = Field::take(&mut body)?;
+        body.is_empty().then_some(Some(notice)).ok_or(Malformed)
     }
 }
 
-fn message(clock_ms: u64, lasts_ms: u32) -> Vec<u8> {
-    [&clock_ms.to_be_bytes()[..], &lasts_ms.to_be_bytes()].concat()
+fn message(clock_ms: u64, lasts_ms: u32, least_wait_ms: u32) -> Vec<u8> {
+    [
+        &clock_ms.to_be_bytes()[..],
+        &lasts_ms.to_be_bytes(),
+        &least_wait_ms.to_be_bytes(),
+    ]
+    .concat()
 }

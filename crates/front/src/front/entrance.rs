@@ -52,6 +52,10 @@ const SAY_EVERY_MS: u64 = 500;
 const TURNS_AWAY_MS: u64 = 1000;
 /// A word lasts for about half of the queue's time, and a millisecond for each who was turned away, but at least this long.
 const LEAST_CROWDED_MS: u64 = 5000;
+/// About how long a queue takes for each window of callers.
+const WINDOW_MS: u64 = 1000;
+/// A caller with no more windows ahead of her is told that her turn is near, and may keep that place beside another.
+const NEAR_WINDOWS: usize = 5;
 
 /// A connection that waits for its handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -75,6 +79,8 @@ pub(super) struct Entrance {
     queued_ms: Option<u64>,
     /// When the relay last began a handshake with any phone.
     handshake_ms: u64,
+    /// It is full, or has no time for handshakes, so it cannot say when any caller will be in.
+    takes_nobody: bool,
     /// When those who were turned away will have had their millisecond each, and when the last one was.
     turned_away_ms: Option<(u64, u64)>,
     /// Each replica's latest, with the time at which it came.
@@ -159,7 +165,16 @@ impl Front {
         }
     }
 
-    /// What to tell callers while a majority is crowded, and after how long to tell them again.
+    /// For the notices that she gets.
+    pub fn is_near(&self, caller: CallerId) -> bool {
+        let entrance = &self.entrance;
+        !entrance.takes_nobody
+            && !entrance
+                .callers
+                .is_behind(caller, NEAR_WINDOWS * entrance.window)
+    }
+
+    /// What to tell callers who are not near while a majority is crowded, and after how long to tell them again.
     pub fn notice(&self, replica: &impl Replica) -> Option<(Notice, u64)> {
         let (now, words) = (replica.now(), self.entrance.words.values());
         let lasts_ms =
@@ -169,8 +184,9 @@ impl Front {
         words.sort_by_key(|it| std::cmp::Reverse(left_ms(it)));
         let majority = (replica.directories().at_time(now.unix_ms).settings).majority();
         let again_ms = left_ms(words.get(majority - 1)?) * 2 / 3;
-        let words = words.into_iter().take(u8::MAX.into()).map(|it| it.0);
-        Some((Notice(words.collect()), again_ms))
+        let words = Vec::from_iter(words.into_iter().take(u8::MAX.into()).map(|it| it.0));
+        let is_near = false;
+        Some((Notice { words, is_near }, again_ms))
     }
 
     pub(super) fn ask_for_keys(&mut self, phone: PhoneId, replica: &impl Replica) {
@@ -382,17 +398,25 @@ impl Front {
         (entrance.turned_away_ms).take_if(|it| now.ms >= it.0.max(it.1 + TURNS_AWAY_MS));
         let has_passed = |since_ms| now.ms >= since_ms + SAY_EVERY_MS;
         // A few networks can make a queue of their own, and a liar could show the word to every phone.
-        let takes_nobody =
+        entrance.takes_nobody =
             self.overload.is_full || (!ungreeted.is_empty() && has_passed(entrance.handshake_ms));
         let has_crowd = entrance.queued_ms.is_some_and(has_passed)
-            && (takes_nobody || entrance.are_many_networks_waiting(&ungreeted));
+            && (entrance.takes_nobody || entrance.are_many_networks_waiting(&ungreeted));
         if (has_crowd || entrance.turned_away_ms.is_some())
             && (entrance.words.get(&self.me)).is_none_or(|it| has_passed(it.1))
         {
             let returning = (entrance.turned_away_ms).map_or(0, |it| it.0.saturating_sub(now.ms));
-            let lasts_ms = (500 * waiting / entrance.window as u64 + returning)
+            let lasts_ms = (WINDOW_MS / 2 * waiting / entrance.window as u64 + returning)
                 .clamp(LEAST_CROWDED_MS, MOST_CROWDED_MS.into());
-            let word = Crowded::sign((self.me, &self.identity), now.unix_ms, lasts_ms as u32);
+            let least_wait_ms = match entrance.takes_nobody {
+                true => u32::MAX,
+                false => {
+                    (WINDOW_MS * entrance.callers.next_round() as u64 / entrance.window as u64)
+                        as u32
+                }
+            };
+            let signer = (self.me, &self.identity);
+            let word = Crowded::sign(signer, now.unix_ms, lasts_ms as u32, least_wait_ms);
             entrance.hear(word, now.ms);
             let others = (self.links.keys()).filter(|it| **it != self.me);
             for partner in others.filter(|it| !self.questionless.contains(it)) {
@@ -416,6 +440,7 @@ impl Entrance {
             slow_partners: BTreeSet::new(),
             queued_ms: None,
             handshake_ms: 0,
+            takes_nobody: false,
             turned_away_ms: None,
             words: BTreeMap::new(),
         }
@@ -507,6 +532,20 @@ impl<T: Copy + Ord> Queue<T> {
             admitted.push((who, network));
         }
         admitted
+    }
+
+    /// Whether more than so many go first.
+    fn is_behind(&self, who: T, many: usize) -> bool {
+        (self.places.get(&who))
+            .is_some_and(|turn| self.waiting.range(..(*turn, who)).nth(many).is_some())
+    }
+
+    /// How many have the next turn, which is the most that a new network would wait for.
+    fn next_round(&self) -> usize {
+        let next = self.waiting.keys().next().map(|it| it.0);
+        (self.waiting.keys())
+            .take_while(|it| Some(it.0) == next)
+            .count()
     }
 
     fn is_empty(&self) -> bool {

@@ -13,7 +13,7 @@ use lantern_subscription::wire::{self, Frame};
 
 use super::faults::Fault;
 use super::fronts::Fronts;
-use super::fronts::callers::{forged_notice, true_notice};
+use super::fronts::callers::{Showing, forged_notice, true_notice};
 use super::fronts::doors::Doors;
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
 use crate::error::Trouble;
@@ -58,8 +58,8 @@ pub struct Link {
     pub doors: Option<Doors>,
     /// Full replicas make it seem that all are crowded.
     pub forges_notices: bool,
-    /// All replicas sign that they are crowded, and this one shows their words on every connection.
-    pub shows_crowd: Option<RelayId>,
+    /// All replicas sign that they are crowded, and these show their words.
+    pub shows_crowd: HashMap<RelayId, Showing>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,
@@ -73,6 +73,7 @@ pub struct Link {
     pub senders: Vec<(u64, RelayId)>,
     /// When each connection was opened, and to whom.
     pub dials: Vec<(u64, RelayId)>,
+    pub hang_ups: usize,
     /// Where a browser would have opened them.
     pub web_addresses: Vec<String>,
     /// If it is `Some`, the dials for heads in the second after the first page are counted here instead.
@@ -176,6 +177,7 @@ impl Drop for Wire {
         let unsent_ms = self.segment_ms.unwrap_or(0).saturating_sub(wires.now_ms);
         wires.busy_until_ms -= unsent_ms;
         wires.fronts.hang_up(self.dial);
+        wires.link.hang_ups += 1;
         (wires.link.doors.iter_mut()).for_each(|it| it.hang_up(self.relay, self.dial));
     }
 }
@@ -252,9 +254,10 @@ impl Connection for Wire {
             if queues
                 && !self.is_admitted
                 && self.told_ms <= now_ms
-                && let Some((notice, again_ms)) =
+                && let Some((mut notice, again_ms)) =
                     fronts.notice(replicas, (self.relay, !has_place), now_ms)
             {
+                notice.is_near = fronts.is_near(self.dial);
                 (self.notice, self.told_ms) = (Some(notice), now_ms + again_ms);
             }
             if !has_place {
@@ -362,9 +365,9 @@ impl Connection for Wire {
 
     fn take_notice(&mut self) -> Option<Notice> {
         let wires = self.wires.0.borrow();
-        match wires.link.shows_crowd == Some(self.relay) {
-            true => Some(true_notice(&wires.replicas, wires.now_ms)),
-            false => self.notice.take(),
+        match wires.link.shows_crowd.get(&self.relay) {
+            Some(showing) => Some(true_notice(&wires.replicas, *showing, wires.now_ms)),
+            None => self.notice.take(),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::caller::Caller;
 #[derive(Default)]
 pub(super) struct Hall {
     /// The front's, with the time after which a caller is told again.
-    notice: watch::Sender<Option<(Bytes, Duration)>>,
+    notice: watch::Sender<Option<(Notice, Duration)>>,
     /// Since the front last heard of them.
     turned_away: AtomicU64,
     has_shaken_hands: AtomicBool,
@@ -27,6 +27,8 @@ pub(super) struct Hall {
 pub(crate) struct Ticket {
     desk: Arc<Desk>,
     pub(super) caller: CallerId,
+    /// When she came, which is when she chooses between queues.
+    is_near: bool,
     let_in: oneshot::Receiver<()>,
 }
 
@@ -40,7 +42,7 @@ impl Hall {
             }
             front.notice(now)
         });
-        let notice = notice.map(|(it, ms)| (it.encode().into(), Duration::from_millis(ms)));
+        let notice = notice.map(|(it, ms)| (it, Duration::from_millis(ms)));
         // Only those who have had none are waiting for it.
         (self.notice)
             .send_if_modified(|old| std::mem::replace(old, notice).is_none() && old.is_some());
@@ -54,21 +56,22 @@ impl Hall {
     pub fn turn_away(&self) -> Bytes {
         self.turned_away.fetch_add(1, Relaxed);
         let notice = self.notice.borrow().clone();
-        notice.map_or_else(|| Notice(Vec::new()).encode().into(), |it| it.0)
+        notice.unwrap_or_default().0.encode().into()
     }
 }
 
 impl Ticket {
     pub(super) fn take(desk: Arc<Desk>, network: Network) -> Self {
         let (sender, let_in) = oneshot::channel();
-        let caller = desk.front(|front, now| {
+        let (caller, is_near) = desk.front(|front, now| {
             let caller = front.handle_caller(network, now);
             front.callers.insert(caller, sender);
-            caller
+            (caller, front.is_near(caller))
         });
         Self {
             desk,
             caller,
+            is_near,
             let_in,
         }
     }
@@ -83,8 +86,9 @@ impl Ticket {
         let tell = async {
             loop {
                 let notice = notices.wait_for(Option::is_some).await.map(|it| it.clone());
-                let (bytes, again) = notice.ok().flatten().ok_or(io::ErrorKind::Other)?;
-                phone.tell(&bytes)?;
+                let (mut notice, again) = notice.ok().flatten().ok_or(io::ErrorKind::Other)?;
+                notice.is_near = self.is_near;
+                phone.tell(&notice.encode())?;
                 tokio::time::sleep(again).await;
             }
         };

@@ -90,7 +90,7 @@ fn neither_another_network_nor_a_connected_phone_waits_behind_one_networks_crowd
 
 fn crowded_relays(shard: &Simulation, front: usize) -> Option<Vec<u16>> {
     let (notice, _) = shard.notice(front)?;
-    let mut relays = Vec::from_iter(notice.0.iter().map(|it| it.relay.0));
+    let mut relays = Vec::from_iter(notice.words.iter().map(|it| it.relay.0));
     relays.sort();
     Some(relays)
 }
@@ -156,6 +156,31 @@ fn a_crowd_from_60_networks_gets_notices_and_no_more_places_than_the_window() {
     let let_in: usize = (0..15).map(|_| stall(shard, Stall::InHandshake)).sum();
     assert_eq!(let_in, 6 * 32);
     assert_eq!(crowded_relays(shard, 0), Some(vec![0, 1, 2, 3, 4, 5]));
+}
+
+fn least_waits_ms(shard: &Simulation) -> Vec<u32> {
+    let words = shard.notice(0).unwrap().0.words;
+    words.iter().map(|it| it.least_wait_ms).collect()
+}
+
+#[test]
+fn a_crowd_from_few_networks_is_said_to_be_in_the_way_of_those_alone() {
+    let shard = &mut shard(1, 1000);
+    call_everywhere(shard, 6000, 60);
+    (0..15).for_each(|_| _ = stall(shard, Stall::InHandshake));
+    assert!(least_waits_ms(shard).iter().all(|it| *it < 2000));
+    let callers = [60, 0].map(|network| shard.call(0, network));
+    assert_eq!(callers.map(|it| shard.fronts[0].is_near(it)), [true, false]);
+}
+
+#[test]
+fn one_from_many_networks_is_said_to_be_in_everybodys_way() {
+    let shard = &mut shard(1, 1000);
+    call_everywhere(shard, 1000, 1000);
+    (0..15).for_each(|_| _ = stall(shard, Stall::InHandshake));
+    assert_eq!(least_waits_ms(shard), [(1000 - 32) * 1000 / 32; 6]);
+    let caller = shard.call(0, 1000);
+    assert!(!shard.fronts[0].is_near(caller));
 }
 
 #[test]

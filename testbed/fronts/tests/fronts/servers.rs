@@ -395,10 +395,12 @@ fn full_relays_pass_on_each_others_word_before_any_handshake() {
     run(limits, async |servers| {
         let relays = &servers.archive.local.directory.relays;
         for relay in relays.iter().cycle() {
-            if let (Err(phone::Trouble::Busy(_)), Some(Notice(words))) = dial_as_phone(relay).await
+            if let (Err(phone::Trouble::Busy(_)), Some(Notice { words, is_near })) =
+                dial_as_phone(relay).await
                 && words.len() == REPLICAS
             {
                 let signer = |it: &Crowded| &relays[usize::from(it.relay.0)].card.signing;
+                assert!(!is_near);
                 return assert!(words.iter().all(|it| it.verifies(signer(it))));
             }
         }
@@ -415,7 +417,10 @@ fn a_phones_handshake_goes_on_after_notices_however_they_are_cut() {
             proxy.local_addr().unwrap().to_string(),
         );
         let signer = (relay.id, &servers.archive.local.relays[0]);
-        let notices = [1, 2].map(|ms| Notice(vec![Crowded::sign(signer, ms, 5000)]));
+        let notices = [1, 2].map(|ms| Notice {
+            words: vec![Crowded::sign(signer, ms, 5000, 500)],
+            is_near: true,
+        });
         let bytes = Vec::from_iter(notices.iter().flat_map(Notice::encode));
         tokio::spawn(async move {
             let (mut phone, _) = proxy.accept().await?;

@@ -25,7 +25,7 @@ const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
 const FIRST_ANSWER_MS: u64 = SILENT_WITHIN_MS / 2 + 400;
 /// A sharing that has lasted so long has served.
 const SERVED_MS: u64 = 30_000;
-/// The longest that word of a crowd excuses a sharing. One liar could bring that word while another withholds her pages.
+/// The longest that word of a crowd excuses a sharing. Two liars could bring that word and withhold her pages.
 const EXCUSED_MS: u64 = 60_000;
 
 pub(super) struct Attempt {
@@ -117,7 +117,7 @@ impl Attempt {
                 .has_come(at_ms.max(self.asking.began_ms + first_ms))
         };
         // In a crowd she could only ask the same front again.
-        let is_crowded = relays.lines.crowd.lasts(reading);
+        let is_crowded = relays.lines.crowd.holds(reading);
         self.crowded_ms = is_crowded.then(|| self.crowded_ms.unwrap_or(now_ms));
         if is_crowded {
             purpose.deadlines.note_crowd();

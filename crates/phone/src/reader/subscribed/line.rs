@@ -2,7 +2,7 @@
 //!
 //! A replica that is busy makes a phone wait for its keys, and no sharing is made without fresh ones. So
 //! she keeps her place, in no more queues than it takes to have an honest replica's among them. While a
-//! majority says that it is crowded, one is enough.
+//! majority says that it is crowded, one is enough, once a second replica has shown that it is no quicker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -29,7 +29,7 @@ const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
 /// The same at a replica that was out of reach, and for a phone that has no line. Either may be part of a crowd.
-const RETURN_MS: u64 = 3200;
+pub(super) const RETURN_MS: u64 = 3200;
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
 /// For one that the replica's machine has taken.
@@ -73,6 +73,8 @@ pub(super) struct Line {
     asked_ms: Option<u64>,
     /// When it last showed that she waits in a crowd, or 0.
     told_ms: u64,
+    /// It said then that her turn is near.
+    is_near: bool,
     /// Until then a question may be on its way, and other requests wait behind it.
     pub uploads_ms: u64,
     used_ms: u64,
@@ -127,6 +129,7 @@ impl Line {
     pub fn read(
         &mut self,
         reading: &Reading,
+        relay: RelayId,
         pipe: &mut Pipe,
         crowd: &mut Crowd,
     ) -> Poll<Result<Reply, Trouble>> {
@@ -135,8 +138,10 @@ impl Line {
         }
         let now_ms = reading.now_ms();
         let reply = self.connection.reply(now_ms);
-        if (self.connection.take_notice()).is_some_and(|it| crowd.hear(reading, &it)) {
-            self.told_ms = now_ms;
+        if let Some(notice) = self.connection.take_notice()
+            && crowd.hear(reading, (relay, self.asked_ms.unwrap_or(now_ms)), &notice)
+        {
+            (self.told_ms, self.is_near) = (now_ms, notice.is_near);
         }
         if self.has_hung(reading) {
             return Poll::Ready(Err(timed_out()));
@@ -298,7 +303,7 @@ impl Lines {
         };
         queued.len() <= MAY_BE_FAULTY
             && !(self.crowd.was_lately(reading) && self.open.values().any(is_fresh))
-            && (!self.crowd.lasts(reading) || has_waited())
+            && (!self.crowd.holds(reading) || has_waited())
             && (!is_crowded || reading.clock.has_come(self.dialled_ms + UNREACHED_MS))
             && (!self.unreached.contains(&relay) || reading.clock.has_come(self.redials.at_ms))
     }
@@ -457,6 +462,7 @@ impl Lines {
                 || self.open.values().all(|it| it.answered.is_none()),
             asked_ms: Some(reading.now_ms()),
             told_ms: 0,
+            is_near: false,
             uploads_ms: 0,
             used_ms: reading.now_ms(),
             next: 0,
@@ -535,13 +541,17 @@ impl Lines {
     }
 
     /// In a crowd she needs only her best place, and each other takes one from somebody else.
+    /// She keeps one that is near, in case the best is a liar's.
     fn give_up_later_places(&mut self, reading: &Reading) {
         let told = (self.open.iter()).filter(|(_, it)| it.told_ms > 0 && it.answered.is_none());
         if let Some((best, asked_ms)) = told.filter_map(|(id, it)| Some((id.1, it.asked_ms?))).min()
-            && self.crowd.lasts(reading)
+            && self.crowd.holds(reading)
         {
             self.open.retain(|id, it| {
-                id.1 <= best || it.answered.is_some() || it.asked_ms >= Some(asked_ms + CROWDED_MS)
+                id.1 <= best
+                    || it.is_near
+                    || it.answered.is_some()
+                    || it.asked_ms >= Some(asked_ms + CROWDED_MS)
             });
         }
     }

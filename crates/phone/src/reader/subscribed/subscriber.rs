@@ -370,6 +370,7 @@ impl Subscriber {
             && progress.batch.has_room(reading)
             && let Poll::Ready(reply) = line.read(
                 reading,
+                id.0,
                 &mut self.relays.lines.pipe,
                 &mut self.relays.lines.crowd,
             )?

@@ -14,6 +14,7 @@ pub struct Caller {
     pub(super) relay: RelayId,
     pub(super) id: CallerId,
     pub(super) is_let_in: bool,
+    is_near: bool,
 }
 
 /// Full replicas' words come several times over. Each other's is old, from the future, or signed by another.
@@ -29,18 +30,38 @@ pub fn forged_notice(replicas: &Replicas, now_ms: u64) -> Notice {
             (RelayId(id), &replicas.identities[usize::from(signer)]),
             clock_ms,
             u32::MAX,
+            u32::MAX,
         )
     };
-    Notice((0..6).chain(0..6).map(word).collect())
+    Notice {
+        words: (0..6).chain(0..6).map(word).collect(),
+        is_near: false,
+    }
+}
+
+/// A relay that shows the words of all replicas on every connection.
+#[derive(Clone, Copy, Default)]
+pub struct Showing {
+    /// What each replica signs.
+    pub least_waits_ms: [u32; 6],
+    pub is_near: bool,
 }
 
 /// What all replicas would truly sign in a crowd.
-pub fn true_notice(replicas: &Replicas, now_ms: u64) -> Notice {
+pub fn true_notice(replicas: &Replicas, showing: Showing, now_ms: u64) -> Notice {
     let word = |id: u16| {
         let signer = (RelayId(id), &replicas.identities[usize::from(id)]);
-        Crowded::sign(signer, now_ms, MOST_CROWDED_MS)
+        Crowded::sign(
+            signer,
+            now_ms,
+            MOST_CROWDED_MS,
+            showing.least_waits_ms[usize::from(id)],
+        )
     };
-    Notice((0..6).map(word).collect())
+    Notice {
+        words: (0..6).map(word).collect(),
+        is_near: showing.is_near,
+    }
 }
 
 impl Fronts {
@@ -58,18 +79,23 @@ impl Fronts {
         {
             let view = View::new(replicas, &directories, relay);
             let id = process.front.handle_caller(Network(dial as u32), &view);
-            let is_let_in = false;
+            let (is_let_in, is_near) = (false, process.front.is_near(id));
             self.callers.insert(
                 dial,
                 Caller {
                     relay,
                     id,
                     is_let_in,
+                    is_near,
                 },
             );
             self.send(&view);
         }
         self.callers.get(&dial).is_some_and(|it| it.is_let_in)
+    }
+
+    pub fn is_near(&self, dial: usize) -> bool {
+        self.callers.get(&dial).is_some_and(|it| it.is_near)
     }
 
     /// Its handshake takes no time once its turn has come.

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::*;
 use crate::report::Report;
 use crate::simulation::at;
+use crate::simulation::fronts::callers::Showing;
 use crate::simulation::fronts::doors::Doors;
 
 const PHONES: usize = 240;
@@ -207,11 +208,13 @@ fn nor_by_staying_full_after_a_crowd_has_left_the_others() {
     }
 }
 
-/// From that time on, the liar takes her dials and only shows her the word of a crowd.
+/// From that time on, the liar takes her dials and only shows her the word of a crowd. The others would let her in at once.
 fn beside_a_crowds_word(world: &World, seed: u64, liar: RelayId, from_ms: u64) -> Trial {
     let mut trial = Trial::new(world, seed);
     trial.suffer(liar, Fault::Frozen, from_ms..u64::MAX);
-    trial.link.shows_crowd = Some(liar);
+    let mut showing = Showing::default();
+    showing.least_waits_ms[usize::from(liar.0)] = u32::MAX;
+    trial.link.shows_crowd.insert(liar, showing);
     trial
 }
 
@@ -234,17 +237,75 @@ pub fn one_liars_word_of_a_crowd_does_not_let_another_withhold_pages_for_ever() 
 }
 
 #[test]
-#[should_panic(expected = "open bug: liar-shows-a-crowd")]
-fn a_liar_that_shows_the_true_word_of_a_crowd_cannot_make_a_phone_wait() {
+pub fn a_liar_that_shows_the_true_word_of_a_crowd_cannot_make_a_phone_wait() {
     let world = with_pages(1, 30);
-    let mut trial = beside_a_crowds_word(&world, 0, first_team(&world, 0).0, BEGINS_MS);
-    trial.run_through(&world);
-    trial.assert_has_all_once(&world);
-    let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: liar-shows-a-crowd: {wait_ms} ms"
-    );
+    for seed in 0..6 {
+        let mut trial = beside_a_crowds_word(&world, seed, first_team(&world, seed).0, BEGINS_MS);
+        trial.run_through(&world);
+        trial.assert_has_all_once(&world);
+        let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+        assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms with seed {seed}");
+    }
+}
+
+#[test]
+pub fn nor_can_one_that_then_hangs_up_or_withholds_her_pages() {
+    let world = with_pages(1, 30);
+    for seed in 0..3 {
+        for fault in [Fault::Full, Fault::WithholdsNewPages] {
+            let (mut trial, (liar, _)) = (Trial::new(&world, seed), first_team(&world, seed));
+            trial.suffer(liar, fault, BEGINS_MS..u64::MAX);
+            trial.link.shows_crowd.insert(liar, Showing::default());
+            trial.run_through(&world);
+            trial.assert_has_all_once(&world);
+            let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+            assert!(
+                wait_ms <= PROMISED_MS,
+                "{wait_ms} ms: seed {seed}, {fault:?}"
+            );
+        }
+    }
+}
+
+/// Every replica keeps her waiting for 55 s. Returns when she dialled, and how many places she had in the end.
+fn wait_in_a_crowd(showing: Showing) -> (Vec<u64>, usize) {
+    let world = with_pages(1, 20);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    for relay in (0..6).map(RelayId) {
+        trial.suffer(relay, Fault::Frozen, BEGINS_MS..u64::MAX);
+        trial.link.shows_crowd.insert(relay, showing);
+    }
+    let wires = Rc::new(RefCell::new(trial.wires(&world, world.now_ms())));
+    let start = trial.state.begin_run(trial.reads, at(BEGINS_MS));
+    let mut reader = trial.reader(start, &wires, BEGINS_MS);
+    for now_ms in (BEGINS_MS..BEGINS_MS + 55_000).step_by(100) {
+        wires.borrow_mut().now_ms = now_ms;
+        reader.step(now_ms);
+    }
+    let link = &wires.borrow().link;
+    let dials = Vec::from_iter(link.dials.iter().map(|it| it.0 - BEGINS_MS));
+    let places = dials.len() - link.hang_ups;
+    (dials, places)
+}
+
+#[test]
+fn in_a_crowd_she_asks_one_other_replica_and_keeps_that_place_only_if_it_is_near() {
+    for (is_near, places) in [(false, 1), (true, 2)] {
+        let showing = Showing {
+            is_near,
+            ..Showing::default()
+        };
+        assert_eq!(wait_in_a_crowd(showing), (vec![0, 3200], places));
+    }
+}
+
+#[test]
+fn she_asks_no_other_for_as_long_as_a_majority_would_keep_anybody_waiting() {
+    let showing = Showing {
+        least_waits_ms: [30_000; 6],
+        is_near: false,
+    };
+    assert_eq!(wait_in_a_crowd(showing), (vec![0, 30_000], 1));
 }
 
 #[test]

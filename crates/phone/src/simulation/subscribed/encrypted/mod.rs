@@ -86,6 +86,8 @@ as_for_light_reads! {
     costs::a_dozing_phone_keeps_its_sharing_and_hears_nothing_between_wake_ups,
     costs::a_phone_goes_back_to_its_front_once_that_has_been_restarted,
     crowds::a_crowd_is_current_within_15_s_of_all_relays_restarting,
+    crowds::a_liar_that_shows_the_true_word_of_a_crowd_cannot_make_a_phone_wait,
+    crowds::nor_can_one_that_then_hangs_up_or_withholds_her_pages,
     crowds::one_liars_word_of_a_crowd_does_not_let_another_withhold_pages_for_ever,
     crowds::she_says_that_she_is_cut_off_until_they_have_room,
     crowds::two_replicas_that_say_they_are_full_cannot_make_a_phone_wait,
