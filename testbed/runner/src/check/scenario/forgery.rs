@@ -1,6 +1,7 @@
 //! A real phone against replicas that all lie to it: first with certified pages full of forged
 //! notifications, and then with pages that are themselves altered or forked.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -42,17 +43,19 @@ const LIGHT_BACKLOG_PAGES: u64 = 7_200;
 /// For each TLS record of at most 16 KiB, which makes a link of at most 160 KiB a second.
 const RECORD_DELAY: Duration = Duration::from_millis(100);
 
+/// Stands all over a page that differs at each replica, so that the tap knows that page in any response.
+const MARK: &[u8] = b"another page";
+
 type Lie = fn(&FakeReplicas, Page) -> CertifiedPage;
 
 /// What a lie to an encrypted reader takes besides a false page, since the replicas run honest code.
-#[derive(Clone, Copy, Default)]
 enum Help {
-    #[default]
     None,
     /// The answer for this page says that it is of the neighbouring bucket.
     Relabel(u64),
-    /// She would rightly take any one of those pages whole, since a majority has certified it.
-    NoWholePages,
+    /// A page with the [`MARK`] is altered when it is sent whole, as these relays have done. She would
+    /// otherwise rightly take it, since a majority has certified it.
+    AlterWhole(BTreeSet<usize>),
 }
 
 struct Forger {
@@ -235,7 +238,10 @@ impl Forger {
             }),
         ];
         let differing: (&str, Lie) = ("another page at each replica", |fakes, mut page| {
-            page.body = rand::random_iter::<u8>().take(page.body.len()).collect();
+            let mut body = Vec::from_iter(rand::random_iter::<u8>().take(page.body.len()));
+            (body.chunks_exact_mut(4 * MARK.len()))
+                .for_each(|it| it[..MARK.len()].copy_from_slice(MARK));
+            page.body = body.into();
             fakes.certified(&page)
         });
         let options = &self.testbed.options;
@@ -272,7 +278,18 @@ impl Forger {
         self.tell((lies[4].0, passed_off), |page| help(Help::Relabel(page)))?;
         help(Help::None);
         // It comes last, since her search for the disputed page raises alarms long afterwards.
-        self.tell(differing, |_| help(Help::NoWholePages))?;
+        self.tell(differing, |_| help(Help::AlterWhole(BTreeSet::new())))?;
+        // She asks a second replica for the whole page only once she has judged the first one's.
+        let has_asked_again = wait_for(TIMEOUT, || {
+            matches!(&*tap.teller.lock(), Help::AlterWhole(relays) if relays.len() > 1)
+                .then_some(())
+                .context("no second whole page")
+        });
+        let has_stopped = self.testbed.screens.cursor(VICTIM) < self.fakes.log.len() as u64;
+        self.testbed.record.tamperings.push(Tampering {
+            what: "an altered whole page, to settle which it is".into(),
+            detected: has_asked_again.is_ok() && has_stopped,
+        });
         self.fakes.serve(None)?;
         help(Help::None);
         self.tap = Some(tap);
@@ -285,11 +302,15 @@ impl Forger {
         self.wait_for_phone()?;
         self.fakes.append(&[]);
         let last = self.fakes.log[self.fakes.log.len() - 1].clone();
-        let (number, screens) = (last.header.number.0, &self.testbed.screens);
+        let (number, phone) = (last.header.number.0, vec![Node::Phone(VICTIM)]);
+        // Only alarms count that come once every replica lies, and her first must not come before that.
+        self.testbed.apply(&Action::Pause(phone.clone()))?;
         prepare(number);
-        let alarms = screens.alarms(VICTIM);
         self.fakes
             .serve_each(|fakes| Some(lie(fakes, last.clone())))?;
+        let alarms = self.testbed.screens.alarms(VICTIM);
+        self.testbed.apply(&Action::Resume(phone))?;
+        let screens = &self.testbed.screens;
         // It has to ask before it can be lied to, and it may be resting between tries.
         let is_alarmed = || (screens.alarms(VICTIM) > alarms).then_some(());
         let alarmed = wait_for(LIE, || is_alarmed().context("no alarm"));
@@ -350,20 +371,25 @@ impl Forger {
 
 impl Teller for Help {
     fn tell(&mut self, (_, role): (usize, Role), frame: Vec<u8>) -> Result<Vec<u8>> {
-        let (Self::Relabel(page), Role::Front) = (*self, role) else {
+        let (Self::Relabel(page), Role::Front) = (&*self, role) else {
             return Ok(frame);
         };
         let mut reply = Reply::decode(frame.into())?;
         if let Reply::Vouched(it) = &mut reply
-            && it.span.numbers().contains(&page)
+            && it.span.numbers().contains(page)
         {
             it.span.bucket = neighbour(it.span.bucket);
         }
         Ok(reply.encode())
     }
 
-    fn serves_whole_pages(&self) -> bool {
-        !matches!(self, Self::NoWholePages)
+    fn alter(&mut self, relay: usize, piece: &mut [u8]) {
+        if let Self::AlterWhole(relays) = self
+            && let Some(at) = piece.windows(MARK.len()).position(|it| it == MARK)
+        {
+            piece[at] ^= 1;
+            relays.insert(relay);
+        }
     }
 }
 

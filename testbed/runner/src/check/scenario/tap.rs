@@ -27,10 +27,8 @@ pub trait Teller: Send + 'static {
     /// What this relay sends in this role, in place of `frame`.
     fn tell(&mut self, who: (usize, Role), frame: Vec<u8>) -> Result<Vec<u8>>;
 
-    /// Otherwise a new connection that is no subscription ends before the body of its first response.
-    fn serves_whole_pages(&self) -> bool {
-        true
-    }
+    /// Gets what this relay sends on a connection that is no subscription, in pieces of any size.
+    fn alter(&mut self, _relay: usize, _piece: &mut [u8]) {}
 }
 
 pub struct Tap<T> {
@@ -85,10 +83,7 @@ async fn join(
         .await?
         .starts_with("HTTP/1.1 101")
     {
-        if teller.lock().serves_whole_pages() {
-            tokio::io::copy_bidirectional(&mut caller, &mut callee).await?;
-        }
-        return Ok(());
+        return carry_responses(callee, caller, relay, teller).await;
     }
     let partner = request
         .split_once("lantern-partner: ")
@@ -110,6 +105,31 @@ async fn pass_head(
     to.write_all(head.as_bytes()).await?;
     to.flush().await?;
     Ok(head)
+}
+
+async fn carry_responses(
+    answerer: impl AsyncRead + AsyncWrite,
+    asker: impl AsyncRead + AsyncWrite,
+    relay: usize,
+    teller: Arc<Mutex<impl Teller>>,
+) -> Result<()> {
+    let (mut responses, mut to_answerer) = tokio::io::split(answerer);
+    let (mut requests, mut to_asker) = tokio::io::split(asker);
+    let respond = async {
+        let mut buffer = vec![0; 16 << 10];
+        while let length @ 1.. = responses.read(&mut buffer).await? {
+            teller.lock().alter(relay, &mut buffer[..length]);
+            to_asker.write_all(&buffer[..length]).await?;
+            to_asker.flush().await?;
+        }
+        to_asker.shutdown().await
+    };
+    let request = async {
+        tokio::io::copy(&mut requests, &mut to_answerer).await?;
+        to_answerer.shutdown().await
+    };
+    tokio::try_join!(respond, request)?;
+    Ok(())
 }
 
 async fn carry(
