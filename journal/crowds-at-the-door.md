@@ -79,6 +79,34 @@ Sixteen is well under the 60 addresses of our crowd, in which a network holds ab
 
 We set two simpler rules aside. A fixed cap for each network would slow a crowd behind one carrier on an idle relay. Places that expire before their handshake would let more phones into a relay that is starved.
 
+## A liar that shows a crowd
+
+A reading of the code found that one liar could pass on a majority's true words and never let her in. That held her for about 80 s, though an honest replica would have let her in at once.
+Strangers could make a majority sign, with about 50 stalled connections at each from 16 networks, or with three quarters of each one's connections. It failed a gate of [the new default](the-new-default.md#against-the-gates).
+
+| Option, on paper | Why it fails alone |
+| --- | --- |
+| A word says how long a new network would wait, and she leaves a queue that takes longer | Networks take turns. In a crowd from 60 addresses a new network waits under a second and the crowd's own phones a minute, so all would leave |
+| A word says how long the whole queue takes | Strangers from 16 networks can make that as long as they like, with none of it in her way |
+| She keeps two places | It doubles the connections that a crowd holds |
+| She moves to another queue after a few seconds | The second can be the liar's |
+
+A phone at a liar sees exactly what a phone behind a crowded carrier sees at an honest relay. So any cure must have both of them reach a second relay within 10 s, and we made that as cheap as we could.
+
+The word gives a new network's wait, of which a liar cannot raise the least among a majority. Once that has passed, or 3.2 s, she dials one other replica. Its notice says whether her own turn there is near.
+If it is not, she hangs up after one round trip, with no handshake. The signed wait saves even that dial where relays let nobody in, which is when they can least afford it.
+
+We simulated real phones and six real fronts, with ten handshakes a second at each, and all phones starting within 8 s. The simulation has no cost for a dial, and no loss. Each pair is before and after.
+
+| Phones, networks | Last phone served, s | Handshakes | Dials | Most connections | Mean connections |
+| --- | --- | --- | --- | --- | --- |
+| 2,400 from 20 | 42.7, 42.8 | 2,408, 2,408 | 2,523, 4,725 | 2,514, 2,537 | 2,069, 2,083 |
+| 2,400 from as many | 43.7, 43.7 | 2,404, 2,404 | 2,412, 4,457 | 2,412, 2,670 | 2,073, 2,083 |
+| 900 from 20 | 18.0, 18.0 | 907, 908 | 947, 1,383 | 936, 1,143 | 604, 663 |
+
+So the dials nearly double, and a short queue holds up to a fifth more connections for a while, since more of its places are near.
+We had expected the signed wait to save the second row's dials, and it saved few. We did not trace why.
+
 ## Options set aside, on paper
 
 - **The hash first, always.** It adds a round trip to every new question, and a phone still waits on three connections.
@@ -88,7 +116,8 @@ We set two simpler rules aside. A fixed cap for each network would slow a crowd 
 
 ## What it costs, and what is left
 
-- **While a majority says that it is crowded, [a liar can hold a phone for over a minute](bugs/liar-shows-a-crowd.md).** Strangers can bring that about with stalled callers from 16 networks, or with three quarters of each relay's connections. Two liars alone cannot.
+- **Where honest replicas have a long queue for her, [a liar can add over a minute to it](bugs/liar-beside-a-long-queue.md).**
+- Most phones in a crowd make one short dial to a second replica.
 - Stalled callers from 16 networks make each newcomer wait up to 4 s, and 4 s more for every 32 networks.
 - One network can still narrow the window with questions that wait behind its own uploads. That slows a crowd, but others are let in beside it.
 - A crowd from fewer than 16 networks gets no notices until relays turn it away or fall behind. Until then its phones wait at three relays each.

@@ -57,7 +57,7 @@ The promises had three sentences that were no longer true. A crowd's encrypted b
 | The stuck phone | The check's `forgery` found it too, and it is [fixed](bugs/question-never-uploaded-again.md) |
 | Two liars | Word of a crowd now excuses a sharing for one minute |
 | One address | [A queue needs 16 networks to count as a crowd, and one network's places no longer keep others out](crowds-at-the-door.md#what-one-address-could-do). That is better than our cure, which would have let more phones into a starved relay. We read it too, and expect a crowd from 60 addresses to behave as before. A benchmark from one address no longer gets notices for its queue alone |
-| One liar in a true crowd, or with 16 networks to help | It is [open](bugs/liar-shows-a-crowd.md) |
+| One liar in a true crowd, or with 16 networks to help | She now [asks a second replica](crowds-at-the-door.md#a-liar-that-shows-a-crowd). A liar still [adds to a long queue](bugs/liar-beside-a-long-queue.md) |
 | The replay's silent alerts, the three tests that had lost their subscriptions, and the demo | Fixed |
 | The races | Those of the Python test, the list of tokens and the demo are closed. The two unlikely ones, in the last test of tokens and in `following.test.js`, are left |
 | `docs/promises.md` | It now names these breaches, and lowers no limit |

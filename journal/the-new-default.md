@@ -112,7 +112,7 @@ The default was changed while the gates looked as if they would hold. They do no
 | A review by someone who wrote none of it | Met |
 | All six replicas collude, and planted controls are caught | Met, before the queue at the door and the circular scan |
 | No backlog over five minutes in a morning's crowd | **Met in one run, and failed in a later one** |
-| One liar delays no alert past 10 s | Met while relays are calm. **[Not while a majority is crowded](bugs/liar-shows-a-crowd.md)** |
+| One liar delays no alert past 10 s | Met while relays are calm, and [in a crowd that is not in her way](crowds-at-the-door.md#a-liar-that-shows-a-crowd). **[A liar still adds to a queue that an honest replica reckons at over 5 s](bugs/liar-beside-a-long-queue.md)** |
 | The whole check and the recorded load, on a quiet machine | **In part.** [The scenarios that ran held](checking-encrypted-reads.md), on a busy machine and mostly on earlier code |
 
 If these are not met before the release, the default must go back. That is `Choice::ON_JOINING`, `Founding::settle_pace`, and the defaults of `demo`, `check` and `replay`.

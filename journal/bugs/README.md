@@ -63,7 +63,7 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 ### Serving pages
 
 - [After all relays restart, phones' tries can keep them overloaded](restart-storm.md)
-- [A liar that shows true statements of a crowd holds a phone for over a minute](liar-shows-a-crowd.md)
+- [A liar adds over a minute to a long queue](liar-beside-a-long-queue.md)
 - [After K12: pages lag when all phones start at once after a reboot](all-phones-restart.md)
 - [T3: lead-ins made new pages lag, and the limits were raised to fit](lead-ins-lag.md)
 - [A relay with no file descriptors refuses pages that are not in its memory](old-pages-without-files.md)

@@ -267,6 +267,26 @@ pub fn nor_can_one_that_then_hangs_up_or_withholds_her_pages() {
     }
 }
 
+#[test]
+#[should_panic(expected = "open bug: liar-beside-a-long-queue")]
+fn nor_can_one_add_to_a_long_wait_at_the_others() {
+    const QUEUE_MS: u64 = 10_000;
+    let world = with_pages(1, 30);
+    let liar = first_team(&world, 0).0;
+    let mut trial = beside_a_crowds_word(&world, 0, liar, BEGINS_MS);
+    for relay in (0..6).map(RelayId).filter(|it| *it != liar) {
+        trial.suffer(relay, Fault::Frozen, BEGINS_MS..BEGINS_MS + QUEUE_MS);
+        trial.link.shows_crowd.insert(relay, Showing::default());
+    }
+    trial.run_through(&world);
+    trial.assert_has_all_once(&world);
+    let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+    assert!(
+        wait_ms <= QUEUE_MS + PROMISED_MS,
+        "open bug: liar-beside-a-long-queue: {wait_ms} ms"
+    );
+}
+
 /// Every replica keeps her waiting for 55 s. Returns when she dialled, and how many places she had in the end.
 fn wait_in_a_crowd(showing: Showing) -> (Vec<u64>, usize) {
     let world = with_pages(1, 20);
