@@ -225,8 +225,10 @@ pub fn one_liars_word_of_a_crowd_does_not_let_another_withhold_pages_for_ever() 
     let world = with_pages(1, 50);
     for seed in 0..2 {
         let (front, _) = first_team(&world, seed);
-        for liar in (0..6).map(RelayId).filter(|it| *it != front) {
+        let liars = (0..6).map(RelayId).filter(|it| *it != front);
+        for (liar, both_show) in liars.flat_map(|it| [(it, false), (it, true)]) {
             let mut trial = beside_a_crowds_word(&world, seed, liar, FULL_MS.start);
+            (trial.link.shows_crowd).extend(both_show.then_some((front, Showing::default())));
             trial.suffer(front, Fault::WithholdsNewPages, FULL_MS.start..u64::MAX);
             trial.run_through(&world);
             let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
