@@ -63,6 +63,13 @@ impl Certified {
         Some(certified.receipt.directory)
     }
 
+    /// The heads that its pages claim to follow.
+    pub(crate) fn previous(&self) -> Option<Vec<Hash>> {
+        let page = |(_, bytes): &(_, Bytes)| CertifiedPage::decode(bytes.clone()).ok();
+        let previous = |it| Some(page(it)?.page.header.previous);
+        self.pages.iter().map(previous).collect()
+    }
+
     pub(crate) fn signers(&self) -> Vec<RelayId> {
         let certified = postcard::from_bytes::<CertifiedReceipt>(&self.receipt);
         let signatures = certified.into_iter().flat_map(|it| it.certificate.0);

@@ -20,6 +20,8 @@ pub(crate) enum Bug {
     DropsLocks,
     /// As [`Bug::BelievesAnyTerm`], and a replica signs without waiting for the others' locks.
     SignsOnItsOwnLock,
+    /// A replica goes on from a leader's certified page that does not follow its own.
+    JoinsAnotherHistory,
 }
 
 thread_local! {

@@ -197,6 +197,8 @@ impl<S: Store> Node<S> {
 
     fn handle_pages(&mut self, from: RelayId, rounds: Vec<Certified>) {
         for certified in rounds {
+            let own = (self.signing.settled(&self.group), self.disk.archive());
+            self.screen.proof.compare(&self.group, own, &certified);
             self.screen.proof.consider(&self.group, &certified);
             match self.signing.rounds().wants(certified.number.0) {
                 true => self.signing.handle_certified(&self.group, certified),

@@ -1,4 +1,6 @@
 //! The certified page that must bear out a snapshot, and the same or the locks for rounds that come late.
+//!
+//! Such a page may also prove a fork. The replica then keeps to its own branch, so that a repair finds both.
 
 use lantern_protocol::{Hash, PageNumber, RelayId, Round};
 use rand::seq::IteratorRandom;
@@ -17,6 +19,12 @@ const PROOF_WAIT_MS: u64 = 400;
 pub(super) struct Proof {
     /// The page that the last message lacked, and that message's sender.
     lacking: Option<(u64, RelayId)>,
+    /// The page after our last, which is wanted with a snapshot's and shows whether that follows ours.
+    joint: Option<u64>,
+    /// The last such page that has come.
+    compared: Option<u64>,
+    /// Those who have certified a history that leaves out our last certified page.
+    pub rivals: Vec<RelayId>,
     asked: Option<PageNumber>,
     ask_again_ms: u64,
     found: Option<Tip>,
@@ -80,6 +88,8 @@ impl Proof {
             || self.found.as_ref().is_some_and(|it| it.bears_out(snapshot));
         if !is_proven {
             self.want(number, leader);
+            let between = snapshot.first_page.max(1)..number;
+            self.joint = Some(own.next_page).filter(|it| between.contains(it));
         }
         is_proven
     }
@@ -93,10 +103,48 @@ impl Proof {
             let asked_before = self.asked.replace(PageNumber(number)).is_some();
             let in_touch = group.gate.reports().map(|(peer, _)| peer);
             let other = in_touch.choose(&mut group.rng).filter(|_| asked_before);
-            outbox.send(other.unwrap_or(sender), Body::Fetch(vec![number]));
+            let joint = self.joint.take().filter(|it| self.compared != Some(*it));
+            for number in joint.into_iter().chain([number]) {
+                outbox.send(other.unwrap_or(sender), Body::Fetch(vec![number]));
+            }
             if let Some(certified) = archive.get(number) {
                 self.consider(group, &certified);
             }
+        }
+    }
+
+    /// Notes a fork, if a peer's page has the number of our last or of the next, and is of another history.
+    pub fn compare(
+        &mut self,
+        group: &Group,
+        (settled, archive): (&Chain, &impl Pages),
+        theirs: &Certified,
+    ) {
+        #[cfg(test)]
+        if crate::planted::has(crate::planted::Bug::JoinsAnotherHistory) {
+            return;
+        }
+        let (setup, number) = (&group.setup, theirs.number.0);
+        let heads_of = |it: &Certified| it.verify(&setup.directories, setup.shard);
+        let Some(last) = settled.next_page.checked_sub(1) else {
+            return;
+        };
+        let heads = match number.checked_sub(last) {
+            _ if !self.rivals.is_empty() => None,
+            Some(0) if self.asked == Some(theirs.number) => heads_of(theirs),
+            Some(1) => {
+                self.compared = Some(number);
+                theirs.previous()
+            }
+            _ => None,
+        };
+        // Only two certificates prove it, and a log may start after a page that never had one.
+        if let Some(heads) = heads.filter(|it| *it != settled.heads)
+            && heads_of(theirs).is_some()
+            && (archive.get(last).as_ref().and_then(heads_of)).is_some_and(|ours| ours != heads)
+        {
+            tracing::error!(shard = %setup.shard, page = last, "another history has been certified; keeping ours until a repair");
+            self.rivals = theirs.signers();
         }
     }
 

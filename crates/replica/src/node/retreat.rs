@@ -168,7 +168,8 @@ impl Doubts {
         let is_passed_by = std::mem::take(&mut self.is_passed_by);
         let wants_locks = std::mem::take(&mut screen.proof.wants_locks);
         let (own, pledges) = ((group, signing), signing.pledges());
-        let may_retreat = group.chain.membership.sizes().all(have_locks)
+        let may_retreat = screen.proof.rivals.is_empty()
+            && group.chain.membership.sizes().all(have_locks)
             && group.chain.applied.index >= pledges.kept().max(signing.replayed_until());
         may_retreat.then_some(())?;
         let (settled, rounds) = (signing.settled(group).applied.index, signing.rounds());

@@ -166,7 +166,8 @@ impl Screen {
             false => group.shortest_retention(),
         };
         let may_prune_before = own.first_page.max(snapshot.next_page.saturating_sub(kept));
-        let plausible = may_succeed(group, own, snapshot)
+        let plausible = self.proof.rivals.is_empty()
+            && may_succeed(group, own, snapshot)
             && snapshot.applied.term >= own.applied.term
             && snapshot.first_page <= may_prune_before
             && snapshot.last_round.is_none_or(|it| {

@@ -30,8 +30,10 @@ impl<S: Store> Node<S> {
         };
         let caught_up = |id: &RelayId| role == Role::Leader && is_caught_up(group, *id);
         let dissent = &signing.rounds().dissent;
-        let dissenters = dissent.peers.iter().copied();
-        let dissenters = Vec::from_iter(dissenters.filter(|&id| membership.votes(id)));
+        let mut dissenters = dissent.peers.clone();
+        dissenters.retain(|&id| membership.votes(id));
+        dissenters.extend((self.screen.proof.rivals.iter()).filter(|it| **it != group.setup.me));
+        let dissenters = Vec::from_iter(dissenters);
         let is_alone = !group.is_sound() && followers_to_ask(group, &self.report()).is_some();
         let keeps_up = works && self.currency.is_current(group, signing, shelf);
         Status {

@@ -20,7 +20,8 @@ use crate::simulation::lost_majority::forked_by;
 use crate::simulation::network::Packet;
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::seeds;
-use crate::simulation::world::ROUND_MS;
+use crate::simulation::world::{ROUND_MS, World};
+use crate::store::Pages;
 
 const MACHINES: usize = 10;
 pub const LONG_MS: u64 = 5 * ALONE_MS;
@@ -391,4 +392,53 @@ fn two_of_three_that_were_told_different_pages_go_on_by_themselves() {
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn pairs_of_five_that_were_cut_apart_and_told_different_pages_go_on_by_themselves() {
     go_on_after_a_lie_and_a_cut(5, &[1, 2], &[3, 4]);
+}
+
+/// The liar serves one pair, forgets it, and serves the other until that is so many pages ahead. Then the
+/// first pair comes back. Returns whether it has kept to its branch, and tells of the other.
+fn keeps_its_branch(seed: u64, lead: u64) -> bool {
+    let mut world = running(seed);
+    let stop = |world: &mut World| (0..MACHINES).for_each(|it| world.kill(it));
+    let start = |world: &mut World, these: &[usize]| these.iter().for_each(|it| world.start(*it));
+    let end = |world: &World, index: usize| world.machines[index].disk.pages().end;
+    stop(&mut world);
+    world.back_up(0);
+    let common = end(&world, 0);
+    start(&mut world, &[0, 1, 2]);
+    world.publish(8, 30_000).unwrap();
+    world.run_for(seed * 61).unwrap();
+    stop(&mut world);
+
+    let own = world.checker.pages();
+    world.checker.void_from(common);
+    world.machines[0].disk.0.borrow_mut().contents = world.machines[0].backup.clone();
+    start(&mut world, &[0, 3, 4]);
+    world.publish(own - common + lead, 120_000).unwrap();
+    start(&mut world, &[1, 2]);
+    let until_ms = world.now_ms + 15_000;
+    while let Err(violation) = world.run_for(until_ms.saturating_sub(world.now_ms)) {
+        assert!(matches!(violation, Violation::Fork(_)), "{violation:?}");
+    }
+    // They may yet certify between them what the liar had signed.
+    let tells = |it| !world.status(it).unwrap().dissenters.is_empty();
+    (1..=2).all(|it| end(&world, it) <= own + 1 && tells(it))
+}
+
+/// A pair that went on from the other branch would hide the fork, and the liar, from a repair.
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn a_pair_with_the_shorter_branch_keeps_it_and_tells_of_the_fork() {
+    // At the longer lead the leader has only a snapshot to offer.
+    let runs = Vec::from_iter((1..=8).flat_map(|seed| [(seed, 3), (seed, 70)]));
+    let kept = |bug| {
+        let is_kept = |run: &&(u64, u64)| {
+            BUG.set(bug);
+            let is_kept = keeps_its_branch(run.0, run.1);
+            BUG.set(None);
+            is_kept
+        };
+        Vec::from_par_iter(runs.par_iter().filter(is_kept).copied())
+    };
+    assert_eq!(kept(None), runs);
+    assert!(kept(Some(Bug::JoinsAnotherHistory)).len() < runs.len() / 2);
 }
