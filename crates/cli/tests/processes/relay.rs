@@ -1,14 +1,14 @@
 //! Real relay processes, used as a volunteer, an administrator and an agent would use them.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
-use lantern_cluster::{Cluster, Plan};
+use lantern_cluster::{Cluster, Plan, ReservedPort};
 use lantern_link::{Credentials, Link};
 use lantern_phone::Client;
 use lantern_protocol::clock::now_ms;
@@ -208,11 +208,8 @@ fn a_volunteer_checks_watches_backs_up_and_restores_a_relay() {
     assert_fails(relay(&dir, &["status"]), "is the relay running?");
     assert_fails(relay(&dir, &["found"]), "already been founded");
 
-    let admin = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
-        .to_string();
+    let reserved = ReservedPort::new().unwrap();
+    let admin = reserved.address.to_string();
     (cluster.start_with(0, |command| _ = command.args(["--admin-listen", &admin]))).unwrap();
     let get = |path: &str| {
         let (mut socket, mut reply) = (TcpStream::connect(&admin).ok()?, String::new());

@@ -142,5 +142,5 @@ fn an_encrypted_reader_joins_others_while_she_runs_and_catches_up() {
     let _phone = world.start("phone");
     let has_all = || (world.texts("phone") == ["org1", "org2", "Away"]).then_some(());
     within(TIMEOUT, has_all).unwrap();
-    assert!(world.stored_questions() >= 2);
+    within(TIMEOUT, || (world.stored_questions() >= 2).then_some(())).unwrap();
 }

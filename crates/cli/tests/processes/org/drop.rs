@@ -16,6 +16,14 @@ use super::world::{World, healthy, status, wait};
 use crate::support::kill;
 
 impl World {
+    /// A phone that is not running posts only once, so the drops must be open by then.
+    fn wait_for_relays(&self) {
+        for relay in &self.cluster.federation().directory.relays {
+            let mut client = lantern_phone::Client::new(relay, Duration::from_secs(30));
+            wait("a relay's drop", || client.get(PATH).ok());
+        }
+    }
+
     fn slip(&self, id: &str) -> String {
         self.run("org invite --dir first", &[id])
     }
@@ -48,6 +56,7 @@ fn asked(client: &Client, id: &str, kind: Doubt) -> Question {
 #[test]
 fn a_member_joins_and_leaves_through_the_drop_whoever_is_offline() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, _) = world.start("first", &[]);
     let slip = world.slip("ana");
     let carried = world.slip("bo");
@@ -101,6 +110,7 @@ fn a_member_joins_and_leaves_through_the_drop_whoever_is_offline() {
 #[test]
 fn a_second_answer_and_a_new_phone_wait_for_the_organizer() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, client) = world.start("first", &[]);
     let slip = world.slip("ana");
     world.post("stranger", &slip);
@@ -141,6 +151,7 @@ fn a_second_answer_and_a_new_phone_wait_for_the_organizer() {
 #[test]
 fn of_two_answers_that_wait_in_the_drops_neither_is_enrolled_until_she_chooses() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, client) = world.start("first", &[]);
     let relays = &world.cluster.federation().directory.relays;
     let slips = Vec::from_iter(
@@ -191,11 +202,13 @@ fn five_silent_relays_stop_no_join_and_hide_no_earlier_answer() {
     let (agent, _) = world.start("first", &[]);
     let [anas, bos] = ["ana", "bo"].map(|id| world.slip(id));
     kill(agent);
+    world.wait_for_relays();
     (0..5).for_each(|it| world.cluster.kill(it).unwrap());
     let hers = world.post("ana", &anas);
     let postings = Phone::open(&world.path("ana")).unwrap().postings();
     assert_eq!(postings[0].state, PostingState::Posted);
     (0..5).for_each(|it| world.cluster.start(it).unwrap());
+    world.wait_for_relays();
     (5..10).for_each(|it| world.cluster.pause(it).unwrap());
     std::thread::scope(|scope| {
         scope.spawn(|| world.post("stranger", &anas));
@@ -217,6 +230,7 @@ fn five_silent_relays_stop_no_join_and_hide_no_earlier_answer() {
 #[test]
 fn a_reply_that_is_accepted_after_any_of_her_leave_codes_enrols_no_erased_keys() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, client) = world.start("first", &[]);
     let join = "member join --by-hand --federation federation/directories --dir ana";
     let answer = || world.run(join, &[&world.slip("ana")]);
@@ -233,6 +247,7 @@ fn a_reply_that_is_accepted_after_any_of_her_leave_codes_enrols_no_erased_keys()
 #[test]
 fn slips_outlast_a_new_key_and_a_restore_and_then_need_her_word() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, client) = world.start("first", &[]);
     let before_key = world.slip("ana");
     let made: KeyRequest =
@@ -287,6 +302,7 @@ fn slips_outlast_a_new_key_and_a_restore_and_then_need_her_word() {
 #[test]
 fn a_run_that_stops_once_it_is_current_posts_what_waits() {
     let world = World::new();
+    world.wait_for_relays();
     let (agent, client) = world.start("first", &[]);
     world.post("ana", &world.slip("ana"));
     happens(&client, "ana", Happened::Joined);

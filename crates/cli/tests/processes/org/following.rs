@@ -154,7 +154,9 @@ fn a_scripts_alert_goes_through_a_desk_and_two_organizers_and_is_corrected() {
 fn refuses_bad_input(world: &World, client: &Client, passed: &str) {
     let view = || {
         let it = following(client);
-        json!([it.desks, it.waiting, it.recent])
+        // A desk's trouble comes and goes with the network.
+        let desks = Vec::from_iter(it.desks.iter().map(|it| (it.desk, &it.rule, it.standing)));
+        json!([desks, it.waiting, it.recent])
     };
     let (before, own) = (view(), world.run("org --dir north invite eve", &[]));
     let unused = world.run("org --dir first invite spare", &[]);

@@ -424,6 +424,10 @@ fn a_sender_cancels_its_own_alert_and_what_it_leaves_unsent_waits_for_the_owner(
     add_people(&owner);
     kill(world.enrol("first", "ana"));
     let token = world.tokens(&format!("{WEATHER} --per-hour 5"));
+    wait("the relays' say on the store", || {
+        let (status, _) = world.ask(&token, "GET /v1/alerts/0123456789abcdef", &json!(0));
+        (status == 404).then_some(())
+    });
     let relays = world.cluster.federation().directory.relays.len();
     (0..relays).for_each(|it| world.cluster.kill(it).unwrap());
     let [cancelled, left] =

@@ -51,11 +51,15 @@ impl World {
     }
 
     /// What it returns puts back an agent's store and all witnesses in place, as a disk's snapshot does.
+    ///
+    /// The journal is part of the store. That of a later kill would bring pages of the later state back.
     pub fn snapshot(&self, agent: &str) -> impl Fn() + use<> {
         let witnesses = self.path("state/lantern-witness").read_dir().unwrap();
         let paths = witnesses.map(|it| it.unwrap().path());
         let paths = paths.chain([self.path(agent).join("agent.db")]);
-        let files = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+        let mut files = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+        let journal = self.path(agent).join("agent.db-journal");
+        files.push((std::fs::read(&journal).unwrap_or_default(), journal));
         move || (files.iter()).for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap())
     }
 

@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
+use lantern_cluster::ReservedPort;
 use lantern_protocol::clock::now_ms;
 use rcgen::{Certificate, CertificateParams, KeyPair};
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
@@ -58,10 +59,8 @@ fn every_status_fails_while_a_relay_lacks_its_certificate_or_the_apps_site_is_do
     let made = rcgen::generate_simple_self_signed(Vec::from_iter(hosts)).unwrap();
     fs::write(world.path("chain.pem"), made.cert.pem()).unwrap();
     fs::write(world.path("key.pem"), made.signing_key.serialize_pem()).unwrap();
-    let admin = TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let reserved = ReservedPort::new().unwrap();
+    let admin = reserved.address;
     let watched = format!("--admin-listen {admin}");
     restart_trusting(&mut world, 0, &format!("{watched} {WITH_CERTIFICATE}"));
     restart_trusting(&mut world, 1, WITH_CERTIFICATE);
@@ -84,31 +83,30 @@ fn every_status_fails_while_a_relay_lacks_its_certificate_or_the_apps_site_is_do
         status.env("SSL_CERT_FILE", "chain.pem").output().unwrap()
     };
     let ask = |path: &str| {
-        let (mut socket, mut answer) = (TcpStream::connect(admin).unwrap(), String::new());
+        let (mut socket, mut answer) = (TcpStream::connect(admin).ok()?, String::new());
         write!(
             socket,
             "GET {path} HTTP/1.1\r\nhost: {admin}\r\nconnection: close\r\n\r\n"
         )
-        .unwrap();
-        socket.read_to_string(&mut answer).unwrap();
-        answer
+        .ok()?;
+        socket.read_to_string(&mut answer).ok().map(|_| answer)
     };
-    let is_well =
-        |world: &World| fed_status(world).status.success() && ask("/healthz").contains("200 OK");
+    let health_is = |words| ask("/healthz").is_some_and(|it| it.contains(words));
+    let is_well = |world: &World| fed_status(world).status.success() && health_is("200 OK");
     world.wait_for("health", || is_well(&world));
 
     restart_trusting(&mut world, 0, &watched);
-    world.wait_for("the problem", || {
-        ask("/healthz").contains("browsers are turned away")
+    world.wait_for("the problem", || health_is("browsers are turned away"));
+    assert!(!ask("/metrics").unwrap().contains("lantern_problems 0"));
+    // Until the shard has pages again, the status fails for that.
+    world.wait_for("the app to be called cut off", || {
+        let status = fed_status(&world);
+        let found = said(&status);
+        status.status.code() == Some(1)
+            && found.contains("browsers cannot reach relay 0")
+            && found.contains("the app is cut off")
+            && !found.contains("reach relay 1")
     });
-    assert!(!ask("/metrics").contains("lantern_problems 0"));
-    world.wait_for("the pages", || fed_status(&world).status.code() == Some(1));
-    let found = said(&fed_status(&world));
-    assert!(found.contains("browsers cannot reach relay 0"), "{found}");
-    assert!(
-        found.contains("the app is cut off") && !found.contains("reach relay 1"),
-        "{found}"
-    );
 
     restart_trusting(&mut world, 0, &format!("{watched} {WITH_CERTIFICATE}"));
     world.wait_for("health", || is_well(&world));
