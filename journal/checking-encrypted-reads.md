@@ -38,6 +38,15 @@ So the check was wrong, and those stray alarms could have hidden a miss of any o
 
 It then passed on the four failing seeds and twelve fresh ones. The relabelled answer's voucher is for her own bucket, so this lie does not show that the comparison of buckets alone would stop her.
 
+A second reading found the last two changes weaker than the check of 0.7.0, and both are replaced.
+
+| Weakness | Now |
+| --- | --- |
+| With whole pages withheld, her fallback to them was not tested | The tap alters the whole pages instead. She must ask a second replica for one, which shows that she judged the first, and take neither. That is a ninth lie. The check still does not serve her an unaltered one, which she would rightly take |
+| An alarm from just before the lie could count | Alarms count from after every replica lies, as in 0.7.0. She is paused until then, so her first is not missed |
+
+It passed all 15 runs with encrypted reads, on 14 seeds that include those four, and five each with light and whole reads. Up to three ran at once on two cores.
+
 ### Two bugs in the phone
 
 - [A relay that was cut off at a change of pace held phones back](bugs/lone-relay-at-a-change-of-pace.md). That was the 16 s of seed 9102.

@@ -8,7 +8,7 @@ The reader was a language model, and **it built and ran nothing.** So every find
 
 | Change | As strict as before? |
 | --- | --- |
-| The check's `forgery` | Yes. Whole and light readers get the same lies and the same 10 s. An encrypted reader gets nine where she had seven. For pages that differ between replicas, whole pages are now withheld, since she would rightly take a certified one. Alarms count from just before a lie is served, and no longer from just after |
+| The check's `forgery` | Yes. Whole and light readers get the same lies and the same 10 s. An encrypted reader gets nine where she had seven. For pages that differ between replicas, whole pages are now withheld, since she would rightly take a certified one. Alarms count from just before a lie is served, and no longer from just after. [Both were later made strict again](checking-encrypted-reads.md#why-forgery-failed) |
 | `liars` | Yes. Its interceptor only moved to `tap.rs` |
 | `privacy-passed-on`, and the twins' trials | It is new. The other trials keep their lengths |
 | The judge's reading of a replay | Yes. A row now has to name the right organizer too |
