@@ -35,12 +35,17 @@ struct Phone {
     back: u64,
     done: bool,
     wakes: u64,
+    /// When she joined the circular scan, and the departure of the last block that she asked for.
+    joined: Option<u64>,
+    place: u64,
 }
 
 struct Fetch {
     phone: usize,
     block: usize,
     since: u64,
+    /// When her backlog began, or when the block departs if she keeps her place.
+    rank: u64,
     next: [usize; 2],
     ended: bool,
     /// When the phone knows that it has ended.
@@ -68,7 +73,7 @@ fn queue(relay: &mut Relay, fetches: &[Fetch], phones: &[Phone], reader: Reader)
         .entry(spot)
         .or_insert((vec![], u64::MAX, u64::MAX));
     all.0.push(reader);
-    (all.1, all.2) = (all.1.min(fetch.since), all.2.min(phone.began));
+    (all.1, all.2) = (all.1.min(fetch.since), all.2.min(fetch.rank));
 }
 
 fn end(fetch: &mut Fetch, phone: &mut Phone, now: u64) {
@@ -123,6 +128,13 @@ fn main() {
         let (whole, phase) = (wheel * step, block as u64 * step + bucket as u64 * 7919);
         after + (phase + 1000 * whole - after) % whole
     };
+    let [most_lag, near_wait, lone_steps] = [
+        ("MOST_LAG_MS", 0.0),
+        ("NEAR_WAIT_MS", 28e3),
+        ("LONE_STEPS", 8.0),
+    ]
+    .map(|it| setting(it.0, it.1) as u64);
+    let keeps_place = most_lag > 0;
     let hold = setting("HOLD_MS", 0.0) as u64;
     let mut random = Random(setting("SEED", 1.0) as u64);
     let orders = Vec::from_iter((0..4).map(|_| {
@@ -168,6 +180,8 @@ fn main() {
                 back: 0,
                 done: false,
                 wakes: 0,
+                joined: None,
+                place: 0,
             });
         }
         for &index in active.iter().filter(|_| now % 40 == 0) {
@@ -177,6 +191,7 @@ fn main() {
             }
             if phone.leaves.take_if(|it| *it <= now).is_some() {
                 (phone.pair, phone.began, phone.back) = (pair(phone.bucket, 1), now, 0);
+                phone.place = 0;
                 (phone.blocks.iter_mut().filter_map(|it| it.1.take()))
                     .for_each(|it| fetches[it].ended = true);
             }
@@ -201,7 +216,9 @@ fn main() {
             }
             let mut blocks = Vec::from_iter((0..BLOCKS).filter(|it| phone.blocks[*it].0 < RUNS));
             if wheel > 0 && phone.leaves.is_none() {
-                blocks.sort_by_cached_key(|it| departure(phone.bucket, *it, now + 1000));
+                phone.joined.take_if(|_| !keeps_place || phone.back > now);
+                let joined = *phone.joined.get_or_insert(now.max(phone.back));
+                blocks.sort_by_cached_key(|it| departure(phone.bucket, *it, joined + 1000));
                 phone.window = phone.window.min(ahead as usize);
             }
             for block in blocks {
@@ -211,7 +228,17 @@ fn main() {
                     && phone.back <= now
                 {
                     (out, phone.blocks[block].1) = (out + 1, Some(fetches.len()));
+                    if keeps_place {
+                        let place = Some(phone.place).filter(|it| now < it + most_lag);
+                        let after = place.unwrap_or(now).min(now - step);
+                        phone.place = departure(phone.bucket, block, after);
+                    }
                     fetches.push(Fetch {
+                        rank: if keeps_place {
+                            phone.place
+                        } else {
+                            phone.began
+                        },
                         phone: index,
                         block,
                         since: now,
@@ -241,21 +268,28 @@ fn main() {
             };
             let is_crowded = relay.spots.len() > 32;
             if now % 200 == 0 && is_crowded && wheel > 0 {
-                let is_late = |spot: &Spot, since: u64| {
+                let is_late = |spot: &Spot, since: u64, rank: u64| {
+                    let due = if keeps_place {
+                        rank
+                    } else {
+                        departure(spot.0, spot.1, since)
+                    };
                     since
-                        + if departure(spot.0, spot.1, since) < since + 20_000 {
-                            28_000
+                        + if due < since + 20_000 {
+                            near_wait
                         } else {
                             wait
                         }
                         < now
                 };
-                for (spot, all) in
-                    Vec::from_iter(relay.spots.extract_if(.., |spot, it| is_late(spot, it.1)))
-                {
+                for (spot, all) in Vec::from_iter(
+                    relay
+                        .spots
+                        .extract_if(.., |spot, it| is_late(spot, it.1, it.2)),
+                ) {
                     for reader in all.0 {
                         let fetch = &mut fetches[reader.0];
-                        if !fetch.ended && is_late(&spot, fetch.since) {
+                        if !fetch.ended && is_late(&spot, fetch.since, fetch.rank) {
                             end(fetch, &mut phones[fetch.phone], now);
                             phones[fetch.phone].back = now + step;
                         } else if !fetch.ended {
@@ -335,6 +369,10 @@ fn main() {
                         (BLOCKS * RUNS - spot.1 * RUNS - spot.2) as u64,
                     );
                     match order {
+                        _ if keeps_place && it.2 > now => (0, worth, 0),
+                        _ if keeps_place => {
+                            (1, (now - it.2).min((lone_steps + readers) * step), worth)
+                        }
                         _ if wheel > 0 => match (departure(spot.0, spot.1, it.1), idle) {
                             (due, _) if due <= now => {
                                 (1, 1024 * (1 + now - due) * readers / (32 + readers), 0)

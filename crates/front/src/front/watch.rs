@@ -20,8 +20,10 @@ const BUSY_MS: u64 = 500;
 const FOLLOWING_LIMIT_MS: u64 = 12_000;
 /// For a fetch's turn, and then for the answers of a scan.
 const FETCH_LIMIT_MS: u64 = 8000;
-/// The same for an encrypted scan, which takes a hundred times the arithmetic.
-const RUNS_LIMIT_MS: u64 = 30_000;
+/// The same for an encrypted scan, which may be nearly so far behind its timetable.
+const RUNS_LIMIT_MS: u64 = 57_000;
+/// For both together. A phone waits a little longer.
+const ANY_FETCH_LIMIT_MS: u64 = 60_000;
 /// After so long without a look at the clock, it is the front that was silent.
 const NAP_MS: u64 = 1500;
 
@@ -156,7 +158,8 @@ impl Front {
             // Nor in a crowd, where fetches come last at every replica.
             let is_crowded = self.entrance.is_crowded(now_ms) || self.entrance.is_pressed(now_ms);
             let are_heard = !causes.is_empty() && causes.iter().all(|it| !is_gone(it.0));
-            if is_unfinished || is_crowded && are_heard {
+            let is_over = causes.is_empty() && now_ms >= reading.began_ms + ANY_FETCH_LIMIT_MS;
+            if is_unfinished || is_over || is_crowded && are_heard {
                 causes = vec![(self.me, FULL)];
             }
         }

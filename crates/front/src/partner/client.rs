@@ -61,6 +61,8 @@ pub(super) struct HeldQuestion {
     /// No other open has it.
     pub number: u64,
     pub bytes: usize,
+    /// The departure of the last old block that she asked for.
+    pub place_ms: Option<u64>,
 }
 
 pub(super) enum Opened {
@@ -78,6 +80,8 @@ pub(super) struct Reading {
     pub pages: Range<u64>,
     /// When an encrypted fetch began to wait for jobs.
     pub since_ms: u64,
+    /// When its block departs, if it is of old pages.
+    pub departs_ms: u64,
     /// The number of the job that has an encrypted reading.
     pub job: Option<u64>,
     /// The page that its last such job did not find.

@@ -440,6 +440,8 @@ impl Partner {
             false => (Lane::Old, 0),
         };
         let lane = held.question.map_or(lane, |_| lane.encrypted());
+        let place_ms = held.question.and_then(|it| it.place_ms);
+        let departs_ms = scans::departure_ms((bucket, pages.start), place_ms, replica.now());
         self.charge(
             client.front,
             limits::least_request_us(replica) + time_us,
@@ -454,6 +456,7 @@ impl Partner {
                 lane,
                 bucket,
                 since_ms: 0,
+                departs_ms,
                 job: None,
                 lacks: None,
                 gives_up_ms: None,
@@ -461,10 +464,12 @@ impl Partner {
                 pages,
             },
         );
-        client
-            .shares
-            .entry(share)
-            .and_modify(|it| it.tickets.push(ticket));
+        client.shares.entry(share).and_modify(|held| {
+            held.tickets.push(ticket);
+            if let (Lane::EncryptedOld, Some(question)) = (lane, &mut held.question) {
+                question.place_ms = Some(departs_ms);
+            }
+        });
         self.place(reader, replica);
         Ok(())
     }

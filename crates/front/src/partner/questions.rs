@@ -127,7 +127,11 @@ impl Partner {
             terms,
             key: key_id,
             opened: None,
-            question: Some(HeldQuestion { number, bytes }),
+            question: Some(HeldQuestion {
+                number,
+                bytes,
+                place_ms: None,
+            }),
             tickets: Vec::new(),
         };
         client.hold(share, held);

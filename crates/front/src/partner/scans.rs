@@ -3,23 +3,33 @@
 //! A night takes seconds of a core to prepare, however many read it. So in a crowd phones ask for their blocks in the
 //! order of the [`timetable`], and those whose block has departed come first. That is one preparing of each block
 //! in a turn. Any time that is left goes to the others, so a phone that is alone waits for nothing.
+//!
+//! A relay that is short of time keeps that order, and falls behind the clock. Its phones keep their places, so the
+//! scan only slows down: those who join wait until it reaches them, and no block is prepared twice.
 
 use std::collections::BTreeMap;
 
-use lantern_subscription::encrypted::timetable::{self, BLOCKS_AHEAD, STEP_MS};
+use lantern_protocol::Bucket;
+use lantern_subscription::encrypted::timetable::{self, BLOCKS_AHEAD, STEP_MS, TURN_MS};
 use lantern_subscription::frames::Trouble;
 
 use super::Partner;
+use super::client::Reading;
 use super::job::{Lane, Reader, Spot};
 use crate::Now;
 
 /// A fetch that comes so soon after its block's departure still counts as on time.
 const GRACE_MS: u64 = STEP_MS;
+/// A phone that is further behind the clock has lost her place.
+const MOST_BEHIND_MS: u64 = TURN_MS / 2;
+/// A scan counts as late by no more than so many steps, and one for each phone that waits for it. So strangers who
+/// lag on purpose, each at another block, cannot keep a crowd further behind.
+const LONE_STEPS: u64 = 8;
 /// A fetch is put off once it has waited so long, unless its departure was near when it came.
 const WAIT_MS: u64 = 5000;
 const NEAR_MS: u64 = (BLOCKS_AHEAD + 2) * STEP_MS;
-/// A front gives a scan 30 s.
-const NEAR_WAIT_MS: u64 = 28_000;
+/// A front gives a scan 57 s.
+const NEAR_WAIT_MS: u64 = 55_000;
 /// None is put off while so few wait that the relay is slow and not crowded.
 const FEW_SCANS: usize = 32;
 /// Preparing a run takes as long as answering about so many phones.
@@ -42,28 +52,34 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    fn of((_, bucket, page): Spot, since_ms: u64, now: Now) -> Self {
-        let back_ms = now.ms.saturating_sub(since_ms) + GRACE_MS;
-        let until_ms =
-            timetable::until_departure_ms(bucket, page, now.unix_ms.saturating_sub(back_ms));
-        let until_ms = until_ms.saturating_sub(GRACE_MS);
+    fn of(reading: &Reading) -> Self {
+        let (since_ms, departs_ms) = (reading.since_ms, reading.departs_ms);
+        let is_near = departs_ms < since_ms + NEAR_MS;
         Self {
             since_ms,
-            departs_ms: since_ms + until_ms,
-            put_off_ms: since_ms
-                + if until_ms < NEAR_MS {
-                    NEAR_WAIT_MS
-                } else {
-                    WAIT_MS
-                },
+            departs_ms,
+            put_off_ms: since_ms + if is_near { NEAR_WAIT_MS } else { WAIT_MS },
         }
     }
+}
+
+/// When a block that she asks for now departs. That is in the past if it follows her `place`, which is the departure
+/// of the last that she asked for, and the scan is behind the clock.
+pub(super) fn departure_ms((bucket, page): (Bucket, u64), place: Option<u64>, now: Now) -> u64 {
+    let behind_ms = place.map_or(0, |it| now.ms.saturating_sub(it));
+    let back_ms = match behind_ms < MOST_BEHIND_MS {
+        // Half a step takes in the rest of her last block, however the two clocks drift, and not the one before.
+        true => GRACE_MS.max(behind_ms + STEP_MS / 2),
+        false => GRACE_MS,
+    };
+    let until_ms = timetable::until_departure_ms(bucket, page, now.unix_ms.saturating_sub(back_ms));
+    (now.ms + until_ms).saturating_sub(back_ms)
 }
 
 impl Partner {
     pub(super) fn queue_scan(&mut self, reader @ (link, ticket): Reader, spot: Spot) -> Option<()> {
         let client = self.clients.get_mut(&link)?;
-        let hers = Waiting::of(spot, client.readings.get(&ticket)?.since_ms, self.now);
+        let hers = Waiting::of(client.readings.get(&ticket)?);
         let all = self.scans.waiting.entry(spot).or_insert(hers);
         all.since_ms = all.since_ms.min(hers.since_ms);
         all.departs_ms = all.departs_ms.min(hers.departs_ms);
@@ -73,7 +89,7 @@ impl Partner {
         Some(())
     }
 
-    /// Among those that have departed, or else among all, the scan that ends most waiting for its cost.
+    /// The scan that departed first, or else the one that ends most waiting for its cost.
     pub(super) fn next_scan(&mut self) -> Option<Spot> {
         self.scans.taken += 1;
         if self.scans.taken.is_multiple_of(IN_TURN_EVERY)
@@ -82,11 +98,12 @@ impl Partner {
             return Some(spot);
         }
         let worth = |(spot, it): &(&Spot, &Waiting)| {
-            let late_ms = self.now.ms.checked_sub(it.departs_ms);
-            let waited_ms = 1 + late_ms.unwrap_or(self.now.ms.saturating_sub(it.since_ms));
             let readers = self.spots.get(spot).map_or(0, Vec::len) as u64;
+            let late_ms = self.now.ms.checked_sub(it.departs_ms);
+            let late_ms = late_ms.map(|it| it.min((LONE_STEPS + readers) * STEP_MS));
+            let waited_ms = 1 + self.now.ms.saturating_sub(it.since_ms);
             let worth = 1024 * waited_ms * readers / (PREPARING_USE + readers);
-            (late_ms.is_some(), worth, spot.2)
+            (late_ms, worth, spot.2)
         };
         self.scans.waiting.iter().max_by_key(worth).map(|it| *it.0)
     }
@@ -100,8 +117,7 @@ impl Partner {
         let is_late = |it: &Waiting| it.put_off_ms < now.ms;
         for (spot, _) in Vec::from_iter(self.scans.waiting.extract_if(.., |_, it| is_late(it))) {
             for reader in self.spots.remove(&spot).unwrap_or_default() {
-                let since_ms = self.waiting_at(spot, reader).map(|it| it.0.since_ms);
-                match since_ms.map(|it| is_late(&Waiting::of(spot, it, now))) {
+                match (self.waiting_at(spot, reader)).map(|it| is_late(&Waiting::of(it.0))) {
                     Some(true) => self.stop(reader, Trouble::Full { wait_ms }),
                     Some(false) => _ = self.queue_scan(reader, spot),
                     None => {}

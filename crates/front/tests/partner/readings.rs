@@ -247,7 +247,7 @@ fn in_a_crowd_a_fetch_waits_for_a_departure_that_is_near() {
     for (page, phone) in (0..).zip(&phones) {
         rig.read(phone, phone.number, page..page + 1);
     }
-    rig.wait(27_000);
+    rig.wait(54_000);
     assert_eq!(rig.troubles(OWN), []);
     rig.wait(2000);
     assert_eq!(rig.troubles(OWN).len(), phones.len());
@@ -263,4 +263,24 @@ fn followings_that_start_again_and_again_hold_up_no_scan() {
     rig.read(&phones[0], 2, 4..6);
     assert!(rig.partner.may_have_job(Lane::EncryptedNew));
     assert!(rig.partner.take_job(Lane::EncryptedOld).is_some());
+}
+
+#[test]
+fn a_phone_that_lags_alone_goes_before_a_crowd_only_while_that_is_nearly_on_time() {
+    // The first block departs 192 s into the test, and the sixth 15 s later.
+    for (at_ms, first) in [(210_000, 128..130), (240_000, 640..642)] {
+        let mut rig = Rig::new(700);
+        let phones = Vec::from_iter((0..4).map(|it| rig.open(it, &[7])));
+        rig.work();
+        rig.wait(190_000 - rig.view.now_ms);
+        rig.read(&phones[0], 0, 0..2);
+        rig.work();
+        rig.wait(15_000);
+        (phones[1..].iter()).for_each(|it| rig.read(it, it.number, 640..642));
+        rig.wait(at_ms - rig.view.now_ms);
+        rig.read(&phones[0], 0, 128..130);
+        rig.blocks.clear();
+        rig.work();
+        assert_eq!(rig.blocks[0], first);
+    }
 }

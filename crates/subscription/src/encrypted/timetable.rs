@@ -1,7 +1,8 @@
 //! When a crowded replica scans which old pages. Phones and replicas agree on that by the clock alone.
 //!
 //! Each bucket has one circular scan, which goes from older blocks to newer ones. A phone joins it anywhere, and has
-//! all her pages after one turn. journal/encrypted-backlogs.md has the reasons.
+//! all her pages after one turn, which takes longer if the replica falls behind the clock.
+//! journal/encrypted-backlogs.md has the reasons.
 
 use lantern_protocol::Bucket;
 
@@ -24,7 +25,7 @@ pub fn until_departure_ms(bucket: Bucket, page: u64, unix_ms: u64) -> u64 {
     (departure_ms + TURN_MS - unix_ms % TURN_MS) % TURN_MS
 }
 
-/// A phone in a crowd asks first for the pages that have the least of this.
+/// A phone that joined the scan at `unix_ms` asks first for the pages that have the least of this.
 pub fn place_in_turn(bucket: Bucket, page: u64, unix_ms: u64) -> u64 {
     until_departure_ms(bucket, page, unix_ms.saturating_add(BOARDING_MS))
 }

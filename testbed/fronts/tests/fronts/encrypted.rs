@@ -5,8 +5,11 @@ use std::ops::Range;
 use lantern_fronts::{Archive, Asker, Phone, Simulation};
 use lantern_protocol::{Bucket, RelayId};
 use lantern_serve::Source;
+use lantern_subscription::encrypted::timetable::{self, BLOCKS_AHEAD};
 use lantern_subscription::encrypted::{Cost, Voucher};
-use lantern_subscription::frames::{Reply, Request, SILENT_WITHIN_MS, SharingNumber, Trouble};
+use lantern_subscription::frames::{
+    MAX_FETCH_PAGES, MAX_FETCHES, Reply, Request, SILENT_WITHIN_MS, SharingNumber, Trouble,
+};
 use lantern_subscription::partner_frames::{Batch, ShareId, Ticket, ToFront, ToPartner};
 use lantern_subscription::wire::Frame;
 
@@ -466,4 +469,74 @@ fn a_question_waits_for_as_much_of_the_processors_as_it_has_slots() {
         shard.cost(reader.phone, &ask).opening_us
     });
     assert!(small_us > 0 && large_us == 8 * small_us);
+}
+
+#[test]
+fn a_scan_that_cannot_keep_its_timetable_slows_down_and_prepares_no_block_twice() {
+    const BLOCKS: u64 = 26;
+    const JOB_MS: u64 = 4500;
+    let shard = &mut signed_shard((BLOCKS + 1) * MAX_FETCH_PAGES, 100);
+    let mut subscribe = |network| {
+        let mut reader = Reader::new(shard, 2, network);
+        reader.ask(shard, 1);
+        shard.settle();
+        reader
+    };
+    let crowd = Vec::from_iter((0..8).map(&mut subscribe));
+    // These keep the replica crowded, with pages whose departure is far off.
+    let others = Vec::from_iter((8..11).map(&mut subscribe));
+    // For each of the crowd, the pages that she has yet to ask for, and those that she waits for.
+    let mut backlogs = Vec::<(Vec<u64>, Vec<u64>)>::new();
+    shard.rations.insert(1, 0);
+    for ms in (0..130_000).step_by(500) {
+        // The first job comes just after the first departure.
+        if ms % JOB_MS == 2500 {
+            shard.rations.insert(1, 1);
+        }
+        if ms % 5000 == 0 && backlogs.len() < crowd.len() {
+            // One page stands for each block. She wants those that are still to depart in this turn.
+            let place = |page| timetable::place_in_turn(Bucket(0), page, shard.unix_ms());
+            let wanted = (0..BLOCKS).rev().map(|it| it * MAX_FETCH_PAGES);
+            let wanted = wanted.filter(|it| place(*it) < timetable::TURN_MS / 2);
+            backlogs.push((wanted.collect(), Vec::new()));
+        }
+        for (reader, (wanted, asked)) in crowd.iter().zip(&mut backlogs) {
+            let (pages, troubles) = reader.hear(shard);
+            assert_eq!(troubles, [], "after {ms} ms");
+            asked.retain(|it| !pages.contains(it));
+            while let Some(page) = wanted.pop_if(|_| asked.len() < BLOCKS_AHEAD as usize) {
+                reader.fetch(shard, page..page + 1);
+                asked.push(page);
+            }
+        }
+        for (reader, first) in others.iter().zip((1..).step_by(MAX_FETCHES)) {
+            if ms % 6000 == 0 {
+                shard.receive(reader.phone);
+                (first..first + MAX_FETCHES as u64).for_each(|it| reader.fetch(shard, it..it + 1));
+            }
+        }
+        shard.wait(500);
+    }
+    assert_eq!(backlogs, vec![Default::default(); crowd.len()]);
+    let scans = shard.said.iter().filter_map(|said| match said {
+        (1, 0, ToFront::Vouchers { pages, .. }) if pages.start >= MAX_FETCH_PAGES => {
+            Some(pages.start / MAX_FETCH_PAGES)
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(scans), Vec::from_iter(4..BLOCKS));
+}
+
+#[test]
+fn a_partner_that_talks_and_never_scans_is_named_within_a_minute() {
+    let shard = &mut signed_shard(100, 100);
+    let mut reader = Reader::new(shard, 2, 0);
+    reader.ask(shard, 1);
+    shard.settle();
+    shard.rations.insert(1, 0);
+    reader.fetch(shard, 0..1);
+    shard.wait(56_000);
+    assert_eq!(reader.hear(shard), pages([]));
+    shard.wait(2000);
+    assert_eq!(reader.hear(shard), trouble(1, Trouble::Silent));
 }

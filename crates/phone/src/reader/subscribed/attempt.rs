@@ -77,7 +77,7 @@ impl Attempt {
 
     /// Asks for what is wanted, and gives up on what has taken too long.
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, purpose: &mut Purpose) {
-        let most = purpose.sort_fetches(reading);
+        let most = purpose.sort_fetches(reading, &mut self.backlog);
         let (wants, now_ms) = (&purpose.wants, reading.now_ms());
         let (mut owes_new, mut silent) = (false, Vec::new());
         let room = relays

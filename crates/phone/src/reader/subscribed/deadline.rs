@@ -15,7 +15,7 @@ const SCAN_MS: u64 = 8300;
 const SLOW_PAGE_MS: u64 = 1000;
 /// The most that a backlog then gets beyond its last page.
 const SLOW_MS: u64 = 30_000;
-/// The same for encrypted answers. An honest front may wait 30 s for its turn, and as long for the scan.
+/// The same for encrypted answers. An honest front ends a fetch within 60 s.
 const SLOW_ENCRYPTED_MS: u64 = 65_000;
 /// What each of those adds to a backlog's time from the start, since even an idle pair takes 20 s for a night.
 const ENCRYPTED_PAGE_MS: u64 = 3;
@@ -43,6 +43,8 @@ pub(super) struct Backlog {
     since_ms: Option<u64>,
     /// Since its last page.
     put_off_ms: u64,
+    /// When she joined the circular scan.
+    joined_ms: Option<u64>,
 }
 
 impl Deadlines {
@@ -83,6 +85,7 @@ impl Deadlines {
         let has_recent = wants.fetches.iter().any(|it| !wants.is_scan(it));
         backlog.recent_ms = has_recent.then(|| backlog.recent_ms.unwrap_or(now_ms));
         backlog.since_ms = (!wants.fetches.is_empty()).then(|| backlog.since_ms.unwrap_or(now_ms));
+        backlog.joined_ms.take_if(|_| wants.fetches.is_empty());
         let (since_ms, recent_ms) = (backlog.since_ms?, backlog.recent_ms.map(|it| it + PAGE_MS));
         Some(match self.is_network_slow() {
             true if self.is_encrypted => since_ms + SLOW_ENCRYPTED_MS + backlog.put_off_ms,
@@ -126,8 +129,15 @@ impl Deadlines {
 }
 
 impl Backlog {
-    /// A replica has told her to come back for it then.
+    /// Her blocks keep the order that they had then. A scan that is behind the clock would otherwise leave her
+    /// some for its next turn.
+    pub fn joined_ms(&mut self, now_ms: u64) -> u64 {
+        *self.joined_ms.get_or_insert(now_ms)
+    }
+
+    /// A replica has told her to come back for it then, which loses her place.
     pub fn put_off(&mut self, until_ms: u64) {
+        self.joined_ms = Some(until_ms);
         let put_off_ms = until_ms.saturating_sub(self.since_ms.unwrap_or(until_ms));
         self.put_off_ms = put_off_ms.clamp(self.put_off_ms, MOST_PUT_OFF_MS);
     }

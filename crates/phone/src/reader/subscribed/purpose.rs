@@ -6,7 +6,7 @@ use lantern_subscription::encrypted::{SLOT_COUNTS, timetable};
 use lantern_subscription::frames::MAX_FETCH_PAGES;
 use rand::RngExt;
 
-use super::deadline::Deadlines;
+use super::deadline::{Backlog, Deadlines};
 use super::leg::Wants;
 use super::question::Question;
 use crate::consent::Way;
@@ -97,11 +97,12 @@ impl Purpose {
     }
 
     /// In a crowd, puts old pages in the order of their departures. Returns how many she may ask for at a time.
-    pub fn sort_fetches(&mut self, reading: &Reading) -> u64 {
+    pub fn sort_fetches(&mut self, reading: &Reading, backlog: &mut Backlog) -> u64 {
         if !self.deadlines.is_in_a_crowd() {
             return u64::MAX;
         }
-        let (bucket, unix_ms) = (reading.setup.bucket, reading.federation_ms());
+        let (bucket, joined_ms) = (reading.setup.bucket, backlog.joined_ms(reading.now_ms()));
+        let unix_ms = reading.timetable.federation_ms(joined_ms);
         let mut fetches = std::mem::take(&mut self.wants.fetches);
         fetches.sort_by_key(|it| {
             (self.wants.is_scan(it)).then(|| timetable::place_in_turn(bucket, it.start, unix_ms))

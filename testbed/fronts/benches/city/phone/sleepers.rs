@@ -43,7 +43,7 @@ impl Phone {
     }
 
     /// She asks afresh, follows, and reads the night: newest first, or at her second pair by the timetable.
-    /// If she is put off, she waits as she is told.
+    /// If she is put off, she waits as she is told, and joins the scan anew.
     /// Returns whether she has it all.
     async fn visit(crowd: &Crowd, bucket: Bucket, is_first: bool) -> Result<bool> {
         let (mut phone, began) = (Self::new(bucket, 1), Instant::now());
@@ -64,8 +64,9 @@ impl Phone {
         } else {
             BLOCKS_AHEAD as usize
         };
+        let mut joined = UNIX_EPOCH.elapsed()?;
         while backlog.read < NIGHT_PAGES || !has_newest {
-            let unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            let unix_ms = joined.as_millis() as u64;
             backlog.wanted.sort_by_key(|it| match is_first {
                 true => it.start,
                 false => TURN_MS - timetable::place_in_turn(bucket, it.start, unix_ms),
@@ -101,7 +102,8 @@ impl Phone {
                     ..
                 } => {
                     crowd.record.lock().refusals += u64::from(back_at <= Instant::now());
-                    back_at = Instant::now() + Duration::from_millis(wait_ms.into());
+                    let wait = Duration::from_millis(wait_ms.into());
+                    (back_at, joined) = (Instant::now() + wait, UNIX_EPOCH.elapsed()? + wait);
                 }
                 _ => {}
             }

@@ -228,6 +228,32 @@ fn in_a_crowd_she_asks_for_the_blocks_that_depart_next() {
 }
 
 #[test]
+fn she_keeps_her_place_in_a_scan_that_is_behind_the_clock() {
+    use lantern_subscription::encrypted::timetable::place_in_turn;
+    read_encrypted();
+    let mut world = with_pages(1, 1700);
+    // Her blocks begin to depart once she has left her first pair.
+    while !(12_000..20_000).contains(&place_in_turn(BUCKET, 0, world.now_ms())) {
+        world.publish(1);
+    }
+    let (back_ms, calm_ms) = (world.now_ms(), world.now_ms() + 40_000);
+    world.publish(15);
+    let mut trial = Trial::new(&world, 0);
+    (0..6).for_each(|id| trial.suffer(RelayId(id), Fault::WithholdsOldBacklog, back_ms..calm_ms));
+    trial.run(&world, back_ms..world.now_ms() + 20_000, 0);
+    trial.assert_has_all_once(&world);
+    let moved_ms = trial.asks()[1].at_ms;
+    let starts = trial.link.frames.iter().filter_map(|it| match &it.2 {
+        Request::Fetch { pages, .. } if it.0 >= moved_ms && pages.end <= 1536 => Some(pages.start),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(starts),
+        Vec::from_iter((0..12).map(|it| 128 * it))
+    );
+}
+
+#[test]
 fn a_question_gets_through_an_uplink_that_takes_longer_than_a_front_is_given() {
     read_encrypted();
     let world = with_pages(1, 40);
