@@ -129,6 +129,11 @@ impl Keeper {
         self.phone.as_mut()?.new_run()
     }
 
+    #[wasm_bindgen(js_name = endRun)]
+    pub fn end_run(&mut self) {
+        self.phone.iter_mut().for_each(KeeperHalf::end_run);
+    }
+
     #[wasm_bindgen(js_name = goBack)]
     pub fn go_back(&mut self) -> Option<Vec<u8>> {
         self.phone.as_mut()?.go_back()

@@ -71,6 +71,11 @@ impl Reader {
         reports
     }
 
+    #[wasm_bindgen(getter = isLevel)]
+    pub fn is_level(&self) -> bool {
+        self.half.is_level()
+    }
+
     #[wasm_bindgen(js_name = changeNetwork)]
     pub fn change_network(&mut self) {
         self.half.change_network();

@@ -3,7 +3,8 @@
 import { ask } from "./connection.js";
 import { act, button, confirmed, make } from "./dom.js";
 import { partsOf } from "./links.js";
-import { own, personOf, time, words } from "./words.js";
+import { credit, marks, original, recipient, whose } from "./phrases.js";
+import { own, time, words } from "./words.js";
 
 /** An alert that reached the relays this long after it was sent says when it went out. */
 const LATE_MS = 60_000;
@@ -20,42 +21,9 @@ const isSpent = (alert) => alert.expired || alert.corrected_by !== null;
 /** One that is spent asks nothing more of her, read or not. @param {Alert} alert */
 export const isNew = (alert) => Boolean(alert.unread) && !isSpent(alert);
 
-/** What must be read before its text. @param {Alert} alert */
-function marks(alert) {
-  return [
-    alert.urgent && words.urgent,
-    alert.passed_on && words.passedOn,
-    alert.corrects && words.correction,
-    alert.corrected_by && words.correctedLater,
-    alert.expired && words.expired,
-  ].flatMap((it) => it || []);
-}
-
-/** @param {Alert} alert */
-export const titleOf = (alert) => [...marks(alert), words[alert.kind], own(alert.organizer_name)].join(" · ");
-
-/** Which alert it corrects, or "ignore my last message" would be taken for another. @param {Alert} alert */
-export function original({ lacks_original, original_may_follow, original_sent_ms }) {
-  if (lacks_original) return original_may_follow ? words.originalMayFollow : words.originalMissing;
-  return original_sent_ms === null ? "" : words.correctsAlertOf(time(original_sent_ms));
-}
-
-/** Only the organizer's proof is checked, so it is her word for who wrote it. @param {Alert} alert */
-export function credit({ organizer_name, passed_on }) {
-  if (!passed_on) return "";
-  const writer = passed_on.writer_name === null ? words.unlistedWriter : own(passed_on.writer_name);
-  return words.saysItIsFrom(own(organizer_name), writer);
-}
-
 /** @param {Alert} alert */
 const alsoFrom = ({ also_from }) =>
   also_from.length > 0 && words.alsoFrom(also_from.map((it) => own(it.organizer_name)).join(", "));
-
-/** @param {Alert} alert */
-export const whose = ({ person, enrolment: number }) => personOf({ person, number });
-
-/** @param {Alert} alert */
-export const recipient = (alert) => (alert.shared ? words.for(whose(alert)) : "");
 
 /** @param {Alert} alert */
 function times({ sent_ms, published_ms, expires_ms, expired, passed_on, organizer_name }) {

@@ -1,8 +1,7 @@
 // A tab's side of the keeper, which may run in another tab.
 
-export const NAME = `lantern ${new URL(".", location.href).pathname}`;
-/** After so many silent seconds, the tab that has the keeper counts as frozen. */
-const PATIENCE_S = 8;
+import { NAME, PATIENCE_S } from "./name.js";
+
 /** Each start reads pages again, so a keeper that keeps failing is started less and less often. */
 const [RESTART_MS, SLOWEST_RESTART_MS] = [1000, 120_000];
 
@@ -10,9 +9,10 @@ const tabs = new BroadcastChannel(NAME);
 /** @type {Map<string, {resolve: (value: unknown) => void, reject: (error: Error) => void}>} */
 const waiting = new Map();
 
+const SCRIPTS = ["keeper.js", "host.js", "service-worker.js", "wake-worker.js"];
 /** The page's policy lets no other string become a script. */
 const scripts = window.trustedTypes?.createPolicy("workers", {
-  createScriptURL: (name) => (["keeper.js", "service-worker.js"].includes(name) ? name : null),
+  createScriptURL: (name) => (SCRIPTS.includes(name) ? name : null),
 });
 /** @param {string} name */
 export const script = (name) => scripts?.createScriptURL(name) ?? name;

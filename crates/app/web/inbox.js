@@ -2,9 +2,10 @@
 //
 // Only her tap makes one read, since the app is left open with nobody looking.
 
-import { card, idsOf, isNew, keyOf, recipient, titleOf, whose } from "./alert.js";
+import { card, idsOf, isNew, keyOf } from "./alert.js";
 import { ask } from "./connection.js";
 import { $, act, choice, confirmed, fill, make } from "./dom.js";
+import { recipient, titleOf, whose } from "./phrases.js";
 import { goTo } from "./screens.js";
 import { amount, words } from "./words.js";
 

@@ -1,15 +1,12 @@
 // The keeper's worker. Each tab has one, but only the one that holds the lock runs, and serves them all.
 
-import { wallMs } from "./clocks.js";
-import { initSync, Keeper } from "./core.js";
+import { initSync } from "./core.js";
 import { ANONYMOUS } from "./line.js";
+import { BEAT_MS, NAME } from "./name.js";
+import { Run } from "./run.js";
 import { Storage } from "./storage.js";
 
-const NAME = `lantern ${new URL(".", location.href).pathname}`;
 const WORKER = crypto.randomUUID();
-const BEAT_MS = 1000;
-/** Alerts expire without news. */
-const INBOX_REVIEW_MS = 5000;
 const LOOKUP_SILENCE_MS = 5000;
 const LEAVE_PATIENCE_MS = 10_000;
 const MAX_DIRECTORY_BYTES = 16 << 20;
@@ -43,29 +40,18 @@ async function download(address) {
   return { status, body: new Uint8Array(await new Response(body?.pipeThrough(progress)).arrayBuffer()) };
 }
 
-class Run {
-  keeper = new Keeper();
+class TabRun extends Run {
+  tell = tell;
+  tellOwn = tellOwn;
   reader = new Worker("reader.js", { type: "module" });
   courier = new Worker("courier.js", { type: "module" });
-  readerRun = 0;
-  /** @type {Usage} */
-  usage = { sinceMs: wallMs(), bytes: 0, day: "", dayBytes: 0 };
-  /** Why what is stored cannot be opened. @type {string | undefined} */
-  unusable;
-  cannotStore = false;
-  told = { beatMs: 0, inboxMs: 0, inbox: "" };
   /** The invitation last looked at. @type {{text: string, joining: import("./core.js").Joining} | undefined} */
   considered;
-  /** All that changes the keeper takes its turn here. @type {Promise<unknown>} */
-  turns = Promise.resolve();
   isDue = false;
-  /** How many messages with news the tab has yet to raise. */
-  unraised = 0;
 
   /** @param {Storage} storage @param {WebAssembly.Module} module */
   constructor(storage, module) {
-    this.storage = storage;
-    this.module = module;
+    super(storage, module);
     this.reader.onerror = (event) => end(event.message ?? "the reader did not load");
     this.courier.onerror = (event) => end(event.message ?? "the courier did not load");
     this.courier.onmessage = ({ data }) =>
@@ -75,31 +61,6 @@ class Run {
       if (run === this.readerRun) this.keeper.give(reports, madeMs);
       this.wake();
     };
-  }
-
-  async load() {
-    const { format = 0, usage, rows } = await this.storage.take();
-    this.usage = usage ?? this.usage;
-    for (const { key, value } of rows) this.keeper.load(key, value);
-    try {
-      if (rows.length > 0) this.keeper.open(format);
-    } catch (error) {
-      this.unusable = /** @type {Error} */ (error).message;
-    }
-  }
-
-  /** @param {number} bytes */
-  count(bytes) {
-    const day = new Date().toDateString();
-    const dayBytes = (day === this.usage.day ? this.usage.dayBytes : 0) + bytes;
-    this.usage = { ...this.usage, bytes: this.usage.bytes + bytes, day, dayBytes };
-  }
-
-  /** @template T @param {() => T} work */
-  inTurn(work) {
-    const done = this.turns.then(work);
-    this.turns = done.catch(() => {});
-    return done;
   }
 
   /** The timer lets waiting reports into the keeper's queue, which has a bound. */
@@ -114,60 +75,14 @@ class Run {
     this.reader.postMessage(message);
   }
 
-  async step(isChanged = false) {
-    this.isDue = false;
-    const start = this.keeper.newRun();
-    if (start) this.tellReader({ do: "begin", run: ++this.readerRun, start, module: this.module });
-    /** @type {News[]} */
-    const news = JSON.parse(this.keeper.step());
-    const back = this.keeper.goBack();
-    if (back) this.tellReader({ do: "goBack", run: this.readerRun, start: back });
-    await this.store();
+  post() {
     const errands = this.keeper.beginPosting();
     if (errands) this.courier.postMessage(errands);
-    if (news.length > 0) {
-      this.unraised += 1;
-      tellOwn({ is: "news", news });
-    }
-    this.show(isChanged || news.length > 0);
-    if (this.keeper.isBehind) this.wake();
   }
 
-  /** Until this is stored, the next keeper announces the same alerts. */
-  async noteRaised() {
-    this.unraised -= 1;
-    if (this.unraised > 0) return;
-    this.keeper.announced();
-    await this.store();
-  }
-
-  async store() {
-    if (!this.keeper.beginWrite()) return;
-    const head = { format: Keeper.format(), usage: this.usage };
-    const failure = await this.storage.write(head, (rows) => this.keeper.write(rows));
-    this.keeper.written(failure);
-    this.cannotStore = Boolean(failure);
-  }
-
-  /** @param {boolean} isChanged */
-  show(isChanged) {
-    const [nowMs, { told, usage, unusable, cannotStore }] = [performance.now(), this];
-    // The inbox goes first, so that no tab says "up to date" above an old one.
-    if (isChanged || nowMs > told.inboxMs + INBOX_REVIEW_MS) {
-      const inbox = this.keeper.inbox();
-      if (inbox !== told.inbox) {
-        /** @type {Folders} */
-        const folders = JSON.parse(inbox);
-        tell({ is: "inbox", ...folders });
-        tellOwn({ is: "standing", alerts: folders.inbox.filter((it) => it.unread && !it.corrected_by) });
-      }
-      Object.assign(told, { inbox, inboxMs: nowMs });
-    }
-    if (isChanged || nowMs > told.beatMs + BEAT_MS / 2) {
-      const phone = JSON.parse(this.keeper.phone() ?? "null");
-      tell({ is: "view", view: { atMs: wallMs(), phone, usage, unusable, cannotStore } });
-      told.beatMs = nowMs;
-    }
+  step(isChanged = false) {
+    this.isDue = false;
+    return super.step(isChanged);
   }
 
   /** The only requests that the keeper makes, and only when the member has brought an invitation.
@@ -230,7 +145,7 @@ class Run {
 
 /** @param {WebAssembly.Module} module */
 async function begin(module) {
-  const run = new Run(new Storage(NAME, () => end()), module);
+  const run = new TabRun(new Storage(NAME, () => end()), module);
   await run.load();
   return run;
 }

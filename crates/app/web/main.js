@@ -1,15 +1,17 @@
 // A tab: it shows what the keeper says.
 
-import { connect, NAME, script } from "./connection.js";
+import { connect } from "./connection.js";
 import { $, act } from "./dom.js";
 import { showInbox, showPressing } from "./inbox.js";
 import { considerLink, isJoining, showOffer } from "./joining.js";
+import { NAME } from "./name.js";
 import * as notices from "./notices.js";
 import { forgetHidden, showOrganizers } from "./organizers.js";
 import { showPace } from "./pace.js";
 import { showScreens } from "./screens.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
+import * as wakeUps from "./wake-ups.js";
 import { switchLanguage, translatePage, words } from "./words.js";
 
 /** Outlasts the loss of the keeper's rows alone. A browser that erases everything takes this too. */
@@ -33,6 +35,7 @@ function show() {
   $("form", "paste").hidden = !view || (isJoining() && !phone);
   $("section", "device").hidden = !phone && !view?.unusable;
   if (!phone) $("section", "replies").hidden = true;
+  wakeUps.show(Boolean(phone));
   showPace(phone?.status.pace);
   if (view && phone) {
     for (const id of ["settings-shared", "device-shared"]) $("p", id).hidden = !phone.status.shared;
@@ -73,7 +76,9 @@ function hear(message) {
     localStorage.removeItem(HAD_PHONE);
     forgetHidden();
     [hadPhone, view] = [false, undefined];
-    Promise.resolve(notices.withdrawAll()).then(() => location.replace(location.pathname));
+    Promise.allSettled([wakeUps.turnOff(), notices.withdrawAll()]).then(() =>
+      location.replace(location.pathname),
+    );
   }
   show();
 }
@@ -81,6 +86,7 @@ function hear(message) {
 translatePage();
 act($("button", "language"), () => {
   switchLanguage();
+  wakeUps.noteLanguage();
   showInbox();
   showOffer();
   show();
@@ -92,8 +98,7 @@ document.addEventListener("visibilitychange", show);
 addEventListener("screen", show);
 if (navigator.locks && "WebAssembly" in window) {
   connect(hear, notices.raise);
-  if (navigator.serviceWorker)
-    notices.keepWorker(() => navigator.serviceWorker.register(script("service-worker.js")));
+  if (navigator.serviceWorker) notices.keepWorker(wakeUps.register);
 } else {
   failure = words.unfitBrowser;
 }

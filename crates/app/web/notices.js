@@ -1,25 +1,18 @@
-// Notifications. None has an icon, since fetching one would show the network that an alert had come.
+// A tab's part in notifications: her permission, and the worker that raises them.
 
-import { credit, original, recipient, titleOf } from "./alert.js";
 import { $, act, announce } from "./dom.js";
-import { change } from "./pace.js";
+import { titleOf } from "./phrases.js";
+import { permission, tagOf, withdraw } from "./ringing.js";
 import { askToPersist } from "./settings.js";
-import { own, personOf, time, words } from "./words.js";
+import { words } from "./words.js";
 
-const [CUT_OFF, TOO_OLD, STOPPED, QUESTION] = ["cut off", "too old", "stopped", "question"];
-/** A tab that was frozen in its turn holds up another's notification for no longer. */
-const TURN_MS = 2000;
+export * from "./ringing.js";
+
 /** How often the browser is asked whether it still has the worker, and how often a missing one is fetched. */
 const [LOOK_MS, REGISTER_MS] = [2000, 60_000];
 /** A browser that has not checked the worker for a day does so when she touches a notification, which
  * would show the network that she had one. So a timer checks it first. */
 const UPDATE_MS = 12 * 3_600_000;
-
-const permission = () => ("Notification" in window ? Notification.permission : "denied");
-/** @param {Alert} alert */
-const tagOf = ({ organizer, enrolment, id }) => `alert ${organizer} ${enrolment} ${id}`;
-/** Showing and closing happen in the order in which they are asked for. @type {Promise<unknown>} */
-let turns = Promise.resolve();
 
 /** A phone raises notifications only through the service worker. */
 let hasWorker = false;
@@ -44,99 +37,10 @@ export function keepWorker(register) {
   setInterval(() => (hasWorker ? update().catch(() => {}) : register().catch(reportError)), REGISTER_MS);
 }
 
-/** @param {string} lock */
-const holder = async (lock) => (await navigator.locks.query()).held?.find((it) => it.name === lock)?.clientId;
-
-/** Takes the lock from a tab that was frozen with it. Two tabs must not both do that, so it needs a
- * second lock, which is taken in the same way.
- * @param {string} lock @param {() => unknown} work @returns {Promise<void>} */
-async function holding(lock, work) {
-  let hasBegun = false;
-  const begin = async () => {
-    hasBegun = true;
-    await Promise.resolve().then(work).catch(reportError);
-  };
-  /** It is refused at the signal, or robbed later. @param {LockOptions} options */
-  const request = (options) => navigator.locks.request(lock, options, begin).catch(() => {});
-  while (!hasBegun) {
-    const ahead = await holder(lock);
-    await request({ signal: AbortSignal.timeout(TURN_MS) });
-    if (!hasBegun)
-      await holding(`${lock}+`, async () => (await holder(lock)) === ahead && request({ steal: true }));
-  }
-}
-
-/** Tabs take turns too. If one lists notifications while another raises one, Chrome shows it but forgets
- * it, and it can never be taken back. @param {(registration: ServiceWorkerRegistration) => unknown} work */
-async function alone(work) {
-  const first = await navigator.serviceWorker.ready;
-  const registration = (await navigator.serviceWorker.getRegistration()) ?? first;
-  await holding("lantern notifications", () => work(registration));
-}
-
-/** @param {(registration: ServiceWorkerRegistration) => unknown} work */
-function inTurn(work) {
-  if (permission() === "granted") turns = turns.then(() => alone(work)).catch(reportError);
-}
-
-/** @param {string} title @param {NotificationOptions} options */
-const notify = (title, options) => inTurn((it) => it.showNotification(title, { dir: "auto", ...options }));
-
-/** @param {(tag: string) => boolean} isStale */
-const withdraw = (isStale) =>
-  inTurn(async (registration) => {
-    for (const it of await registration.getNotifications()) if (isStale(it.tag)) it.close();
-  });
-
-/** @param {News} news */
-function raiseOne(news) {
-  if (news.is === "alert" && !news.alert.corrected_by) {
-    const { alert } = news;
-    const body = [recipient(alert), credit(alert), original(alert), alert.text].filter(Boolean).join("\n");
-    notify(titleOf(alert), { body, tag: tagOf(alert), requireInteraction: alert.urgent && !alert.expired });
-  } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
-    const body = words.ended(own(news.organizer), personOf(news.enrolment));
-    notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
-  } else if (news.is === "enrolment" && ["unconfirmed", "unknown"].includes(news.enrolment.state)) {
-    const body = words.inDoubt(own(news.organizer));
-    notify(words.notAll, { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
-  } else if (news.is === "unreachable") {
-    notify(words.notAll, { body: own(news.organizer), tag: `organizer ${news.organizer}`, silent: true });
-  } else if (news.is === "computer") {
-    const tag = `computer ${news.id}`;
-    if (news.offSinceMs === null) return withdraw((it) => it === tag);
-    const body = words.watchedOff(own(news.organizer), time(news.offSinceMs));
-    notify(words.computerOff, { body, tag, requireInteraction: true });
-  } else if (news.is === "paceQuestion") {
-    notify(words.paceQuestion, { body: change(news.pace), tag: QUESTION, requireInteraction: true });
-  } else if (news.is === "cutOff") {
-    notify(words.cutOff, { body: words.cutOffText, tag: CUT_OFF, silent: true });
-  } else if (news.is === "tooOld") {
-    notify(words.tooOld, { body: words.tooOldText, tag: TOO_OLD });
-  } else if (news.is === "current") {
-    withdraw((tag) => tag === CUT_OFF || tag === TOO_OLD);
-  }
-}
-
-/** Only the tab that has the keeper hears news, so nothing is raised twice. Resolves once the browser has it.
- * @param {News[]} news */
-export function raise(news) {
-  news.forEach(raiseOne);
-  return turns;
-}
-
-export const tellOfStop = () =>
-  notify(words.stopped, { body: words.stoppedText, tag: STOPPED, silent: true });
-export const withdrawStop = () => withdraw((tag) => tag === STOPPED);
-
-export const withdrawQuestion = () => withdraw((tag) => tag === QUESTION);
-
-export const tellOfEviction = () => notify(words.evicted, { body: words.evictedText, tag: "evicted" });
-
 /** Resolves once they are gone. */
 export function withdrawAll() {
-  withdraw(() => true);
-  return hasWorker ? turns : undefined;
+  const gone = withdraw(() => true);
+  return hasWorker ? gone : undefined;
 }
 
 /** @type {Set<string> | undefined} */
@@ -147,13 +51,6 @@ export function announceNew(inbox) {
   const fresh = inbox.filter((it) => known?.has(tagOf(it)) === false);
   if (fresh.length > 0) announce(words.newAlerts(fresh.map(titleOf).join("; ")));
   known = new Set(inbox.map(tagOf));
-}
-
-/** Takes back the notifications of deleted, corrected and read alerts. Only the tab that raises them does, since
- * another's inbox may be older than they are. @param {Alert[]} standing */
-export function withdrawAllBut(standing) {
-  const tags = new Set(standing.map(tagOf));
-  withdraw((tag) => tag.startsWith("alert ") && !tags.has(tag));
 }
 
 /** @param {boolean} hasPhone */

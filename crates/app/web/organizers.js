@@ -1,7 +1,8 @@
 // Her organizers, and the codes that are on their way to them.
 
-import { ask, NAME } from "./connection.js";
+import { ask } from "./connection.js";
 import { $, advanced, button, choice, complain, confirmed, fill, make, toast } from "./dom.js";
+import { NAME } from "./name.js";
 import { computer, warnings } from "./status.js";
 import { own, personOf, words } from "./words.js";
 

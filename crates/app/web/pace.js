@@ -2,6 +2,7 @@
 
 import { ask } from "./connection.js";
 import { $, button, confirmed, fill, make, toast } from "./dom.js";
+import { change } from "./phrases.js";
 import { megabytes, time, words } from "./words.js";
 
 /** @param {Pace} pace @returns {Choice[]} */
@@ -20,12 +21,6 @@ export function terms({ light, encrypted, whole_bytes_a_day }, choice) {
 
 /** For where she picks one. @param {Pace} pace @param {Choice} choice */
 export const namedTerms = (pace, choice) => `${words.choices[choice]}: ${terms(pace, choice)}`;
-
-/** @param {Pace} pace */
-export function change(pace) {
-  if (pace.has_ended) return words.paceEnded;
-  return (pace.has_begun ? words.paceChanged : words.paceChanges)(time(pace.from_ms));
-}
 
 /** What goes before the terms of a pace that is not in force. @param {Pace} pace */
 export function when(pace) {

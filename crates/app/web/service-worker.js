@@ -1,4 +1,4 @@
-// Keeps the app's files, so that it opens without a network. It reads no pages: a closed browser hears nothing.
+// Keeps the app's files, so that it opens without a network. Only wake-worker.js reads pages.
 
 const BUILD = { version: "", files: { "": "" } };
 
@@ -8,6 +8,9 @@ const CACHE = `${scope} ${BUILD.version}`;
 const HASHES = new Map(
   Object.entries(BUILD.files).map(([name, hash]) => [scope + name.replace("index.html", ""), hash]),
 );
+
+// For wake-worker.js. This file can export nothing, since it also runs as a plain script.
+worker.keptFile = (name) => caches.match(scope + name, { cacheName: CACHE });
 
 // While the server has files of two releases this fails, and the browser tries again at its next visit.
 worker.addEventListener("install", (event) => {

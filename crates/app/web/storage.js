@@ -68,6 +68,10 @@ export class Storage {
     return this.#transact("readwrite", (rows, head) => Promise.all([rows.clear(), head.clear()].map(answer)));
   }
 
+  close() {
+    this.#database?.close();
+  }
+
   async #open() {
     const request = indexedDB.open(this.#name, 1);
     request.onupgradeneeded = () => {

@@ -179,6 +179,20 @@ type ToOwnTab =
   | { is: "news"; news: News[] }
   | { is: "standing"; alerts: Alert[] };
 
+interface Parcel {
+  reports: Uint8Array;
+  madeMs: number;
+  bytes: number;
+}
+
+/** What the tabs and the wake-ups leave for each other. */
+interface WakeNotes {
+  language: "en" | "es";
+  checkedMs: number;
+  /** The warnings that have been raised, and still held at the last wake-up. */
+  warned: string[];
+}
+
 type ToReader =
   | { do: "begin"; run: number; start: Uint8Array; module: WebAssembly.Module }
   | { do: "goBack"; run: number; start: Uint8Array }
@@ -186,6 +200,10 @@ type ToReader =
 
 interface CloseWatcher extends EventTarget {
   destroy(): void;
+}
+
+interface ServiceWorkerGlobalScope {
+  keptFile(name: string): Promise<Response | undefined>;
 }
 
 interface Window {

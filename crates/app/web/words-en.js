@@ -296,6 +296,28 @@ export const en = {
   save: "Save",
   saved: "Saved",
 
+  wakeTitle: "While Lantern is closed",
+  wakeHint:
+    "Your browser can wake Lantern now and then to look for alerts. That is never certain: a sleeping phone may put it off, and a computer's browser must be running. It does not work on iPhones or iPads.",
+  wakeIsOff: "Lantern does not look for alerts then.",
+  wakeOn: "Check while closed",
+  wakeOff: "Stop checking while closed",
+  wakeHowOften: "How often?",
+  wakeCost:
+    "More often takes more battery and data, and 5 minutes suits most people. One silent notification stays on your screen. This site and your browser's maker learn that this device uses Lantern, but nothing about your alerts.",
+  /** @type {One} */
+  wakeEvery: (minutes) => `Every ${minutes} min`,
+  waking: "Lantern checks while closed",
+  notWokenYet: "It has not been woken yet.",
+  mayClose: "While Lantern is closed, alerts come later, and may not come until you open it.",
+  wakeEnded: "The browser has stopped waking Lantern. No alert comes while it is closed.",
+  wakeUnfit: "This browser cannot wake Lantern, so keep it open.",
+  wakeNeedsNotifications: "That needs notifications. Allow them in the browser's settings for this site.",
+  wakeNotOffered: "This site does not offer that, so keep Lantern open.",
+  wakeUnlisted: "This site cannot wake this browser. Try another, or keep Lantern open.",
+  wakeUnanswered: "The site could not arrange that now. Try again later.",
+  wakeReopen: "Close all of Lantern's tabs, open it again, and try once more.",
+
   device: "This device",
   /** @type {(today: string, all: string, since: string) => string} */
   usage: (today, all, since) => `Data used: about ${today} today, and ${all} since ${since}.`,

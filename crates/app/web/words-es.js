@@ -253,6 +253,28 @@ export const es = {
   save: "Guardar",
   saved: "Guardado",
 
+  wakeTitle: "Mientras Lantern está cerrado",
+  wakeHint:
+    "Su navegador puede despertar a Lantern de vez en cuando para buscar alertas. Nunca es seguro: un teléfono en reposo puede retrasarlo, y en una computadora el navegador debe estar abierto. No funciona en iPhone ni en iPad.",
+  wakeIsOff: "Lantern no busca alertas mientras está cerrado.",
+  wakeOn: "Buscar alertas estando cerrado",
+  wakeOff: "Dejar de buscar estando cerrado",
+  wakeHowOften: "¿Con qué frecuencia?",
+  wakeCost:
+    "Más a menudo gasta más batería y datos; 5 minutos le sirve a casi todo el mundo. Queda una notificación silenciosa en su pantalla. Este sitio y el fabricante de su navegador sabrán que este dispositivo usa Lantern, pero nada de sus alertas.",
+  wakeEvery: (minutes) => `Cada ${minutes} min`,
+  waking: "Lantern busca alertas estando cerrado",
+  notWokenYet: "Aún no se ha despertado.",
+  mayClose: "Con Lantern cerrado, las alertas tardan más y puede que no lleguen hasta que lo abra.",
+  wakeEnded: "El navegador dejó de despertar a Lantern. No llegan alertas mientras está cerrado.",
+  wakeUnfit: "Este navegador no puede despertar a Lantern, así que manténgalo abierto.",
+  wakeNeedsNotifications:
+    "Hacen falta las notificaciones. Permítalas en los ajustes del navegador para este sitio.",
+  wakeNotOffered: "Este sitio no lo ofrece, así que mantenga Lantern abierto.",
+  wakeUnlisted: "Este sitio no puede despertar a este navegador. Pruebe otro o mantenga Lantern abierto.",
+  wakeUnanswered: "El sitio no pudo activarlo ahora. Inténtelo más tarde.",
+  wakeReopen: "Cierre todas las pestañas de Lantern, ábralo de nuevo y vuelva a intentarlo.",
+
   device: "Este dispositivo",
   usage: (today, all, since) => `Datos usados: unos ${today} hoy y ${all} desde el ${stop(since)}`,
   deviceForEveryone:

@@ -1,17 +1,17 @@
 // The member's language, and times and amounts in it.
 
-import { NAME } from "./connection.js";
+import { NAME } from "./name.js";
 import { en } from "./words-en.js";
 import { es } from "./words-es.js";
 
 const CHOICE = `${NAME} language`;
 const LANGUAGES = { en, es };
 
-const known = [localStorage.getItem(CHOICE) ?? "", ...navigator.languages].filter((it) =>
+const known = [self.localStorage?.getItem(CHOICE) ?? "", ...navigator.languages].filter((it) =>
   /^e[ns]\b/.test(it),
 );
 /** @type {"en" | "es"} */
-let language = known[0]?.startsWith("es") ? "es" : "en";
+export let language = known[0]?.startsWith("es") ? "es" : "en";
 export let words = LANGUAGES[language];
 
 /** With the browser's region, if it has one for the language. */
@@ -32,9 +32,14 @@ export function translatePage() {
   document.querySelector("#language")?.setAttribute("lang", language === "en" ? "es" : "en");
 }
 
-export function switchLanguage() {
-  language = language === "en" ? "es" : "en";
+/** @param {typeof language} chosen */
+export function setLanguage(chosen) {
+  language = chosen;
   words = LANGUAGES[language];
+}
+
+export function switchLanguage() {
+  setLanguage(language === "en" ? "es" : "en");
   translatePage();
   localStorage.setItem(CHOICE, language);
 }

@@ -13,7 +13,9 @@ use wasm_bindgen_cli_support::Bindgen;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 const SERVICE_WORKER: &str = "service-worker.js";
-/// The line of it that is filled in. A browser takes up a new app when that file changes.
+/// It takes the place of that one, and imports it, while wake-ups are on.
+const WAKE_WORKER: &str = "wake-worker.js";
+/// The line of the first that is filled in. A browser takes up a new app when that file changes.
 const UNBUILT: &str = r#"const BUILD = { version: "", files: { "": "" } };"#;
 
 fn main() -> Result<()> {
@@ -56,7 +58,12 @@ fn list_in_service_worker(out: &Path) -> Result<()> {
         files.insert(name, format!("sha256-{}", BASE64.encode(&digest)));
     }
     files.remove(SERVICE_WORKER);
-    let build = json!({ "version": hex::encode(hash.finalize()), "files": files });
+    files.remove(WAKE_WORKER);
+    let version = hex::encode(hash.finalize());
+    // A browser may not look at what it imports.
+    let waker = fs::read_to_string(out.join(WAKE_WORKER))?;
+    fs::write(out.join(WAKE_WORKER), format!("{waker}// {version}\n"))?;
+    let build = json!({ "version": version, "files": files });
     let script = fs::read_to_string(out.join(SERVICE_WORKER))?;
     ensure!(script.contains(UNBUILT), "{SERVICE_WORKER} lacks {UNBUILT}");
     let script = script.replace(UNBUILT, &format!("const BUILD = {build};"));

@@ -119,6 +119,15 @@ impl KeeperHalf {
         Some(wire::encode(&start))
     }
 
+    /// For a reader that has hung up by itself. The next run begins where it stopped, unless reports
+    /// are still waiting: that place would show how far the keeper had got.
+    pub fn end_run(&mut self) {
+        if !self.is_behind() && self.run.take().is_some() {
+            self.state.end_run();
+            self.state.unsaved = true;
+        }
+    }
+
     /// Takes what the reader made at that time by the wall clock. It does no work on it.
     pub fn give(&mut self, reports: &[u8], made_ms: u64) {
         let at = self.time.then(made_ms);

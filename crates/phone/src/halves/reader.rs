@@ -6,13 +6,14 @@ use super::wire::{self, Parcel, Sent};
 use crate::options::Reads;
 use crate::pool::Pool;
 use crate::reader::{Reader, Resources};
-use crate::report::Start;
+use crate::report::{Report, Start};
 use crate::transport::Network;
 
 /// One run of a reader. Dropping it hangs up.
 pub struct ReaderHalf {
     reader: Reader,
     owes_going_back: bool,
+    is_level: bool,
 }
 
 impl ReaderHalf {
@@ -28,6 +29,7 @@ impl ReaderHalf {
         };
         Self {
             owes_going_back: start.takes_over,
+            is_level: false,
             reader: Reader::new(start, resources, now_ms),
         }
     }
@@ -36,12 +38,18 @@ impl ReaderHalf {
     /// connection has news before.
     pub fn step(&mut self, now_ms: u64) -> (Option<Vec<u8>>, u64) {
         let (reports, wake_ms) = self.reader.step(now_ms);
+        self.is_level |= reports.iter().any(|it| matches!(it, Report::Level));
         let went_back = std::mem::take(&mut self.owes_going_back).then_some(Sent::WentBack);
         let mut parcel = Parcel::default();
         parcel.sent.extend(went_back);
         reports.into_iter().for_each(|it| parcel.add(it));
         let bytes = (!parcel.sent.is_empty()).then(|| wire::encode(&parcel));
         (bytes, wake_ms)
+    }
+
+    /// Whether it has reported all that was there when it began. A short run may hang up then.
+    pub fn is_level(&self) -> bool {
+        self.is_level
     }
 
     /// It hangs up and draws a new order of relays.

@@ -1,0 +1,126 @@
+// Turning wake-ups on and off. Until she asks for them, nothing here uses the network.
+
+import { script } from "./connection.js";
+import { $, act, choice } from "./dom.js";
+import { NAME } from "./name.js";
+import { lastWoken } from "./phrases.js";
+import { withdrawWaking } from "./ringing.js";
+import { beginNotes, eraseNotes, note, noted } from "./wake-notes.js";
+import { amount, language, words } from "./words.js";
+
+/** Holds the period in seconds, while they are on. */
+const PERIOD = `${NAME} wake-ups`;
+const USUAL_PERIOD_S = 300;
+const TAKE_OVER_MS = 60_000;
+/** There every push is a new notification. An iPad calls itself a Mac. */
+const isIPhone = /iPhone|iPad|Macintosh/.test(navigator.userAgent) && navigator.maxTouchPoints > 1;
+const isPossible = !isIPhone && "PushManager" in window && "Notification" in window;
+
+const periodS = () => Number(localStorage.getItem(PERIOD));
+const every = (/** @type {number} */ seconds) => words.wakeEvery(amount(Math.ceil(seconds / 60)));
+const subscription = async () =>
+  (await navigator.serviceWorker.getRegistration())?.pushManager.getSubscription();
+
+/** Older browsers cannot run a module as a service worker, so only those with wake-ups are given one. */
+export const register = (wakes = periodS() > 0) =>
+  wakes
+    ? navigator.serviceWorker.register(script("wake-worker.js"), { type: "module", updateViaCache: "none" })
+    : navigator.serviceWorker.register(script("service-worker.js"));
+
+/** @param {string} path @param {object} [body]
+ * @returns {Promise<{status: number, value?: {key?: string, periods_s?: number[]}}>} */
+function askHost(path, body) {
+  const worker = new Worker(script("host.js"), { type: "module" });
+  worker.postMessage({ path, body });
+  return new Promise((resolve) => {
+    worker.onmessage = ({ data }) => resolve(data);
+    worker.onerror = () => resolve({ status: 0 });
+  }).finally(() => worker.terminate());
+}
+
+/** A new worker waits until every tab is closed. One of the same release need not. */
+async function installWorker() {
+  const registration = await register(true).catch(() => Promise.reject(new Error("wakeUnfit")));
+  for (const endMs = performance.now() + TAKE_OVER_MS; performance.now() < endMs; ) {
+    const { active, waiting, installing, scope } = registration;
+    if (active?.scriptURL.endsWith("/wake-worker.js")) return registration;
+    if (waiting && !installing) {
+      if ((await caches.keys()).filter((it) => it.startsWith(`${scope} `)).length > 1) break;
+      waiting.postMessage("take over");
+    }
+    await new Promise((wake) => setTimeout(wake, 100));
+  }
+  throw new Error("wakeReopen");
+}
+
+async function turnOn() {
+  if ((await Notification.requestPermission()) !== "granted") throw new Error("wakeNeedsNotifications");
+  const { status, value } = await askHost("wake");
+  if (status === 0 || status >= 500) throw new Error("wakeUnanswered");
+  if (!value?.key || !value.periods_s?.length) throw new Error("wakeNotOffered");
+  const periods = value.periods_s.toSorted(
+    (a, b) => Number(b === USUAL_PERIOD_S) - Number(a === USUAL_PERIOD_S),
+  );
+  const chosen = await choice(words.wakeHowOften, words.wakeCost, periods.map(every));
+  if (chosen === undefined) return;
+  const { pushManager } = await installWorker();
+  // One that was left over may be for another key.
+  await (await pushManager.getSubscription())?.unsubscribe();
+  const made = await pushManager
+    .subscribe({ userVisibleOnly: true, applicationServerKey: value.key })
+    .catch(() => Promise.reject(new Error("wakeUnfit")));
+  const answer = await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periods[chosen] });
+  if (answer.status !== 204) {
+    await made.unsubscribe();
+    throw new Error(answer.status === 403 ? "wakeUnlisted" : "wakeUnanswered");
+  }
+  localStorage.setItem(PERIOD, String(periods[chosen]));
+  [hasEnded, checkedMs] = [false, undefined];
+  await beginNotes();
+  await noteLanguage();
+}
+
+/** A host that is not reached learns it from the push service. */
+export async function turnOff() {
+  if (!periodS()) return;
+  const made = await subscription();
+  const told = made && askHost("wake/unsubscribe", { endpoint: made.endpoint });
+  await Promise.allSettled([made?.unsubscribe(), told, eraseNotes()]);
+  localStorage.removeItem(PERIOD);
+  withdrawWaking();
+}
+
+export const noteLanguage = () => periodS() && note("language", language);
+
+/** @type {number | undefined} */
+let checkedMs;
+/** The browser may end a subscription by itself. */
+let hasEnded = false;
+
+async function look() {
+  if (periodS()) [checkedMs, hasEnded] = [await noted("checkedMs"), !(await subscription())];
+}
+
+/** @param {boolean} hasPhone */
+export function show(hasPhone) {
+  const isOn = periodS() > 0 && !hasEnded;
+  const off = periodS() ? words.wakeEnded : isPossible ? words.wakeIsOff : words.wakeUnfit;
+  $("section", "wake").hidden = !hasPhone;
+  $("p", "wake-state").textContent = isOn ? `${every(periodS())}. ${lastWoken(checkedMs)}` : off;
+  $("button", "wake-on").hidden = isOn || !isPossible;
+  $("button", "wake-off").hidden = !periodS();
+  $("span", "keep-open").hidden = isOn;
+  $("span", "may-close").hidden = !isOn;
+  $("span", "may-close").textContent = isOn ? words.mayClose : "";
+}
+
+/** @param {() => Promise<void>} change */
+const showing = (change) => async () => {
+  await change();
+  show(true);
+  $("h2", "wake-title").focus();
+};
+act($("button", "wake-on"), showing(turnOn));
+act($("button", "wake-off"), showing(turnOff));
+look().catch(() => {});
+setInterval(() => look().catch(() => {}), 2000);
