@@ -6,6 +6,7 @@ extern crate anstream;
 
 mod demo;
 mod fed;
+mod host;
 mod member;
 mod org;
 mod panics;
@@ -26,6 +27,8 @@ enum Command {
     Fed(fed::Args),
     /// Run a relay.
     Relay(lantern_relay::command::Args),
+    /// Serve the member's app, and send its wake-ups.
+    Host(host::Args),
     /// Run an organizer's agent, keep a roster and send alerts.
     Org(org::Args),
     /// Join an organizer and read alerts, as a phone would.
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
             Command::Demo(args) => demo::run(args),
             Command::Fed(args) => fed::run(args),
             Command::Relay(args) => lantern_relay::command::run(args),
+            Command::Host(args) => host::run(args),
             Command::Org(args) => org::run(args),
             Command::Member(args) => member::run(args),
             Command::Check(_) | Command::Replay(_) | Command::Workload(_) => testbed::hand_over(),

@@ -138,7 +138,7 @@ async fn fetch(
 }
 
 /// Trusts Mozilla's authorities, as browsers do, and the machine's.
-fn web_connector() -> TlsConnector {
+pub fn web_connector() -> TlsConnector {
     let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let mut config =

@@ -11,7 +11,8 @@ use lantern_protocol::{Directory, RelayEntry};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
-use tower_http::services::ServeDir;
+
+use crate::host::files;
 
 /// Dropping it closes every port.
 pub struct Web(Runtime);
@@ -25,9 +26,7 @@ impl Web {
     /// Starts serving, and lists the addresses in `first`.
     pub fn serve(&self, app: &Path, directories: &Path, first: &mut Directory) -> io::Result<()> {
         let _inside = self.0.enter();
-        let files = Router::new()
-            .nest_service("/directories", ServeDir::new(directories))
-            .fallback_service(ServeDir::new(app));
+        let files = files::site(Router::new(), app, directories);
         let listener = listen(&mut first.app_address)?;
         self.0.spawn(axum::serve(listener, files).into_future());
         for relay in &mut first.relays {

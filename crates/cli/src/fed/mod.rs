@@ -21,6 +21,7 @@ mod sync;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+pub use http::Http;
 use lantern_federation::Folder;
 use lantern_protocol::clock::now_ms;
 
