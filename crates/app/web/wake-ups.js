@@ -11,6 +11,7 @@ import { amount, language, words } from "./words.js";
 /** Holds the period in seconds, while they are on. */
 const PERIOD = `${NAME} wake-ups`;
 const USUAL_PERIOD_S = 300;
+const MISSED_PERIODS = 3;
 const TAKE_OVER_MS = 60_000;
 /** There every push is a new notification. An iPad calls itself a Mac. */
 const isIPhone = /iPhone|iPad|Macintosh/.test(navigator.userAgent) && navigator.maxTouchPoints > 1;
@@ -78,6 +79,8 @@ async function turnOn() {
   [hasEnded, checkedMs] = [false, undefined];
   await beginNotes();
   await noteLanguage();
+  // A tab that opened meanwhile has asked for the plain worker.
+  await register();
 }
 
 /** A host that is not reached learns it from the push service. */
@@ -101,6 +104,13 @@ async function look() {
   if (periodS()) [checkedMs, hasEnded] = [await noted("checkedMs"), !(await subscription())];
 }
 
+/** The host may have lost it. To say so at every opening would show the host who had just been rung. */
+async function remindHost() {
+  const made = periodS() && (await subscription());
+  if (made && Date.now() > (checkedMs ?? 0) + MISSED_PERIODS * periodS() * 1000)
+    await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periodS() });
+}
+
 /** @param {boolean} hasPhone */
 export function show(hasPhone) {
   const isOn = periodS() > 0 && !hasEnded;
@@ -122,5 +132,7 @@ const showing = (change) => async () => {
 };
 act($("button", "wake-on"), showing(turnOn));
 act($("button", "wake-off"), showing(turnOff));
-look().catch(() => {});
+look()
+  .then(remindHost)
+  .catch(() => {});
 setInterval(() => look().catch(() => {}), 2000);
