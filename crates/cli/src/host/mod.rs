@@ -6,6 +6,8 @@ pub mod files;
 mod push;
 mod schedule;
 mod store;
+#[cfg(test)]
+mod tests;
 mod wake;
 
 use std::net::SocketAddr;
@@ -72,7 +74,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     tracing::info!("fetched version {}", holds.latest().version);
                 }
             }
-            Err(error) => tracing::warn!("the copy of the directories may be stale: {error}"),
+            Err(error) => tracing::warn!(
+                "the directories may be stale, since `lantern fed --dir {dir} fetch` failed: {error}"
+            ),
         }
         std::thread::sleep(Duration::from_secs(args.fetch_every));
     }

@@ -3,6 +3,7 @@
 mod dead;
 mod folders;
 mod growth;
+mod host;
 mod lost_disks;
 mod metrics;
 mod missed_versions;
