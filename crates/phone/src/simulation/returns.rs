@@ -2,10 +2,10 @@
 
 use lantern_protocol::{OrganizerId, RelayId};
 
-use super::Trial;
 use super::faults::{Fault, FaultPeriod};
 use super::world::{BEGINS_MS, ORDINARY, SHARD, World, pace_for_light};
-use crate::Event;
+use super::{Trial, at};
+use crate::{Choice, Event};
 
 const PROMISED_MS: u64 = 10_000;
 
@@ -18,6 +18,16 @@ fn light_with_two_replicas(relays: u16) -> World {
 
 #[test]
 fn a_light_reader_whose_replicas_have_all_changed_has_her_alert_in_time() {
+    return_after_all_replicas_have_changed(None);
+}
+
+/// A small federation's encrypted readers read whole pages too.
+#[test]
+fn a_whole_reader_whose_replicas_have_all_changed_has_her_alert_in_time() {
+    return_after_all_replicas_have_changed(Some(Choice::WholeReads));
+}
+
+fn return_after_all_replicas_have_changed(choice: Option<Choice>) {
     let mut world = light_with_two_replicas(4);
     let old = world.local.directory.replicas(SHARD).to_vec();
     let new = (0..4).map(RelayId).filter(|it| !old.contains(it));
@@ -35,6 +45,9 @@ fn a_light_reader_whose_replicas_have_all_changed_has_her_alert_in_time() {
             .cycle(),
     ) {
         let mut trial = Trial::with_trusted_clock(&world, seed);
+        if let Some(choice) = choice {
+            trial.state.answer(choice, at(BEGINS_MS)).unwrap();
+        }
         let period = |relay: &RelayId| {
             Some(FaultPeriod {
                 relay: *relay,

@@ -95,6 +95,10 @@ impl Feeds {
         self.open.iter().filter(|feed| feed.next.is_some())
     }
 
+    pub fn has_read(&self) -> bool {
+        self.has_read
+    }
+
     /// Has the feed replaced once another has answered. Returns false if that was so already.
     pub fn replace(&mut self) -> bool {
         !std::mem::replace(&mut self.must_move, true)

@@ -46,15 +46,20 @@ impl Lookout {
     }
 
     /// Call it while the next page is late. After `wait_ms` it asks a relay to which it has a
-    /// connection, and so none that is down.
+    /// connection, and so none that is down. With no connection it asks one of the [`outsiders`].
     pub fn ask_if_due(&mut self, reading: &mut Reading, feeds: &Feeds, wait_ms: u64) {
+        let outsiders = outsiders(reading);
+        // Her shard may have moved while she was away.
+        let is_deserted = !outsiders.is_empty() && !feeds.has_read();
+        let wait_ms = if is_deserted { 0 } else { wait_ms };
         let first_ms = *self.late_ms.get_or_insert(reading.now_ms()) + wait_ms;
         if self.asked.is_some() || !reading.clock.has_come(self.tries.at_ms.max(first_ms)) {
             return;
         }
         let fed = feeds.answered().map(|feed| feed.source);
         let reached = fed.chain(reading.connections.spare_sources());
-        if let Some(source) = reached.choose(&mut reading.rng) {
+        let reached = reached.choose(&mut reading.rng);
+        if let Some(source) = reached.or_else(|| outsiders.into_iter().choose(&mut reading.rng)) {
             let path = reading.next_directory_path(true);
             let connection = (reading.connections).send_on(
                 None,
@@ -84,4 +89,18 @@ impl Lookout {
         }
         has_newer.then_some(source)
     }
+}
+
+/// The relays that do not hold her bucket, once all that do have failed. At the light pace feeds go
+/// only to replicas, so nothing else would tell her that her shard has moved.
+fn outsiders(reading: &Reading) -> Vec<Source> {
+    if reading.setup.cached || reading.in_force().settings.pace_for.is_whole() {
+        return Vec::new();
+    }
+    let replicas = reading.replicas();
+    let have_failed = replicas.iter().all(|it| reading.order.record(*it).0);
+    (reading.directories.latest().relays.iter())
+        .map(|it| Source::Relay(it.id))
+        .filter(|it| have_failed && !replicas.contains(it))
+        .collect()
 }
