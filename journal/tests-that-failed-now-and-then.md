@@ -38,6 +38,11 @@ With the kill timed to fall in a commit, the test failed 21 times in 28. In thos
 CI's very symptom, no review at all, was not reproduced. It follows if the journal has every page that differs, since the store is then simply the later one.
 The snapshot now includes the journal, for this test and the three others that use it.
 
+## A backup that did not count: a fault of the product
+
+With two tests on each core, `the_owners_backups_go_on_while_deputies_are_removed` failed once. A deputy's removal changed the token while the note that a backup was saved waited for the worker.
+The client repeats no change that was cut short, so the backup was whole but was not counted. That note can be given twice, and the client now repeats it. The test is unchanged.
+
 ## Races that were found by reading
 
 None of these was seen to fail. No limit was changed.

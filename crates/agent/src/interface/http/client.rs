@@ -144,12 +144,14 @@ impl Client {
         }
         // The token changes when a deputy is removed. Whoever can read the new one goes on with it.
         let cut_short = crate::Error::LoggedOut.to_string();
-        let did_nothing = |it: &Problem| method == Method::GET || it.error != cut_short;
+        // A backup that is noted twice counts once.
+        let is_harmless = method == Method::GET || path.starts_with("backup/");
+        let may_repeat = |it: &Problem| is_harmless || it.error != cut_short;
         loop {
             let token = self.token();
             match self.send(&method, path, &body, &token) {
                 Err(ClientError::Problem(it))
-                    if it.status == 401 && did_nothing(&it) && self.token() != token => {}
+                    if it.status == 401 && may_repeat(&it) && self.token() != token => {}
                 outcome => return outcome,
             }
         }
