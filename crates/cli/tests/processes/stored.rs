@@ -245,6 +245,11 @@ fn everything_reads_as_it_did(stores: &Stores, agent: &str) {
     if stores.path("printed/deputies").exists() {
         what_0_6_0_added_is_kept(stores, agent);
     }
+    if stores.path("printed/tokens").exists() {
+        for what in ["tokens", "following"] {
+            stores.still_prints(what, &format!("org --dir {agent} --json {what}"));
+        }
+    }
     kill(process);
 }
 
@@ -478,6 +483,18 @@ fn a_federation_that_crashed_on_0_7_0_carries_on() {
 #[test]
 fn an_organizer_carries_on_from_a_backup_by_0_7_0() {
     let stores = Stores::of("0.7.0");
+    stores.run("org --dir spare restore ana.backup");
+    the_federation_carries_on(stores, "spare");
+}
+
+#[test]
+fn a_federation_that_crashed_on_0_8_0_carries_on() {
+    the_federation_carries_on(Stores::of("0.8.0"), "ana");
+}
+
+#[test]
+fn an_organizer_carries_on_from_a_backup_by_0_8_0() {
+    let stores = Stores::of("0.8.0");
     stores.run("org --dir spare restore ana.backup");
     the_federation_carries_on(stores, "spare");
 }
