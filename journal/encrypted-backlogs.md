@@ -98,7 +98,58 @@ One run with `--cores 4 --subscriptions 41667 --phones 6000 --calm-start --scene
 **The gate is met, and the target of two minutes is missed.** The run has no mesh and no disk, and its 41,667 subscriptions share 6,000 connections. The model's second row allows for those.
 Its third row shows that four threads of a busy host are too few. An earlier attempt, with trains and two cities on one machine, was cut off before its morning ended. There a night took 13.6 s to prepare, and each further phone 0.42 s.
 
-**[A later run](the-new-default.md#the-morning-again), on a busier host and with the queue at the door, failed the gate.**
+**[A later run](the-new-default.md#the-morning-again), on a busier host and with the queue at the door, failed the gate.** The next section has the likely cause.
+
+## A scan that falls behind
+
+A phone asked for the four blocks that depart next by the clock. Once a relay was 11 s behind, a block departed while her four were still out, so she skipped it and waited a whole turn for it.
+The replica had the same blind spot: it took a block that was asked for late as one of the next turn, and put it off. So a relay that was a little too slow cost its phones whole turns.
+
+Now she keeps the order in which she joined, until she is put off. The replica dates each block from the last that she asked for, and scans in the order of departures. Newcomers wait up to 55 s for the scan to reach them, where they had 28.
+
+### On real servers
+
+Each column is one run of the morning's command, on ten virtual cores of a Xeon with AVX-512. Two cores for the relay stand for a slow host. The other five relays and all phones shared the rest.
+Models, builds or tests ran at a low priority beside the first three runs, and one short test beside the last. The host took under 8 core-seconds from each.
+
+| | Before, four cores | Before, two | After, two | After, four (59baebae) |
+| --- | --- | --- | --- | --- |
+| A backlog: median; p99; slowest, s | 176; 200; 202 | 337; 451; 480 | 242; 396; 414 | 179; 203; 209 |
+| The slowest at the pair's other front, s | 211 | 490 | 411 | 203 |
+| A new page before the crowd, p99, s | 1.59 | 1.79 | 2.13 | 1.92 |
+| The same during it: p99; slowest | 2.38; 3.71 | 1.85; 2.39 | 1.82; 2.20 | 2.81; 3.17 |
+| From connecting to the newest page, p99, s | 1.95 | 1.80 | 1.80 | 1.94 |
+| The relay's refusals | 44,795 | 87,363 | 35,190 | 50,336 |
+| Cores for the steady pages | 0.94 | 0.86 | 0.97 | 1.04 |
+
+Every backlog ended, and no partner was called silent. **Four cores meet the gate here, with or without the change. Two miss it either way,** but the change takes 95 s off their median.
+New pages were slower with four cores than with two. The rest of the city then had six cores and not eight, which we take for the cause. The machine of the failed run was not tried again.
+
+### In the model
+
+Each cell is one run, with the median, the p99 and the slowest backlog in seconds. The costs are as in [the earlier table](#the-order-of-scans).
+
+| Design | 13.5; 0.36; 1.6, for 10 minutes | 15; 0.42; 1.8, for 4 minutes |
+| --- | --- | --- |
+| By the clock alone | 262; 664; 769 | 316; 396; 400 |
+| She keeps her place, and the replica is as before | 205; 713; over 768 | |
+| The replica takes any block of the last 128 s as late, and remembers no place | 264; 655; over 931 | 266; 570; over 621 |
+| Both date her blocks from when she joined, and the earliest goes first | 349; 428; 431 | 284; 312; 318 |
+| The same, and nobody near a departure is ever put off | 269; 321; 325 | 248; 283; 285 |
+| The replica dates a block from her last, and she may wait 28 s | 251; 728; 776 | 257; 403; 515 |
+| The same with 55 s | 227; 308; 425 | 236; 303; 325 |
+| With 58 s, and every other job to the fullest block | 216; 512; 584 | 226; 369; 397 |
+| With 55 s, and a block counts as late by a step for each phone at most | 226; 482; 756 | 233; 397; 431 |
+| **The same with eight steps more** | 227; 311; 572 | 235; 314; 414 |
+
+The limit in the last row costs the slowest phones time. Without it, strangers who lag on purpose would go before a whole crowd.
+Dating from her joining is fragile: where phone and replica differ by a second, her last block looks a turn late, and is prepared for her alone. Gathering late fetches for 0.4 or 1 s gained little.
+
+With costs of 11; 0.30; 1.6 and links from 2 Mbit/s, the change makes no difference: 196; 204; 212 before, and 199; 207; 213 after. From 1 Mbit/s it gives 222; 272; 420 for 199; 393; 567.
+With such links and the costs of the first column it is worse: 238; 765; over 865 for 208; 728; 884.
+
+**Wrong guesses.** We blamed the queue at the door, and the front's rule that calls a late fetch Full. The old code met the gate with both, and that rule only renames a fetch that is ending anyway.
+We also took the 131,319 refusals for a symptom. Runs that meet the gate have over 40,000, since a fetch that is far from its departure is put off by design.
 
 ## Followings that start again and again
 
@@ -107,7 +158,8 @@ Now an older page that was asked for keeps its matrix until the next page comes,
 
 ## What is open
 
+- A scan slows in proportion only until it is 55 s behind. Then newcomers are put off and phones lose turns again. Longer waits did better in the model, but a phone must also get away from a pair that withholds her pages.
 - A dozer leaves a pair that is 3.7 s late with recent pages. When all doze, under 1% of wakings take that long.
 - A phone that lacks over 40 pages can wait most of a turn during a crowd, though her scan is short. One that reads oldest first can need two turns.
-- Strangers with many networks can ask for many old blocks that depart together. Blocks that more phones want go first, and one scan in 16 goes by the fronts' turns. No test plays such a stranger.
+- Strangers with many networks can ask for many old blocks that depart together. Those who lag on purpose can keep a crowd 27 s behind, and 3 s more for each further subscription at their blocks. One scan in 16 goes by the fronts' turns. No test plays a flood of them.
 - One network may begin 16 different scans every 3 s at a front. That has not been measured with most phones behind one carrier.

@@ -99,9 +99,10 @@ A slice gives each agent a slice of her roster, so she starts sooner, and here 3
 | Memory, GiB; mean uplink, Mbit/s | 5.7; 344 | 5.7; 296 |
 
 **This run fails the gate of five minutes.** The relay used 3.95 of its four cores, and counted 131,319 refusals. Before the crowd it used 1.44 cores, and one phone's night took 8.0 s.
-The model has a cliff just here: with the costs of a host whose threads are all busy, it gives a median of 457 s. But the steady page was only 5% slower than before, so the change in admission is not ruled out. The two builds have not been run in turn on one host, which would tell.
+The model has a cliff just here: with the costs of a host whose threads are all busy, it gives a median of 457 s. But the steady page was only 5% slower than before, so the change in admission is not ruled out.
 
-The admission's change also ends a fetch as full when a front counts itself pressed and a partner is late (`front/watch.rs`). That could throw away scans, and fits the refusals, but is only a guess from reading.
+We suspected that change, which ends a fetch as full when a front is pressed and a partner is late. But on a quicker machine the same design met the gate in 211 s, and missed it in 490 s with half the cores.
+[The cliff was the timetable's](encrypted-backlogs.md#a-scan-that-falls-behind): phones skipped blocks once a scan was 11 s behind. With that mended, one run on the quicker machine took 179 s as a rule and 209 s at most.
 
 ## Against the gates
 
@@ -111,7 +112,7 @@ The default was changed while the gates looked as if they would hold. They do no
 | --- | --- |
 | A review by someone who wrote none of it | Met |
 | All six replicas collude, and planted controls are caught | Met, before the queue at the door and the circular scan |
-| No backlog over five minutes in a morning's crowd | **Met in one run, and failed in a later one** |
+| No backlog over five minutes in a morning's crowd | Met in [one run of the mended scan](encrypted-backlogs.md#a-scan-that-falls-behind), in 209 s. Before that it was met twice, and failed once on a busy host that was not tried again |
 | One liar delays no alert past 10 s | Met while relays are calm, and [in a crowd that is not in her way](crowds-at-the-door.md#a-liar-that-shows-a-crowd). **[A liar still adds to a queue that an honest replica reckons at over 5 s](bugs/liar-beside-a-long-queue.md)** |
 | The whole check and the recorded load, on a quiet machine | **In part.** [The scenarios that ran held](checking-encrypted-reads.md), on a busy machine and mostly on earlier code |
 
@@ -133,6 +134,6 @@ If these are not met before the release, the default must go back. That is `Choi
 | The same with AVX-512 | 0.5 core | 0.74 to 1.1, on a busy Xeon | **Missed.** [Half the time](encrypted-read-tuning.md) is outside the loop of products |
 | A relay's memory | 7 GB | 5.6 to 6.2 GiB | Met |
 | One phone's night: the newest page; all | 2 s; 20 s | 0.08 s; 8.0 s | Met |
-| The same in a morning's crowd | 2 s; 120 s | 1.6 s; 209 s, and then 2.2 s; over 578 s | **Missed.** The circular scan takes 192 s by design, since four cores cannot carry a faster one. In the second run they could not carry that |
+| The same in a morning's crowd | 2 s; 120 s | 1.9 s; 209 s | **Missed.** The circular scan takes 192 s by design, since four cores cannot carry a faster one. On a busy host they [once took over 578 s](#the-morning-again) |
 | Asking; reading a page, in Chromium | 100 ms; 1 ms | [4 to 20 ms; 0.08 ms](encrypted-read-algebra.md) | Met on a server's processor. No phone was tried |
 | `country-everyone` on a slice | 26 s | **Not run** with encrypted reads | The time on the quiet machine ran out. By the kernel's costs, a full share needs [3.5 cores with AVX2 and 9.5 GB](encrypted-read-algebra.md) |
