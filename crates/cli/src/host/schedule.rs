@@ -12,6 +12,10 @@ use rand::rngs::StdRng;
 const INTERVAL: Range<f64> = 0.5..0.95;
 /// In periods, when many start together: after a restart, or a `Retry-After`.
 const SPREAD: Range<f64> = 0.0..0.5;
+/// One answer, to a path that a stranger chose, must not silence everyone for long.
+const LONGEST_SERVICE_WAIT: Duration = Duration::from_secs(300);
+/// Longer than a weekend, since a service may refuse pushes to a device that is off.
+const LONGEST_FAILING: Duration = Duration::from_secs(7 * 86_400);
 
 pub type Endpoint = Arc<str>;
 
@@ -31,6 +35,7 @@ pub enum Outcome {
     Ended,
     /// For this subscription alone, or a stranger could silence everyone by overusing her own.
     Wait(Duration),
+    /// For this subscription, and briefly for all of its service.
     ServiceWait(Duration),
 }
 
@@ -62,12 +67,17 @@ struct Entry {
     /// None while a push is under way.
     due: Option<Duration>,
     held_until: Duration,
+    /// When the last push failed, unless it was taken.
+    failed_at: Option<Duration>,
+    /// Only time in which its service took other pushes counts, so an outage or a wrong clock ends none.
+    failing_for: Duration,
 }
 
 #[derive(Clone, Default)]
 struct Queue {
     waiting: BTreeSet<(Duration, Endpoint)>,
     held_until: Duration,
+    taken_at: Duration,
 }
 
 pub struct Schedule {
@@ -162,22 +172,33 @@ impl Schedule {
         }
     }
 
-    pub fn settle(&mut self, push: &Push, outcome: Outcome, now: Duration) {
+    /// Says whether the subscription has ended.
+    pub fn settle(&mut self, push: &Push, outcome: Outcome, now: Duration) -> bool {
         let Some(entry) = self.entries.get_mut(&push.endpoint) else {
-            return;
+            return false;
         };
         let subscription = entry.subscription;
-        match outcome {
-            Outcome::Taken | Outcome::Failed => {}
-            Outcome::Ended => return self.remove(&push.endpoint),
-            Outcome::Wait(wait) => entry.held_until = now + wait,
-            Outcome::ServiceWait(wait) => {
-                let queue = &mut self.queues[subscription.service];
-                queue.held_until = queue.held_until.max(now + wait);
-            }
+        let queue = &mut self.queues[subscription.service];
+        if outcome == Outcome::Taken {
+            (queue.taken_at, entry.failed_at, entry.failing_for) = (now, None, Duration::ZERO);
+        } else if let Some(earlier) = entry.failed_at.replace(now)
+            && queue.taken_at > earlier
+        {
+            entry.failing_for += now.saturating_sub(earlier);
+        }
+        if outcome == Outcome::Ended || entry.failing_for >= LONGEST_FAILING {
+            self.remove(&push.endpoint);
+            return true;
+        }
+        if let Outcome::Wait(wait) | Outcome::ServiceWait(wait) = outcome {
+            entry.held_until = now + wait;
+        }
+        if let Outcome::ServiceWait(wait) = outcome {
+            queue.held_until = queue.held_until.max(now + wait.min(LONGEST_SERVICE_WAIT));
         }
         let due = push.started + self.draw(subscription, INTERVAL);
         self.plan(&push.endpoint, due);
+        false
     }
 
     fn insert(&mut self, endpoint: &Endpoint, subscription: Subscription, due: Duration) {
@@ -186,6 +207,8 @@ impl Schedule {
             subscription,
             due: None,
             held_until: Duration::ZERO,
+            failed_at: None,
+            failing_for: Duration::ZERO,
         };
         self.entries.insert(endpoint.clone(), entry);
         self.plan(endpoint, due);

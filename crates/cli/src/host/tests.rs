@@ -88,6 +88,7 @@ fn a_wait_holds_one_subscription_or_one_service() {
         assert!((1_000..=1_030).contains(&(a[1] - a[0])), "{a:?}");
         let is_held = |times| gaps(times).last() > Some(&60) || times[0] > 60;
         assert_eq!((is_held(&b), is_held(&c)), (holds_b, false));
+        assert!(b[0] <= 390 && gaps(&b).last() <= Some(&390), "{b:?}");
     }
 }
 
@@ -117,6 +118,23 @@ fn room_is_bounded_and_comes_back_when_a_subscription_ends() {
     let times = play(&mut schedule, 0..600, |_| Outcome::Ended);
     assert_eq!(times.map(|it| it.len()), [1, 1, 0]);
     assert!(schedule.count() == 0 && schedule.admit("d", of(0, 60, 0)).is_ok());
+}
+
+#[test]
+fn one_that_fails_for_a_week_ends_but_an_outage_ends_none() {
+    const DAY: u64 = 86_400;
+    let mut schedule = schedule(&[("a", of(0, 900, 0)), ("b", of(0, 900, 0))]);
+    let only_b_fails = |it: &str| match it {
+        "a" => Outcome::Taken,
+        _ => Outcome::Failed,
+    };
+    play(&mut schedule, 0..8 * DAY, |_| Outcome::Failed);
+    play(&mut schedule, 8 * DAY..14 * DAY, only_b_fails);
+    play(&mut schedule, 14 * DAY..15 * DAY, |_| Outcome::Taken);
+    play(&mut schedule, 15 * DAY..21 * DAY, only_b_fails);
+    assert_eq!(schedule.count(), 2);
+    play(&mut schedule, 21 * DAY..25 * DAY, only_b_fails);
+    assert!(schedule.get("a").is_some() && schedule.get("b").is_none());
 }
 
 #[test]

@@ -187,23 +187,21 @@ impl Wake {
         let answer = (self.services[service].push(&push.endpoint, push.period_s)).await;
         let outcome = (answer.as_ref()).map(|it| push::outcome(it, SystemTime::now()));
         let outcome = outcome.unwrap_or(Outcome::Failed);
-        (self.schedule.lock()).settle(&push, outcome, self.started.elapsed());
+        let has_ended = (self.schedule.lock()).settle(&push, outcome, self.started.elapsed());
 
         let mut tally = self.tallies[service].lock();
         tally.most_late = tally.most_late.max(late);
-        match outcome {
-            Outcome::Taken => tally.taken += 1,
-            Outcome::Ended => {
-                tally.ended += 1;
-                self.ended.lock().push(push.endpoint);
-            }
-            Outcome::Failed | Outcome::Wait(_) | Outcome::ServiceWait(_) => {
-                tally.failed += 1;
-                tally.last_failure = Some(match answer {
-                    Ok(answer) => answer.status().to_string(),
-                    Err(error) => format!("{error:#}"),
-                });
-            }
+        if has_ended {
+            tally.ended += 1;
+            self.ended.lock().push(push.endpoint);
+        } else if outcome == Outcome::Taken {
+            tally.taken += 1;
+        } else {
+            tally.failed += 1;
+            tally.last_failure = Some(match answer {
+                Ok(answer) => answer.status().to_string(),
+                Err(error) => format!("{error:#}"),
+            });
         }
     }
 
