@@ -116,7 +116,7 @@ step("correcting a correction that was cancelled reaches those who have only the
   const alert = send("--to", "ada", "--to", "chen", "--wait", "Stairs one.");
   org("add", "ada", "--field", "Stairs=two");
   org("add", "chen", "--field", "Stairs=two");
-  const second = send("--corrects", alert, "--merge", "--at", "3s", "Stairs {{Stairs}}.");
+  const second = send("--corrects", alert, "--merge", "--at", "15s", "Stairs {{Stairs}}.");
   org("add", "chen", "--field", "Stairs=", "--new-values");
   await reaches("ada", "Stairs two.");
   org("cancel", second);
@@ -132,7 +132,7 @@ step("correcting a correction that was cancelled reaches those who have only the
 
 step("a correction in the original's place is a plain alert, with no expiry if she cleared it", async () => {
   org("add", "chen", "--field", "Door=one");
-  const alert = send("--to", "chen", "--merge", "--at", "3s", "--expires", "2h", "Door {{Door}}.");
+  const alert = send("--to", "chen", "--merge", "--at", "15s", "--expires", "2h", "Door {{Door}}.");
   org("add", "chen", "--field", "Door=", "--new-values");
   await go("Sent");
   await card("Door {{Door}}").getByText("Queued").waitFor();

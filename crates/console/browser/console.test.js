@@ -43,6 +43,7 @@ chen;Chen Wei;6D;Birch Court
 
 step("only the right passphrase logs in, by keyboard alone", async () => {
   await page.goto(demo.url);
+  await page.locator("#passphrase:focus").waitFor();
   await page.keyboard.type("not the passphrase\n");
   await see("The passphrase is wrong");
   await inspect("login");
@@ -55,7 +56,7 @@ step("only the right passphrase logs in, by keyboard alone", async () => {
     await page.keyboard.press(text === "Stewards" ? "Enter" : "Tab");
   }
   await see("4 people: 3 enrolled, 1 not yet");
-  assert.equal(await page.locator(":focus").textContent(), "Add a person");
+  await button("Add a person").and(page.locator(":focus")).waitFor();
 });
 
 step("a spreadsheet is mapped, previewed and imported, and its text stays text", async () => {
@@ -148,6 +149,7 @@ step("an alert to everyone is confirmed first, and can be corrected", async () =
   await inspect("confirm");
   await button("Yes, send").click();
   await reaches("bashir", ARABIC);
+  await card(ARABIC).getByText("Saved for 5 of 5").waitFor();
   assert.equal(await page.locator("#sent-lists .message:dir(rtl)").textContent(), ARABIC);
   await card(ARABIC).getByRole("button", { name: "Correct" }).click();
   await page.getByLabel("Message").fill("The meeting is at 19:00, not 18:00.");

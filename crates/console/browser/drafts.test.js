@@ -172,7 +172,7 @@ step("a scheduled alert whose group has been emptied is warned of, and then read
   await see(/will go to nobody.*Stewards/);
   await card("Stewards meet").getByText("Nobody that it is for").waitFor();
   await inspect("nobody");
-  org("edit", alert, "--to", "chen", "--at", "5s");
+  org("edit", alert, "--to", "chen", "--at", "15s");
   org("remove", "chen");
   await card("Stewards meet").getByText("Not sent").waitFor();
   await see("An alert was not sent");

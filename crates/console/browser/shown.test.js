@@ -124,6 +124,8 @@ scene("a correction that comes while hers is open can be combined with it", asyn
   const to = { people: ["ada", "chen"] };
   const alert = await send({ to, text: "Yard at one.", ...inSpanish("Patio a la cena.") });
   await reaches("chen", "Yard at one.");
+  await go("Sent");
+  await card("Yard at one").getByText("Saved for 2 of 2").waitFor();
   await press("Yard at one", "Correct");
   await message().fill("Yard C at one.");
   await send({
