@@ -90,6 +90,8 @@ async function turnOn(phone) {
   await visit(page, "settings");
   await press(page, "Check while closed");
   await confirm(page, "Every 5 min");
+  // The words can come before the worker's notes are stored, and the focus comes after.
+  await page.locator("#wake-title:focus").waitFor();
   await see(page, "It has not been woken yet.");
   const worker = await until("the worker", () =>
     phone.serviceWorkers().find((it) => it.url().endsWith("wake-worker.js")),
