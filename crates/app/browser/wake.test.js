@@ -66,6 +66,8 @@ const TAP = `{
   };
   tap(ExtendableEvent.prototype, "waitUntil", (it) => handled.push(it));
   tap(self, "fetch", (address, { signal }) => did.push("asks " + address) && lines.push(signal));
+  tap(self, "fetch", () => self.dialledMs ??= self.hungUpMs && performance.now());
+  tap(MessagePort.prototype, "close", () => self.hungUpMs ??= performance.now());
   tap(registration, "showNotification", (title, { tag, body }) => did.push("shows " + tag + " " + title + " " + body));
   tap(JSON, "parse", () => did.push(lines.every((it) => it.aborted) ? "decrypts" : "decrypts while connected"));
 }`;
@@ -109,10 +111,12 @@ async function turnOn(phone) {
   });
   await tools.send("ServiceWorker.enable");
   await until("its registration", () => registrationId);
+  const deliver = () =>
+    tools.send("ServiceWorker.deliverPushMessage", { origin: link.origin, registrationId, data: "" });
   /** Returns all that the worker did. It fails if the handler does. @returns {Promise<string[]>} */
   async function push() {
     await worker.evaluate("did.length = handled.length = 0");
-    await tools.send("ServiceWorker.deliverPushMessage", { origin: link.origin, registrationId, data: "" });
+    await deliver();
     await until("the push", () => worker.evaluate("did.some((it) => it.startsWith('shows wake'))"));
     return worker.evaluate("Promise.all(handled).then(() => did)");
   }
@@ -123,7 +127,7 @@ async function turnOn(phone) {
       return did.some((it) => it.includes(text)) ? did : undefined;
     });
   const checkedMs = () => worker.evaluate("caches.match('checkedMs').then((it) => it?.json())");
-  return { phone, worker, push, pushUntil, checkedMs };
+  return { phone, worker, deliver, push, pushUntil, checkedMs };
 }
 
 /** @param {string[]} did @param {string} what */
@@ -191,6 +195,20 @@ step("twins that hung up at one page ask for the same next, although only one wa
   assert.equal(one, other);
 });
 
+step("a push that comes during a wake-up cannot time how long that took to ring", async () => {
+  const { worker, deliver } = alerted;
+  // One that has waited too long for its turn reads nothing.
+  const gapMs = await until("two reads", async () => {
+    await worker.evaluate("did.length = handled.length = 0; self.hungUpMs = self.dialledMs = undefined");
+    await Promise.all([deliver(), deliver()]);
+    await until("both pushes", () =>
+      worker.evaluate("did.filter((it) => it.startsWith('shows wake')).length === 2"),
+    );
+    return worker.evaluate("Promise.all(handled).then(() => dialledMs - hungUpMs)");
+  });
+  assert.ok(Number(gapMs) > 4900, `it dialled again after ${gapMs} ms`);
+});
+
 step("a lock that is held in silence, as by a frozen tab, is taken over", async () => {
   await alerted.worker.evaluate(`new Promise((held) =>
     navigator.locks.request("lantern /", () => new Promise(held)).catch(() => {})).then(() => 0)`);
@@ -224,6 +242,25 @@ step("it speaks her language, and a store that cannot be opened does not fail th
     "self.reportError = () => {}; indexedDB.open = () => { throw new Error('broken') }; 0",
   );
   assert.match((await quiet.pushUntil("shows stopped"))[0], /estando cerrado/);
+});
+
+step("once checks are overdue it says so, and she can turn them on again", async () => {
+  const page = await open(quiet.phone);
+  await press(page, "English");
+  await page.evaluate(`localStorage.setItem("lantern / wake-ups since", "1");
+    caches.open("lantern / wake-ups").then((it) => it.put("checkedMs", Response.json(1)))`);
+  await see(page, "Keep Lantern open");
+  await visit(page, "settings");
+  await see(page, "Lantern has missed its checks");
+  asked.length = 0;
+  await page.reload();
+  await until("the reminder", () => asked.length);
+  await visit(page, "settings");
+  await press(page, "Check while closed");
+  await confirm(page, "Every 1 min");
+  await see(page, "Every 1 min. ");
+  assert.deepEqual(asked.at(-1), ["/wake/subscribe", { endpoint: ENDPOINT, period_s: 60 }]);
+  await page.close();
 });
 
 step("erasing the app unsubscribes", async () => {

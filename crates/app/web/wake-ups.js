@@ -10,6 +10,8 @@ import { amount, language, words } from "./words.js";
 
 /** Holds the period in seconds, while they are on. */
 const PERIOD = `${NAME} wake-ups`;
+/** Holds when she turned them on. */
+const SINCE = `${PERIOD} since`;
 const USUAL_PERIOD_S = 300;
 const MISSED_PERIODS = 3;
 const TAKE_OVER_MS = 60_000;
@@ -76,6 +78,7 @@ async function turnOn() {
     throw new Error(answer.status === 403 ? "wakeUnlisted" : "wakeUnanswered");
   }
   localStorage.setItem(PERIOD, String(periods[chosen]));
+  localStorage.setItem(SINCE, String(Date.now()));
   [hasEnded, checkedMs] = [false, undefined];
   await beginNotes();
   await noteLanguage();
@@ -89,7 +92,7 @@ export async function turnOff() {
   const made = await subscription();
   const told = made && askHost("wake/unsubscribe", { endpoint: made.endpoint });
   await Promise.allSettled([made?.unsubscribe(), told, eraseNotes()]);
-  localStorage.removeItem(PERIOD);
+  for (const it of [PERIOD, SINCE]) localStorage.removeItem(it);
   withdrawWaking();
 }
 
@@ -104,17 +107,22 @@ async function look() {
   if (periodS()) [checkedMs, hasEnded] = [await noted("checkedMs"), !(await subscription())];
 }
 
+/** Whatever the cause: the host may have a new key, or no longer offer her period. */
+const isOverdue = () =>
+  Date.now() >
+  Math.max(checkedMs ?? 0, Number(localStorage.getItem(SINCE))) + MISSED_PERIODS * periodS() * 1000;
+
 /** The host may have lost it. To say so at every opening would show the host who had just been rung. */
 async function remindHost() {
   const made = periodS() && (await subscription());
-  if (made && Date.now() > (checkedMs ?? 0) + MISSED_PERIODS * periodS() * 1000)
-    await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periodS() });
+  if (made && isOverdue()) await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periodS() });
 }
 
 /** @param {boolean} hasPhone */
 export function show(hasPhone) {
-  const isOn = periodS() > 0 && !hasEnded;
-  const off = periodS() ? words.wakeEnded : isPossible ? words.wakeIsOff : words.wakeUnfit;
+  const isOn = periodS() > 0 && !hasEnded && !isOverdue();
+  const stopped = hasEnded ? words.wakeEnded : `${words.wakeOverdue} ${lastWoken(checkedMs)}`;
+  const off = periodS() ? stopped : isPossible ? words.wakeIsOff : words.wakeUnfit;
   $("section", "wake").hidden = !hasPhone;
   $("p", "wake-state").textContent = isOn ? `${every(periodS())}. ${lastWoken(checkedMs)}` : off;
   $("button", "wake-on").hidden = isOn || !isPossible;

@@ -15,6 +15,8 @@ import { language, setLanguage } from "./words.js";
 const [READ_MS, LIMIT_MS] = [20_000, 45_000];
 /** It dials a whole number of these after the push, which hides how long her inbox took to load. */
 const DIAL_STEP_MS = 1000;
+/** A turn ends a whole number of these after it hung up. Else a second push could time how long it rang. */
+const END_STEP_MS = 5000;
 
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 /** @param {number} ms */
@@ -23,6 +25,8 @@ const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 const aborted = (signal) =>
   new Promise((resolve) => (signal.aborted ? resolve(0) : signal.addEventListener("abort", resolve)));
 
+/** When this turn hung up, if it has. @type {number | undefined} */
+let hungUpMs;
 /** @type {WebAssembly.Module | undefined} */
 let compiled;
 
@@ -61,6 +65,7 @@ class WokenRun extends Run {
       await Promise.race([aborted(level.signal), aborted(signal)]);
     } finally {
       reading.hangUp();
+      hungUpMs = steadyMs();
     }
     for (const { reports, madeMs, bytes } of parcels) {
       this.count(bytes);
@@ -183,7 +188,9 @@ function onPush() {
     setLanguage((await noted("language")) ?? language);
     await ringing.tellOfWaking(await noted("checkedMs"));
     await before;
-    if (steadyMs() < pushedMs + READ_MS) await checkUnlessOpen(pushedMs, limit);
+    hungUpMs = undefined;
+    if (steadyMs() < pushedMs + READ_MS) await checkUnlessOpen(pushedMs, limit).catch(reportError);
+    if (hungUpMs !== undefined) await sleep(END_STEP_MS - ((steadyMs() - hungUpMs) % END_STEP_MS));
   }
   turns = Promise.race([wake().catch(reportError), aborted(limit)]);
   return turns;

@@ -311,6 +311,7 @@ export const en = {
   notWokenYet: "It has not been woken yet.",
   mayClose: "While Lantern is closed, alerts come later, and may not come until you open it.",
   wakeEnded: "The browser has stopped waking Lantern. No alert comes while it is closed.",
+  wakeOverdue: "Lantern has missed its checks, so keep it open. If this lasts, turn them on again.",
   wakeUnfit: "This browser cannot wake Lantern, so keep it open.",
   wakeNeedsNotifications: "That needs notifications. Allow them in the browser's settings for this site.",
   wakeNotOffered: "This site does not offer that, so keep Lantern open.",

@@ -267,6 +267,8 @@ export const es = {
   notWokenYet: "Aún no se ha despertado.",
   mayClose: "Con Lantern cerrado, las alertas tardan más y puede que no lleguen hasta que lo abra.",
   wakeEnded: "El navegador dejó de despertar a Lantern. No llegan alertas mientras está cerrado.",
+  wakeOverdue:
+    "Lantern no ha podido buscar alertas, así que manténgalo abierto. Si sigue así, actívelo de nuevo.",
   wakeUnfit: "Este navegador no puede despertar a Lantern, así que manténgalo abierto.",
   wakeNeedsNotifications:
     "Hacen falta las notificaciones. Permítalas en los ajustes del navegador para este sitio.",
