@@ -12,6 +12,7 @@
 # DEVICE   The network device, on which a relay shapes its uplink and falls silent. It needs root and iproute2,
 #          and sets the machine's TCP to CUBIC.
 # LINGER   After the duration a relay stops once phones have left it alone for this long. 90 s outlasts a dozing phone's sleep.
+# STAGGER  Seconds between a machine's processes of phones, so that their questions do not all share its link at once.
 # TMPDIR   Where relays and agents keep their files.
 set -euo pipefail
 
@@ -49,6 +50,7 @@ play() {
         "$lantern" replay "$1" "$load" --stage "$scratch" --part "$part/$((each * $3))" --start "$start" \
             --duration "$duration" --out "$records/$1-$part.record" >"$records/$1-$part.log" 2>&1 &
         parts[part]=$!
+        [[ $1 != phones ]] || sleep "${STAGGER:-0}"
     done
     for part in "${!parts[@]}"; do
         wait "${parts[part]}" || status=1
