@@ -3,8 +3,9 @@
 
     benches/phases.py LOAD RESULT START RECORDS/*.usage
 
-It covers the surge, and leaves out lone alerts. A notification is taken to have come in the last page of its
-bucket that was due before it was shown, which is wrong if a page took longer than the gap between two.
+It covers the surge, and leaves out lone alerts and what was never saved or shown. A notification is taken to
+have come in the last page of its bucket that was due before it was shown, which is wrong if a page took longer
+than the gap between two.
 """
 
 import bisect
@@ -57,7 +58,7 @@ def read_notifications(load: Path, result: Path, start_ms: int) -> list[Notifica
     with (result / "deliveries.csv").open() as file:
         for row in csv.DictReader(file):
             send = sends[int(row["send"])]
-            if len(send["to"]) == 1:
+            if len(send["to"]) == 1 or not (row["saved_ms"] and row["shown_ms"]):
                 continue
             shard, shown_ms = shard_of(int(row["bucket"])), int(row["shown_ms"])
             first = bisect.bisect(pages[shard], (send["at_ms"], 0))
@@ -192,7 +193,9 @@ def main(load: Path, result: Path, start: int, usage: list[Path]) -> None:
     surge = read_notifications(load, result, start * 1000)
     machines = [[json.loads(line) for line in it.read_text().splitlines()] for it in usage]
     relays = [held for held in map(held_ms, machines) if held]
-    live = [it for it in surge if it.is_live]
+    # The last pages may have come after the samples ended.
+    sampled = {page for held in relays for page in held}
+    live = [it for it in surge if it.is_live and (it.shard, it.page) in sampled]
     print_phases(surge, relays)
     print_steps(live, relays)
     print_usage(machines, quantile((it.shown_ms for it in live), 0.9))

@@ -308,6 +308,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug: thin-after-a-stall")]
+    fn all_lanes_are_back_soon_after_two_minutes_of_lateness() {
+        let limit = &mut LaneLimit::default();
+        assert_eq!(run(limit, 0..60, |_| 4).last(), Some(&1));
+        let lanes = run(limit, 60..75, |_| 0);
+        assert_eq!(lanes.last(), Some(&8), "open bug: thin-after-a-stall");
+    }
+
+    #[test]
     fn no_lane_comes_back_while_complaints_or_receipts_are_held_up() {
         let troubles: [fn(&mut LaneLimit, Round); 2] = [
             |limit, _| limit.handle_crowded(),
