@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, what was tried, what failed and why. Entries tell of their own day and in its terms, so [the manual](../README.md#documentation) may differ.
 Bugs have [an index of their own](bugs/README.md), and the code of the designs that lost is in [experiments/](../experiments/README.md).
+The work between 0.7.0 and 0.8.0 reached this repository in a few large commits, so most of the development builds that its entries name are not in the history.
 
 ## Start here
 
@@ -216,6 +217,7 @@ These ten explain today's design, in the order in which to read them.
 | Entry | Release | Today |
 | --- | --- | --- |
 | [The phone in a browser](browser-app.md) | 0.6.0 | Stands |
+| [Wake-ups: reading while the app is closed](wake-ups.md) | 0.8.0 | Stands |
 | [A reader that can be stepped](stepped-reader.md) | 0.4.0 | Stands |
 | [The reader as one scheduler](one-scheduler.md) | 0.6.0 | Stands |
 | [A keeper that holds only her channels](keeper-and-channels.md) | 0.6.0 | Stands |
@@ -247,6 +249,7 @@ These ten explain today's design, in the order in which to read them.
 | [The directory's history in a large federation](directory-history.md) | 0.6.0 | Stands |
 | [Growing, shrinking and changing keys](growing-and-keys.md) | 0.3.0 | Stands |
 | [A revocation that overtakes a plan](planned-changes.md) | 0.3.0 | Stands |
+| [Paging someone when the federation fails](monitoring.md) | 0.8.0 | Stands |
 
 ### How it is tested
 
@@ -265,6 +268,7 @@ These ten explain today's design, in the order in which to read them.
 | [One world where features meet](one-world.md) | 0.8.0 | Stands |
 | [Fuzzing the decoders](fuzzing.md) | 0.3.0 | Stands |
 | [The time that the tests take](test-time.md) | 0.4.0 | Stands |
+| [Tests that failed now and then](tests-that-failed-now-and-then.md) | 0.8.0 | Stands |
 | [Checking an altered relay from outside](checking-an-altered-relay.md) | 0.3.0 | Replaced: [checking-the-rota](checking-the-rota.md) |
 
 ## Records
@@ -294,6 +298,7 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [What the locks and the shorter runs cost](cost-of-locks-and-short-runs.md) | 0.7.0 |
 | [What the fixes after 0.7.0 cost the citywide alert](cost-of-snapshots-and-receipts.md) | 0.8.0 |
 | [Where the time goes in the citywide alert](where-the-time-goes.md) | 0.8.0 |
+| [Every phone in the city](the-whole-city.md) | 0.8.0 |
 
 ### Reviews and checks
 

@@ -33,6 +33,7 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [In a city, a lone alert is not saved within 10 s](lone-alert-waits-its-turn.md)
 - [A short urgent alert waits behind a long one](short-waits-behind-long.md)
 - [An agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
+- [An agent stays slow long after a stall](thin-after-a-stall.md)
 - [K25: a backlog took far longer than its bytes need](slow-backlog.md)
 - [An agent reads a whole mailing before it sends](slow-start-in-a-mailing.md)
 - [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
