@@ -24,10 +24,10 @@ of the shorter one dropped their logs' ends and **went on from the leader's**. T
 | **Ask for that page along with the proof, and refuse once two certified pages do not chain** | Chosen. No run without a certified fork waits for anything. It costs one more page for each catch-up by a snapshot |
 
 In a simulation of the same fork, the pair keeps its branch in all 16 runs, and in 2 without the check. The fork tests on real processes then passed 30 times in 30 with slow syncs.
-The check is not complete: a leader that withholds the page, or has pruned it, can still get its log taken. A restart forgets the proof until it is shown again.
+The check is not complete: a leader that withholds the page, or has pruned it, can still get its log taken, and any peer can keep the page from being asked for by sending junk under its number. A restart forgets the proof until it is shown again.
 
-A replica may still drop an entry that was never locked before it has seen the proof. So the test requires that the outsider gets the place, unless at least two honest replicas have logged such a step.
-It now also requires that the liar retires.
+A replica may still drop an entry that was never locked before it has seen the proof. So the test requires that the outsider gets the place, unless the logs show that two honest replicas were recovering from such a step during the repair.
+A rebalance must then unseat the liar. The test now also requires that the liar retires. Its first version excused any such step, however long before, which a model that checked it found too loose.
 
 ## The rolled-back store: a fault of the test
 

@@ -73,13 +73,17 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
     world.wait_for("the sixth to leave", || {
         !world.path(&format!("r{outsider}/data/shard-0")).exists()
     });
-    let retreated = fork_and_repair(&mut world, &[liar], [a, b, c, d], &[outsider]);
+    let recovering = fork_and_repair(&mut world, &[liar], [a, b, c, d], &[outsider]);
     let repaired = world.newest();
     assert!(repaired.relay(liar).unwrap().retiring);
     // A newcomer has no log, so its place waits for a rebalance unless three others are sound.
-    let waits = retreated >= 2 && repaired.shards[0][0] == liar;
-    let first = if waits { liar } else { outsider };
-    assert_eq!(repaired.shards[0], [first, a, b, c, d]);
+    if recovering >= 2 && repaired.shards[0] == [liar, a, b, c, d] {
+        world.rebalance();
+        assert!(!world.newest().shards[0].contains(&liar));
+        world.deliver("ana", "rebalanced");
+    } else {
+        assert_eq!(repaired.shards[0], [outsider, a, b, c, d]);
+    }
 }
 
 /// One liar cannot fork six, so here two forget together.
@@ -96,7 +100,7 @@ fn after_a_fork_of_six_both_liars_are_named_and_the_alerts_of_both_branches_are_
     assert!(repaired.shards[0].ends_with(honest));
 }
 
-/// Returns how many honest replicas had dropped entries that were not yet locked, and so had to recover.
+/// Returns how many honest replicas were recovering during the repair, after they had dropped unlocked entries.
 fn fork_and_repair(
     world: &mut World,
     liars: &[RelayId],
@@ -151,6 +155,9 @@ fn fork_and_repair(
         .unwrap();
 
     world.refused("fed repair", "--yes");
+    let log_of = |it| std::fs::read_to_string(world.path(&format!("r{it}.log"))).unwrap();
+    let logs = || [a, b, c, d].map(log_of);
+    let before = logs();
     let said = world.ok("fed repair --yes --in 2");
     let named = Vec::from_iter(
         BTreeSet::from_iter(liars)
@@ -162,9 +169,14 @@ fn fork_and_repair(
         said.contains(&format!("forked at page {fork}. Relay {named} signed both")),
         "{said}"
     );
-    let log_of = |it: &RelayId| std::fs::read_to_string(world.path(&format!("r{it}.log")));
-    let has_retreated = |it: &RelayId| log_of(it).unwrap().contains("taking back our last entries");
-    let retreated = [a, b, c, d].into_iter().filter(has_retreated).count();
+    let was_recovering = |(before, after): &(String, String)| {
+        after.rfind("taking back our last entries") > before.rfind("recovered")
+    };
+    let recovering = before
+        .into_iter()
+        .zip(logs())
+        .filter(was_recovering)
+        .count();
     kill(world, &[liars, &[c]].concat());
     start(world, &[c]);
     world.deliver("ana", "after");
@@ -190,5 +202,5 @@ fn fork_and_repair(
         assert!((held[..log.len()].iter().zip(&log)).all(|(a, b)| a.page == b.page));
     }
     assert!(world.ok("fed repair").contains("nothing was signed"));
-    retreated
+    recovering
 }
