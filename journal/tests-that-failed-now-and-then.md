@@ -23,11 +23,14 @@ of the shorter one dropped their logs' ends and **went on from the leader's**. T
 | Take no tail or snapshot until the page after our last has been seen to follow it | Every catch-up would wait for one more page, which may be missing |
 | **Ask for that page along with the proof, and refuse once two certified pages do not chain** | Chosen. No run without a certified fork waits for anything. It costs one more page for each catch-up by a snapshot |
 
-In a simulation of the same fork, the pair keeps its branch in all 16 runs, and in 2 without the check. The fork tests on real processes then passed 30 times in 30 with slow syncs.
+In a simulation of the same fork, the pair keeps its branch in all 16 runs, and in 2 without the check. The fork tests on real processes then passed all 90 runs, most of them with slow syncs. With two runs on each core, the old program had missed the fork in 40 of 48.
 The check is not complete: a leader that withholds the page, or has pruned it, can still get its log taken, and any peer can keep the page from being asked for by sending junk under its number. A restart forgets the proof until it is shown again.
 
 A replica may still drop an entry that was never locked before it has seen the proof. So the test requires that the outsider gets the place, unless the logs show that two honest replicas were recovering from such a step during the repair.
-A rebalance must then unseat the liar. The test now also requires that the liar retires. Its first version excused any such step, however long before, which a model that checked it found too loose.
+A rebalance must then give it the place. The test now also requires that the liar retires. Its first version excused any such step, however long before, which a model that checked it found too loose.
+That branch of the test was tried on the old program, where the rebalance gave the outsider a place, as the last replica, in all 8 runs that took it.
+
+In one of about 180 runs on the old program, a replica of the shorter branch stopped answering just after the repair. Its log was not kept, so the cause is unknown. A federation test that fails now prints the end of each log.
 
 ## The rolled-back store: a fault of the test
 
@@ -54,5 +57,5 @@ None of these was seen to fail. No limit was changed.
 | `every_status_fails_while_a_relay_lacks_its_certificate_…` | A freed port stays free, a relay's admin port opens with its status socket, and the first failing status is the one about browsers | The port is reserved, and it waits for one status that has the code and all the words |
 | `a_volunteer_checks_watches_…` | A freed port stays free | It is reserved |
 | `an_encrypted_reader_joins_others_…` | Questions are on disk at once, though a thread of low priority writes them | It waits for them |
-| `two_people_share_a_phone_…` | The phone is current at the moment when its blocks are listed | It reads the list whatever the exit code |
-| `a_scripts_alert_goes_through_a_desk_…` | Bad requests leave even a desk's passing trouble unchanged | It compares rules, standings and alerts |
+| `two_people_share_a_phone_…` | The phone is current at the moment when its blocks are listed | It waits for a status that succeeds |
+| `a_scripts_alert_goes_through_a_desk_…` | Bad requests leave even a desk's passing trouble unchanged | It compares all but the trouble |

@@ -374,7 +374,9 @@ fn two_people_share_a_phone_until_one_is_removed_and_the_other_leaves() {
     phone.next("alert");
     world.run("member block 0 --everyone --dir phone");
     world.run("member unblock 0 --enrolment 2 --dir phone");
-    let status = String::from_utf8(world.attempt("member status --dir phone").stdout).unwrap();
+    let current =
+        || Some(world.attempt("member status --dir phone")).filter(|it| it.status.success());
+    let status = printed(within(TIMEOUT, current).unwrap());
     assert!(status.contains("is blocked for Ada Obi") && !status.contains("blocked for Ben"));
     world.run("member unblock 0 --enrolment 1 --dir phone");
 

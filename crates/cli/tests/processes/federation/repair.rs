@@ -78,9 +78,12 @@ fn after_a_fork_the_liar_is_named_and_the_alerts_of_both_branches_are_shown_once
     assert!(repaired.relay(liar).unwrap().retiring);
     // A newcomer has no log, so its place waits for a rebalance unless three others are sound.
     if recovering >= 2 && repaired.shards[0] == [liar, a, b, c, d] {
-        world.rebalance();
-        assert!(!world.newest().shards[0].contains(&liar));
-        world.deliver("ana", "rebalanced");
+        // It stops before it would make four of the five, since it must ask.
+        world.start("rebalance", "fed rebalance --in 1");
+        world.wait_for("the step", || {
+            world.newest().shards[0] != repaired.shards[0]
+        });
+        assert_eq!(world.newest().shards[0], [a, b, c, d, outsider]);
     } else {
         assert_eq!(repaired.shards[0], [outsider, a, b, c, d]);
     }

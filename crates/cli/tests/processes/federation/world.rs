@@ -289,3 +289,15 @@ impl World {
         self.wait_for(text, || self.inbox().iter().any(|shown| shown == text));
     }
 }
+
+impl Drop for World {
+    /// The logs go with the folder, so a test that fails prints their ends.
+    fn drop(&mut self) {
+        for name in self.running.keys().filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.path(&format!("{name}.log"))).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            let end = lines[lines.len().saturating_sub(40)..].join("\n");
+            eprintln!("--- {name}.log\n{end}");
+        }
+    }
+}

@@ -153,10 +153,10 @@ fn a_scripts_alert_goes_through_a_desk_and_two_organizers_and_is_corrected() {
 
 fn refuses_bad_input(world: &World, client: &Client, passed: &str) {
     let view = || {
-        let it = following(client);
+        let mut it = following(client);
         // A desk's trouble comes and goes with the network.
-        let desks = Vec::from_iter(it.desks.iter().map(|it| (it.desk, &it.rule, it.standing)));
-        json!([desks, it.waiting, it.recent])
+        it.desks.iter_mut().for_each(|it| it.trouble = None);
+        json!([it.desks, it.waiting, it.recent])
     };
     let (before, own) = (view(), world.run("org --dir north invite eve", &[]));
     let unused = world.run("org --dir first invite spare", &[]);
