@@ -768,7 +768,7 @@ These were fixed, or went with the design that had them. An entry may still call
 - [`lantern check --minutes 60 collusion` watched for 30 minutes](half-an-hour-of-twins.md)
 - [`control-leaky` could never be caught under promise 6](leaky-control-always-missed.md)
 - [T2 and T3: the city's tests had an easy crowd, and limits were raised after they failed](lenient-city.md)
-- [T1 and T5: the judge excused more than the brief does](lenient-judge.md)
+- [T1 and T5: the judge excused more than the requirements do](lenient-judge.md)
 - [T6: tests that had lost some of their strength](lenient-tests.md)
 - [T4: the replica's simulation had been loosened](loosened-replica-tests.md)
 - [Two of the phone's tests were weakened when shards got six replicas](phone-tests-of-six.md)

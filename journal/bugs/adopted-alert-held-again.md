@@ -1,6 +1,6 @@
 # An alert that the owner had freed was held again
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing recent fixes.
 
 **How it showed.** The owner edited a removed login's alert, which freed it. A present login then edited it, and it did not go.
 

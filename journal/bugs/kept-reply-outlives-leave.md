@@ -1,6 +1,6 @@
 # A reply that had waited was posted after she left
 
-**Found by** a model testing this round's fixes.
+**Found by** a model testing recent fixes.
 
 **How it showed.** A member joined while offline, then left by hand. When her phone next posted codes, the old reply went and undid her opt-out.
 

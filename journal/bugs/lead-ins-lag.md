@@ -1,6 +1,6 @@
 # T3: lead-ins made new pages lag, and the limits were raised to fit
 
-**Found** by a model reading the history of the tests, and raised again by two models that tested this round's changes. On uneven uplinks a page took 3.3 s against a limit of 2.
+**Found** by a model reading the history of the tests, and raised again by two models that tested recent changes. On uneven uplinks a page took 3.3 s against a limit of 2.
 The dispatcher's tests allowed 5 s and 4 s where they had allowed 2.4 and 3.
 
 **Causes.** Lead-ins passed new pages on a fixed timetable (3, 5.5 and 8 s), although all are needed at one moment, 10 s after the first new page. Until then they shared the spare room with older backlog.

@@ -1,4 +1,4 @@
-# T1 and T5: the judge excused more than the brief does
+# T1 and T5: the judge excused more than the requirements do
 
 **Found** by a model reading the history of the tests.
 
@@ -10,7 +10,7 @@
 
 An alert that is never shown is lost unless, from within 10 s of its saving to the end of the run, the phone is offline or a majority is dead,
 paused or cut off from phones. We first removed that excuse too. A replay whose workload leaves a phone offline then broke promise 1, which
-the brief does not say. What had made the excuse a hole was that hindered and rebooted relays counted towards it.
+the requirements do not say. What had made the excuse a hole was that hindered and rebooted relays counted towards it.
 
 A second model went through each outage that the checker opens, and found one more excuse. An alert that was in a phone's inbox and never printed had no deadline if
 that phone had ever been restarted. The next run now prints such alerts, so it counts as late.

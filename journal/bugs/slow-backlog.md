@@ -1,6 +1,6 @@
 # K25: a backlog took far longer than its bytes need
 
-**Found** by a model reading the promises against the brief. **Partly fixed.**
+**Found** by a model reading the promises against the requirements. **Partly fixed.**
 
 A backlog that the link can carry now comes within 10 s: see [dozing-phones-late.md](dozing-phones-late.md). A crowd's cannot. When a third miss a minute, 25,752 pages need 140 s of all the room that new pages leave.
 
