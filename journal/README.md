@@ -299,6 +299,7 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [What the fixes after 0.7.0 cost the citywide alert](cost-of-snapshots-and-receipts.md) | 0.8.0 |
 | [Where the time goes in the citywide alert](where-the-time-goes.md) | 0.8.0 |
 | [Every phone in the city](the-whole-city.md) | 0.8.0 |
+| [Release 0.8.0 against its targets](targets-0.8.0.md) | 0.8.0 |
 
 ### Reviews and checks
 
@@ -323,3 +324,4 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [A review of passing on, and of scripts' tokens](passing-on-review.md) | 0.8.0 |
 | [A second reading of the changes for crowds and the mesh](reading-the-crowd-and-mesh-changes.md) | 0.8.0 |
 | [A newcomer reads the README](a-newcomers-reading.md) | 0.8.0 |
+| [Trying wake-ups and monitoring](trying-wake-ups-and-monitoring.md) | 0.8.0 |
