@@ -52,7 +52,7 @@ Each target was set for both encrypted and light reads. **The figures are of lig
 | The storm of 18,000 phones on one core of relays | Nothing late, three times running | [294 to 2,217 late, in four runs](returning-crowds.md#results) before the one queue | **Missed.** [That core needs over 15 s for their returns](bugs/restart-storm.md#the-third-attempt) |
 | The expected failures for starved relays and the storm | Both pass, with their old limits | [The first passes](bugs/starved-relays-stop.md) | **Missed for the storm.** [The test's handshakes alone take 24 s](bugs/restart-storm.md#the-fourth-attempt) |
 
-A test on real processes starves relays. No run of it on 0.7.0 is recorded, though that release [published 1 to 4% of its pages](starved-relays.md#against-070) with half of the processor time that it needed.
+A test on real processes starves relays. With its load and pauses, 0.7.0 saved none of the 40 alerts in the time that it allows, and this release saved all, in one run of each.
 Many changes were timed only together, so their own gains are not known.
 
 ## Passing an alert on
