@@ -9,7 +9,7 @@ The citywide alert is 600,000 notifications among 2,000,000 members. Waits are t
 
 | Measure | Target | Measured | Verdict |
 | --- | --- | --- | --- |
-| On one machine, with 4,000 live phones | 10 s | [9.1 to 9.3 s, against 85 to 87 s for 0.7.0](the-new-default.md#each-versions-default), in three runs of each | Met |
+| On one machine, with 4,000 live phones | 10 s | [9.3 to 9.8 s, against 86 to 87 s for 0.7.0](../docs/performance.md#the-light-pace), in three runs of each. [An earlier build](the-new-default.md#each-versions-default) took 9.1 to 9.3 s | Met |
 | On separate machines, with 300,000 | 12 s | [10.1 s](where-the-time-goes.md#with-the-cure) | Met |
 | With all 2,000,000 live | 12 s | [62% and 80% came within 12 s](the-whole-city.md#the-answer), in two runs that ended before the rest had come | **Missed.** In the first, phones' retries choked the links that they shared. In the second, which was easier, one machine's agents sent slowly. [Why they did](bugs/thin-after-a-stall.md) is inferred |
 | Against the hardware's limit | Within twice it, as an aim | [10.1 s against about 1.5 s](where-the-time-goes.md#with-the-cure) | **Missed.** Machines wait for the page clock, which a phone's data for a day sets |
@@ -72,7 +72,8 @@ One press is to reach all 3,000,000 enrolments through 300 agents. The slices ar
 
 | Target | Measured | Verdict |
 | --- | --- | --- |
-| A real Prometheus fires a rule when a shard stops | [After 48, 60 and 60 s](monitoring.md#with-a-real-prometheus) | Met |
+| A real Prometheus fires a rule when a shard stops | [After 48, 60 and 60 s](monitoring.md#with-a-real-prometheus), and [51 s in an outside trial](trying-wake-ups-and-monitoring.md#monitoring) | Met |
+| The organizer's package runs the demo | [It did](trying-wake-ups-and-monitoring.md#the-readme) | Met. Its systemd unit was not started |
 
 ## The app and wake-ups
 
@@ -82,6 +83,7 @@ No real handset or public push service was tried.
 | --- | --- | --- | --- |
 | A verified alert in Firefox, with every tab closed | One period and 10 s | [At most 5.1 s with a period of 3 s, and 56.6 s with one of 60 s](wake-ups.md#in-firefox-153) | Met. No alert was sent at the default of 300 s |
 | Silent pushes without losing the subscription | 100 | [100](wake-ups.md#in-firefox-153), with a period of 3 s | Met |
+| A newcomer joins from an exported link, closes the app, is rung and finds the urgent alert | Without the manual | [Three runs of three](trying-wake-ups-and-monitoring.md#wake-ups), by a model's script that followed the screens' words. In one, 3 of 10 later alerts rang twice | Met, though that model had read the code. The second rings were not traced |
 | The clock for 200,000 subscriptions | On two cores | [No interval over its period, on 0.08 to 0.29 core](wake-ups.md#the-host) | Met |
 | ntfy as the carrier | To try | [80 of 80 once the host was exempt from its limit, and 70 of 79 before](wake-ups.md#the-host) | Tried with `curl` as the subscriber, and with no browser |
 | A day's data at periods of 1, 5 and 15 minutes | To report | [577, 335 and 285 MB at the light pace](../crates/app/README.md#wake-ups) | The first two are scaled from two wake-ups each against the demo, and the last is estimated. A city's was **not measured** |
