@@ -3,7 +3,7 @@
 A model that wrote none of the product ran these trials on the release programs of b9efffaa, with scripts and a judge in Python that share no code with it.
 **Nothing saved was lost, doubled, late or shown to the wrong person.** One sentence of the manual [was wrong](#what-was-found).
 
-The machine was not quiet. Up to six trials shared four of its 32 cores, at a load average of 45 to 216, and stores were in memory. Each run was made once.
+The machine was not quiet. Up to seven trials shared four of its 32 cores, at a load average of 45 to 216, and stores were in memory. Each run was made once.
 
 ## Recorded loads under faults
 
@@ -38,7 +38,7 @@ Figures count the cases that were judged in all eight runs. Every case held.
 | It is shown once, through crashes | 15,548 |
 | It comes within 10 s while the phone reaches a majority | 3,973 with no fault, 4,676 under faults, 988 after a return and 1,120 through a cache |
 | A dozing phone has it at its next wake-up, and `--once` ends with all of it | 1,491 and 263 |
-| A phone's status hides no missing alert | 16,009 statuses. Three late alerts came under `CUT OFF`, and none of 120 such warnings came on a sound connection |
+| A phone's status hides no missing alert | 16,009 statuses. No phone called itself current while a fault held its alert back (3), and none of 120 warnings of `CUT OFF` came on a sound connection |
 | **2.** Every relay serves one chained order, with no gap and a majority of signers | 19,621 pages |
 | A cursor only moves forward, with no gap, and its page is there at the end | 38,585, 38,341 and 38,585 |
 | A relay is whole again after a reboot, a replacement, or an old, empty or damaged disk | 38 |
@@ -80,9 +80,9 @@ We spoiled each record in 25 ways, of which five concern passing on. The judge c
 
 - The judge takes each passed-on copy for its organizer's own alert, with the desk's text and her rule's audience, so the older rules judge it too. A copy that is newer than a backup may be absent until the review, and a desk's new key may cancel one.
 - Edits and corrections ask for today's merged values, and held people are released. So these runs do not check that a snapshot keeps old values.
-- Two spoilers were aimed anew, since each had missed once by hitting a case that its rule rightly excuses.
+- Two spoilers were aimed anew, since each had missed once. One had hit a passed-on copy. The other, a gap in a cursor, now takes three pages in place of one, and we did not trace its miss.
 
-Five practice runs on the programs of an hour earlier had seeds 48001 to 48005. The first failed by two mistakes in the new rules, and passed once they were mended. The other four passed.
+Five practice runs on an earlier build had seeds 48001 to 48005. The first failed by two mistakes in the new rules, and passed once they were mended. The other four passed.
 
 ## Passing on and tokens
 
@@ -95,7 +95,7 @@ One script followed [the manual](../docs/passing-on.md) with six relays, a desk,
 | One follower is killed and one locked, while an alert is corrected and another expires | Each then passed on only the newest version, and nothing expired |
 | Three kills while passing on, and a restore | Each alert came once, and none before the review |
 | Approval, the rate, a drop, an ended rule and a revoked desk | Only the approved version went, and an outdated approval was refused |
-| 8 bad rules or invitations, 21 bad or forbidden drafts, and 37 calls of other routes | All were refused |
+| 8 bad rules or invitations, 21 bad or forbidden drafts, and 38 calls of other routes | All were refused |
 | A token through a crash, a lock, a restore and its revocation | It lasted with its rate, and then got 423, 401 and 401. What it left unsent waited |
 | Relays' and agents' files and logs | They held no token, and neither of two texts that we searched for |
 
