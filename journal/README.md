@@ -325,3 +325,4 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [A second reading of the changes for crowds and the mesh](reading-the-crowd-and-mesh-changes.md) | 0.8.0 |
 | [A newcomer reads the README](a-newcomers-reading.md) | 0.8.0 |
 | [Trying wake-ups and monitoring](trying-wake-ups-and-monitoring.md) | 0.8.0 |
+| [Checking 0.8.0](checking-0.8.0.md) | 0.8.0 |
