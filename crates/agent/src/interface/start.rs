@@ -156,10 +156,9 @@ impl Agent {
         }));
         let follower = Follower::load(&books.store, &books.listing.directories)?;
         let proxy = books.profile.route.proxy()?;
-        let monitor = books.options.monitor.as_ref();
-        let signs = monitor.map(|it| it.watch(links.shared(), &dispatch, &books));
         let mut worker = Box::new(Worker::new(books, dispatch, follower));
-        worker.signs = signs;
+        let monitor = worker.books.options.monitor.as_ref();
+        worker.signs = monitor.map(|it| it.watch(links.shared(), worker.bars()));
         agent.unlocker.deputy.lock().clone_from(&deputy);
         let (requeue, requeued) = job(|it| {
             it.begin()?;

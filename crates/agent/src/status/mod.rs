@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use finding::{Concern, Finding};
 pub use lantern_sending::{Outage, ShardTraffic, Traffic};
-pub(crate) use monitor::Signs;
+pub(crate) use monitor::{Bars, Signs};
 pub use monitor::{Monitor, Vitals};
 pub(crate) use traffic::{link_problems, slow_shards, stopped_shards};
 

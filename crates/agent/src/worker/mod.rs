@@ -27,8 +27,8 @@ use crate::duties::{alerts, deadlines, following, handover, notices, repair, upk
 use crate::following::Follower;
 use crate::links::Notice;
 use crate::outbox::submission::Submission;
-use crate::status::Signs;
-use crate::{Accepted, Result};
+use crate::status::{Bars, Signs};
+use crate::{Accepted, Error, Refusal, Result};
 pub use schedule::{Queues, queues};
 
 type Chore = fn(&mut Worker) -> Result<()>;
@@ -73,6 +73,20 @@ impl Worker {
             shard_times: ShardTimes::default(),
             losses: Losses::default(),
             waiting: Vec::new(),
+        }
+    }
+
+    /// What keeps her from sending, as far as a monitor may know.
+    pub fn bars(&self) -> Bars {
+        let now_ms = self.books.clock.wall_ms();
+        let refusal = self.books.check_may_send(now_ms).err();
+        let needs_review = matches!(refusal, Some(Error::Refused(Refusal::NeedsReview)));
+        let is_barred = (refusal.is_some() && !needs_review)
+            || self.books.listing.has_old_records(now_ms)
+            || self.dispatch.sender.arrangement().awaits_layout();
+        Bars {
+            needs_review,
+            is_barred,
         }
     }
 

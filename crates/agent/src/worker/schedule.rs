@@ -93,7 +93,7 @@ impl Worker {
                 self = pass.await.expect("the worker does not panic");
             }
             if let Some(signs) = &self.signs {
-                signs.update(&self.dispatch, &self.books);
+                signs.update(self.bars());
             }
             if has_permit || !self.dispatch.wants_signers(&self.books) {
                 next_permit.set(SigningPermit::wait(self.dispatch.sender.columns()));
