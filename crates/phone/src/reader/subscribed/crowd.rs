@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use lantern_protocol::RelayId;
 use lantern_subscription::crowding::{Crowded, MOST_CROWDED_MS, Notice};
 
-use super::line::RETURN_MS;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
 
+/// A dial's head start at a replica that was out of reach, and for a phone that has no line. Either may be part of a crowd.
+pub(super) const RETURN_MS: u64 = 3200;
 /// A word from further in the future could be an old one, to a phone whose clock is slow.
 const AHEAD_MS: u64 = 5000;
 /// Once she is in, nobody tells her how long it goes on.

@@ -13,7 +13,7 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{MAX_SHARINGS, Reply, Request, SharingNumber};
 use lantern_subscription::wire::Frame;
 
-use super::crowd::Crowd;
+use super::crowd::{Crowd, RETURN_MS};
 use super::doubts::{MAY_BE_FAULTY, Teams};
 use super::pipe::Pipe;
 use crate::buffered::BufferedConnection;
@@ -28,8 +28,6 @@ use crate::transport::{self, Source};
 const HEAD_START_MS: u64 = 700;
 /// The same after each sign of life, and for a look-up or a proxy.
 const HANDSHAKE_MS: u64 = 1500;
-/// The same at a replica that was out of reach, and for a phone that has no line. Either may be part of a crowd.
-pub(super) const RETURN_MS: u64 = 3200;
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
 /// For one that the replica's machine has taken.
