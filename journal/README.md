@@ -326,3 +326,4 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [A newcomer reads the README](a-newcomers-reading.md) | 0.8.0 |
 | [Trying wake-ups and monitoring](trying-wake-ups-and-monitoring.md) | 0.8.0 |
 | [Checking 0.8.0](checking-0.8.0.md) | 0.8.0 |
+| [The old bugs' scripts on 0.8.0](checking-0.8.0-scripts.md) | 0.8.0 |

@@ -49,7 +49,7 @@ Each target was set for both encrypted and light reads. **The figures are of lig
 | Those who return | 1.5 times what their bytes need | 6.8 s for 30,575 phones, in the same run | **Not measured** as a ratio, since their bytes' time was not recorded. Nor was a full share of 41,667 |
 | Five of 48 relays silent at the peak | 13.5 s, and nothing late | The [published 13.5 s](../docs/performance.md#failing-at-the-peak) is of 0.6.0 | **Not measured** |
 | A simulated phone | Cheap enough for the whole city | [1.47 ms to return, against 2.62](returning-crowds.md#results) | Met: 2,000,000 ran on 80 machines |
-| The storm of 18,000 phones on one core of relays | Nothing late, three times running | [294 to 2,217 late, in four runs](returning-crowds.md#results) before the one queue | **Missed.** [That core needs over 15 s for their returns](bugs/restart-storm.md#the-third-attempt) |
+| The storm of 18,000 phones on one core of relays | Nothing late, three times running | [12 to 203 of about 24,400 late, and 9,685 to 10,803 with encrypted reads](checking-0.8.0-scripts.md), in three runs of each. None was lost | **Missed.** [That core needs over 15 s for their returns](bugs/restart-storm.md#the-third-attempt) |
 | The expected failures for starved relays and the storm | Both pass, with their old limits | [The first passes](bugs/starved-relays-stop.md) | **Missed for the storm.** [The test's handshakes alone take 24 s](bugs/restart-storm.md#the-fourth-attempt) |
 
 A test on real processes starves relays. With its load and pauses, 0.7.0 saved none of the 40 alerts in the time that it allows, and this release saved all, in one run of each.
