@@ -299,6 +299,7 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [What the fixes after 0.7.0 cost the citywide alert](cost-of-snapshots-and-receipts.md) | 0.8.0 |
 | [Where the time goes in the citywide alert](where-the-time-goes.md) | 0.8.0 |
 | [Every phone in the city](the-whole-city.md) | 0.8.0 |
+| [The figures of 0.8.0](figures-of-0.8.0.md) | 0.8.0 |
 | [Release 0.8.0 against its targets](targets-0.8.0.md) | 0.8.0 |
 
 ### Reviews and checks

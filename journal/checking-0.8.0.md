@@ -5,6 +5,23 @@ A model that wrote none of the product ran these trials on the release programs 
 
 The machine was not quiet. Up to seven trials shared four of its 32 cores, at a load average of 45 to 216, and stores were in memory. Each run was made once.
 
+[The old bugs' scripts](checking-0.8.0-scripts.md), [wake-ups, monitoring and the packages](trying-wake-ups-and-monitoring.md), [the main job](figures-of-0.8.0.md) and [the targets](targets-0.8.0.md) have entries of their own.
+After that build the product changed only by two fixes to the host, two to the app's wake-ups, and two moves of code that untie circles of files. Only the tests and one trial of wake-ups cover those.
+
+## `lantern check`
+
+The whole check ran once for each way of reading, on the same programs and with a fresh seed. **All six promises held in each, and every planted control was caught.** It covers the forgeries, liars, overload, wrong clocks, full disks and twins that the recorded loads leave out.
+
+| Options | Seed | Rules that held | Controls' faults caught | Saved notifications shown | Cases of the 10 s | Minutes |
+| --- | --- | --- | --- | --- | --- | --- |
+| None: encrypted reads | 80101 | 182 | 15 | 52,595 | 6,082 | 37 |
+| `--reads light` | 80102 | 183 | 15 | 52,926 | 6,300 | 39 |
+| `--pace-for whole` | 80103 | 172 | 12 | 122,067 | 15,805 | 44 |
+| `--epsilon 1` | 80104 | 161 | 12 | 102,291 | 12,823 | 46 |
+
+The first had 14 cores, and the others 7 to 9. They overlapped with each other and with other trials, at a load average of up to 308. Such noise can hide a leak in timing, though the control that leaks 2 ms was caught in each.
+The last two were also run without the twins, and held again.
+
 ## Recorded loads under faults
 
 Eight relays, three agents and 24 phones ran as processes, each in its own network namespace. Four phones read only at the end, and some dozed, polled, used a cache or chose whole reads.

@@ -9,7 +9,8 @@ The citywide alert is 600,000 notifications among 2,000,000 members. Waits are t
 
 | Measure | Target | Measured | Verdict |
 | --- | --- | --- | --- |
-| On one machine, with 4,000 live phones | 10 s | [9.3 to 9.8 s, against 86 to 87 s for 0.7.0](../docs/performance.md#the-light-pace), in three runs of each. [An earlier build](the-new-default.md#each-versions-default) took 9.1 to 9.3 s | Met |
+| On one machine, with 4,000 live phones | 10 s | [9.3 to 9.8 s, against 86 to 87 s for 0.7.0](figures-of-0.8.0.md#against-070), in three runs of each | Met |
+| The same with the first version's load | 12 s | [11.3 to 12.1 s, against 95 to 96 s for that version](figures-of-0.8.0.md#against-the-first-working-version) | Met in two runs of three |
 | On separate machines, with 300,000 | 12 s | [10.1 s](where-the-time-goes.md#with-the-cure) | Met |
 | With all 2,000,000 live | 12 s | [62% and 80% came within 12 s](the-whole-city.md#the-answer), in two runs that ended before the rest had come | **Missed.** In the first, phones' retries choked the links that they shared. In the second, which was easier, one machine's agents sent slowly. [Why they did](bugs/thin-after-a-stall.md) is inferred |
 | Against the hardware's limit | Within twice it, as an aim | [10.1 s against about 1.5 s](where-the-time-goes.md#with-the-cure) | **Missed.** Machines wait for the page clock, which a phone's data for a day sets |
@@ -20,13 +21,12 @@ The citywide alert is 600,000 notifications among 2,000,000 members. Waits are t
 
 | Verdict | Targets |
 | --- | --- |
-| Met | The city's lists, eight languages, a lone alert of one column, a dozing phone's data, a relay's memory, one phone's night, and the browser's times |
+| Met | The city's lists, eight languages, a lone alert of one column, a dozing phone's data, a relay's memory, one phone's night, the browser's times, and a country on a slice |
 | At the edge | A live phone's data, which falls on both sides of 55 MB. The arithmetic with AVX2, which only the kernel alone meets |
 | **Missed** | A lone alert of two columns, the time from a page to its check, the arithmetic with AVX-512, and a night in a morning's crowd |
 | **Missed, with no traced cause** | One sender's list, and columns of twice the width |
-| **Not measured** | A country on a slice |
 
-The gate that one liar delays no alert past 10 s [does not hold beside a long queue](bugs/liar-beside-a-long-queue.md). Encrypted reads are the default all the same.
+The gate that one liar delays no alert past 10 s [does not hold beside a long queue](bugs/liar-beside-a-long-queue.md). Encrypted reads are the default [all the same](the-new-default.md#against-the-gates).
 The arithmetic was [timed beside `spiral-rs`](encrypted-read-tuning.md#rivals), and [the pages' three settings are plotted](../docs/performance.md#choosing-the-pages).
 
 ## Overload
@@ -57,15 +57,15 @@ Many changes were timed only together, so their own gains are not known.
 
 ## Passing an alert on
 
-One press is to reach all 3,000,000 enrolments through 300 agents. The slices are a thirty-second of the city, with light reads.
+One press is to reach all 3,000,000 enrolments through 300 agents. The slice is a thirty-second of the city, with light reads.
 
 | Load | Target | Measured | Verdict |
 | --- | --- | --- | --- |
-| 140 bytes | 10 s | [16.1 s for the whole city](the-new-default.md#other-loads), and 9.2 s on a slice | **Missed.** We suspect agents that shared busy cores and missed pages, but did not trace it |
-| 280 bytes | 18 s | [8.7 s on a slice](marked-alerts.md#against-the-target), whose text needed only one column | **Not measured** at full size. One run showed every copy once, but its waits were lost |
+| 140 bytes | 10 s | [14.5 s](figures-of-0.8.0.md#passing-an-alert-on-and-a-country), and 16.3 s in an earlier run | **Missed.** The median is 5.2 s, so the slowest came two pages later. Both hosts were busy, and we suspect agents that missed pages there, but did not trace it |
+| 280 bytes | 18 s | [15.4 s](figures-of-0.8.0.md#passing-an-alert-on-and-a-country) | Met |
 | Eight languages | To report | [45.2 s on a slice](marked-alerts.md#against-the-target) | A channel carries one column in a page |
-| Five relays silent | To report | [14.0 s on a slice with one of eight silent](marked-alerts.md#against-the-target), and 6 of 5,661 late | The cause was not found. At full size none was late, but the waits were lost |
-| A tenth of the agents killed | To report | [92.3 s on a slice](marked-alerts.md#against-the-target), and 2,824 of 5,661 late | The cause was not found. At full size none was late, but the waits were lost |
+| Five relays silent | To report | [25.1 s, and none late](figures-of-0.8.0.md#passing-an-alert-on-and-a-country) | An earlier slice on a crowded machine had [6 of 5,661 late](marked-alerts.md#against-the-target), for no known cause |
+| A tenth of the agents killed | To report | [13.7 s, and none late](figures-of-0.8.0.md#passing-an-alert-on-and-a-country) | An earlier slice on a crowded machine had [half late](marked-alerts.md#against-the-target), for no known cause |
 | Twin clusters, against silence | No difference | [The same sizes, and 7 right guesses of 24](marked-alerts.md#against-the-target) | Met |
 
 ## Monitoring

@@ -138,4 +138,4 @@ Whoever weighs that otherwise must change `Choice::ON_JOINING`, `Founding::settl
 | One phone's night: the newest page; all | 2 s; 20 s | 0.08 s; 8.0 s | Met |
 | The same in a morning's crowd | 2 s; 120 s | 1.9 s; 209 s | **Missed.** The circular scan takes 192 s by design, since four cores cannot carry a faster one. On a busy host they [once took over 578 s](#the-morning-again) |
 | Asking; reading a page, in Chromium | 100 ms; 1 ms | [4 to 20 ms; 0.08 ms](encrypted-read-algebra.md) | Met on a server's processor. No phone was tried |
-| `country-everyone` on a slice | 26 s | **Not run** with encrypted reads | The time on the quiet machine ran out. By the kernel's costs, a full share needs [3.5 cores with AVX2 and 9.5 GB](encrypted-read-algebra.md) |
+| `country-everyone` on a slice | 26 s | [21.1 s](figures-of-0.8.0.md#passing-an-alert-on-and-a-country) | Met. By the kernel's costs, a full share needs [3.5 cores with AVX2 and 9.5 GB](encrypted-read-algebra.md) |
