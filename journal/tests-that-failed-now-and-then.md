@@ -46,6 +46,11 @@ The snapshot now includes the journal, for this test and the three others that u
 With two tests on each core, `the_owners_backups_go_on_while_deputies_are_removed` failed once. A deputy's removal changed the token while the note that a backup was saved waited for the worker.
 The client repeats no change that was cut short, so the backup was whole but was not counted. That note can be given twice, and the client now repeats it. The test is unchanged.
 
+## A repair of two shards: a fault of the test
+
+`one_of_two_is_replaced_alive_and_the_other_dead` failed once in a whole run of CI, with one shard repaired of two. It ran the repair as soon as the status advised it for either shard, 3 s after a relay's death.
+A shard counts as stranded only once its last replica no longer keeps up, which each finds in its own time. The test now waits for that advice on both, and demands the same as before.
+
 ## Races that were found by reading
 
 None of these was seen to fail. No limit was changed.
