@@ -78,9 +78,14 @@ impl Trace {
         self.state.is_open() || self.state == State::Saved
     }
 
-    /// It was given up before it reached anyone.
+    /// Nobody may have it, or is being sent it. A scheduled one may still go.
+    pub fn never_went(&self) -> bool {
+        self.holders.is_empty()
+    }
+
+    /// It was given up before it reached anyone, and so counts for nothing.
     pub fn is_void(&self) -> bool {
-        !self.stands() && self.holders.is_empty()
+        !self.stands() && self.never_went()
     }
 }
 
@@ -164,9 +169,14 @@ impl Series {
         (self.versions.iter()).find(|it| it.trace.id == id || it.row.as_ref().is_some_and(had_it))
     }
 
+    /// The versions that a later one may take anything from: all but the [void](Trace::is_void).
+    pub fn counting(&self) -> impl DoubleEndedIterator<Item = &Version> {
+        self.versions.iter().filter(|it| !it.trace.is_void())
+    }
+
     /// The newest version that was not given up unsent.
     pub fn latest(&self) -> Option<&Version> {
-        self.versions.iter().rfind(|it| !it.trace.is_void())
+        self.counting().next_back()
     }
 
     /// For an alert that starts, settles what it says that it corrects: on each phone the first version

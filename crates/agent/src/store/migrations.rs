@@ -6,6 +6,7 @@ mod alerts;
 mod from_0_5;
 mod from_0_6;
 mod from_0_7;
+mod from_0_8;
 mod frozen;
 mod people;
 mod roles;
@@ -25,7 +26,7 @@ use crate::error::{Error, Result};
 use frozen::{ALERTS, PEOPLE};
 use rows::rewrite;
 
-pub(super) const LATEST: u32 = 14;
+pub(super) const LATEST: u32 = 15;
 const FORMAT_1: &str = "
     CREATE TABLE vault (wrapped_key BLOB NOT NULL);
     CREATE TABLE rows (place INTEGER PRIMARY KEY, sealed BLOB NOT NULL);
@@ -39,10 +40,13 @@ const FORMAT_9: &str =
 ///
 /// Releases with one copy of the number wrote only 1, 2 and 5. Any other that is one bit from one of
 /// those is that one, damaged. Taken at its word, it would have the wrong steps rewrite every row.
-/// Likewise, 14 is one bit from three formats whose stores say what they are in their second copy.
+/// Likewise, 14 and 15 are one bit from each other, and each from three formats whose stores say what
+/// they are in their second copy.
 pub fn format(db: &Connection) -> Result<u32> {
-    let stated = match (stated_format(db)?, spares::format_before_14(db)) {
-        (14, Some(real @ (6 | 10 | 12))) => return Ok(real),
+    let stated = match (stated_format(db)?, spares::noted_format(db)) {
+        (14, Some(real @ (6 | 10 | 12 | -15))) | (15, Some(real @ (7 | 11 | 13 | -14))) => {
+            return Ok(real.unsigned_abs());
+        }
         (stated, _) => stated,
     };
     match (stated, spares::exist(db)?) {
@@ -89,6 +93,7 @@ pub fn apply_through(db: &mut Connection, vault: &Arc<Vault>, format: u32) -> Re
         M::up_with_hook("", hook(from_0_5::convert)),
         M::up_with_hook("", hook(from_0_6::convert)),
         M::up_with_hook("", hook(from_0_7::convert)),
+        M::up_with_hook("", hook(from_0_8::convert)),
     ];
     let outcome = Migrations::new(steps).to_version(db, format as usize);
     outcome.map_err(|error| match error {
@@ -207,12 +212,15 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_between_12_and_14_is_put_right_in_either_copy() {
-        assert_eq!(format_after(12, "PRAGMA user_version = 14"), 12);
+    fn a_flipped_bit_between_two_formats_is_put_right_in_either_copy() {
+        for (real, stated) in [(12, 14), (15, 14), (11, 15), (13, 15), (14, 15)] {
+            let damage = format!("PRAGMA user_version = {stated}");
+            assert_eq!(format_after(real, &damage), real);
+        }
         for bit in 0..7 {
             let flip = format!("(format | {0}) - (format & {0})", 1 << bit);
             let damage = format!("UPDATE spare_vault SET format = {flip}");
-            assert_eq!(format_after(14, &damage), 14);
+            assert_eq!([14, 15].map(|it| format_after(it, &damage)), [14, 15]);
         }
     }
 

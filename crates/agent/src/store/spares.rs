@@ -60,7 +60,8 @@ pub(super) fn format(db: &Connection) -> Option<u32> {
     (db.query_row("SELECT abs(format) FROM spare_vault", [], |row| row.get(0))).ok()
 }
 
-pub(super) fn format_before_14(db: &Connection) -> Option<u32> {
+/// The same with [its sign](note_format).
+pub(super) fn noted_format(db: &Connection) -> Option<i32> {
     (db.query_row("SELECT format FROM spare_vault", [], |row| row.get(0))).ok()
 }
 

@@ -1,0 +1,17 @@
+//! Format 15: what becomes of a store of release 0.8.0, one subject after another.
+//!
+//! Each subject reads rows with its own frozen copies of 0.8.0's types, and leaves a row that does
+//! not open as it is. All of them share one transaction, and none may change the index of alerts.
+//! A new store comes this way too, while it is empty.
+
+use rusqlite::Transaction;
+use rusqlite_migration::HookResult;
+
+use super::whole;
+use crate::store::vault::Vault;
+
+/// A later subject reads what the earlier ones wrote.
+pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
+    let tally = whole::prove(db, vault)?;
+    Ok(whole::sum_up(db, vault, tally, 15)?)
+}
