@@ -68,11 +68,21 @@ step("she passes on only what she has read, and drops another", async () => {
   await page.locator("#from-desks .tag", { hasText: "Dropped" }).waitFor();
 });
 
+step("a second invitation from the desk keeps her rule", async () => {
+  await button("Follow a desk").click();
+  await page.getByLabel("The desk's invitation").fill(desk("invite", "tenants"));
+  await page.getByLabel("Otherwise, how many").fill("20");
+  await button("Save the rule").click();
+  await see("Its rule stays as it was, but for what you changed just now.");
+  const { kinds, approve, per_hour } = JSON.parse(org("following", "--json")).desks[0].rule;
+  assert.deepEqual([kinds, approve, per_hour], [["safety", "eviction"], true, 20]);
+});
+
 step("she lets alerts go by themselves, and then ends the rule", async () => {
   await button("Change the rule: Safety desk").click();
   await page.getByLabel("Each alert waits for me").uncheck();
   await button("Save the rule").click();
-  await see("Its alerts (safety, eviction) go to everyone by themselves, up to 10 an hour.");
+  await see("Its alerts (safety, eviction) go to everyone by themselves, up to 20 an hour.");
   warn("--all", "All clear");
   await reaches("ada", "All clear");
   assert.doesNotMatch(inbox("ada"), /A rumour|Smoke on Alder/);

@@ -24,7 +24,7 @@
  *   correction: string | null, uncorrected: number, last_word: string, to_correct: string | null,
  *   corrected_by: string | null, latest: string | null, expected_ms: number | null, slowed: boolean,
  *   login_removed: boolean, sent_by: string | null, held: Affected | null, readers: number[], missing: string[],
- *   passes_on: {writer: number} | null,
+ *   passes_on: {writer: number} | null, corrections_pass_on: boolean,
  *   state: "scheduled" | "queued" | "saved" | "expired" | "cancelled" | "replaced" | "no_recipients"}} Alert
  * @typedef {{kind: string, text: string, at_ms?: number | null}} Trouble
  * @typedef {{federation: string, organizer: {name: string, needs: string} | null, people: number, enrolled: number,

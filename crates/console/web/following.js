@@ -174,6 +174,27 @@ async function openRule(it) {
   dialog.showModal();
 }
 
+/** @param {Desk} it @param {Rule} rule */
+async function save(it, rule) {
+  await post(`following/${it.desk}`, rule, "PUT");
+  return `The rule for ${isolated(it.name)} is saved.`;
+}
+
+/** The form began from the usual rule. So for a desk that she follows, only what she changed in it counts.
+ * @param {Rule} rule */
+async function follow(rule) {
+  /** @type {Following} */
+  const { desks } = await get("following");
+  /** @type {Desk} */
+  const it = await post("following", { invitation: invitation.value, rule, keeps_rule: true });
+  if (desks.every((known) => known.desk !== it.desk)) return `The rule for ${isolated(it.name)} is saved.`;
+  const usual = new Map(Object.entries(USUAL));
+  const changes = Object.entries(rule).filter(([name, now]) => String(now) !== String(usual.get(name)));
+  if (changes.length > 0) await save(it, { ...it.rule, ...Object.fromEntries(changes) });
+  const but = changes.length > 0 ? ", but for what you changed just now" : "";
+  return `You already follow ${isolated(it.name)}, so the invitation renews that. Its rule stays as it was${but}.`;
+}
+
 act($("button", "follow-desk"), () => openRule(null));
 act(form, async () => {
   /** @type {Rule} */
@@ -184,11 +205,7 @@ act(form, async () => {
     per_hour: rate.valueAsNumber,
     language_field: field.value || null,
   };
-  /** @type {Desk} */
-  const saved = changing
-    ? await post(`following/${changing.desk}`, rule, "PUT")
-    : await post("following", { invitation: invitation.value, rule });
+  notice.textContent = changing ? await save(changing, rule) : await follow(rule);
   dialog.close();
-  notice.textContent = `The rule for ${isolated(saved.name)} is saved.`;
   await showFollowing();
 });

@@ -149,7 +149,7 @@ export function keep() {
   $("button", "send").textContent = later ? (purpose === "edit" ? "Save changes" : "Schedule") : "Send";
   urgent.disabled = Boolean(original?.urgent && (purpose === "correct" || original.corrects));
   urgent.checked ||= urgent.disabled;
-  passOn.disabled = Boolean(original?.pass_on && (purpose === "correct" || original.corrects));
+  passOn.disabled = Boolean(original?.corrections_pass_on);
   passOn.checked ||= passOn.disabled;
   if (passOn.checked) offerPassingOn();
   offerMoments();

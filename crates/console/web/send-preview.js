@@ -17,7 +17,7 @@ import { counted } from "./values.js";
  *   left_out: number, unmatched: {field: string, values: Tally[]}[], uncorrected: number,
  *   plan: string, people: Named[], next: number | null, yields: boolean, opted_out: number,
  *   unreached: {text: string}[], error: string | null, held: Affected | null, differing: Affected | null,
- *   pass_on: boolean, followers: number, followers_reached: number,
+ *   pass_on: boolean, followers: number, followers_reached: number, languages_passed_on: string[],
  *   texts: {recipients: number, values: Tally[], sample: string}[]}} Preview
  * @typedef {{written: Written, wanted: Draft, it: Preview}} Foreseen
  */
@@ -84,11 +84,13 @@ export function timing({ send_ms, estimated_ms, yields, delayed, recipients, err
 }
 
 /** How many organizers follow her, and whether they will pass this on. @param {Preview} it */
-export function following({ pass_on, followers, followers_reached }) {
+export function following({ pass_on, followers, followers_reached, languages_passed_on }) {
   const follow = followers === 1 ? "1 organizer follows you" : `${number(followers)} organizers follow you`;
   if (!pass_on) return followers_reached > 0 ? `${follow}. None is asked to pass this on.` : "";
   if (followers === 0) return "No organizer follows you, so nobody passes this on.";
-  return `${follow}. It goes to ${number(followers_reached)} of them, to pass on to their members.`;
+  const others = languages_passed_on.map(isolated).join(", ");
+  const texts = `They get the main text${others && ` and those for ${others}`}, and no other.`;
+  return `${follow}. It goes to ${number(followers_reached)} of them, to pass on to their members. ${texts}`;
 }
 
 /** A warning if she has changed none of the texts that she began from, or only some. @param {Foreseen} foreseen */

@@ -13,6 +13,7 @@ use crate::dispatch::standing::language_field;
 use crate::following::Follower;
 use crate::following::ledger::Thread;
 use crate::following::rule::{MOST_DESKS, Rule, Unfollowed};
+use crate::outbox::copies::Copying;
 use crate::outbox::submission::Submission;
 use crate::{AlertId, AlertStatus, Audience, Draft, Error, Result, State, Texts};
 
@@ -140,7 +141,13 @@ fn pass_on(
         seen: earlier.and_then(|it| it.latest),
         ..Draft::default()
     };
-    let submission = Submission::copy(draft, id, heard.revision);
+    let ids = Vec::from_iter(corrects);
+    let copy = Copying {
+        id,
+        revision: heard.revision,
+        earlier: books.checker().copies(&ids, &Default::default())?.0,
+    };
+    let submission = Submission::copy(draft, copy);
     let accepted = intake::accept(dispatch, books, vec![submission]).remove(0)?;
     Ok(accepted.alert)
 }

@@ -79,6 +79,8 @@ fn write(
             repeat: true,
             was_saved: books.checker().erased_as_saved(&submission.draft)?,
             unreached: books.checker().unreached_by(&submission, &earlier)?,
+            pass_on: earlier.is_marked(),
+            languages_passed_on: earlier.languages_passed_on(),
         });
     }
     let (is_mailing, is_edit) = (submission.is_mailing, submission.edits.is_some());
@@ -94,6 +96,8 @@ fn write(
         repeat: false,
         was_saved: None,
         unreached: checked.unreached,
+        pass_on: alert.is_marked(),
+        languages_passed_on: alert.languages_passed_on(),
     };
     // An edit must not drop someone who was named and is between phones.
     // Nor one of the recipients of an alert that has been erased since.

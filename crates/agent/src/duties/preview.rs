@@ -80,6 +80,7 @@ pub fn preview(
     Ok(Preview {
         recipients: alert.recipients().len(),
         pass_on: alert.is_marked(),
+        languages_passed_on: alert.languages_passed_on(),
         followers: books.roster.followers().len(),
         followers_reached: (books.roster.followers()).intersection_len(alert.recipients()),
         plan: checked.plan.clone(),

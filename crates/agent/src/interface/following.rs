@@ -13,10 +13,25 @@ use crate::{AlertId, Desk, Error, Following, Incoming, Result, Rule, Unfollowed}
 impl Agent {
     /// Takes a desk's invitation. A second one from the same desk renews the enrolment, and replaces the rule.
     pub async fn follow(&self, invitation: String, rule: Rule) -> Result<Desk> {
+        self.follow_by(invitation, |_| rule).await
+    }
+
+    /// The same, but a desk that she already follows keeps its rule.
+    pub async fn follow_or_renew(&self, invitation: String, first: Rule) -> Result<Desk> {
+        self.follow_by(invitation, |known| known.cloned().unwrap_or(first))
+            .await
+    }
+
+    async fn follow_by(
+        &self,
+        invitation: String,
+        rule: impl FnOnce(Option<&Rule>) -> Rule + Send + 'static,
+    ) -> Result<Desk> {
         self.check_owner()?;
         let invitation: Invitation = (invitation.parse())
             .map_err(|error| Error::Invalid(format!("that is no invitation: {error}")))?;
         self.call(|it| {
+            let rule = rule(it.follower.rules().get(&invitation.organizer()));
             let desk = following::follow(
                 &mut it.dispatch,
                 &mut it.books,

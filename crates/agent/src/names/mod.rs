@@ -2,6 +2,7 @@
 
 pub mod headings;
 pub mod label;
+pub mod languages;
 
 use caseless::Caseless;
 use unicode_normalization::UnicodeNormalization;

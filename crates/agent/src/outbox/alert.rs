@@ -39,7 +39,7 @@ pub struct Draft {
     /// An edit or a correction otherwise merges the values that the alert was confirmed with.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_values: bool,
-    /// Asks the organizers who follow her to pass it on. A correction of such an alert always does.
+    /// Asks the organizers who follow her to pass it on. A correction does anyway, if one of them may have a marked version.
     pub pass_on: bool,
     /// It is another organizer's, which this agent passes on. No request can say so.
     #[serde(skip)]
@@ -76,6 +76,12 @@ pub struct Accepted {
     /// What the draft names that leads to no recipient.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached: Vec<Unreached>,
+    /// It is marked as one to pass on, whether or not the draft said so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pass_on: bool,
+    /// As in a [preview](Preview::languages_passed_on).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub languages_passed_on: Vec<String>,
 }
 
 /// No state says delivered or read: a phone never answers.
@@ -128,6 +134,9 @@ pub struct AlertStatus {
     /// It is marked as one to pass on.
     #[serde(default)]
     pub pass_on: bool,
+    /// A follower may have a marked version of it, so any correction is marked too.
+    #[serde(default)]
+    pub corrections_pass_on: bool,
     /// It is another organizer's, which this agent passes on.
     #[serde(default)]
     pub passes_on: Option<Credit>,
@@ -199,6 +208,9 @@ pub struct Preview {
     /// It would be marked as one to pass on.
     #[serde(default)]
     pub pass_on: bool,
+    /// The values whose texts followers get besides its own. No other text leaves her roster.
+    #[serde(default)]
+    pub languages_passed_on: Vec<String>,
     /// The organizers' agents that are enrolled to follow her, and those of them who are among the recipients.
     #[serde(default)]
     pub followers: u64,

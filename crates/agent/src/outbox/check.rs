@@ -10,7 +10,7 @@ use super::correction::check_seen;
 use super::merges::{Example, Merges};
 use super::revision::Revision;
 use super::series::Series;
-use super::stored::{Authorship, Origin, Stored};
+use super::stored::{Origin, Stored};
 use super::submission::Submission;
 use super::texts::{self, check_text};
 use super::unreached::Unreached;
@@ -54,7 +54,7 @@ impl Checker<'_> {
         check_limits(&alert)?;
         let recipients = &audience & self.roster.enrolled();
         // A marked alert's languages are for other rosters too, and hers may have none.
-        let texts = alert.texts.as_ref().filter(|_| !alert.is_marked());
+        let texts = alert.texts.as_ref().filter(|_| !alert.carries_languages());
         texts.map_or(Ok(()), |it| self.check_field(&it.field))?;
         // An edit or a correction that takes over its original's audience answers for that.
         let to = &submission.draft.to;
@@ -186,7 +186,6 @@ impl Checker<'_> {
             kind: inherited.map_or(draft.own_kind(), |it| it.1.kind),
             urgent: draft.urgent,
             merge: draft.merge,
-            authorship: Authorship::of(draft)?,
             expires_ms: self.time("expires", draft.expires_ms, draft.expires_in_ms)?,
             origin: Origin {
                 login: submission.sent_by.clone(),
@@ -214,7 +213,8 @@ impl Checker<'_> {
             self.revise(&mut alert, &series, draft.written_ms)?;
             self.inherit_left_out(&mut alert, earlier);
         }
-        if let Some(copy) = submission.copy {
+        alert.authorship = self.authorship((&alert, &series), submission)?;
+        if let Some(copy) = &submission.copy {
             self.make_copy(&mut alert, &series, copy)?;
         }
         let audience = match &original {
@@ -222,9 +222,12 @@ impl Checker<'_> {
                 self.edit(&mut alert, earlier, submission)?
             }
             Some((number, it)) => self.correct(&mut alert, (*number, it), submission)?,
-            None => self.audience(&draft.to, &alert.left_out)?,
+            None => match submission.copy.as_ref().map(|it| &it.earlier.holders) {
+                // Every version that they have has been erased.
+                Some(holders) if !holders.is_empty() => holders.clone(),
+                _ => self.audience(&draft.to, &alert.left_out)?,
+            },
         };
-        alert.inherit_mark(&series);
         alert.keep_values(draft.texts.as_ref());
         alert.check_mark()?;
         if let Some(send_ms) = send_ms {

@@ -27,6 +27,10 @@ impl Checker<'_> {
     ) -> Result<RoaringBitmap> {
         let series = self.outbox.series(self.store, number, original)?;
         check_correctable(&series, original, submission)?;
+        if let Some(copy) = &submission.copy {
+            let due = self.still_due(&series)?;
+            return Ok(self.correct_all(alert, (&series, original.id), copy, due));
+        }
         let draft = &submission.draft;
         let is_original = |id: &AlertId| original.ids().any(|known| known == *id);
         let follows = matches!(&draft.to, Audience::RecipientsOf(id) if is_original(id));
@@ -198,9 +202,10 @@ pub(super) fn check_seen(
     else {
         return Ok(());
     };
-    // She knows what she wrote herself, unless she says how far she has seen.
+    // She knows what she wrote herself, unless she says how far she has seen. A copy is the desk's writing.
     let seen = submission.draft.seen;
-    let is_hers = seen.is_none() && row.origin.login == submission.sent_by;
+    let is_hers =
+        seen.is_none() && row.credit().is_none() && row.origin.login == submission.sent_by;
     let is_seen = |id: AlertId| id == latest || series.after(latest).any(|it| it.id == id);
     match is_hers || is_seen(original.id) || seen.is_some_and(is_seen) {
         true => Ok(()),

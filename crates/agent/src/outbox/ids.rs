@@ -148,24 +148,6 @@ impl Checker<'_> {
         self.keyed_id("passed on", &source).version(id.tag())
     }
 
-    /// Only a correction of her own can have taken that id, or passed that revision.
-    pub(super) fn make_copy(
-        &self,
-        alert: &mut Stored,
-        series: &Series,
-        (id, revision): (AlertId, u64),
-    ) -> Result<()> {
-        if series.find(id).is_none() && self.store.alert_number(id.0)?.is_none() {
-            alert.id = id;
-        }
-        alert.revision = Revision::given(revision);
-        for version in &series.versions {
-            let row = version.row.as_ref();
-            (alert.revision).exceed(row.map_or(version.trace.revision, |it| it.revision.number()));
-        }
-        Ok(())
-    }
-
     /// Phones drop an alert whose id they have seen, and a memory snapshot repeats the generator. So an
     /// id also rests on the clocks and on `content`, and only the same alert at the same instant has it.
     pub fn new_id(&self, content: &[u8]) -> AlertId {

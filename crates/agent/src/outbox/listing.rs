@@ -51,9 +51,16 @@ impl Checker<'_> {
             missing: now.missing().into(),
             merge: alert.merge,
             pass_on: alert.is_marked(),
+            corrections_pass_on: match series.versions.is_empty() {
+                true => {
+                    alert.is_marked()
+                        && self.is_with_followers(&self.outbox.series(self.store, number, alert)?)
+                }
+                false => self.is_with_followers(&series),
+            },
             passes_on: alert.credit(),
             send_ms: alert.send_ms,
-            expires_ms: alert.expires_ms,
+            expires_ms: alert.shown_expiry_ms(),
             started_ms: alert.started_ms(),
             expected_ms: None,
             slowed: self.outbox.undecided.contains(&(alert.send_ms, number)),

@@ -9,6 +9,8 @@ mod behind;
 pub mod check;
 pub mod checker;
 pub mod clock_setting;
+pub mod copies;
+mod copying;
 mod correction;
 mod corrections;
 mod doubts;

@@ -9,9 +9,9 @@ use super::merge::Template;
 use super::stored::Stored;
 use super::texts::{Texts, check_text};
 use crate::error::{Error, Result};
+use crate::group_key;
 use crate::roster::renamings::Renamings;
 use crate::roster::roles::Roles;
-use crate::{group_key, value_key};
 
 impl Audience {
     /// Those that it takes in, and those that it leaves out.
@@ -87,21 +87,6 @@ impl Stored {
         let is_same =
             (&new.to, &new.texts, &new.left_out) == (&self.to, &self.texts, &self.left_out);
         Ok((is_reworded || !is_same).then_some(new))
-    }
-
-    /// A marked alert's texts keep the values that they were `given`, since other rosters still have those.
-    pub(super) fn keep_values(&mut self, given: Option<&Texts>) {
-        let given = given.filter(|_| self.is_marked());
-        let Some((texts, given)) = self.texts.as_mut().zip(given) else {
-            return;
-        };
-        let values = texts.variants.iter().flat_map(|it| &it.values);
-        let mut keys = BTreeSet::from_iter(values.map(|it| value_key(it)));
-        for (now, given) in texts.variants.iter_mut().zip(&given.variants) {
-            let lost = given.values.iter().filter(|it| keys.insert(value_key(it)));
-            now.values.dedup();
-            now.values.extend(lost.cloned());
-        }
     }
 }
 

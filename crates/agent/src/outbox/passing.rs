@@ -1,26 +1,63 @@
-//! An alert's part in passing on.
+//! What leaves a desk with an alert that she marks.
 //!
-//! Following agents get a marked alert as one more of its texts, which carries all the others. Everyone
-//! else gets an ordinary alert in her own language.
+//! Following agents get a marked alert as one more of its texts, which carries the other languages.
+//! Everyone else gets an ordinary alert in her own language.
 
-use lantern_notification::MAX_TEXT_BYTES;
+use std::collections::BTreeSet;
+
+use lantern_notification::{MAX_TEXT_BYTES, Variant};
 use roaring::RoaringBitmap;
 
-use super::alert::Draft;
-use super::series::Series;
+use super::checker::Checker;
+use super::series::{Series, Version};
 use super::stored::{Authorship, Stored};
+use super::submission::Submission;
+use super::texts::Texts;
 use crate::error::{Error, Result};
+use crate::names::languages::names_languages;
+use crate::names::value_key;
 
-impl Authorship {
-    pub(super) fn of(draft: &Draft) -> Result<Self> {
-        match (draft.pass_on, draft.passes_on) {
-            (false, None) => Ok(Self::Own),
-            (true, None) => Ok(Self::Marked),
-            (false, Some(credit)) => Ok(Self::PassedOn(credit)),
-            (true, Some(_)) => Err(Error::Invalid(
-                "an alert that has been passed on is never passed on again".into(),
-            )),
-        }
+impl Checker<'_> {
+    /// Whose words a new version has, and whether followers are to pass them on.
+    pub(super) fn authorship(
+        &self,
+        (alert, series): (&Stored, &Series),
+        submission: &Submission,
+    ) -> Result<Authorship> {
+        let (draft, is_bound) = (&submission.draft, self.is_with_followers(series));
+        let mut rows = series.versions.iter().flat_map(|it| &it.row);
+        let is_anothers = draft.passes_on.is_some() || rows.any(|it| it.credit().is_some());
+        Err(Error::Invalid(match (draft.pass_on, draft.passes_on) {
+            (false, Some(credit)) => return Ok(Authorship::PassedOn(credit)),
+            (true, credit) if credit.is_some() || (is_anothers && !is_bound) => "an alert that has been passed on is never passed on again, and nor is your correction of it; write a new alert for those who follow you",
+            (false, None) if !is_bound => return Ok(Authorship::Own),
+            (false, None) if submission.edits.is_some() => "followers may have passed an earlier version on, so its corrections are passed on too; keep the mark, or cancel this and write a new alert",
+            _ => {
+                let is_by_language = alert.texts.iter().all(|it| names_languages(&it.field));
+                return Ok(match is_by_language {
+                    true => Authorship::Marked,
+                    false => Authorship::MarkedAlone,
+                });
+            }
+        }.into()))
+    }
+
+    /// Whether a follower may hold a marked version, so that a correction must reach her members too.
+    pub(super) fn is_with_followers(&self, series: &Series) -> bool {
+        let is_held = |Version { row, trace, .. }: &Version| {
+            let Some((row, text)) = row.as_ref().and_then(|it| Some((it, it.followers_text()?)))
+            else {
+                return false;
+            };
+            let mut followers = row
+                .readers()
+                .0
+                .get(text)
+                .into_iter()
+                .chain([self.roster.followers()]);
+            followers.any(|it| !it.is_disjoint(&trace.holders))
+        };
+        series.versions.iter().any(is_held)
     }
 }
 
@@ -35,11 +72,23 @@ impl Stored {
         parts
     }
 
-    /// A correction must reach whoever has been passed an earlier version.
-    pub(super) fn inherit_mark(&mut self, series: &Series) {
-        let mut versions = series.versions.iter().flat_map(|it| &it.row);
-        if self.place.corrects.is_some() && versions.any(Self::is_marked) {
-            self.authorship = Authorship::Marked;
+    pub fn languages_passed_on(&self) -> Vec<String> {
+        let variants = self.languages().variants.into_iter();
+        variants.flat_map(|it| it.values).collect()
+    }
+
+    /// Languages keep the names that they were `given`, since other rosters still have those. Each gains its
+    /// new name, unless another text has that.
+    pub(super) fn keep_values(&mut self, given: Option<&Texts>) {
+        let given = given.filter(|_| self.carries_languages());
+        let Some((texts, given)) = self.texts.as_mut().zip(given) else {
+            return;
+        };
+        let values = given.variants.iter().flat_map(|it| &it.values);
+        let mut taken = BTreeSet::from_iter(values.map(|it| value_key(it)));
+        for (Variant { values, .. }, given) in texts.variants.iter_mut().zip(&given.variants) {
+            values.retain(|it| taken.insert(value_key(it)));
+            values.extend_from_slice(&given.values);
         }
     }
 

@@ -133,7 +133,10 @@ impl Series {
     /// Whom a correction is for, if it names no audience of its own.
     pub fn owed(&self, place: &Place) -> RoaringBitmap {
         let holders = self.traces().map(|it| &it.holders).union();
-        (holders & self.meant(place.line)) | &place.due
+        match place.line {
+            Some(_) => (holders & self.meant(place.line)) | &place.due,
+            None => holders | &place.due,
+        }
     }
 
     /// Whom the versions of one line were for.

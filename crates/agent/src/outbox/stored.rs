@@ -11,6 +11,7 @@ use super::revision::Revision;
 use super::stage::{Delivery, Plan, Stage};
 use super::texts::{self, Readers, Texts};
 use super::waits::{Basis, Waits};
+use crate::names::value_key;
 use crate::store::row;
 
 /// A keyed hash of a draft.
@@ -61,7 +62,7 @@ pub struct Place {
     pub series: Option<u32>,
     /// The number of the version whose audience it took over, if it has none of its own.
     pub line: Option<u32>,
-    /// It is for those of that audience who may have any version, and for `due`.
+    /// It is for those of that audience who may have any version, and for `due`. With no line, it is for all who may.
     pub follows: bool,
     /// Those who get it in the place of a version that was still to go to them.
     pub due: RoaringBitmap,
@@ -75,9 +76,13 @@ pub struct Place {
 pub enum Authorship {
     #[default]
     Own,
-    /// She asks those who follow her to pass it on.
+    /// She asks those who follow her to pass it on, with its languages.
     Marked,
     PassedOn(Credit),
+    /// Marked, but its other texts are not languages, and stay with her own roster.
+    MarkedAlone,
+    /// A desk's correction, with the desk's expiry. It still goes after that, while a text that it corrects stands.
+    PassedOnLate(Credit, u64),
 }
 
 row!(Stored, Alerts);
@@ -318,12 +323,24 @@ impl Stored {
     }
 
     pub fn is_marked(&self) -> bool {
+        self.carries_languages() || self.authorship == Authorship::MarkedAlone
+    }
+
+    pub(super) fn carries_languages(&self) -> bool {
         self.authorship == Authorship::Marked
+    }
+
+    /// The expiry that phones are told.
+    pub(super) fn shown_expiry_ms(&self) -> Option<u64> {
+        match self.authorship {
+            Authorship::PassedOnLate(_, expires_ms) => Some(expires_ms),
+            _ => self.expires_ms,
+        }
     }
 
     pub fn credit(&self) -> Option<Credit> {
         match self.authorship {
-            Authorship::PassedOn(credit) => Some(credit),
+            Authorship::PassedOn(credit) | Authorship::PassedOnLate(credit, _) => Some(credit),
             _ => None,
         }
     }
@@ -341,12 +358,21 @@ impl Stored {
         }
     }
 
+    /// What followers get besides its own text. A blank is no language.
     pub(super) fn languages(&self) -> Languages {
         let texts = self.texts.clone();
-        texts.map_or_else(Languages::default, |it| Languages {
-            field: it.field,
-            variants: it.variants,
-        })
+        let Some(Texts {
+            field,
+            mut variants,
+        }) = texts.filter(|_| self.carries_languages())
+        else {
+            return Languages::default();
+        };
+        variants.retain_mut(|it| {
+            it.values.retain(|it| !value_key(it).is_empty());
+            !it.values.is_empty()
+        });
+        Languages { field, variants }
     }
 
     pub fn content_of_text(&self, number: usize) -> Content {
@@ -362,7 +388,7 @@ impl Stored {
             urgent: self.urgent,
             revision: Some(self.revision.number()).filter(|it| *it != sent_ms && !self.is_notice),
             outranks: (self.delivery().map(|it| it.outranks.usual())).unwrap_or_default(),
-            expires_ms: self.expires_ms,
+            expires_ms: self.shown_expiry_ms(),
             corrects: (self.delivery()).map_or(self.place.corrects, |it| it.threads.usual()),
             ..Content::new(self.id, self.kind, sent_ms, text)
         }

@@ -8,6 +8,7 @@ use roaring::RoaringBitmap;
 
 use super::alert::Draft;
 use super::audience::Audience;
+use super::copies::Copying;
 use super::express;
 use super::merges::Merges;
 use super::texts::{Texts, check_text};
@@ -30,8 +31,7 @@ pub struct Submission {
     pub is_mailing: bool,
     /// It will not be accepted, and so needs no snapshot.
     pub is_preview: bool,
-    /// The id and the revision of a desk's alert as she passes it on.
-    pub(super) copy: Option<(AlertId, u64)>,
+    pub(super) copy: Option<Copying>,
     pub(super) merges: Merges,
     /// The fields to index ahead.
     pub(super) unindexed: Vec<String>,
@@ -67,10 +67,10 @@ impl Submission {
         }
     }
 
-    /// A version of a desk's alert, with [its copy's id](super::checker::Checker::copy_id) and the desk's revision.
-    pub fn copy(draft: Draft, id: AlertId, revision: u64) -> Self {
+    /// A version of a desk's alert.
+    pub fn copy(draft: Draft, copy: Copying) -> Self {
         Self {
-            copy: Some((id, revision)),
+            copy: Some(copy),
             ..draft.into()
         }
     }

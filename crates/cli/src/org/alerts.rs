@@ -76,7 +76,7 @@ pub struct Send {
     /// Go ahead of your other alerts. An urgent alert's correction always does.
     #[arg(long)]
     urgent: bool,
-    /// Ask the organizers who follow you to pass it on to their members. A correction of such an alert always does.
+    /// Ask the organizers who follow you to pass it on to their members. A correction does anyway, if one of them may have a marked version.
     #[arg(long)]
     pass_on: bool,
     /// Fill in {{name}}, {{id}} and {{FIELD}} for each person. This makes a large alert slower.
@@ -274,9 +274,10 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         let times = show::times(later, status.and_then(|it| it.expires_ms));
         let printed = answer(&accepted, json, |it| {
             format!(
-                "Alert {} {word}, for {}.{times}{}",
+                "Alert {} {word}, for {}.{times}{}{}",
                 it.alert,
                 show::count(it.recipients),
+                mark(it).map_or(String::new(), |it| format!(" {it}")),
                 show::unreached(&it.unreached)
             )
         });
@@ -298,6 +299,11 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         }
         std::thread::sleep(POLL);
     }
+}
+
+fn mark(accepted: &Accepted) -> Option<String> {
+    let texts = || show::passed_on(&accepted.languages_passed_on);
+    (accepted.pass_on).then(|| format!("It is marked to be passed on. {}", texts()))
 }
 
 fn warn_of_kept_values(preview: &Preview) {
@@ -338,6 +344,15 @@ impl Send {
         if texts.is_none() && original.as_ref().is_some_and(|it| it.texts.is_some()) {
             remark(
                 "Warning: the original has several texts. Without --text-for, everyone gets this one.",
+            );
+        }
+        if !self.pass_on
+            && original
+                .iter()
+                .any(|it| it.pass_on && !it.corrections_pass_on)
+        {
+            remark(
+                "Warning: no follower has the original, so without --pass-on this is not passed on.",
             );
         }
         let variants = texts.iter().flat_map(|it| &it.variants).map(|it| &it.text);

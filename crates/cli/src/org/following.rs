@@ -105,7 +105,14 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
             let parsed = invitation.parse::<lantern_notification::Invitation>().ok();
             let known = parsed.map(|it| rule_for(it.organizer())).transpose()?;
             let rule = choices.over(known.flatten().unwrap_or_default());
-            let followed = client.post("following", &Follow { invitation, rule })?;
+            let followed = client.post(
+                "following",
+                &Follow {
+                    invitation,
+                    rule: Some(rule),
+                    keeps_rule: false,
+                },
+            )?;
             return answer(&followed, json, desk).map(|()| ExitCode::SUCCESS);
         }
     };

@@ -120,7 +120,21 @@ fn followers(preview: &Preview) -> String {
         (false, _, 0) => String::new(),
         (false, ..) => format!("\n{follow}. Without --pass-on, none passes this on."),
         (true, 0, _) => "\nNo organizer follows you, so nobody passes this on.".into(),
-        (true, ..) => format!("\n{follow}. It goes to {reached} of them, to pass on."),
+        (true, ..) => format!(
+            "\n{follow}. It goes to {reached} of them, to pass on. {}",
+            passed_on(&preview.languages_passed_on)
+        ),
+    }
+}
+
+/// Which of a marked alert's texts leave her roster.
+pub fn passed_on(languages: &[String]) -> String {
+    match languages {
+        [] => "Followers get its main text, and no other.".into(),
+        _ => plain(&format!(
+            "Followers get its main text and those for {}, and no other.",
+            languages.join(", ")
+        )),
     }
 }
 

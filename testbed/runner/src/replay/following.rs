@@ -132,6 +132,8 @@ impl Awaited {
                     repeat: false,
                     was_saved: None,
                     unreached: Vec::new(),
+                    pass_on: false,
+                    languages_passed_on: Vec::new(),
                 };
                 self.matched.push(accepted.clone());
                 found.push((self.sends.remove(place), accepted));

@@ -13,8 +13,11 @@ use crate::{Agent, AlertId, Error, Result, Rule};
 #[serde(deny_unknown_fields)]
 pub struct Follow {
     pub invitation: String,
-    #[serde(default)]
-    pub rule: Rule,
+    /// With none, a desk that she follows keeps its rule, and a new one gets the default.
+    pub rule: Option<Rule>,
+    /// A desk that she follows keeps its rule all the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_rule: bool,
 }
 
 type Version = Path<(OrganizerId, String)>;
@@ -32,7 +35,15 @@ async fn following(agent: Agent) -> impl IntoResponse {
 }
 
 async fn follow(agent: Agent, Json(given): Json<Follow>) -> impl IntoResponse {
-    agent.follow(given.invitation, given.rule).await.map(Json)
+    let followed = match given.rule {
+        Some(rule) if !given.keeps_rule => agent.follow(given.invitation, rule).await,
+        rule => {
+            agent
+                .follow_or_renew(given.invitation, rule.unwrap_or_default())
+                .await
+        }
+    };
+    followed.map(Json)
 }
 
 async fn change(

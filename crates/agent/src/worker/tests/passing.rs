@@ -125,6 +125,140 @@ fn followers_get_a_language_by_its_old_name_too_when_the_desk_has_renamed_it() {
 }
 
 #[test]
+fn a_language_that_was_merged_into_another_keeps_its_own_text_in_either_order() {
+    let mut bench = desk();
+    let her = crate::Change::Put(Person {
+        fields: [("language".into(), "Spanish".into())].into(),
+        ..Person::with_id("0".into())
+    });
+    let answer = serde_json::json!({"field": "language", "value": "es", "renamed_to": "Spanish"});
+    bench.import(vec![her], vec![answer].into()).unwrap();
+    for names in [["es", "Spanish"], ["Spanish", "es"]] {
+        let draft = by("language", &names);
+        bench.sent(draft.clone());
+        bench.drain();
+        assert_eq!(last(&bench, "0").0, "For Spanish");
+        assert_eq!(carried(&bench), draft.texts.unwrap().variants);
+    }
+}
+
+/// A marked alert with a text for each of these values.
+fn by(field: &str, values: &[&str]) -> Draft {
+    let variant = |it: &&str| Variant {
+        values: vec![it.to_string()],
+        text: format!("For {it}"),
+    };
+    Draft {
+        texts: Some(Texts {
+            field: field.into(),
+            variants: values.iter().map(variant).collect(),
+        }),
+        ..marked("Flood", "")
+    }
+}
+
+fn carried(bench: &Bench) -> Vec<Variant> {
+    match last(bench, "east").1 {
+        Passing::Marked(it) => it.variants,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn only_languages_leave_the_desk_and_the_preview_and_the_answer_say_which() {
+    let mut bench = desk();
+    let staff = Person {
+        fields: [("Role".into(), "Staff".into())].into(),
+        ..Person::with_id("1".into())
+    };
+    bench.worker().upsert(vec![same(staff)]).unwrap();
+    for (draft, own, languages) in [
+        (by("Role", &["Staff", ""]), "For Staff", &[][..]),
+        (by("language", &["es", " "]), "For  ", &["es"]),
+    ] {
+        assert_eq!(
+            bench.preview(draft.clone()).unwrap().languages_passed_on,
+            languages
+        );
+        let accepted = bench.send(draft).unwrap();
+        assert!(accepted.pass_on && accepted.languages_passed_on == languages);
+        bench.restart();
+        bench.drain();
+        let values = Vec::from_iter(carried(&bench).into_iter().flat_map(|it| it.values));
+        assert_eq!(values, languages);
+        assert_eq!(
+            [last(&bench, "1").0, last(&bench, "east").0],
+            [own, "Flood"]
+        );
+    }
+    assert!(refusal(&mut bench, by("Rol", &["Staff"])).contains("nobody on the roster"));
+}
+
+fn edit(bench: &mut Bench, id: AlertId, draft: Draft) -> Result<crate::Accepted, Error> {
+    let edit = crate::outbox::submission::Submission::edit(id, draft);
+    bench.worker().accept(vec![edit]).remove(0)
+}
+
+fn to_pass_on(draft: Draft) -> Draft {
+    Draft {
+        pass_on: true,
+        ..draft
+    }
+}
+
+#[test]
+fn a_mark_that_no_follower_got_is_not_inherited() {
+    for way in ["edited", "cancelled", "replaced", "for members"] {
+        let mut bench = desk();
+        let note = bench.sent(to("north", "Between us"));
+        bench.drain();
+        let public = to_pass_on(correction(note, "For all to know"));
+        let public = bench.sent(match way {
+            "for members" => Draft {
+                corrects: Some(note),
+                ..to_pass_on(to("1", "For all to know"))
+            },
+            _ => later(public, 3_600_000),
+        });
+        bench.drain();
+        assert!(!bench.alert(public).corrections_pass_on);
+        let now = |draft| Draft {
+            send_in_ms: Some(0),
+            ..draft
+        };
+        let accepted = match way {
+            "edited" => edit(&mut bench, public, now(to("north", "The porter told us"))),
+            "replaced" => bench.send(now(correction(public, "The porter told us"))),
+            _ => {
+                bench.worker().cancel(public).unwrap();
+                bench.send(correction(note, "The porter told us"))
+            }
+        };
+        assert!(!accepted.unwrap().pass_on, "{way}");
+        bench.drain();
+        assert_eq!(
+            last(&bench, "north"),
+            ("The porter told us".into(), Passing::Own)
+        );
+    }
+}
+
+#[test]
+fn an_edit_that_would_take_off_a_mark_that_must_stay_is_refused() {
+    let mut bench = desk();
+    let first = bench.sent(marked("Flood", "Inundación"));
+    bench.drain();
+    assert!(bench.alert(first).corrections_pass_on);
+    let next = bench
+        .send(later(correction(first, "Over"), 3_600_000))
+        .unwrap();
+    assert!(next.pass_on);
+    let refused = edit(&mut bench, next.alert, to_all("Between us"));
+    assert!(matches!(refused, Err(Error::Invalid(it)) if it.contains("keep the mark")));
+    edit(&mut bench, next.alert, to_pass_on(to_all("It is over"))).unwrap();
+}
+
+#[test]
 fn an_alert_that_is_not_marked_is_a_private_note_even_to_followers() {
     let mut bench = desk();
     let preview = bench.preview(to("north", "Call me")).unwrap();
@@ -195,6 +329,8 @@ fn a_copy_says_whose_it_is_is_never_marked_and_her_own_correction_of_it_is_hers(
     for (id, text) in [("0", "Inundación"), ("1", "Flood"), ("south", "Flood")] {
         assert_eq!(last(&bench, id), (text.into(), Passing::PassedOn(credit)));
     }
+    let hers = to_pass_on(correction(id, "Not our street"));
+    assert!(refusal(&mut bench, hers).contains("never passed on again"));
     bench.sent(correction(id, "Not our street"));
     bench.drain();
     assert_eq!(last(&bench, "1"), ("Not our street".into(), Passing::Own));
