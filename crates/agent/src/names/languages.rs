@@ -3,8 +3,9 @@
 use super::{is_within, search_key};
 
 /// Besides any name with "language" in it.
-const HEADINGS: [&str; 16] = [
+const HEADINGS: [&str; 17] = [
     "lang",
+    "tongue",
     "locale",
     "langue",
     "idioma",
