@@ -16,6 +16,9 @@ use crate::turns::Turns;
 /// offers away from the new leaders, so it first waits [`WARY_MS`] to hear of them.
 const PAUSE_MS: u64 = 750;
 const WARY_MS: u64 = 300;
+/// A leader that is short of time skips no more than this in a row. What it waits for may itself be
+/// waiting for a round, or be kept from ending by its other shards.
+const MOST_SKIPPED_PAGES: u64 = 8;
 
 pub(crate) struct Rounds {
     me: RelayId,
@@ -38,6 +41,8 @@ struct Lead {
     begun: Option<Round>,
     /// Offers to a round that has failed are not late: agents would take that for a thin link.
     failed: Option<Round>,
+    /// The first round since `begun` for which it had no time.
+    skipping_since: Option<Round>,
 }
 
 impl Rounds {
@@ -120,11 +125,12 @@ impl Rounds {
             let schedule = Schedule::of(self.directories.latest(), shard, round);
             wakes.extend([schedule.start_ms, schedule.offer_ms]);
             if status.leader != Some(self.me) {
-                self.leads.entry(shard).or_default().turns = Turns::default();
+                let lead = self.leads.entry(shard).or_default();
+                (lead.turns, lead.skipping_since) = Default::default();
             } else if status.refusal.is_none()
                 && (schedule.start_ms..schedule.last_start_ms).contains(&now_ms)
                 && !wary.contains(&now_ms)
-                && self.has_time(round, status, surroundings)
+                && (self.has_time(round, status, surroundings) || !self.skips(shard, round))
             {
                 self.begin(shard, round, surroundings);
             }
@@ -154,6 +160,14 @@ impl Rounds {
             && status.slow_rounds <= may_overlap.into()
     }
 
+    /// Notes that it has no time for the round, and says whether it may leave that out.
+    fn skips(&mut self, shard: Shard, round: Round) -> bool {
+        let most = MOST_SKIPPED_PAGES * self.directories.at(round).settings.page_rounds();
+        let lead = self.leads.entry(shard).or_default();
+        lead.begun == Some(round)
+            || round.0.abs_diff(lead.skipping_since.get_or_insert(round).0) < most
+    }
+
     /// Invites the round's agents, unless that is done or the round is to have no page.
     fn begin(&mut self, shard: Shard, round: Round, surroundings: &Surroundings) {
         let (directory, now_ms) = (self.directories.at(round), surroundings.now_ms);
@@ -173,7 +187,7 @@ impl Rounds {
         let Some(turn) = (lead.turns).begin(log, (shard, round), pace.columns, times_ms) else {
             return;
         };
-        lead.begun = Some(round);
+        (lead.begun, lead.skipping_since) = (Some(round), None);
         let mut gathering = Gathering::new(directory, shard, turn);
         for agent in Vec::from_iter(gathering.owners().filter(|it| self.agents.contains(it))) {
             let invite = gathering.invite(agent, now_ms).map(ToAgent::Invite);

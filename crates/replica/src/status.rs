@@ -67,6 +67,7 @@ pub struct Status {
     /// `None` if this replica leads and may propose.
     pub refusal: Option<Refusal>,
     /// While the shard is short of processor time, the rounds in the log that have no certificate yet.
+    /// None counts while they may be waiting for one more round.
     #[serde(skip)]
     pub slow_rounds: u64,
     /// Recently in touch with a leader, and holds every page that its peers could give.

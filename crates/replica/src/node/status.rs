@@ -42,6 +42,7 @@ impl<S: Store> Node<S> {
             refusal: self.refusal(),
             slow_rounds: match group.stretch() {
                 Stretch::NONE => 0,
+                _ if signing.awaits_page_naming(group, group.in_force().version) => 0,
                 _ => group.pages_logged().saturating_sub(shelf.end()),
             },
             current: keeps_up && shelf.is_swept(),

@@ -210,3 +210,36 @@ fn the_full_pace_returns_within_fourteen_seconds_of_the_strain() {
         assert!((0..8).all(|shard| rounds(&world, shard, span).len() == 4));
     }
 }
+
+#[test]
+fn a_slow_shard_goes_on_whenever_a_directory_comes() {
+    for offset_ms in (0..2 * ROUND_MS).step_by(200) {
+        let plan = Plan {
+            relays: 4,
+            shards: 1,
+            buckets: 1,
+            page_rounds: Some(2),
+            ..Plan::default()
+        };
+        let mut world = running(&plan, 1);
+        let stutter = |world: &mut World, rounds| {
+            for _ in 0..rounds {
+                (0..4).for_each(|it| world.pause(Party::Relay(it), 300));
+                world.run(ROUND_MS);
+            }
+        };
+        (0..4).for_each(|relay| world.set_speed(relay, Some(4)));
+        stutter(&mut world, 6);
+        world.run(offset_ms);
+        let leader = usize::from(world.leader(Shard(0)).unwrap().0);
+        (1..3).for_each(|it| world.pause(Party::Relay((leader + it) % 4), 5000));
+        world.run(600);
+        let mut next = world.successor(0);
+        next.activation = Round(next.activation.0 - 3);
+        world.amend(next);
+        world.run(5000);
+        let span = (world.now_ms, world.now_ms + 10 * ROUND_MS);
+        stutter(&mut world, 12);
+        assert!(rounds(&world, 0, span).len() >= 2, "{offset_ms} ms");
+    }
+}
