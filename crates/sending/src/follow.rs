@@ -40,6 +40,8 @@ pub struct Follower {
     /// Replicas that have been asked since the last receipt.
     tried: Vec<RelayId>,
     next: Option<PageNumber>,
+    /// That of the last receipt.
+    round: Round,
     /// The first and the last round that the agent has offered in since it took its place in the log.
     offered: Option<(Round, Round)>,
     /// Whether a receipt has reached the first of those. Until then any later one will do, so that a
@@ -72,6 +74,7 @@ impl Follower {
             sources: Default::default(),
             tried: Vec::new(),
             next: None,
+            round: Round::default(),
             offered: None,
             is_anchored: false,
             heard_ms: 0,
@@ -85,7 +88,8 @@ impl Follower {
         self.offered = Some((self.offered.map_or(round, |(first, _)| first), round));
     }
 
-    /// Whether `certified` is the shard's next receipt, from a replica that was asked.
+    /// Whether `certified` is the shard's next receipt, from a replica that was asked. A later round
+    /// under a number that she has had counts too: the replicas' disks have gone back.
     pub fn handle_receipt(
         &mut self,
         certified: &CertifiedReceipt,
@@ -98,8 +102,10 @@ impl Follower {
             return false;
         };
         let follows = |next| next == receipt.number || (next < receipt.number && !self.is_anchored);
-        let is_next =
-            self.next.is_none_or(follows) && is_genuine(certified, directories, &self.key);
+        let goes_back = self.next > Some(receipt.number) && receipt.round > self.round;
+        let goes_on = |next| follows(next) && receipt.round > self.round;
+        let is_next = (goes_back || self.next.is_none_or(goes_on))
+            && is_genuine(certified, directories, &self.key);
         // A second copy is not checked, so a liar can keep its place. It has only one of the three.
         let is_copy = self.next == Some(receipt.number.next());
         // A replica that drips out old receipts is as good as silent.
@@ -108,8 +114,12 @@ impl Follower {
         if (is_next || is_copy) && self.offered.is_none_or(|(_, last)| reach >= last.0) {
             source.expires_ms = now_ms + silence_ms(settings);
         }
+        if is_next && goes_back {
+            self.forget_numbers();
+        }
         self.reached.insert(from, receipt.number);
         if is_next {
+            self.round = receipt.round;
             (self.next, self.heard_ms) = (Some(receipt.number.next()), now_ms);
             self.is_anchored |= self
                 .offered
@@ -194,10 +204,14 @@ impl Follower {
     /// The federation has voided the end of the shard's log, whose page numbers will come again.
     pub fn handle_repair(&mut self) {
         (self.next, self.offered, self.is_anchored) = (None, None, false);
+        self.forget_numbers();
+        self.sources.iter_mut().for_each(|it| it.expires_ms = 0);
+    }
+
+    /// Forgets how far the replicas have said that they are.
+    fn forget_numbers(&mut self) {
         self.reached.clear();
-        for source in &mut self.sources {
-            (source.announced, source.expires_ms) = (None, 0);
-        }
+        self.sources.iter_mut().for_each(|it| it.announced = None);
     }
 
     /// `relay` has refused, or its link has ended.

@@ -262,3 +262,22 @@ fn old_replicas_can_invite_until_a_new_one_does_though_they_were_replaced_one_by
         [old[0], new[0], old[1]].map(|it| relays.invite(agent, it, task(ROUND, 7, 2), 0));
     assert_eq!(outcomes, [Ok(()), Ok(()), Err(Rejection::WrongRole)]);
 }
+
+#[test]
+fn a_later_round_under_an_old_number_shows_that_the_disks_went_back() {
+    let mut relays = Relays::new();
+    let follower = &mut relays.follower();
+    let source = relays.asked(follower, 0)[0].0;
+    let mut takes = |number: u64, round: u64, signers: usize| {
+        let mut receipt = relays.receipt(number, 4).receipt;
+        (receipt.round, receipt.previous_round) = (Round(round), Round(round - 1));
+        let certified = crate::receipts::certify(&relays.keys, (receipt, None), signers);
+        follower.handle_receipt(&certified, source, &relays.directories, 0)
+    };
+    assert!(takes(100, 101, 4));
+    assert!(!takes(40, 41, 4), "a replica that is only behind");
+    assert!(!takes(40, 200, 3), "no majority signed it");
+    assert!(takes(40, 200, 4));
+    assert!(!takes(100, 101, 4), "the page that was lost");
+    assert!(takes(41, 201, 4));
+}

@@ -1,0 +1,11 @@
+# An agent that slept missed a rollback of the relays
+
+**Found** by a model that tested the relays. All of a shard's disks went back to copies while an agent was paused. When it woke, it did not send the lost alerts again, and saved nothing new until the pages' numbers had caught up.
+
+**Cause.** A running agent took a receipt only if its number was at least the next. The search for losses never saw the lower ones. A restarted agent had no next number, and so noticed.
+
+**Fix.** Rounds never go back, where numbers can. A certified receipt of a later round is now taken even under an old number, and the search for losses gets it. A receipt of an earlier round is refused under any number, so a lost page cannot come back as the next.
+
+**Cost.** An agent that was cut off for less than eight pages asks for the newest receipt only after that time, so it notices within about 32 s.
+
+**Test.** `a_later_round_under_an_old_number_shows_that_the_disks_went_back`. It was also run on real processes, with a paused agent.
