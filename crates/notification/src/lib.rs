@@ -56,7 +56,7 @@ pub use mark::{Mark, MarkKey};
 pub use member::MemberKey;
 pub use merge::Piece;
 pub use old::opened::Opened;
-pub use order::{Priority, Role};
+pub use order::{Place, Priority, Role};
 pub use pair::{Pair, RATCHET_MS};
 pub use passing::{Credit, Languages, Passing, Variant};
 pub use spacing::Spacing;

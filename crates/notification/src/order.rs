@@ -8,6 +8,21 @@ pub enum Priority {
     Bulk,
 }
 
+/// The order among work of one role and priority. What has the same place goes in order of arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// A long text has a later one than the short ones that may pass it.
+    pub wave: u32,
+    pub nth: u32,
+}
+
+impl Place {
+    pub const LAST: Self = Self {
+        wave: u32::MAX,
+        nth: u32::MAX,
+    };
+}
+
 /// What a column is for, the most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {

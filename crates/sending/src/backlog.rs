@@ -38,6 +38,8 @@ pub struct Recipients {
     pub others: VecDeque<Notification>,
     /// About how many bytes of the stream show them the alert, and how many more follow.
     pub bytes: [u32; 2],
+    /// About how many would show it to one of them alone. A short text passes a long one.
+    pub text_bytes: u32,
     /// Equals go in the order of this, and then of arrival. So someone who is queued again need not go last.
     pub place: u32,
 }

@@ -2,14 +2,19 @@
 //!
 //! The writer alone knows what becomes of each column. This feeds it, and counts what is ahead of an alert.
 
+mod waves;
+
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lantern_notification::{AlertId, CohortKey, ColumnId, Mark, Priority, Role, Turn, Writer};
+use lantern_notification::{
+    AlertId, CohortKey, ColumnId, Mark, Place, Priority, Role, Turn, Writer,
+};
 use lantern_protocol::Round;
 use rand::CryptoRng;
 
-use crate::backlog::{Backlog, KeyDelivery, Notification, SEAM_BYTES, Source};
+use crate::backlog::{Backlog, KeyDelivery, Notification, Recipients, SEAM_BYTES, Source};
+use waves::{Waves, priority_of};
 
 /// One lost round is no cause for a report.
 const HELD_KEY_OFFERS: u16 = 4;
@@ -18,8 +23,11 @@ const MARK_ID: AlertId = AlertId(u64::MAX);
 
 /// The order of service.
 type Rank = (Role, Priority);
-/// The number's high half is the [caller's](crate::Recipients::place), and its low half counts arrivals.
-type Place = (Rank, u64);
+/// The number counts arrivals, from 1.
+type Order = (Rank, (Place, u32));
+
+const FIRST: (Place, u32) = (Place { wave: 0, nth: 0 }, 0);
+const LAST: (Place, u32) = (Place::LAST, u32::MAX);
 
 /// The columns that must go in one channel for an alert to have gone there.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,11 +40,12 @@ pub struct Load {
 pub(crate) struct Queue {
     pub writer: Writer,
     payload_bytes: usize,
-    jobs: BTreeMap<Place, Box<Job>>,
-    places: BTreeSet<(AlertId, Place)>,
+    jobs: BTreeMap<Order, Box<Job>>,
+    places: BTreeSet<(AlertId, Order)>,
     /// The bytes of the jobs up to each place, until one changes.
-    totals: OnceCell<Vec<(Place, usize)>>,
+    totals: OnceCell<Vec<(Order, usize)>>,
     serial: u64,
+    waves: Waves,
     /// For what has been offered since a page last had any of it: the first such round, and the count of columns.
     unpublished: BTreeMap<AlertId, (Round, u16)>,
 }
@@ -64,19 +73,49 @@ impl Queue {
             places: BTreeSet::new(),
             totals: OnceCell::new(),
             serial: 0,
+            waves: Waves::default(),
             unpublished: BTreeMap::new(),
         }
     }
 
-    pub fn push(
+    /// All of an alert's texts go by the longest, so that they stay in the caller's order.
+    pub fn push_alert(
         &mut self,
-        (id, priority, place): (AlertId, Priority, u32),
+        (id, priority): (AlertId, Priority),
+        texts: Vec<Recipients>,
+        lanes: usize,
+    ) {
+        let columns = self.text_columns(&texts);
+        let (priority, wave) = (
+            priority_of(priority, columns, lanes),
+            self.waves.next(columns),
+        );
+        let rank = (Role::Show, priority);
+        let queued = self.jobs.range((rank, FIRST)..=(rank, LAST)).next_back();
+        let fed = self.fed().filter(|it| it.1.0 == rank).map(|it| it.1);
+        if (fed.chain(queued.map(|it| *it.0))).any(|(_, (place, _))| place.wave > wave) {
+            self.waves.handle_passing(columns);
+        }
+        for mut text in texts {
+            if text.has_small_cohorts() && self.has_equal_waiting((id, priority)) {
+                text.dissolve_cohorts();
+            }
+            let place = Place {
+                wave,
+                nth: text.place,
+            };
+            (text.into_backlogs()).for_each(|it| self.push((id, priority, place), it));
+        }
+    }
+
+    fn push(
+        &mut self,
+        (id, priority, place): (AlertId, Priority, Place),
         (backlog, bytes): (Backlog, u32),
     ) {
         self.serial += 1;
-        let arrival = u64::from(place) << 32 | u64::from(self.serial as u32);
         let (place, records, bytes) = (
-            ((backlog.role(), priority), arrival),
+            ((backlog.role(), priority), (place, self.serial as u32)),
             backlog.records(),
             bytes as usize,
         );
@@ -100,7 +139,7 @@ impl Queue {
     pub fn push_key(&mut self, delivery: KeyDelivery) {
         let id = AlertId(MARK_ID.0 - 1 - self.serial);
         self.push(
-            (id, Priority::Bulk, 0),
+            (id, Priority::Bulk, Place::default()),
             (Backlog::Key(Some(delivery.into())), 0),
         );
     }
@@ -144,10 +183,10 @@ impl Queue {
     }
 
     /// Whether another alert of this priority has yet to be shown.
-    pub fn has_equal_waiting(&self, (id, priority): (AlertId, Priority)) -> bool {
+    fn has_equal_waiting(&self, (id, priority): (AlertId, Priority)) -> bool {
         let rank = (Role::Show, priority);
-        let mut jobs = self.jobs.range((rank, 0)..=(rank, u64::MAX));
-        jobs.any(|it| it.1.id != id) || self.fed().any(|it| it.0 != id && it.1 == rank)
+        let mut jobs = self.jobs.range((rank, FIRST)..=(rank, LAST));
+        jobs.any(|it| it.1.id != id) || self.fed().any(|it| it.0 != id && it.1.0 == rank)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -191,12 +230,12 @@ impl Queue {
         turn: Turn,
         rng: &mut impl CryptoRng,
     ) -> Result<(), S::Error> {
-        while let Some(place @ ((_, priority), arrival)) = self.next_to_feed(turn) {
+        while let Some(place @ ((_, priority), (at, _))) = self.next_to_feed(turn) {
             self.totals.take();
             let job = self.jobs.get_mut(&place).expect("it is the first");
             let id = job.id;
             let feed = |writer: &mut Writer| job.backlog.feed((id, priority), writer, source);
-            self.writer.at_place((arrival >> 32) as u32, feed)?;
+            self.writer.at_place(at, feed)?;
             if job.backlog.records() == 0 {
                 self.remove(id, place);
             }
@@ -254,11 +293,11 @@ impl Queue {
         self.holds(id).then_some(())?;
         let mut fed = Vec::from_iter(self.fed());
         let last_fed = fed.iter().rposition(|it| it.0 == id);
-        let last = (last_fed.map(|it| (fed[it].1, 0))).max(self.places_of(id).last());
+        let last = (last_fed.map(|it| fed[it].1)).max(self.places_of(id).last());
         let Some(last) = last else {
             return Some(Load { own: 1, ahead: 0 });
         };
-        if let (Some(nth), (_, 0)) = (last_fed, last) {
+        if let (Some(nth), (_, (_, 0))) = (last_fed, last) {
             fed.truncate(nth + 1);
         }
         let own = fed.iter().filter(|it| it.0 == id).map(|it| it.2);
@@ -268,9 +307,23 @@ impl Queue {
         Some(self.in_columns(own, self.bytes_through(last, fed)))
     }
 
-    /// The same for a new alert with so many bytes in each rank, if another were `gone`.
-    pub fn load_of_new(&self, new: &[(Rank, usize)], gone: AlertId) -> Load {
-        let Some(last) = new.iter().map(|it| (it.0, u64::MAX)).max() else {
+    /// The same for a new alert with these texts, if another were `gone`.
+    pub fn load_of_new(
+        &self,
+        (priority, texts): (Priority, &[Recipients]),
+        lanes: usize,
+        gone: AlertId,
+    ) -> Load {
+        let columns = self.text_columns(texts);
+        let ranks =
+            [Role::Show, Role::Follow].map(|it| (it, priority_of(priority, columns, lanes)));
+        let bytes = [0, 1].map(|nth| texts.iter().map(|it| it.bytes[nth] as usize).sum::<usize>());
+        let new = Vec::from_iter(ranks.into_iter().zip(bytes).filter(|it| it.1 > 0));
+        let place = Place {
+            wave: self.waves.next(columns),
+            ..Place::LAST
+        };
+        let Some(last) = new.iter().map(|it| (it.0, (place, u32::MAX))).max() else {
             return Load::default();
         };
         let mut all = self.bytes_through(last, self.fed().filter(|it| it.0 != gone));
@@ -281,11 +334,11 @@ impl Queue {
         self.in_columns(new.iter().map(|it| it.1).sum(), all)
     }
 
-    /// By rank, those of the jobs up to `last`, and of what the writer has been `fed` up to its rank.
+    /// By rank, those of the jobs up to `last`, and of what the writer has been `fed` up to there.
     fn bytes_through(
         &self,
-        last: Place,
-        fed: impl IntoIterator<Item = (AlertId, Rank, usize)>,
+        last: Order,
+        fed: impl IntoIterator<Item = (AlertId, Order, usize)>,
     ) -> BTreeMap<Rank, usize> {
         let totals = self.totals.get_or_init(|| {
             let mut sum = 0;
@@ -302,7 +355,7 @@ impl Queue {
             rest = &rest[..rest.partition_point(|it| it.0.0 < rank)];
             all.insert(rank, sum - rest.last().map_or(0, |it| it.1));
         }
-        for (_, rank, bytes) in fed.into_iter().filter(|it| it.1 <= last.0) {
+        for (_, (rank, _), bytes) in fed.into_iter().filter(|it| it.1 <= last) {
             *all.entry(rank).or_default() += bytes + SEAM_BYTES;
         }
         all
@@ -328,24 +381,30 @@ impl Queue {
         (MARK_ID.0 - self.serial..MARK_ID.0).contains(&id.0)
     }
 
-    fn fed(&self) -> impl Iterator<Item = (AlertId, Rank, usize)> {
-        (self.writer.queued()).map(|(id, role, priority, bytes)| (id, (role, priority), bytes))
+    fn text_columns(&self, texts: &[Recipients]) -> usize {
+        let longest = texts.iter().map(|it| it.text_bytes as usize).max();
+        longest.unwrap_or(0).div_ceil(self.payload_bytes)
     }
 
-    fn next_to_feed(&self, turn: Turn) -> Option<Place> {
-        let place @ ((role, priority), arrival) = *self.jobs.keys().next()?;
-        let at = (role, priority, (arrival >> 32) as u32);
-        (self.writer.has_room_at(at, turn.lanes)).then_some(place)
+    /// What the writer has goes before all that waits in the same place.
+    fn fed(&self) -> impl Iterator<Item = (AlertId, Order, usize)> {
+        (self.writer.queued())
+            .map(|(id, role, priority, place, bytes)| (id, ((role, priority), (place, 0)), bytes))
     }
 
-    fn places_of(&self, id: AlertId) -> impl Iterator<Item = Place> {
+    fn next_to_feed(&self, turn: Turn) -> Option<Order> {
+        let place @ ((role, priority), (at, _)) = *self.jobs.keys().next()?;
+        (self.writer.has_room_at((role, priority, at), turn.lanes)).then_some(place)
+    }
+
+    fn places_of(&self, id: AlertId) -> impl Iterator<Item = Order> {
         let from = self
             .places
-            .range((id, ((Role::Mark, Priority::Express), 0))..);
+            .range((id, ((Role::Mark, Priority::Express), FIRST))..);
         from.take_while(move |it| it.0 == id).map(|it| it.1)
     }
 
-    fn remove(&mut self, id: AlertId, place: Place) {
+    fn remove(&mut self, id: AlertId, place: Order) {
         self.jobs.remove(&place);
         self.places.remove(&(id, place));
         self.totals.take();

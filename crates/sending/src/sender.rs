@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use lantern_notification::{
-    AlertId, CohortKey, Era, Layout, Mark, Priority, Role, Spacing, Turn, Writer,
+    AlertId, CohortKey, Era, Layout, Mark, Priority, Spacing, Turn, Writer,
 };
 use lantern_protocol::{Directories, PublicKey, Round, Shard, SignedDirectory};
 use rand::{CryptoRng, RngExt};
@@ -162,14 +162,8 @@ impl Sender {
         channel: Channel,
         texts: impl IntoIterator<Item = Recipients>,
     ) {
-        let queue = self.queue_for(channel, priority);
-        for mut text in texts {
-            if text.has_small_cohorts() && queue.has_equal_waiting((alert, priority)) {
-                text.dissolve_cohorts();
-            }
-            let place = text.place;
-            (text.into_backlogs()).for_each(|it| queue.push((alert, priority, place), it));
-        }
+        let (texts, lanes) = (Vec::from_iter(texts), self.terms.pace.lanes);
+        (self.queue_for(channel, priority)).push_alert((alert, priority), texts, lanes);
         let mut homes = std::mem::take(&mut self.homes);
         homes.add((alert, channel), |&(id, at)| self.queue(at).holds(id));
         self.homes = homes;
@@ -344,16 +338,14 @@ impl Sender {
         each.max_by_key(|it| it.offered_ms)
     }
 
-    /// That of a new alert with these [bytes](Recipients::bytes), if another were `gone`.
+    /// That of a new alert with these texts, if another were `gone`.
     pub fn load_of_new(
         &self,
         channel: Channel,
-        (priority, bytes): (Priority, [usize; 2]),
+        alert: (Priority, &[Recipients]),
         gone: AlertId,
     ) -> Load {
-        let ranks = [Role::Show, Role::Follow].map(|it| (it, priority));
-        let new = Vec::from_iter(ranks.into_iter().zip(bytes).filter(|it| it.1 > 0));
-        self.queue(channel).load_of_new(&new, gone)
+        (self.queue(channel)).load_of_new(alert, self.terms.pace.lanes, gone)
     }
 
     /// The alerts that the relays are holding up.

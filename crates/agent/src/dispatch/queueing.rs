@@ -78,7 +78,9 @@ impl Dispatch {
         }
         let class = alert.text.len() / LENGTH_CLASS_BYTES;
         if let Some(&bytes) = self.letter_bytes.get(&class) {
-            (channels.values_mut().flatten()).for_each(|(_, it)| it.bytes = [bytes, 0]);
+            for (_, it) in channels.values_mut().flatten() {
+                (it.bytes, it.text_bytes) = ([bytes, 0], bytes);
+            }
             return Ok(channels);
         }
         let channels = self.measured(books, alert, channels)?;

@@ -1,5 +1,7 @@
 //! When an alert will have gone, by what is queued ahead of it and the paces that are announced.
 
+use std::collections::BTreeMap;
+
 use lantern_notification::{AlertId, Layout};
 use lantern_sending::{Arrangement, Load, Pace};
 
@@ -58,12 +60,9 @@ pub fn estimate_ms(
     let (settings, sender) = (dispatch.settings(), &dispatch.sender);
     let round_ms = u64::from(settings.round_ms);
     let until_sent_ms = alert.send_ms.saturating_sub(books.clock.now_ms());
-    let in_channel = |(channel, texts)| {
-        let load = sender.load_of_new(
-            channel,
-            (alert.priority(), sending::bytes(&texts)),
-            replaces,
-        );
+    let in_channel = |(channel, texts): (_, BTreeMap<_, _>)| {
+        let texts = Vec::from_iter(texts.into_values());
+        let load = sender.load_of_new(channel, (alert.priority(), &texts), replaces);
         let [alone, behind] =
             [load.own, load.own + load.ahead].map(|it| sender.pace().wait_ms(it).unwrap_or(0));
         // Some of what is ahead goes before it is sent.

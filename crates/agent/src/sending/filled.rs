@@ -85,6 +85,11 @@ impl Filled {
         })
     }
 
+    /// What one person's whole text takes, as a rule.
+    pub fn mean_bytes(&self) -> usize {
+        self.mean.bytes.round() as usize
+    }
+
     /// For these people, who are in this [part](Stored::part_of).
     pub fn bytes(&mut self, recipients: &Recipients, part: usize) -> usize {
         let text = part % self.shared.len();

@@ -96,7 +96,10 @@ pub fn measure(
     let all = channels.values_mut().flatten();
     if alert.merge {
         let mut filled = Filled::sample(alert, roster, form)?;
-        all.for_each(|(part, it)| it.bytes = [filled.bytes(it, *part) as u32, 0]);
+        for (part, it) in all {
+            it.bytes = [filled.bytes(it, *part) as u32, 0];
+            it.text_bytes = filled.mean_bytes() as u32;
+        }
         return Ok(());
     }
     if alert.is_notice {
@@ -115,6 +118,7 @@ pub fn measure(
     for (part, it) in all {
         let (size, showing) = (&mut sizes[part % texts], it.cohorts.len() + it.others.len());
         it.bytes = [showing, it.members.len()].map(|records| size.bytes(records) as u32);
+        it.text_bytes = size.bytes(1) as u32;
     }
     Ok(())
 }

@@ -112,12 +112,13 @@ fn later_recipients_share_the_text_and_the_estimate_is_exact() {
         }
         let bytes = alert.stream_bytes(recipients, layout, Spacing::NONE);
         let estimate = bytes.div_ceil(layout.payload_bytes());
-        assert!(
-            world
-                .writer
-                .queued()
-                .eq([(AlertId(1), Role::Show, Priority::Bulk, bytes)])
-        );
+        assert!(world.writer.queued().eq([(
+            AlertId(1),
+            Role::Show,
+            Priority::Bulk,
+            Default::default(),
+            bytes
+        )]));
         assert_eq!(world.drain().len(), recipients);
         assert_eq!(world.pages.len(), estimate);
     }

@@ -313,7 +313,7 @@ fn a_leader_that_loses_every_other_round_only_halves_the_pace() {
         .queued()
         .next()
         .unwrap()
-        .3
+        .4
         .div_ceil(world.layout.payload_bytes());
     for _ in 0..columns {
         world.offer(1);

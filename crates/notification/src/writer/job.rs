@@ -15,12 +15,12 @@ use crate::stream::column::Digest;
 use crate::stream::seal::Cursor;
 use crate::stream::shape::{MAX_COLUMNS, MAX_PSEUDONYMS, MAX_RECORDS, Shape};
 use crate::{
-    Alert, AlertId, COHORT_MEMBERS, CohortKey, LOOKBACK_PAGES, Layout, Mark, Priority, Role,
+    Alert, AlertId, COHORT_MEMBERS, CohortKey, LOOKBACK_PAGES, Layout, Mark, Place, Priority, Role,
     Spacing,
 };
 
-/// Jobs go by role, by priority, and then in order of arrival.
-pub(super) type Order = (Role, Priority, u64);
+/// Jobs go by role, by priority, by place, and then in order of arrival.
+pub(super) type Order = (Role, Priority, (Place, u32));
 pub(super) type BatchId = (Order, u64);
 
 pub(super) struct Job {

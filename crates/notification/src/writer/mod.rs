@@ -17,8 +17,8 @@ use crate::layout::WIDTHS;
 use crate::pair::Day;
 use crate::stream::shape::{MAX_RECORDS, Shape};
 use crate::{
-    Alert, AlertId, COHORT_MEMBERS, CohortKey, Era, Fields, Layout, Mark, Pair, Priority, Role,
-    Spacing,
+    Alert, AlertId, COHORT_MEMBERS, CohortKey, Era, Fields, Layout, Mark, Pair, Place, Priority,
+    Role, Spacing,
 };
 use fates::Offered;
 use job::{Batch, BatchId, Cargo, Job, Order, Piece, Recipient, To};
@@ -70,7 +70,7 @@ pub struct Writer {
     aside: Vec<Column>,
     serial: u64,
     /// That of what is being pushed.
-    place: u32,
+    place: Place,
     unsure: Vec<u64>,
     alert_columns: u64,
 }
@@ -95,7 +95,7 @@ impl Writer {
             ready: Vec::new(),
             aside: Vec::new(),
             serial: 0,
-            place: 0,
+            place: Place::default(),
             unsure: Vec::new(),
             alert_columns: 0,
         }
@@ -111,11 +111,11 @@ impl Writer {
         self.spacing = spacing;
     }
 
-    /// What `push` queues goes ahead of its equals that have a higher `place`. All else has place 0.
-    pub fn at_place<T>(&mut self, place: u32, push: impl FnOnce(&mut Self) -> T) -> T {
+    /// What `push` queues goes ahead of its equals that have a later `place`. All else has the first.
+    pub fn at_place<T>(&mut self, place: Place, push: impl FnOnce(&mut Self) -> T) -> T {
         self.place = place;
         let outcome = push(self);
-        self.place = 0;
+        self.place = Place::default();
         outcome
     }
 
@@ -259,13 +259,13 @@ impl Writer {
     /// Whether more of this rank should be pushed before the next fill. Each run repeats its text, so
     /// the last alert is wanted up to a full run.
     pub fn has_room(&self, role: Role, priority: Priority, lanes: usize) -> bool {
-        self.has_room_at((role, priority, u32::MAX), lanes)
+        self.has_room_at((role, priority, Place::LAST), lanes)
     }
 
     /// The same for what has this [place](Self::at_place).
     pub fn has_room_at(
         &self,
-        (role, priority, place): (Role, Priority, u32),
+        (role, priority, place): (Role, Priority, Place),
         lanes: usize,
     ) -> bool {
         let last = order((role, priority, place), u64::MAX);
@@ -280,9 +280,9 @@ impl Writer {
     }
 
     /// About how many bytes of payload have yet to be offered, in the order in which they go. An alert may come several times.
-    pub fn queued(&self) -> impl Iterator<Item = (AlertId, Role, Priority, usize)> {
+    pub fn queued(&self) -> impl Iterator<Item = (AlertId, Role, Priority, Place, usize)> {
         self.unoffered()
-            .map(|(order, bytes)| (self.jobs[&order].id, order.0, order.1, bytes))
+            .map(|(order, bytes)| (self.jobs[&order].id, order.0, order.1, order.2.0, bytes))
     }
 
     fn unoffered(&self) -> impl Iterator<Item = (Order, usize)> {
@@ -318,9 +318,8 @@ impl Writer {
     }
 
     fn job(&mut self, alert: &Alert, role: Role, priority: Priority) -> &mut Job {
-        let mut alike = self
-            .jobs
-            .range((role, priority, 0)..=(role, priority, u64::MAX));
+        let [first, last] = [(Place::default(), 0), (Place::LAST, u32::MAX)];
+        let mut alike = (self.jobs).range((role, priority, first)..=(role, priority, last));
         match alike.rfind(|it| it.1.takes(alert)).map(|it| *it.0) {
             Some(order) => self.job_mut(order),
             None => self.new_job(alert.id(), Cargo::Alert(alert.clone()), role, priority),
@@ -380,7 +379,6 @@ impl Writer {
     }
 }
 
-fn order((role, priority, place): (Role, Priority, u32), serial: u64) -> Order {
-    let arrival = u64::from(place) << 32 | u64::from(serial as u32);
-    (role, priority, arrival)
+fn order((role, priority, place): (Role, Priority, Place), serial: u64) -> Order {
+    (role, priority, (place, serial as u32))
 }

@@ -325,7 +325,6 @@ fn after_a_restart_a_backlog_for_small_cohorts_is_saved_as_it_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: short-waits-behind-long")]
 fn a_short_urgent_alert_passes_a_long_one_in_its_channel() {
     let mut bench = Bench::light(1, 1);
     let long = noise(&mut bench, 4000);
@@ -337,5 +336,69 @@ fn a_short_urgent_alert_passes_a_long_one_in_its_channel() {
     let was_soon = bench.texts("0").contains(&"short");
     bench.drain();
     assert_eq!(bench.texts("0").len(), 2);
-    assert!(was_soon, "open bug: short-waits-behind-long");
+    assert!(was_soon);
+}
+
+#[test]
+fn a_short_alert_to_everyone_passes_long_ones_of_its_rank_and_a_long_letter() {
+    let plain: fn(Draft) -> Draft = |it| it;
+    for (is_letter, rank) in [(false, plain), (false, urgent), (true, urgent)] {
+        let mut bench = Bench::light(12, 1);
+        for _ in 0..3 {
+            let long = noise(&mut bench, 4000);
+            bench.sent(if is_letter {
+                to("0", &long)
+            } else {
+                rank(to_all(&long))
+            });
+        }
+        (0..25).for_each(|_| bench.round(|_| true));
+        bench.sent(rank(to_all("short")));
+        (0..3).for_each(|_| bench.round(|_| true));
+        assert_eq!(bench.phones_with("short"), 12);
+        bench.drain();
+        assert_eq!(bench.texts("0").len(), 4);
+    }
+}
+
+#[test]
+fn a_long_alert_ends_although_short_ones_never_stop() {
+    let mut bench = Bench::light(1, 1);
+    let long = noise(&mut bench, 4000);
+    bench.sent(urgent(to("0", &long)));
+    let ends = (0..100).any(|_| {
+        for _ in 0..2 {
+            let short = noise(&mut bench, 120);
+            bench.sent(urgent(to("0", &short)));
+        }
+        bench.round(|_| true);
+        bench.phones_with(&long) == 1
+    });
+    assert!(ends);
+}
+
+#[test]
+fn alerts_of_about_one_length_keep_their_order() {
+    let mut bench = Bench::light(1, 1);
+    let texts = [250, 10, 200, 10].map(|bytes| noise(&mut bench, bytes));
+    for text in &texts {
+        bench.sent(urgent(to("0", text)));
+    }
+    bench.drain();
+    assert_eq!(bench.texts("0"), texts);
+}
+
+#[test]
+fn a_preview_counts_no_long_text_that_the_alert_would_pass() {
+    let mut bench = Bench::light(1, 1);
+    let wait_ms = |bench: &mut Bench| {
+        bench
+            .preview(urgent(to("0", "short")))
+            .unwrap()
+            .estimated_ms
+    };
+    let (alone, long) = (wait_ms(&mut bench), noise(&mut bench, 1500));
+    bench.sent(urgent(to("0", &long)));
+    bench.round(|_| true);
+    assert_eq!(wait_ms(&mut bench), alone);
 }

@@ -116,19 +116,25 @@ fn but_not_those_that_go_after_it_or_will_be_gone() {
     let (text, short) = (noise(&mut bench, 3900), to_all("Meeting"));
     let estimate_ms = |bench: &mut Bench, draft| bench.preview(draft).unwrap().estimated_ms;
     let alone_ms = estimate_ms(&mut bench, short.clone());
+    let equal = to_all(&noise(&mut bench, 3900));
+    let equal_ms = estimate_ms(&mut bench, equal.clone());
     let first = bench.sent(short.clone());
     let first_ms = wait_ms(&mut bench, first);
     let long = bench.sent(to_all(&text));
     assert!(wait_ms(&mut bench, first) <= first_ms + 2000);
     bench.worker().cancel(first).unwrap();
     bench.work();
-    assert!(estimate_ms(&mut bench, short.clone()) > alone_ms.map(|it| 10 * it));
-    let correction = Draft {
-        corrects: Some(long),
-        ..short.clone()
-    };
-    for draft in [urgent(short.clone()), later(short, 86_400_000), correction] {
-        assert_eq!(estimate_ms(&mut bench, draft), alone_ms);
+    let behind_ms = equal_ms.zip(alone_ms).map(|(own, it)| own + 9 * it);
+    assert!(estimate_ms(&mut bench, equal.clone()) > behind_ms);
+    assert_eq!(estimate_ms(&mut bench, short.clone()), alone_ms);
+    for (draft, own_ms) in [(short, alone_ms), (equal, equal_ms)] {
+        let correction = Draft {
+            corrects: Some(long),
+            ..draft.clone()
+        };
+        for draft in [urgent(draft.clone()), later(draft, 86_400_000), correction] {
+            assert_eq!(estimate_ms(&mut bench, draft), own_ms);
+        }
     }
     let express_ms = estimate_ms(&mut bench, to("0", "Meeting"));
     assert!(express_ms <= alone_ms);
