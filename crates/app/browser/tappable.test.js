@@ -71,7 +71,45 @@ test("other schemes and disguised addresses stay text", () =>
     ["ana@www.example.org, a.m./p.m., and/or, https://, www., http://[/"],
   ]));
 
-test("a range is not a number to dial", () => {
-  const isText = partsOf("Rents of 950-1200 a month").every((it) => !it.href);
-  assert.throws(() => assert(isText, "open bug: range-is-dialled"), /open bug/);
-});
+test("a range is not a number to dial", () =>
+  check([
+    ["Rents of 950-1200 a month, or 950\u20131200"],
+    ["Call 867-5309, or phone: 867-5310", "tel:8675309", "tel:8675310"],
+  ]));
+
+test("a number that was pasted with other spaces and dashes is dialled whole", () =>
+  check([
+    ["Call (718)\u00a0555-0142", "tel:7185550142"],
+    ["718\u2011555\u20110142, 718\u2013555\u20130143", "tel:7185550142", "tel:7185550143"],
+    ["+44\u202f20\u202f7946\u202f0018", "tel:+442079460018"],
+    ["\u202a+1 (718) 555-0142\u202c", "tel:+17185550142"],
+    ["电话：（718）555-0142。", "tel:7185550142"],
+  ]));
+
+test("no piece of a number is dialled, and no neighbour is joined to one", () =>
+  check([
+    ["(718)  555-0142"],
+    ["718 - 555-0142"],
+    ["(718)\n555-0142"],
+    ["718\u200b555-0142"],
+    ["+44 20 7946  0018"],
+    ["+49 3022 7012 / 34"],
+    ["+52  212 555 0142"],
+    ["Call 911  555 0142"],
+    ["Apt 12 212-555-0142", "tel:2125550142"],
+    ["Apt 212 555-0142"],
+    ["Door 12 212-555-0142"],
+    ["Door 12 212 555 0142"],
+    ["By May 03 212-555-0142"],
+    ["020 7946 0018\n020 7946 0019", "tel:02079460018", "tel:02079460019"],
+  ]));
+
+test("an address ends at a mark outside ASCII, and stays text if its end is in doubt", () =>
+  check([
+    ["投票: https://example.org/vote，周五截止。", "https://example.org/vote"],
+    ["（https://example.org）、www.example.org👈 now", "https://example.org/", "https://www.example.org/"],
+    ["https://example.org/vote،غدا", "https://example.org/vote"],
+    ["https://example.org/año", "https://example.org/a%C3%B1o"],
+    ["https://example.org/vote周五截止 www.example.org请看"],
+    ["https://example.org/vote—it closes, https://example.org/tenant’s-rights, https://example.org/1\u20132"],
+  ]));

@@ -2,25 +2,50 @@
 
 /** @typedef {{text: string, href?: string}} Part */
 
-/** None has a character that is unseen, or that could reorder it. */
-const ADDRESS = String.raw`(?:https?://|www\.|(?:[a-z\d-]{1,63}\.){1,5}[a-z]{2,}/)[^\s\p{C}<>"“”«»]+`;
-const AMERICAN = String.raw`(?:(?:\+?1[ .-]?)?(?:\([2-9]\d\d\) ?|[2-9]\d\d[ .-]?)[2-9]\d\d[ .-]?\d{4}|[2-9]\d\d-\d{4})(?!\d)`;
+/** It ends at a space, at a character that is unseen or could reorder it, and at any mark outside ASCII. */
+const ADDRESS = String.raw`(?:https?://|www\.|(?:[a-z\d-]{1,63}\.){1,5}[a-z]{2,}/)(?:[!#-;=?-~]|[\p{L}\p{M}\p{N}])+`;
+/** A number that belongs to the word before it, and to no telephone number that follows. */
+const UNIT = String.raw`(?<!\p{L})(?:apt|apartment|flat|unit|room|suite|floor|block|building|house|piso|puerta|depto)\.? ?#?\d{1,4}(?![\d-])`;
+const AMERICAN = String.raw`(?:\+?1[ .-]?)?(?:\([2-9]\d\d\)[ -]?|[2-9]\d\d[ .-]?)[2-9]\d\d[ .-]?\d{4}(?!\d)`;
+const LOCAL = String.raw`[2-9]\d\d-\d{4}(?!\d)`;
 /** Digits in groups, which may be anything. */
 const GROUPS = String.raw`\(?\+?\d+\)?(?:(?:[ .-]|[ .-]?\(\d+\)[ .-]?)\d+)*`;
-const CANDIDATE = new RegExp(`(${ADDRESS})|(${AMERICAN})|${GROUPS}`, "giu");
+const CANDIDATE = new RegExp(`(${ADDRESS})|(${UNIT})|(${AMERICAN})|${LOCAL}|${GROUPS}`, "giu");
 
 /** What makes a candidate the end of something else: a word, an amount, a mail address, a dialling code. */
 const JOINED_BEFORE = /([\p{L}\p{N}@/\\$€£*#=_+]|[\p{L}\p{N}][.-]|\d[,:])$/u;
 const JOINED_AFTER = /^([\p{L}\p{N}@%€*#_]|[.,:/-]\d)/u;
-const CALL = /\b(call|dial|text|llam[ae]r?|marque)( al?)? $/i;
+/** Digits that only spaces and dashes keep apart from a candidate, and that may be more of it. */
+const DIGITS_BEFORE = /\d[\d\s()/\p{Cf}-]*$/u;
+const DIGITS_AFTER = /^[\d\s()/\p{Cf}-]*\d/u;
+const COUNTRY_BEFORE = /\+\d{1,3}[\s)/\p{Cf}-]+$/u;
+const MOST_DIGITS = 15;
+const CALL = /\b(call|dial|ring|text|phone|tel|llam[ae]r?|marque)( us)?( at| on| al?)?[.:]? $/i;
 /** As in "020 7946 0018 24 hours a day". */
 const OPENING_HOURS = /^ (24 ?h|24\/7|7 d[aí]|\d\d? ?[ap]\.?m\b)/i;
+/** These scripts put no space between an address and the next word. */
+const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]/u;
+/** A mark that may be inside an address, or inside a sentence. */
+const MAY_GO_ON = /^[\p{Pd}’·。．\u00ad\u200b-\u200d\u2060][a-z]/iu;
 
-/** @param {string} found @returns {Part | undefined} */
-function address(found) {
+/** The text with plain spaces, dashes and brackets. Each character keeps its place. @param {string} text */
+const plain = (text) =>
+  text
+    .replace(/\p{Zs}/gu, " ")
+    .replace(/(?<=[\d)] ?)[\u2010-\u2015\u2212\uff0d](?= ?[\d(])/g, "-")
+    .replace(/（(?=\+?\d+）)/g, "(")
+    .replace(/(?<=\(\+?\d+)）/g, ")")
+    .replace(/＋(?=\d)/g, "+");
+
+/** @param {string} text */
+const digitsIn = (text) => text.replace(/\D/g, "").length;
+
+/** @param {string} found @param {string} after @returns {Part | undefined} */
+function address(found, after) {
+  if (UNSPACED.test(found) || MAY_GO_ON.test(after)) return undefined;
   let text = found;
   const closesOwn = () => text.endsWith(")") && text.split("(").length >= text.split(")").length;
-  while (/[.,;:!?'’*)\]}…。،؟]$/.test(text) && !closesOwn()) text = text.slice(0, -1);
+  while (/[.,;:!?'*)\]}]$/.test(text) && !closesOwn()) text = text.slice(0, -1);
   try {
     const url = new URL(/^https?:\/\//i.test(text) ? text : `https://${text}`);
     // In https://bank.example@thief.example, the first name is only a disguise.
@@ -33,36 +58,58 @@ function address(found) {
 /** @param {string} text */
 const dialled = (text) => ({ text, href: `tel:${text.replace(/\(0\)|[^+\d]/g, "")}` });
 
+/** Whether digits beside it could make one number with it. @param {string} text @param {string} before @param {string} after */
+function mayBeAPiece(text, before, after) {
+  const beside = [
+    /^\(?\+/.test(text) ? undefined : DIGITS_BEFORE.exec(before)?.[0],
+    OPENING_HOURS.test(after) ? undefined : DIGITS_AFTER.exec(after)?.[0],
+  ];
+  return beside.some((it) => it && digitsIn(it) + digitsIn(text) <= MOST_DIGITS);
+}
+
+/** Whether its digits can only be a telephone number. @param {string} text @param {string} before */
+function isNumber(text, before) {
+  const digits = digitsIn(text);
+  if (/^\(?\+/.test(text)) return digits >= 8 && digits <= MOST_DIGITS;
+  // A range has the form of a local number, but never ends in a zero and three digits.
+  if (/^[2-9]\d\d-\d{4}$/.test(text)) return text[4] === "0" || CALL.test(before);
+  // A number of one form may follow a short one of another, as in "12 212-555-0142".
+  if (/^\d+ \d+[.-]/.test(text)) return false;
+  if (/^[(0]/.test(text)) return digits >= 9 && digits <= 12;
+  return digits >= 9 && (/^\d{2,3}[ -]/.test(text) ? digits <= 10 : digits <= 12 && CALL.test(before));
+}
+
 /** @param {string} found @param {string} before @param {string} after @returns {Part | undefined} */
 function number(found, before, after) {
-  if (/^(\d11|112|988|999)$/.test(found)) return CALL.test(before) ? dialled(found) : undefined;
+  if (/^(\d11|112|988|999)$/.test(found)) {
+    return CALL.test(before) && !mayBeAPiece(found, "", after) ? dialled(found) : undefined;
+  }
   const last = / \d\d?$/.exec(found);
   const text = last && OPENING_HOURS.test(last[0] + after) ? found.slice(0, last.index) : found;
   // A short group after a long one may be the number's end, or the sentence's next word.
-  if (/\d{3} \d\d?$/.test(text)) return undefined;
-  const digits = text.replace(/\D/g, "").length;
+  if (/\d{3} \d\d?$/.test(text) || mayBeAPiece(text, before, found.slice(text.length) + after)) return undefined;
   const isDate = /^\d\d?([.-])\d\d?\1\d{4}|^\d{4}-\d\d-\d\d/.test(text);
   const isAmount = /^\d{1,3}(\.\d{3})+$| 000$/.test(text);
-  const isNumber = /^\(?\+/.test(text)
-    ? digits >= 8 && digits <= 15
-    : digits >= 9 && digits <= 12 && (/^[(0]|^\d{2,3}[ -]/.test(text) || CALL.test(before));
-  return isNumber && !isDate && !isAmount ? dialled(text) : undefined;
+  return isNumber(text, before) && !isDate && !isAmount ? dialled(text) : undefined;
 }
 
 /** Together the parts are the whole text. Each `href` begins with `http:`, `https:` or `tel:`.
- * @param {string} text @returns {Part[]} */
-export function partsOf(text) {
+ * @param {string} written @returns {Part[]} */
+export function partsOf(written) {
   /** @type {Part[]} */
   const parts = [];
+  const text = plain(written);
   let end = 0;
-  for (const { 0: found, 1: isAddress, 2: isAmerican, index } of text.matchAll(CANDIDATE)) {
-    const before = text.slice(Math.max(0, index - 12), index);
-    const after = text.slice(index + found.length, index + found.length + 12);
-    const part = isAddress ? address(found) : isAmerican ? dialled(found) : number(found, before, after);
-    if (!part || JOINED_BEFORE.test(before)) continue;
-    if (!isAddress && JOINED_AFTER.test(text.slice(index + part.text.length))) continue;
-    parts.push({ text: text.slice(end, index) }, part);
-    end = index + part.text.length;
+  for (const { 0: found, 1: isAddress, 2: isUnit, 3: isAmerican, index } of text.matchAll(CANDIDATE)) {
+    const before = text.slice(Math.max(0, index - 24), index);
+    const after = text.slice(index + found.length, index + found.length + 24);
+    if (isUnit || JOINED_BEFORE.test(before) || (!isAddress && COUNTRY_BEFORE.test(before))) continue;
+    const part = isAddress ? address(found, after) : isAmerican ? dialled(found) : number(found, before, after);
+    if (!part || (!isAddress && JOINED_AFTER.test(text.slice(index + part.text.length)))) continue;
+    const shown = written.slice(index, index + part.text.length);
+    if (isAddress && shown !== part.text) continue;
+    parts.push({ text: written.slice(end, index) }, { ...part, text: shown });
+    end = index + shown.length;
   }
-  return [...parts, { text: text.slice(end) }].filter((it) => it.text);
+  return [...parts, { text: written.slice(end) }].filter((it) => it.text);
 }
