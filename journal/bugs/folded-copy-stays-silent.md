@@ -1,13 +1,16 @@
-# Open: a folded copy stays silent when the one that stood for it is corrected
+# A folded copy stayed silent when the one that stood for it was corrected
 
-**How it shows.** A member of two organizers gets a desk's warning from both. The first then corrects her copy, say to "Not our street". The second's copy still stands and is listed as unread, but it has no notification.
-If the phone reads all three in one step, as in a backlog, the app raises only the correction, and the warning never rings.
+**Found** by a model that reviewed passing on. A member of two organizers got a desk's warning from both. The first then corrected her copy, say to "Not our street". The second's copy still stood, and never rang. If the phone read all three in one step, only the correction rang.
 
-**Cause.** Whether a copy rings is settled as it comes. The app raises nothing for an alert that is already corrected, and withdraws what it has raised for one.
+**Cause.** Whether a copy rings was settled once, as it came.
 
-| Option, on paper | Against |
+| Option | Against |
 | --- | --- |
-| Ring for every copy that a correction lets go | A desk's own correction comes by one organizer first, so the outdated text would ring after the right one |
-| Ring only if the correction has no credit, and so is the organizer's own | It mends the honest case. A dishonest organizer keeps the credit, and a member who has read the warning hears it again |
+| Ring for every copy that a correction lets go | A desk's own correction comes by one organizer first, so the outdated text would ring beside the right one |
+| **Ring only if the correction has no credit, and so is the organizer's own** | A dishonest organizer can keep the credit. The other's copy is then listed, and does not ring |
 
-**Test.** `a_copy_rings_if_the_one_that_stood_for_it_is_corrected_before_she_hears_of_it`, which is expected to fail.
+**Fix.** The second option. The copy is announced just before the correction, so that the correction is the last word.
+
+**Cost.** A member who has heard the warning can hear it once more.
+
+**Tests.** `a_copy_rings_if_the_one_that_stood_for_it_is_corrected_before_she_hears_of_it`, and the one after it.

@@ -75,6 +75,17 @@ impl Announcements {
         self.due.push(Announcement { alert, silent });
     }
 
+    /// For one that was to be silent, or has been.
+    fn ring(&mut self, alert: Identity) {
+        match self.due[self.sent..]
+            .iter_mut()
+            .find(|it| it.alert == alert)
+        {
+            Some(unsent) => unsent.silent = false,
+            None => self.add(alert, false),
+        }
+    }
+
     /// For an alert that is about to enter the inbox. A correction is announced if anything that it corrects
     /// would be, whichever of them comes first. Likewise it passes a block if that is in the inbox.
     pub(super) fn plan(
@@ -84,6 +95,11 @@ impl Announcements {
         silences: impl Fn(&Alert) -> bool,
     ) {
         let silent = silences(alert) && inbox.corrected(people, alert).all(&silences);
+        for heir in inbox.unfold(people, alert) {
+            if !self.silenced.contains(&heir) {
+                self.ring(heir);
+            }
+        }
         let identity = alert.identity();
         let is_unheard = |it: &Identity| !silent && self.silenced.contains(it);
         let is_repeat = inbox.fold(people, alert, is_unheard);

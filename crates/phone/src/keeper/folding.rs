@@ -46,9 +46,13 @@ impl Inbox {
         let firsts = Vec::from_iter(self.twins(people, alert).filter(|it| !self.is_repeat(it)));
         // The last that she heard must not be a text that this corrects.
         let stands_for_it = |twin: &&Alert| {
-            let came_since =
-                |it: &Alert| !self.is_repeat(it) && it.published_ms > twin.published_ms;
-            !is_unheard(&twin.identity()) && !self.corrected(people, alert).any(came_since)
+            let corrected = self.corrected(people, alert).map(|it| it.published_ms);
+            let is_last = match corrected.max() {
+                Some(last_ms) => last_ms <= twin.published_ms,
+                // She may have heard it, and deleted it.
+                None => alert.corrects.is_none() || twin.corrects.is_some(),
+            };
+            is_last && !is_unheard(&twin.identity())
         };
         let is_repeat = firsts.iter().any(stands_for_it);
         let repeats = match is_repeat {
@@ -57,6 +61,21 @@ impl Inbox {
         };
         self.repeats.extend(repeats);
         is_repeat
+    }
+
+    /// For a new alert. If it is an organizer's own correction of a copy, a repeat of that copy is now the
+    /// only one that stands, and is returned. The writer's correction outdates the repeats too.
+    pub(super) fn unfold(&mut self, people: &People, alert: &Alert) -> Vec<Identity> {
+        let copies = self.corrected(people, alert).filter(|it| {
+            alert.passed_on.is_none()
+                && it.passed_on.is_some()
+                && !self.is_repeat(it)
+                && self.corrections(people, it).is_empty()
+        });
+        let heirs = copies.filter_map(|it| self.folded_into(people, it).next());
+        let heirs = Vec::from_iter(heirs.map(Alert::identity));
+        heirs.iter().for_each(|it| _ = self.repeats.remove(it));
+        heirs
     }
 
     /// The alert under which a repeat is listed. People who share the phone each keep their own.

@@ -181,7 +181,6 @@ fn a_copy_that_was_blocked_or_silent_does_not_stand_for_another() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: folded-copy-stays-silent")]
 fn a_copy_rings_if_the_one_that_stood_for_it_is_corrected_before_she_hears_of_it() {
     let mut member = Member::new();
     let mut hers = copy(NORTH, 1, "Not our street");
@@ -197,5 +196,44 @@ fn a_copy_rings_if_the_one_that_stood_for_it_is_corrected_before_she_hears_of_it
     let stands = |it: &InboxEntry| it.alert.text == "Flood" && it.corrected_by.is_none();
     let warns = |it: &Event| matches!(it, Event::Shown(entry) if stands(entry));
     let has_rung = events.iter().any(warns);
-    assert!(has_rung, "open bug: folded-copy-stays-silent");
+    assert!(has_rung);
+}
+
+#[test]
+fn a_copy_that_was_announced_in_silence_rings_then_too_but_not_for_the_writers_correction() {
+    for (passing, rings) in [(Passing::Own, 1), (copy(NORTH, 1, "").passing, 0)] {
+        let mut member = Member::new();
+        assert!(member.rings(NORTH, 0, "Flood") && !member.rings(SOUTH, 0, "Flood"));
+        let correction = Content {
+            passing,
+            ..copy(NORTH, 1, "Not here")
+        };
+        member.town.send_content(NORTH, 0, correction);
+        member.town.publish(1);
+        let events = member.town.read(&mut member.state, None);
+        let warns = |it: &&Event| matches!(it, Event::Shown(it) if it.alert.text == "Flood");
+        assert_eq!(events.iter().filter(warns).count(), rings);
+    }
+}
+
+#[test]
+fn a_warning_that_returns_after_an_all_clear_rings_again() {
+    for deletes in [false, true] {
+        let mut member = Member::new();
+        assert!(member.rings(NORTH, 0, "Leave"));
+        assert!(!member.rings(DESK, 0, "Leave") && !member.rings(SOUTH, 0, "Leave"));
+        assert!(member.rings(DESK, 1, "Clear") && !member.rings(SOUTH, 1, "Clear"));
+        if deletes {
+            let clear = member
+                .entries()
+                .into_iter()
+                .find(|it| it.alert.text == "Clear");
+            member
+                .state
+                .delete(&[clear.unwrap().alert.entry_id()])
+                .unwrap();
+        }
+        assert!(member.rings(SOUTH, 2, "Leave"));
+        assert!(member.listed().contains(&"Leave 1+0".into()));
+    }
 }
