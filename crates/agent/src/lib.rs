@@ -25,6 +25,7 @@ mod duties;
 mod error;
 mod following;
 mod interface;
+mod likeness;
 mod links;
 mod names;
 mod options;
@@ -58,6 +59,7 @@ pub use following::rule::{
 pub use interface::SimulatedAgent;
 pub use interface::{Agent, EXPORT_HEADINGS, Import, Replies, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
+pub use likeness::{Likeness, contact_key};
 pub use names::headings;
 pub use names::label::Label;
 pub use names::{group_key, id_key, is_within, name_key, search_key, value_key};

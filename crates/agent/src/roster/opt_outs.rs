@@ -11,6 +11,7 @@ use super::person::{Arrival, Person};
 use super::rows::{self, Entry, FormerIds};
 use super::spellings;
 use crate::error::Result;
+use crate::likeness::Likeness;
 use crate::names::{id_key, name_key};
 use crate::store::{Store, unless_damaged};
 
@@ -28,6 +29,8 @@ pub struct OptOuts {
     /// The same people's names, by number, and how many have each. `None` is a name that was not kept.
     names: HashMap<u32, Option<Tag>>,
     name_counts: HashMap<Option<Tag>, u32>,
+    /// The hashes of the same people's likenesses, with their numbers.
+    likenesses: BTreeSet<([u8; 8], u32)>,
     /// Of everyone whose id has changed, since she may opt out later.
     former_ids: HashMap<u32, FormerIds>,
     former_holders: BTreeSet<(Tag, u32)>,
@@ -48,7 +51,16 @@ impl OptOuts {
                 self.ids.insert((id_key(&record.person.id), number));
             }
             Entry::OptedOutId(id) => self.add_remains(*id, number, None),
-            Entry::OptedOut { id, name } => self.add_remains(*id, number, Some(*name)),
+            Entry::OptedOutName { id, name } => self.add_remains(*id, number, Some(*name)),
+            Entry::OptedOut {
+                id,
+                name,
+                likenesses,
+            } => {
+                self.add_remains(*id, number, Some(*name));
+                self.likenesses
+                    .extend(likenesses.iter().map(|it| (*it, number)));
+            }
             Entry::Present(_) | Entry::Removed => {}
         }
     }
@@ -78,7 +90,14 @@ impl OptOuts {
             Some(Entry::Present(record)) if was_out => {
                 self.ids.remove(&(id_key(&record.person.id), number));
             }
-            Some(Entry::OptedOutId(id) | Entry::OptedOut { id, .. }) => {
+            Some(
+                Entry::OptedOutId(id) | Entry::OptedOutName { id, .. } | Entry::OptedOut { id, .. },
+            ) => {
+                if let Some(Entry::OptedOut { likenesses, .. }) = entry {
+                    likenesses
+                        .iter()
+                        .for_each(|it| _ = self.likenesses.remove(&(*it, number)));
+                }
                 self.removed.remove(&(*id, number));
                 if let Some(name) = self.names.remove(&number) {
                     self.name_counts.entry(name).and_modify(|it| *it -= 1);
@@ -134,7 +153,14 @@ impl OptOuts {
         let namesakes = self.namesakes(store, person)?;
         let has_remains = || {
             let count = self.name_counts.get(&Some(name_tag(store, &person.name)));
+            let is_left = |it| {
+                self.likenesses
+                    .range((it, 0)..=(it, u32::MAX))
+                    .next()
+                    .is_some()
+            };
             !person.name.is_empty() && count.is_some_and(|it| *it > 0)
+                || Likeness::sought_by(person).any(|it| is_left(likeness_tag(store, &it)))
         };
         Ok(match () {
             () if namesakes.is_empty() && !self.removed.is_empty() && has_remains() => {
@@ -154,6 +180,7 @@ pub fn remains(store: &Store, person: &Person) -> Entry {
     Entry::OptedOut {
         id: id_tag(store, &id_key(&person.id)),
         name: name_tag(store, &person.name),
+        likenesses: Vec::from_iter(Likeness::left_by(person).map(|it| likeness_tag(store, &it))),
     }
 }
 
@@ -170,4 +197,10 @@ fn id_tag(store: &Store, id: &str) -> Tag {
 
 fn name_tag(store: &Store, name: &str) -> Tag {
     store.tag("opted-out name", name_key(name).as_bytes())
+}
+
+fn likeness_tag(store: &Store, likeness: &Likeness) -> [u8; 8] {
+    let (purpose, value) = likeness.hashed();
+    let tag = store.tag(purpose, value.as_bytes());
+    *tag.first_chunk().expect("a tag is longer")
 }

@@ -89,7 +89,7 @@ pub enum Arrival {
     OptedOut,
     /// Someone did, whose name was another or is not known.
     Undecided,
-    /// Someone of her name did under another id, and was removed.
+    /// Someone [like her](crate::Likeness) did under another id, and was removed.
     Namesake,
 }
 

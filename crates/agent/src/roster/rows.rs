@@ -21,10 +21,16 @@ pub enum Entry {
     Present(Record),
     /// As the next, from a store that kept no name, and hashed the id as it was spelled.
     OptedOutId([u8; 32]),
+    /// As the next, from a store that kept no likenesses.
+    OptedOutName {
+        id: [u8; 32],
+        name: [u8; 32],
+    },
     /// Keyed hashes of someone who was removed, so that no later import brings her back as willing.
     OptedOut {
         id: [u8; 32],
         name: [u8; 32],
+        likenesses: Vec<[u8; 8]>,
     },
 }
 

@@ -5,8 +5,11 @@
 
 use std::ops::Range;
 
+use lantern_agent::Listed;
+
 use super::form::{self, is_code};
 use super::report::{Block, Doubt};
+use super::roster::SLICE;
 use super::rows::{Aside, Survey};
 use super::table::Row;
 use super::{Error, Options, Report, cell, quote};
@@ -14,8 +17,8 @@ use super::{Error, Options, Report, cell, quote};
 /// Fewer do not show what everyone has.
 const ENOUGH_PEOPLE: usize = 3;
 
-/// Whether all of these ids are on the roster.
-pub type OnRoster<'a> = &'a dyn Fn(&mut dyn Iterator<Item = String>) -> Result<bool, Error>;
+/// Who has each of these ids on the roster. There may be a [`SLICE`] of them.
+pub type OnRoster<'a> = &'a dyn Fn(Vec<String>) -> Result<Vec<Option<Listed>>, Error>;
 
 /// In the file's order.
 pub struct Blocks<'a>(Vec<Doubted<'a>>);
@@ -64,7 +67,7 @@ impl<'a> Blocks<'a> {
                 [true, false] => Fate::Kept,
                 [false, true] => Fate::Skipped,
                 [true, true] => Fate::Undecided,
-                _ if may_be_known && on_roster(&mut ids)? => continue,
+                _ if may_be_known && has_all(on_roster, &mut ids)? => continue,
                 _ if options.keep_doubtful_rows => Fate::Kept,
                 _ if options.skip_doubtful_rows => Fate::Skipped,
                 _ if options.skip_bad_rows && block.doubt != Doubt::Gap => Fate::PassedOver,
@@ -258,5 +261,14 @@ impl<'a> People<'a> {
         }
         self.filled.retain(|it| !row.cell(*it).is_empty());
         (self.count, self.last_id) = (self.count + 1, id);
+    }
+}
+
+fn has_all(on_roster: OnRoster, ids: &mut impl Iterator<Item = String>) -> Result<bool, Error> {
+    loop {
+        let known = on_roster(ids.take(SLICE).collect())?;
+        if known.len() < SLICE || known.iter().any(Option::is_none) {
+            return Ok(known.iter().all(Option::is_some));
+        }
     }
 }

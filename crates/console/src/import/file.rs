@@ -19,12 +19,12 @@ pub fn read(
         file,
         Choices { options, roles },
         groups,
-        &|_| Ok(false),
+        &|ids| Ok(ids.iter().map(|_| None).collect()),
         report,
     )
 }
 
-/// The same, with no question about rows whose people are on the roster already.
+/// The same, with no question about rows and cells that the roster has already.
 pub(super) fn read_onto(
     file: impl AsRef<[u8]>,
     choices: Choices,

@@ -5,6 +5,7 @@ pub use lantern_agent::headings::{is_for_ids, is_plain_id};
 use lantern_agent::{Meaning, group_key};
 
 use super::options::Choices;
+use super::refusals::{self, Baja};
 
 // Each list is as `simplify` leaves a heading.
 const EMAILS: &str = "email emailaddress correo correoelectronico";
@@ -19,16 +20,15 @@ const OWN_STATUSES: &str = "status subscriptionstatus subscriberstatus can2subsc
 const SENSES: [(Sense, &str); 3] = [
     (
         Sense::OptOut,
-        "optout optedout optsout optingout unsub donot dontcontact noalert notsub nonsub notopted \
-         noconsent nocontact withdrawn withdrew blocklist blacklist suppress debaja bounce \
-         cleantime emaildisabled",
+        "optout optedout unsub donot noalert notsub nonsub notopted nocontact withdrawn withdrew \
+         suppress bounce cleantime emaildisabled",
     ),
     (Sense::OptIn, "subscri suscri optin optedin consent"),
     (Sense::Status, "status estado marketing permis"),
 ];
 /// Over a column of yes and no, these may be about consent, either way round.
 const MESSAGES: &str = "contact alert text sms mail messag newsletter dnc gdpr rgpd aviso comunica \
-    recib autoriz baja";
+    recib autoriz baja notif warning whatsapp stop muted";
 /// What else one may have a status in, or consent to. One that is missing here costs a question.
 const OTHER_MATTERS: &str =
     "marital civil housing tenancy employment payment pago paid amount price photo video film";
@@ -177,7 +177,10 @@ pub fn is_for_levels(heading: &str) -> bool {
 }
 
 pub fn is_about_something_else(heading: &str) -> bool {
-    has_stem(heading, OTHER_MATTERS) && sense(heading) != Some(Sense::OptOut)
+    has_stem(heading, OTHER_MATTERS)
+        && sense(heading) != Some(Sense::OptOut)
+        && !speaks_of_messages(heading)
+        && !has_stem(heading, OPT_INS)
 }
 
 /// Which way round a column of opt-outs is, if its heading says.
@@ -186,6 +189,10 @@ pub fn sense(heading: &str) -> Option<Sense> {
         "baja" | "inactive" | "inactivo" => Some(Sense::OptOut),
         "active" | "activo" | "enabled" => Some(Sense::OptIn),
         _ if is_own_status(heading) => Some(Sense::Status),
+        // Alone, "Stop" may be a bus's.
+        simple if simple != "stop" && !refusals::find(heading, Baja::Nowhere).is_empty() => {
+            Some(Sense::OptOut)
+        }
         _ => SENSES
             .iter()
             .find(|it| has_stem(heading, it.1))

@@ -3,9 +3,8 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use lantern_agent::{Agent, Named, PeopleQuery, Person, name_key, search_key};
+use lantern_agent::{Agent, Likeness, Named, PeopleQuery, Person, name_key};
 
-use super::likeness::contact_key;
 use super::roster::SLICE;
 use super::{Error, List};
 
@@ -14,15 +13,6 @@ pub struct Leavers {
     people: Vec<Named>,
     /// An index in `people`, by the hash of each of her marks.
     marks: HashMap<u64, usize>,
-}
-
-#[derive(Hash)]
-enum Mark {
-    /// Its words, in the alphabet's order and without accents.
-    Name(Vec<String>),
-    /// The same, less one word, such as a second surname.
-    ShortName(Vec<String>),
-    Contact(String),
 }
 
 impl Leavers {
@@ -43,28 +33,22 @@ impl Leavers {
                 let is_hers =
                     |name: &str| name.is_empty() || name_key(name) == name_key(&person.name);
                 if person.id.contains('@') || !row.is_some_and(|it| is_hers(&it.person.name)) {
-                    let (name, short) = names(&person.name);
-                    let names = (name.map(Mark::Name).into_iter())
-                        .chain(short.into_iter().map(Mark::ShortName));
-                    leavers.add(list, person, names)?;
+                    leavers.add(list, person, true)?;
                 }
             }
         }
         // A long list has many namesakes, so its own rows count only by an address or a phone number.
         for entry in list.opted_out() {
-            leavers.add(list, entry?.person, [].into_iter())?;
+            leavers.add(list, entry?.person, false)?;
         }
         Ok(leavers)
     }
 
-    fn add(
-        &mut self,
-        list: &List,
-        mut person: Person,
-        names: impl Iterator<Item = Mark>,
-    ) -> Result<(), Error> {
-        person.fields.retain(|field, _| !list.is_shared(field));
-        for mark in names.chain(contacts(&person)) {
+    fn add(&mut self, list: &List, person: Person, by_name: bool) -> Result<(), Error> {
+        let person = list.own_part(person);
+        for mark in
+            Likeness::left_by(&person).filter(|it| by_name || matches!(it, Likeness::Contact(_)))
+        {
             self.marks.try_reserve(1)?;
             let hash = self.marks.hasher().hash_one(mark);
             self.marks.insert(hash, self.people.len());
@@ -77,34 +61,10 @@ impl Leavers {
     /// One of them who has this person's name, address or phone number, under another id.
     pub fn like(&self, person: &Person) -> Option<&Named> {
         self.people.first()?;
-        let (name, short) = names(&person.name);
-        let whole = name
-            .into_iter()
-            .flat_map(|it| [Mark::Name(it.clone()), Mark::ShortName(it)]);
-        let marks = whole
-            .chain(short.into_iter().map(Mark::Name))
-            .chain(contacts(person));
+        let marks = Likeness::sought_by(person);
         let found = marks.filter_map(|it| self.marks.get(&self.marks.hasher().hash_one(it)));
         found
             .map(|it| &self.people[*it])
             .find(|it| it.id != person.id)
     }
-}
-
-/// Its words, and each way to leave out one of three to five.
-fn names(name: &str) -> (Option<Vec<String>>, Vec<Vec<String>>) {
-    let key = search_key(name);
-    let words = key.split([' ', ',', '-', '.']).filter(|it| !it.is_empty());
-    let mut words = Vec::from_iter(words.map(String::from));
-    words.sort();
-    let places = (0..words.len()).filter(|_| (3..=5).contains(&words.len()));
-    let short = places
-        .map(|it| [&words[..it], &words[it + 1..]].concat())
-        .collect();
-    (Some(words).filter(|it| !it.is_empty()), short)
-}
-
-fn contacts(person: &Person) -> impl Iterator<Item = Mark> {
-    let values = [&person.id].into_iter().chain(person.fields.values());
-    values.filter_map(|it| contact_key(it).map(Mark::Contact))
 }

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use lantern_agent::{Listed, Person, Stage, is_within, name_key};
+use lantern_agent::{Listed, Person, Stage, contact_key, is_within, name_key};
 
 use super::layout::Layout;
 use super::list::field_key;
@@ -14,8 +14,6 @@ use super::{Entry, List, headings, statuses};
 const SAMPLE: usize = 40;
 /// Of a part of a name, such as "de la Cruz Vega".
 const MOST_WORDS: usize = 4;
-/// The end of a phone number, which is the same with or without its country.
-const PHONE_DIGITS: usize = 9;
 
 /// What a file's first rows show of its columns.
 pub struct Contents {
@@ -55,9 +53,15 @@ impl Contents {
 
 impl List {
     /// Whether many in the file have one value of this field, as they do their steward's address.
-    pub(super) fn is_shared(&self, field: &str) -> bool {
+    fn is_shared(&self, field: &str) -> bool {
         let column = self.columns.get(&field_key(&self.layout, field));
         column.is_some_and(|it| self.contents.is_category[*it])
+    }
+
+    /// The person, without the values that many share, such as a landlord's number.
+    pub(super) fn own_part(&self, mut person: Person) -> Person {
+        person.fields.retain(|field, _| !self.is_shared(field));
+        person
     }
 
     /// What the roster and the row call her, if they may mean two people.
@@ -136,16 +140,6 @@ fn mark(value: &str) -> Option<(Mark, String)> {
             (may_be_a_part(value) && ends_as_a_name(value)).then(|| (Mark::Name, name_key(value)))
         }
     }
-}
-
-/// For an email address or a phone number, the same for its spellings.
-pub fn contact_key(value: &str) -> Option<String> {
-    if value.contains('@') {
-        return Some(name_key(value));
-    }
-    let digits = value.replace(['+', '-', '(', ')', ' '], "");
-    let end = digits.get(digits.len().checked_sub(PHONE_DIGITS)?..)?;
-    super::cell::is_number(&digits).then(|| end.into())
 }
 
 /// A remark's last word has no capital.

@@ -8,6 +8,7 @@ use string_interner::{DefaultStringInterner, Symbol};
 use super::Role;
 use super::blocks::{Blocks, Fate, OnRoster};
 use super::cut_codes::CutCodes;
+use super::edits::Edits;
 use super::groups::{self, Spellings};
 use super::layout::Layout;
 use super::likeness::Contents;
@@ -93,7 +94,7 @@ impl List {
         };
         let (survey, mut answered) = (Survey::of(&list.table, &list.layout), roles.clone());
         let blocks = Blocks::of(&survey, options, on_roster, report)?;
-        let index = list.index(&survey, &blocks, known, &mut answered, report)?;
+        let index = list.index(&survey, &blocks, (known, on_roster), &mut answered, report)?;
         let settled = (blocks.check(&survey)).and(statuses::check(&report.statuses));
         (list.index, list.roles) = (index, answered);
         if list.index.ids.is_empty() {
@@ -226,7 +227,7 @@ impl List {
         &self,
         survey: &Survey,
         blocks: &Blocks,
-        known: &[Group],
+        (known, on_roster): (&[Group], OnRoster),
         roles: &mut Roles,
         report: &mut Report,
     ) -> Result<Index, Error> {
@@ -239,8 +240,9 @@ impl List {
             entries.push((at as u32, blocks.at(at).is_none_or(|it| it.is_read())));
         }
         let rows = (entries.iter()).map(|(at, is_read)| (self.table.row(*at as usize), *is_read));
+        let edits = Edits::of(layout, rows.clone().map(|it| it.0), on_roster)?;
         let mut index = Index {
-            statuses: Statuses::read(layout, rows, options, roles, report)?,
+            statuses: Statuses::read((layout, edits), rows, options, roles, report)?,
             ..Index::default()
         };
         known.iter().for_each(|it| index.spellings.settle(&it.name));

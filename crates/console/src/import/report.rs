@@ -134,7 +134,7 @@ pub struct Difference {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rename {
     pub id: String,
-    /// `None` for someone who opted out and was removed. She has an `old` name only if that is all they share.
+    /// `None` for someone who opted out and was removed. Unless they share an id, `old` is the new one's name.
     pub old_id: Option<String>,
     pub old: String,
     pub new: String,
@@ -174,7 +174,7 @@ impl fmt::Display for Rename {
             None if !self.old.is_empty() => {
                 write!(
                     f,
-                    "someone called {old} opted out and was removed, and the file has {id} for {new}"
+                    "someone with the name, email address or phone number of {old} opted out and was removed, and the file has {id} for {new}"
                 )
             }
             None => write!(f, "someone opted out under the id {id}, which is now {new}"),

@@ -125,15 +125,6 @@ pub async fn import(
     Ok(())
 }
 
-pub async fn has_all(agent: &Agent, ids: &mut dyn Iterator<Item = String>) -> Result<bool, Error> {
-    loop {
-        let known = agent.details((&mut *ids).take(SLICE).collect()).await?;
-        if known.len() < SLICE || known.iter().any(Option::is_none) {
-            return Ok(known.iter().all(Option::is_some));
-        }
-    }
-}
-
 impl Comparison<'_> {
     /// Someone who is not in the file and stays. Where a heading stops giving everyone's id or name,
     /// she keeps what it gave as a field.
@@ -261,11 +252,8 @@ impl Comparison<'_> {
         let mut entries = new.map(|index| list.entry(index)).peekable();
         while entries.peek().is_some() {
             let slice: Vec<Entry> = entries.by_ref().take(SLICE).collect::<Result<_, _>>()?;
-            let named = |it: &Entry| Person {
-                name: it.person.name.clone(),
-                ..Person::with_id(it.person.id.clone())
-            };
-            let arrivals = self.agent.arrivals(slice.iter().map(named).collect());
+            let own = |it: &Entry| list.own_part(it.person.clone());
+            let arrivals = self.agent.arrivals(slice.iter().map(own).collect());
             for (mut arrival, mut entry) in arrivals.await?.into_iter().zip(slice) {
                 let Person { id, name, .. } = &entry.person;
                 let leaver = match (arrival, self.leavers.like(&entry.person)) {

@@ -77,7 +77,7 @@ impl Importer {
                 roles: &roles,
             };
             let on_roster: OnRoster =
-                &|ids| Handle::current().block_on(roster::has_all(&self.agent, ids));
+                &|ids| Ok(Handle::current().block_on(self.agent.details(ids))?);
             let list = file::read_onto(file, choices, &groups, on_roster, &mut report);
             let outcome = Handle::current().block_on(async {
                 roster::import(&self.agent, list?, write, &mut report, &mut previews).await

@@ -8,8 +8,10 @@ use lantern_agent::{Roles, group_key, search_key};
 
 use super::assigned::Source;
 use super::dates::{self, Date};
+use super::edits::{Edits, Standing};
 use super::headings::{self, Sense};
 use super::layout::Layout;
+use super::refusals::{self, Baja, QUOTED_BYTES};
 use super::report::Status;
 use super::table::Row;
 use super::{Error, Options, Report, Role, cell, quote};
@@ -18,30 +20,16 @@ use super::{Error, Options, Report, Role, cell, quote};
 const YES: &str = "yes y true t 1 x on checked ticked si sim oui ja vrai wahr verdadero";
 const NO: &str = "no n f 0 off unticked non nao nein nee never";
 const UNTICKED: [&str; 6] = ["false", "unchecked", "falso", "faux", "falsch", "onwaar"];
+const CROSSES: [char; 5] = ['✗', '✘', '✕', '❌', '☐'];
 const OUT: &str = "unsubscribed unsubscribe optedout optout donotcontact spamcomplaint";
 const IN: [&str; 5] = ["subscribed", "optedin", "optin", "suscrito", "suscrita"];
 const ACTIVE: [&str; 5] = ["active", "enabled", "activo", "activa", "alta"];
-/// A cell that has one of these is a question under any heading.
-const REFUSALS: [&str; 18] = [
-    "unsubscrib",
-    "opted out",
-    "opt out",
-    "opt-out",
-    "do not contact",
-    "not to be contacted",
-    "blocklisted",
-    "blacklisted",
-    "suppressed",
-    "marked as spam",
-    "remove me",
-    "de baja",
-    "desuscri",
-    "desinscri",
-    "lista negra",
-    "no contactar",
-    "no quiere recibir",
-    "no desea recibir",
-];
+/// The words that an amount may have beside its number.
+const UNITS: &str = "eur euro euros usd gbp cad aud mxn chf dollars pounds a an per each al por pcm pw pa \
+    day days week weeks weekly mo month months monthly quarter quarterly yr year years yearly annual \
+    mes meses mensual ano anos anual";
+/// The letters of a code, such as "CF-12", come in runs no longer than this, unless they touch its digits.
+const CODE_LETTERS: usize = 3;
 /// She answers for all dates at once.
 const ANY_DATE: &str = "a date";
 /// A column with more holds something else.
@@ -49,9 +37,8 @@ const MOST_QUESTIONS: usize = 100;
 
 #[derive(Default)]
 pub struct Statuses {
-    /// For each column that opts anyone out, the cells that do.
-    out: Vec<(usize, HashSet<String>)>,
     columns: Vec<Column>,
+    edits: Edits,
 }
 
 /// How much a column has to say about alerts.
@@ -64,14 +51,6 @@ enum Weight {
     Detail,
 }
 
-/// Where the word "baja" reads as a refusal. It also means low.
-#[derive(Clone, Copy)]
-enum Baja {
-    Anywhere,
-    Alone,
-    Nowhere,
-}
-
 struct Column {
     index: usize,
     heading: String,
@@ -80,13 +59,17 @@ struct Column {
     sense: Option<Sense>,
     /// Whether each value opts out, by its key, as she has said of this column.
     answers: HashMap<String, bool>,
+    /// The cells that opt out.
+    out: HashSet<String>,
+    /// It is an export's own word on who has opted out.
+    is_exports_own: bool,
 }
 
 impl Statuses {
     /// Each of `rows` comes with whether it is read as a person. Her answers are noted in `roles`,
     /// and the values that need one in `report`.
     pub fn read<'a>(
-        layout: &Layout,
+        (layout, edits): (&Layout, Edits),
         rows: impl Iterator<Item = (Row<'a>, bool)> + Clone,
         options: &Options,
         roles: &mut Roles,
@@ -96,7 +79,11 @@ impl Statuses {
             let cells = rows.clone().map(|it| it.0.cell(index));
             Column::of(layout, (index, cells), options, roles)
         });
-        let (mut columns, mut statuses) = (Vec::from_iter(columns), Self::default());
+        let mut columns = Vec::from_iter(columns);
+        let mut statuses = Self {
+            edits,
+            ..Self::default()
+        };
         columns.sort_by_key(|it| it.weight);
         for mut column in columns {
             // Nothing more need be known of someone who is opted out already.
@@ -111,14 +98,27 @@ impl Statuses {
             let mut values = Vec::from_iter(values.into_values());
             values.sort_by_key(|it| it.first_row);
             report.statuses.extend(values);
-            (statuses.out).extend((!out.is_empty()).then_some((column.index, out)));
-            statuses.columns.push(column);
+            statuses.columns.push(Column { out, ..column });
         }
         Ok(statuses)
     }
 
     pub fn opts_out(&self, row: Row) -> bool {
-        (self.out.iter()).any(|(column, out)| out.contains(row.cell(*column)))
+        let opts_out =
+            |it: &Column| it.out.contains(row.cell(it.index)) && self.cell(row, it).is_some();
+        self.columns.iter().any(opts_out)
+    }
+
+    /// `None` for a cell of an export that says nothing new.
+    fn cell<'a>(&self, row: Row<'a>, column: &Column) -> Option<&'a str> {
+        let cell = row.cell(column.index);
+        let counts = match self.edits.standing(row, column.index) {
+            _ if column.is_exports_own => true,
+            Standing::New => true,
+            Standing::Unchanged => false,
+            Standing::Unknown => !refusals::find(cell, column.baja).is_empty(),
+        };
+        counts.then_some(cell)
     }
 
     /// For a row that is skipped, so that nothing else is asked about it. Unless it has `width`
@@ -162,9 +162,16 @@ impl Column {
         let (heading, given) = (&*layout.columns[index].heading, &*layout.given[index]);
         let (key, sense) = (group_key(heading), headings::sense(given));
         let is_usual = headings::is_opt_out(given) || headings::is_own_status(given);
-        let (weight, sense) = match (layout.columns[index].role, layout.sources[index]) {
+        let (role, mut source) = (layout.columns[index].role, layout.sources[index]);
+        // An export has the columns of all her lists.
+        if layout.is_export
+            && source == Source::Guessed
+            && roles.lists.for_heading(&key).any(|it| it == Role::Field)
+        {
+            source = Source::Remembered;
+        }
+        let (weight, sense) = match (role, source) {
             (Role::OptOut, _) => (Weight::Decides, sense.or(Some(Sense::OptOut))),
-            _ if layout.is_export => return None,
             (Role::Field | Role::Skip, Source::Chosen) => {
                 roles.statuses.forget(&key);
                 return None;
@@ -177,7 +184,7 @@ impl Column {
                 None if has_statuses(given, cells) => (Weight::Suggests, Some(Sense::Status)),
                 None => (Weight::Detail, None),
             },
-            (Role::Groups, _) => (Weight::Detail, None),
+            (Role::Groups | Role::Name, _) => (Weight::Detail, None),
             _ => return None,
         };
         let mut answers = HashMap::from_iter(roles.statuses.under(&key));
@@ -191,12 +198,14 @@ impl Column {
             heading: heading.into(),
             baja: match () {
                 () if headings::is_for_remarks(given) => Baja::Anywhere,
-                () if headings::is_for_levels(given) => Baja::Nowhere,
+                () if role == Role::Name || headings::is_for_levels(given) => Baja::Nowhere,
                 () => Baja::Alone,
             },
             weight,
             sense,
             answers,
+            out: HashSet::new(),
+            is_exports_own: layout.is_export && role == Role::OptOut,
         })
     }
 
@@ -210,43 +219,38 @@ impl Column {
         let (mut out, mut values) = (HashSet::new(), BTreeMap::<_, Status>::new());
         let (mut verdicts, mut has_values, mut has_figures) = (HashMap::new(), false, false);
         for (row, is_read, earlier) in rows {
-            let cell = row.cell(self.index);
+            let Some(cell) = earlier.cell(row, self) else {
+                continue;
+            };
             let is_figure = self.weight == Weight::Suggests
                 && self.sense == Some(Sense::OptIn)
-                && cell.contains(char::is_numeric)
-                && !matches!(cell, "0" | "1");
+                && is_figure(cell);
             has_figures |= is_figure;
             has_values |= !cell.is_empty();
             let is_plain = is_figure || (self.sense.is_none() && self.answers.is_empty());
-            let refusal = (is_plain || self.sense.is_none())
-                .then(|| refusal(cell, self.baja))
-                .flatten();
-            if is_plain && refusal.is_none() {
+            if is_plain && refusals::find(cell, self.baja).is_empty() {
                 continue;
             }
             verdicts.try_reserve(1)?;
-            let (label, certain) = verdicts.entry(cell).or_insert_with(|| {
-                let label = label(refusal.unwrap_or(cell));
-                let is_answered = self.answers.contains_key(&group_key(label));
-                (label, self.certain(label).filter(|_| !is_answered))
-            });
-            let mut opts_out = *certain;
-            if certain.is_none() {
-                let key = group_key(label);
-                opts_out = (self.answers.get(&key).or(for_any_column.get(&key))).copied();
-                if is_read && !earlier.opts_out(row) {
-                    let value = values.entry(key).or_insert_with(|| Status {
-                        column: self.heading.clone(),
-                        value: (*label).into(),
-                        rows: 0,
-                        first_row: row.number,
-                        opts_out,
-                    });
-                    value.rows += 1;
+            for &(label, certain) in &*verdicts.entry(cell).or_insert_with(|| self.verdicts(cell)) {
+                let mut opts_out = certain;
+                if certain.is_none() {
+                    let key = group_key(label);
+                    opts_out = (self.answers.get(&key).or(for_any_column.get(&key))).copied();
+                    if is_read && !earlier.opts_out(row) {
+                        let value = values.entry(key).or_insert_with(|| Status {
+                            column: self.heading.clone(),
+                            value: label.into(),
+                            rows: 0,
+                            first_row: row.number,
+                            opts_out,
+                        });
+                        value.rows += 1;
+                    }
                 }
-            }
-            if opts_out == Some(true) && !out.contains(cell) {
-                out.insert(cell.to_owned());
+                if opts_out == Some(true) && !out.contains(cell) {
+                    out.insert(cell.to_owned());
+                }
             }
             if values.len() > MOST_QUESTIONS + self.answers.len() {
                 return Err(Error::Ambiguous(format!(
@@ -265,8 +269,27 @@ impl Column {
         Ok((out, values))
     }
 
+    /// The values in the cell that she may be asked about, and whether each opts out, if that is certain.
+    fn verdicts<'c>(&self, cell: &'c str) -> Vec<(&'c str, Option<bool>)> {
+        let refusals = refusals::find(cell, self.baja);
+        let verdict = |value: &'c str| {
+            let (label, is_refusal) = (label(value), !refusals.is_empty());
+            let is_answered = self.answers.contains_key(&group_key(label));
+            (
+                label,
+                self.certain(label, is_refusal).filter(|_| !is_answered),
+            )
+        };
+        // A status is one value, unless its question could not quote all of it.
+        let is_one = refusals.is_empty() || (self.sense.is_some() && cell.len() <= QUOTED_BYTES);
+        match is_one {
+            true => vec![verdict(cell)],
+            false => refusals.iter().copied().map(verdict).collect(),
+        }
+    }
+
     /// Whether the value opts out, if that needs no question.
-    fn certain(&self, label: &str) -> Option<bool> {
+    fn certain(&self, label: &str, is_refusal: bool) -> Option<bool> {
         let said = self.sense.and_then(|it| says(label, it));
         match self.weight {
             Weight::Decides => said,
@@ -274,21 +297,17 @@ impl Column {
                 Some(false)
             }
             Weight::Suggests => said.filter(|is_out| !is_out),
-            Weight::Detail => {
-                (said != Some(true) && refusal(label, self.baja).is_none()).then_some(false)
-            }
+            Weight::Detail => (said != Some(true) && !is_refusal).then_some(false),
         }
     }
 
     /// Whether the cell reads as a refusal, if it is blank, has an answer or is a known value.
     fn refuses(&self, cell: &str) -> Option<bool> {
-        let refusal = refusal(cell, self.baja);
-        let label = label(refusal.unwrap_or(cell));
-        match self.answers.get(&group_key(label)) {
-            _ if label.is_empty() => Some(false),
-            Some(opts_out) => Some(*opts_out),
-            None if refusal.is_some() => Some(true),
-            None => says(label, self.sense?),
+        let answer = |value: &str| self.answers.get(&group_key(label(value))).copied();
+        match &refusals::find(cell, self.baja)[..] {
+            [] if label(cell).is_empty() => Some(false),
+            [] => answer(cell).or_else(|| says(label(cell), self.sense?)),
+            all => Some(all.iter().any(|it| answer(it) != Some(false))),
         }
     }
 }
@@ -318,7 +337,7 @@ fn label(cell: &str) -> &str {
             let dated =
                 splits.find(|(start, date)| start.contains(char::is_alphabetic) && is_dated(date));
             let value = dated.map_or(value, |it| it.0);
-            value[..value.floor_char_boundary(100)].trim_end()
+            value[..value.floor_char_boundary(QUOTED_BYTES)].trim_end()
         }
     }
 }
@@ -343,37 +362,40 @@ fn says(label: &str, sense: Sense) -> Option<bool> {
 fn has_statuses<'a>(heading: &str, cells: impl Iterator<Item = &'a str> + Clone) -> bool {
     let is_willing =
         |cell: &str| (IN.iter().chain(&ACTIVE)).any(|it| it.eq_ignore_ascii_case(cell));
-    let answers = (cells.clone().filter(|it| !it.is_empty()))
-        .map(|it| (it.len() < 10).then(|| says(it, Sense::OptOut)).flatten());
+    let answer = |cell: &str| {
+        // A yes or a no may have its date after it.
+        let word = cell
+            .split([' ', ',', ':', '('])
+            .next()
+            .filter(|it| it.len() < 10)?;
+        says(word, Sense::OptOut).filter(|_| label(cell) == word)
+    };
+    let answers = cells.clone().filter(|it| !it.is_empty()).map(answer);
     cells.clone().any(is_willing)
         || (headings::speaks_of_messages(heading)
             && (answers.clone().any(|it| it == Some(true))
                 || answers.clone().all(|it| it.is_some())))
 }
 
-/// The tag or clause in a cell that reads as one.
-fn refusal(cell: &str, baja: Baja) -> Option<&str> {
-    let parts = cell.split([',', ';', '|', '\n']);
-    let mut parts = parts.map(|it| it.trim_matches([' ', '"', '\'', '[', ']', '{', '}']));
-    parts.find(|part| {
-        let lower = (part.len() > 6).then(|| part.to_ascii_lowercase());
-        part.eq_ignore_ascii_case("stop")
-            || baja.is_in(part)
-            || lower.is_some_and(|lower| REFUSALS.iter().any(|it| lower.contains(it)))
-    })
-}
-
-impl Baja {
-    fn is_in(self, clause: &str) -> bool {
-        let words = clause.split(|it: char| !it.is_alphabetic());
-        let mut words = words.filter(|it| !it.is_empty());
-        let is = |word: &'static str| move |it: &str| it.eq_ignore_ascii_case(word);
-        match self {
-            Self::Anywhere => words.clone().any(is("baja")) && !words.any(is("planta")),
-            Self::Alone => words.next().is_some_and(is("baja")) && words.next().is_none(),
-            Self::Nowhere => false,
+/// Whether the whole cell is a number, an amount, a code or a date, and so no answer.
+fn is_figure(cell: &str) -> bool {
+    let is_code = !cell.contains(' ');
+    let is_figures = |word: &str| match word.contains(char::is_numeric) {
+        true => {
+            is_code
+                || is_among(&search_key(word.trim_matches(char::is_numeric)), UNITS)
+                || !word.contains(char::is_alphabetic)
         }
-    }
+        false if is_code && word.len() <= CODE_LETTERS && word.is_ascii() => {
+            says(word, Sense::OptIn) != Some(true)
+        }
+        false => is_among(&search_key(word), UNITS),
+    };
+    let mut words = (cell.split(|it: char| !it.is_alphanumeric())).filter(|it| !it.is_empty());
+    cell.contains(char::is_numeric)
+        && !matches!(cell, "0" | "1")
+        && !cell.contains(CROSSES)
+        && (words.all(is_figures) || dates::read(cell).is_some())
 }
 
 pub fn is_unticked(cell: &str) -> bool {

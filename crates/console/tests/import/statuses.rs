@@ -232,3 +232,103 @@ fn a_refusal_in_spanish_is_a_question_and_the_ground_floor_is_not() {
         assert_eq!(opted_out(&file(heading, value), ""), [false; 2]);
     }
 }
+
+#[test]
+fn a_refusal_with_a_date_is_no_figure() {
+    for heading in ["Consent", "SMS opt-in", "Newsletter subscription"] {
+        let file = |value| format!("id,{heading}\n1,2030-01-05\n2,\"{value}\"\n");
+        for value in [
+            "withdrawn 3 May 2030",
+            "No (3 May 2030)",
+            "STOP 2030-05-03",
+            "2030-05-03 declined",
+            "no-2030",
+            "✗ 3/5/2030",
+            "нет 03.05.2030",
+        ] {
+            assert_stops(file(value), "", STATUS);
+        }
+        for value in [
+            "3 May 2030",
+            "Yes (3 May 2030)",
+            "12.50",
+            "£5/month",
+            "20 EUR",
+            "CF-12",
+        ] {
+            assert_eq!(opted_out(&file(value), ""), [false; 2], "{value}");
+        }
+    }
+    assert_stops(
+        "id,OK to text\n1,Yes 3 May 2030\n2,No 4 May 2030\n",
+        "send_if=yes",
+        "has “No”",
+    );
+}
+
+#[test]
+fn a_refusal_is_found_however_it_is_punctuated_and_wherever_it_stands() {
+    let long = "She spoke with us at the door about the strike and is tired of it all. ".repeat(3);
+    for heading in ["Notes", "Tags", "Name"] {
+        let file = |value: &str| format!("id,{heading}\n1,Ana\n2,\"{value}\"\n");
+        for value in [
+            "opted-out",
+            "optout",
+            "OPTED_OUT",
+            "do_not_contact",
+            "do-not-contact",
+            "smsOptOut",
+            "Don’t contact",
+            "opted\u{a0}out",
+            "Désinscrite",
+            "STOP.",
+            "STOP (3 May 2030)",
+            "Bo Li (unsubscribed)",
+        ] {
+            assert_stops(file(value), "", STATUS);
+        }
+        for value in [
+            "Bus stop",
+            "Stop the sale",
+            "Adopt outreach",
+            "Unsubsidized",
+        ] {
+            assert_eq!(opted_out(&file(value), ""), [false; 2], "{value}");
+        }
+    }
+    let file = format!("id,Notes\n1,{long}She wants to unsubscribe.\n");
+    assert_stops(&file, "", "has “unsubscribe.”");
+    assert_eq!(opted_out(&file, "opt_out_if=Notes%3Dunsubscribe."), [true]);
+}
+
+#[test]
+fn an_answer_about_one_refusal_in_a_cell_does_not_cover_the_next() {
+    let file = "id,Tags\n1,unsubscribed from the rota;do not contact\n";
+    assert_stops(
+        file,
+        "send_if=unsubscribed from the rota",
+        "has “do not contact”",
+    );
+}
+
+#[test]
+fn a_no_about_alerts_is_a_question_whatever_else_its_heading_says() {
+    for heading in [
+        "Housing alerts opt-in",
+        "Subscribed to housing alerts",
+        "Tenancy updates opt in",
+        "Notifications",
+        "Notify",
+        "is_stopped",
+        "Remove me",
+        "No desea recibir",
+    ] {
+        assert_stops(format!("id,{heading}\n1,yes\n2,no\n"), "", STATUS);
+    }
+    for heading in ["Photo consent", "Housing status", "Subscription paid"] {
+        assert_eq!(
+            opted_out(&format!("id,{heading}\n1,yes\n2,no\n"), ""),
+            [false; 2]
+        );
+    }
+}

@@ -67,19 +67,52 @@ fn someone_who_opted_out_does_not_come_back_under_a_new_id_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: removed-leaver-returns")]
 fn nor_once_she_is_removed_and_her_name_is_written_otherwise() {
     let her = Organizer::start();
-    let list = |who: &str| format!("Email,Name,Phone\n{who},07700 900123\n");
-    her.import(&list("rosa@x.org,Rosa Quennell"), "").unwrap();
+    let list = |who: &str| format!("Email,Name,Phone\n{who}\n");
+    her.import(&list("rosa@x.org,Rosa Quennell Gil,07700 900123"), "")
+        .unwrap();
     her.run("opt-out rosa@x.org");
     her.run("remove rosa@x.org");
-    assert_asks(&her, &list("r@y.org,Rosa Quennell"), "was removed");
-    let is_asked = (her.import(&list("r@y.org,Rosa Quennell Gil"), "")).is_err();
-    assert!(
-        is_asked || her.person("r@y.org").opted_out,
-        "open bug: removed-leaver-returns"
-    );
+    for who in [
+        "Rosa Quennell Gil,",
+        "Rosa Quennell,",
+        "Rosa María Quennell Gil,",
+        "\"Quennell-Gil, Rosa\",",
+        "R. Q.,+44 7700 900123",
+    ] {
+        assert_asks(&her, &list(&format!("r@y.org,{who}")), "was removed");
+    }
+    her.import(&list("r@y.org,Rosa Oak,07700 900124"), "")
+        .unwrap();
+    assert!(!her.person("r@y.org").opted_out);
+}
+
+#[test]
+fn an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else() {
+    let her = Organizer::start();
+    let list = "ID,Name,Status,Notes\n1,Ana,subscribed,\n2,Bo,subscribed,\n3,Cy,unsubscribed,\n\
+        4,Di,subscribed,cat\n";
+    her.import(list, "").unwrap();
+    her.run("opt-out --undo 3");
+    let export = her.export();
+    let out = || ["1", "2", "3", "4"].map(|id| her.person(id).opted_out);
+    her.import(&export, "").unwrap();
+    assert_eq!(out(), [false; 4]);
+    assert_asks(&her, &export.replace("cat", "opted-out"), "has “opted-out”");
+    let with_column = |(line, cell): (&str, &str)| format!("{line},{cell}\n");
+    let added = export
+        .lines()
+        .zip(["Subscribed", "x", "x", "x", ""])
+        .map(with_column);
+    assert_asks(&her, &String::from_iter(added), "has a blank in row 5");
+    let edit = |line: &str| match line.contains("Bo") {
+        true => line.replace("subscribed", "unsubscribed") + "\n",
+        false => format!("{line}\n"),
+    };
+    her.import(&String::from_iter(export.lines().map(edit)), "")
+        .unwrap();
+    assert_eq!(out(), [false, true, false, false]);
 }
 
 #[test]

@@ -1,0 +1,96 @@
+//! Which cells of Lantern's own export the organizer has changed.
+//!
+//! An export repeats what the roster has, and that has had its questions. Only what differs can opt someone out.
+
+use lantern_agent::{Person, group_key};
+
+use super::blocks::OnRoster;
+use super::layout::Layout;
+use super::roster::SLICE;
+use super::table::Row;
+use super::{Error, Role, groups};
+
+/// For any other file, it has nothing.
+#[derive(Default)]
+pub struct Edits {
+    /// The numbers of the exported rows whose people are not on the roster, in order.
+    strangers: Vec<u32>,
+    columns: Vec<ColumnEdits>,
+}
+
+#[derive(Clone, Default)]
+struct ColumnEdits {
+    /// The numbers of the rows that differ from the roster, in order.
+    changed: Vec<u32>,
+    /// Whether anyone in the file has a value for it on the roster.
+    is_known: bool,
+}
+
+/// How a cell stands to the roster.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    New,
+    Unchanged,
+    /// Another agent may have exported it, and may have been told what it means.
+    Unknown,
+}
+
+impl Edits {
+    pub fn of<'a>(
+        layout: &Layout,
+        rows: impl Iterator<Item = Row<'a>>,
+        on_roster: OnRoster,
+    ) -> Result<Self, Error> {
+        let mut edits = Self::default();
+        if !layout.is_export {
+            return Ok(edits);
+        }
+        edits.columns = vec![ColumnEdits::default(); layout.columns.len()];
+        let mut rows = rows.filter(|it| it.is_exported()).peekable();
+        while rows.peek().is_some() {
+            let slice = Vec::from_iter(rows.by_ref().take(SLICE));
+            let known = on_roster(slice.iter().map(|it| it.cell(layout.id).into()).collect())?;
+            for (row, known) in slice.into_iter().zip(known) {
+                match known {
+                    Some(known) => edits.compare(layout, row, &known.person),
+                    None => edits.strangers.push(row.number),
+                }
+            }
+        }
+        Ok(edits)
+    }
+
+    fn compare(&mut self, layout: &Layout, row: Row, person: &Person) {
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            let cell = row.cell(index);
+            let is = |value: &str| value == cell || group_key(value) == group_key(cell);
+            let (is_known, is_same) = match layout.columns[index].role {
+                Role::Field if layout.other_fields != Some(index) => {
+                    let value = person.fields.get(&layout.field_names[index]);
+                    (value.is_some(), is(value.map_or("", String::as_str)))
+                }
+                Role::Name => (true, is(&person.name)),
+                Role::Groups => {
+                    let given = groups::split(cell);
+                    (true, given.iter().all(|it| person.groups.contains(it)))
+                }
+                _ => (true, true),
+            };
+            column.is_known |= is_known;
+            column.changed.extend((!is_same).then_some(row.number));
+        }
+    }
+
+    /// In a column that is new, the blanks are too.
+    pub fn standing(&self, row: Row, column: usize) -> Standing {
+        let has = |rows: &[u32]| rows.binary_search(&row.number).is_ok();
+        match self.columns.get(column).filter(|_| row.is_exported()) {
+            None => Standing::New,
+            Some(_) if has(&self.strangers) => Standing::Unknown,
+            Some(it) if has(&it.changed) || !(it.is_known || it.changed.is_empty()) => {
+                Standing::New
+            }
+            Some(_) => Standing::Unchanged,
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# A refusal in a list counted as consent
+
+**Found** by models that tested the agent, and that read other programs' bug reports. Each of these was imported and invited with no question:
+
+| The list had | Cause |
+| --- | --- |
+| `withdrawn 3 May 2026` under `Consent` | Any cell with a digit passed for an amount or a date |
+| A note that ends "She wants to unsubscribe" | The note was cut to 100 bytes for the question, and then searched again |
+| The tag `opted-out`, or `do_not_contact` | Refusals were looked for in fixed spellings |
+| `no` under `Housing alerts opt-in`, or under `Notifications` | "Housing" overruled the rest of the heading, and the other was not known |
+| `unsubscribed`, typed into Lantern's own export | An export's statuses were never read |
+
+**Fix.** `import/refusals.rs` is the one place that finds a refusal. It runs a text's letters together, and looks for a phrase at the start of each word. Cells, tags, names and headings all go through it, whole, and every refusal in a cell needs its own answer.
+A figure is now a cell that is nothing but a number, an amount, a code or a date. A heading that speaks of messages or of opting in is never about something else.
+
+An export is compared with the roster, and only what differs counts. Reading all its statuses would have been simpler, but it would opt out again someone whom the organizer has opted back in, and whose old status is still a field.
+
+**Cost.** A few more lists raise a question, such as one with `No. 123` under `Subscriber number`. Importing an export looks each person up twice.
+
+**Tests.** The last four in the console's `tests/import/statuses.rs`, and `an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else`.
