@@ -9,12 +9,15 @@
 | The tag `opted-out`, or `do_not_contact` | Refusals were looked for in fixed spellings |
 | `no` under `Housing alerts opt-in`, or under `Notifications` | "Housing" overruled the rest of the heading, and the other was not known |
 | `unsubscribed`, typed into Lantern's own export | An export's statuses were never read |
+| The tag `unsubscribed`, with `--groups Block` | `Tags` then became a field, and that passed for her word that it says nothing about alerts |
 
 **Fix.** `import/refusals.rs` is the one place that finds a refusal. It runs a text's letters together, and looks for a phrase at the start of each word. Cells, tags, names and headings all go through it, whole, and every refusal in a cell needs its own answer.
 A figure is now a cell that is nothing but a number, an amount, a code or a date. A heading that speaks of messages or of opting in is never about something else.
 
 An export is compared with the roster, and only what differs counts. Reading all its statuses would have been simpler, but it would opt out again someone whom the organizer has opted back in, and whose old status is still a field.
 
+`rows_that_are_added_to_an_export_are_read_like_any_others` required the old behaviour of a `Do not contact` in an export. It now requires the opt-out, and the question about the added row's blank.
+
 **Cost.** A few more lists raise a question, such as one with `No. 123` under `Subscriber number`. Importing an export looks each person up twice.
 
-**Tests.** The last four in the console's `tests/import/statuses.rs`, and `an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else`.
+**Tests.** The last five in the console's `tests/import/statuses.rs`, and `an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else`.

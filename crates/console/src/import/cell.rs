@@ -69,12 +69,13 @@ pub fn is_worn(old: &str, new: &str) -> bool {
     }
     let whole = old.trim_start_matches(['+', '0']);
     let zeros = new.len() - new.trim_end_matches('0').len();
-    // Numbers of up to eleven digits are shown whole.
+    // Numbers of up to eleven digits are shown whole. Others keep a few digits if shown, and 15 if stored.
+    let has_lost_digits = whole.len() > 15 || (whole.len() > 11 && new.len() - zeros <= 8);
     let is_near = || {
         let [old, new] = [whole, new].map(|it| it.parse::<u128>().ok());
         Some(old?.abs_diff(new?) < 10_u128.checked_pow(zeros as u32)?)
     };
-    whole == new || (whole.len() > 11 && is_near() == Some(true))
+    whole == new || (has_lost_digits && is_near() == Some(true))
 }
 
 /// Exports write 007 as `="007"` or `'007` to keep its zeros, and guard `+44` and `-73.2` alike.

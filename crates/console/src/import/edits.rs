@@ -1,8 +1,8 @@
 //! Which cells of Lantern's own export the organizer has changed.
 //!
-//! An export repeats what the roster has, and that has had its questions. Only what differs can opt someone out.
+//! An export repeats what the roster has, and that has had its questions. What differs is read like any other file's.
 
-use lantern_agent::{Person, group_key};
+use lantern_agent::Person;
 
 use super::blocks::OnRoster;
 use super::layout::Layout;
@@ -63,7 +63,7 @@ impl Edits {
     fn compare(&mut self, layout: &Layout, row: Row, person: &Person) {
         for (index, column) in self.columns.iter_mut().enumerate() {
             let cell = row.cell(index);
-            let is = |value: &str| value == cell || group_key(value) == group_key(cell);
+            let is = |value: &str| value.eq_ignore_ascii_case(cell);
             let (is_known, is_same) = match layout.columns[index].role {
                 Role::Field if layout.other_fields != Some(index) => {
                     let value = person.fields.get(&layout.field_names[index]);
@@ -79,6 +79,12 @@ impl Edits {
             column.is_known |= is_known;
             column.changed.extend((!is_same).then_some(row.number));
         }
+    }
+
+    /// Whether the cell means just what it says, even if that looks like an error or a placeholder.
+    pub fn is_verbatim(&self, row: Row, column: usize) -> bool {
+        row.is_exported()
+            && (self.columns.is_empty() || self.standing(row, column) != Standing::New)
     }
 
     /// In a column that is new, the blanks are too.

@@ -1,6 +1,7 @@
 //! Rows as people.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use lantern_agent::{Group, Meaning, Person, Roles, group_key, id_key, name_key};
 use string_interner::{DefaultStringInterner, Symbol};
@@ -33,6 +34,7 @@ pub struct List {
     pub(super) copied: Vec<usize>,
     pub(super) contents: Contents,
     cut_codes: CutCodes,
+    edits: Arc<Edits>,
     index: Index,
 }
 
@@ -86,6 +88,7 @@ impl List {
             columns: columns(&layout),
             contents: Contents::of(&table, &layout),
             cut_codes: CutCodes::of(&table, &layout),
+            edits: Edits::of(&layout, table.rows().skip(layout.first), on_roster)?.into(),
             roles: roles.clone(),
             table,
             layout,
@@ -94,7 +97,7 @@ impl List {
         };
         let (survey, mut answered) = (Survey::of(&list.table, &list.layout), roles.clone());
         let blocks = Blocks::of(&survey, options, on_roster, report)?;
-        let index = list.index(&survey, &blocks, (known, on_roster), &mut answered, report)?;
+        let index = list.index(&survey, &blocks, known, &mut answered, report)?;
         let settled = (blocks.check(&survey)).and(statuses::check(&report.statuses));
         (list.index, list.roles) = (index, answered);
         if list.index.ids.is_empty() {
@@ -227,7 +230,7 @@ impl List {
         &self,
         survey: &Survey,
         blocks: &Blocks,
-        (known, on_roster): (&[Group], OnRoster),
+        known: &[Group],
         roles: &mut Roles,
         report: &mut Report,
     ) -> Result<Index, Error> {
@@ -240,9 +243,8 @@ impl List {
             entries.push((at as u32, blocks.at(at).is_none_or(|it| it.is_read())));
         }
         let rows = (entries.iter()).map(|(at, is_read)| (self.table.row(*at as usize), *is_read));
-        let edits = Edits::of(layout, rows.clone().map(|it| it.0), on_roster)?;
         let mut index = Index {
-            statuses: Statuses::read((layout, edits), rows, options, roles, report)?,
+            statuses: Statuses::read((layout, self.edits.clone()), rows, options, roles, report)?,
             ..Index::default()
         };
         known.iter().for_each(|it| index.spellings.settle(&it.name));
@@ -330,7 +332,7 @@ impl List {
 
     fn is_fault(&self, row: Row, column: usize) -> bool {
         let cell = row.cell(column);
-        match row.is_exported() {
+        match self.edits.is_verbatim(row, column) {
             true => cell::is_marked_fault(cell),
             false => cell::is_fault(cell) || self.cut_codes.has(column, cell),
         }
@@ -367,7 +369,7 @@ impl List {
         let has_groups = self.layout.columns[column].role == Role::Groups;
         match cell::value(row.cell(column)) {
             _ if self.is_fault(row, column) => "",
-            _ if row.is_exported() => row.cell(column),
+            _ if self.edits.is_verbatim(row, column) => row.cell(column),
             value if cell::is_placeholder(value) => "",
             value if has_groups && headings::same(value, "none") => "",
             value => value,

@@ -2,6 +2,7 @@
 //! certain or the organizer has said so. She is asked about any other, once for each heading.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 
 use lantern_agent::headings::is_among;
 use lantern_agent::{Roles, group_key, search_key};
@@ -38,7 +39,7 @@ const MOST_QUESTIONS: usize = 100;
 #[derive(Default)]
 pub struct Statuses {
     columns: Vec<Column>,
-    edits: Edits,
+    edits: Arc<Edits>,
 }
 
 /// How much a column has to say about alerts.
@@ -69,7 +70,7 @@ impl Statuses {
     /// Each of `rows` comes with whether it is read as a person. Her answers are noted in `roles`,
     /// and the values that need one in `report`.
     pub fn read<'a>(
-        (layout, edits): (&Layout, Edits),
+        (layout, edits): (&Layout, Arc<Edits>),
         rows: impl Iterator<Item = (Row<'a>, bool)> + Clone,
         options: &Options,
         roles: &mut Roles,
@@ -170,8 +171,12 @@ impl Column {
         {
             source = Source::Remembered;
         }
+        let are_tags = headings::is_groups(given)
+            && !options.field.iter().any(|it| headings::same(it, heading));
         let (weight, sense) = match (role, source) {
             (Role::OptOut, _) => (Weight::Decides, sense.or(Some(Sense::OptOut))),
+            // Tags become a field when she names another column for groups, which says nothing of refusals.
+            (Role::Field, _) if are_tags => (Weight::Detail, None),
             (Role::Field | Role::Skip, Source::Chosen) => {
                 roles.statuses.forget(&key);
                 return None;
@@ -329,6 +334,7 @@ fn label(cell: &str) -> &str {
     let is_number = value.len() < 5 && value.contains(char::is_numeric);
     match dates::read(value).filter(|_| !is_number) {
         _ if cell::is_placeholder(value) || headings::same(value, "none") => "",
+        _ if value.contains(CROSSES) => &value[..value.floor_char_boundary(QUOTED_BYTES)],
         Some(Date::Zero) => "",
         Some(Date::Real) => ANY_DATE,
         None => {

@@ -66,13 +66,16 @@ impl List {
             was_blank || !value.is_empty()
         });
         after.fields.extend(added);
-        if !self.options.keep_groups && layout.with_role(Role::Groups).all(is_read) {
-            let replaces = |group: &str| {
-                layout
-                    .with_role(Role::Groups)
-                    .any(|it| self.replaces(it, group))
+        if !self.options.keep_groups {
+            let (read, unread): (Vec<_>, Vec<_>) =
+                layout.with_role(Role::Groups).partition(|it| is_read(*it));
+            let has_all = unread.is_empty() && read.iter().any(|it| self.has_all_groups(*it));
+            let gave = |columns: &[usize], group: &str| {
+                columns.iter().any(|it| self.has_given(*it, group))
             };
-            after.groups.retain(|it| !replaces(it));
+            after
+                .groups
+                .retain(|it| gave(&unread, it) || !(has_all || gave(&read, it)));
         }
         after.groups.extend(person.groups.iter().cloned());
         if after != *before {
@@ -83,11 +86,12 @@ impl List {
     }
 
     /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.
-    fn replaces(&self, column: usize, group: &str) -> bool {
+    fn has_all_groups(&self, column: usize) -> bool {
+        self.options.replace_groups || headings::is_groups(&self.layout.columns[column].heading)
+    }
+
+    fn has_given(&self, column: usize, group: &str) -> bool {
         let heading = &self.layout.columns[column].heading;
-        if self.options.replace_groups || headings::is_groups(heading) {
-            return true;
-        }
         let meaning = self.roles.find(heading).map(|it| &it.meaning);
         matches!(meaning, Some(Meaning::Groups(given)) if given.contains(&group_key(group)))
     }

@@ -102,8 +102,13 @@ fn headings_that_would_be_one_field_both_keep_their_values() {
 fn rows_that_are_added_to_an_export_are_read_like_any_others() {
     let file = "id,name,groups,opted out,Lantern status,Status\n\
         Total,Ana  Ruiz,,no,enrolled,Do not contact\n 12 ,Bo  Li,,,,NULL\n\nNotes:\n1,Rent is per month\n";
+    let answers = format!("keep_rows=3&{DROP}");
+    assert_stops(file, &answers, "has a blank in row 3");
     assert_eq!(
-        people(file, &format!("keep_rows=3&{DROP}")),
-        ["Total/Ana  Ruiz/Status=Do not contact", "12/Bo Li"]
+        people(file, &format!("{answers}&send_if=Status%3D")),
+        [
+            "Total/Ana  Ruiz/Status=Do not contact/opted out",
+            "12/Bo Li"
+        ]
     );
 }

@@ -332,3 +332,10 @@ fn a_no_about_alerts_is_a_question_whatever_else_its_heading_says() {
         );
     }
 }
+
+#[test]
+fn tags_are_searched_although_another_column_gives_the_groups() {
+    let file = "id,Block,Tags\n1,Elm,rota\n2,Oak,unsubscribed\n";
+    assert_stops(file, "groups=Block", "“Tags” may say");
+    assert_eq!(opted_out(file, "groups=Block&field=Tags"), [false; 2]);
+}

@@ -73,12 +73,6 @@ impl Organizer {
         printed(org(&self.root, line).output().unwrap())
     }
 
-    /// Her people, as CSV.
-    pub fn export(&self) -> String {
-        self.run("export people people.csv");
-        std::fs::read_to_string(self.root.path().join("people.csv")).unwrap()
-    }
-
     pub fn enrol(&self, id: &str) {
         let invitation = self.run(&format!("invite {id}"));
         let join = format!(

@@ -95,9 +95,10 @@ fn an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else() {
         4,Di,subscribed,cat\n";
     her.import(list, "").unwrap();
     her.run("opt-out --undo 3");
-    let export = her.export();
+    let export = "id,name,opted out,Lantern status,Status,Notes\n1,Ana,no,enrolled,subscribed,\n\
+        2,Bo,no,enrolled,subscribed,\n3,Cy,no,enrolled,unsubscribed,\n4,Di,no,enrolled,subscribed,cat\n";
     let out = || ["1", "2", "3", "4"].map(|id| her.person(id).opted_out);
-    her.import(&export, "").unwrap();
+    her.import(export, "").unwrap();
     assert_eq!(out(), [false; 4]);
     assert_asks(&her, &export.replace("cat", "opted-out"), "has “opted-out”");
     let with_column = |(line, cell): (&str, &str)| format!("{line},{cell}\n");
@@ -210,4 +211,36 @@ fn a_code_keeps_the_digits_that_a_spreadsheet_took() {
         .unwrap();
     let new = Vec::from_iter(her.person("1").person.fields.into_values());
     assert_eq!(new, ["447700912346", "9234567890123450", "01022"]);
+}
+
+#[test]
+fn what_she_adds_to_an_export_is_checked_like_any_files_cells() {
+    let her = Organizer::start();
+    her.import("ID,Name,Code\n1,Ana,447700912345\n", "")
+        .unwrap();
+    let export = |code: &str| format!("id,name,Lantern status,Code\n1,Ana,enrolled,{code}\n");
+    assert_asks(&her, &export("4.47701E+11"), "has rounded");
+    her.import(&export("#N/A"), "").unwrap();
+    assert_eq!(her.person("1").person.fields["Code"], "447700912345");
+    her.import(&export("447700912350"), "").unwrap();
+    assert_eq!(her.person("1").person.fields["Code"], "447700912350");
+}
+
+#[test]
+fn an_error_in_one_column_of_groups_keeps_only_that_columns_groups() {
+    let her = Organizer::start();
+    let list = |rows: &str| format!("ID,Name,Block,Committee\n{rows}");
+    let options = "--groups Block --groups Committee";
+    her.import(
+        &list("1,Ana,Elm,Rent\n2,Bo,Elm,\n3,Cy,Elm,Rent\n4,Di,Oak,\n"),
+        options,
+    )
+    .unwrap();
+    her.import(
+        &list("1,Ana,Oak,#N/A\n2,Bo,,#N/A\n3,Cy,Elm,Rent\n4,Di,Oak,\n"),
+        options,
+    )
+    .unwrap();
+    let groups = |id| Vec::from_iter(her.person(id).person.groups);
+    assert_eq!([groups("1"), groups("2")], [vec!["Oak", "Rent"], vec![]]);
 }
