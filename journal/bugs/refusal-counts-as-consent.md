@@ -15,8 +15,9 @@
 A figure is now a cell that is nothing but a number, an amount, a code or a date. A heading that speaks of messages or of opting in is never about something else.
 
 An export is compared with the roster, and only what differs counts. Reading all its statuses would have been simpler, but it would opt out again someone whom the organizer has opted back in, and whose old status is still a field.
+An export of people who are all unknown has nothing to be compared with. Asking about its refusals was tried, and broke the promise that a roster moves to another agent with no question. There only the column `opted out` counts.
 
-`rows_that_are_added_to_an_export_are_read_like_any_others` required the old behaviour of a `Do not contact` in an export. It now requires the opt-out, and the question about the added row's blank.
+`rows_that_are_added_to_an_export_are_read_like_any_others` now requires a question about the added row's blank status.
 
 **Cost.** A few more lists raise a question, such as one with `No. 123` under `Subscriber number`. Importing an export looks each person up twice.
 

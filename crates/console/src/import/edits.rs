@@ -15,6 +15,8 @@ use super::{Error, Role, groups};
 pub struct Edits {
     /// The numbers of the exported rows whose people are not on the roster, in order.
     strangers: Vec<u32>,
+    /// If nobody in it is, a whole roster is being moved, and that must come as it was.
+    has_known: bool,
     columns: Vec<ColumnEdits>,
 }
 
@@ -31,7 +33,7 @@ struct ColumnEdits {
 pub enum Standing {
     New,
     Unchanged,
-    /// Another agent may have exported it, and may have been told what it means.
+    /// Its row may have been copied, or its person removed since.
     Unknown,
 }
 
@@ -61,6 +63,7 @@ impl Edits {
     }
 
     fn compare(&mut self, layout: &Layout, row: Row, person: &Person) {
+        self.has_known = true;
         for (index, column) in self.columns.iter_mut().enumerate() {
             let cell = row.cell(index);
             let is = |value: &str| value.eq_ignore_ascii_case(cell);
@@ -92,6 +95,7 @@ impl Edits {
         let has = |rows: &[u32]| rows.binary_search(&row.number).is_ok();
         match self.columns.get(column).filter(|_| row.is_exported()) {
             None => Standing::New,
+            Some(_) if !self.has_known => Standing::Unchanged,
             Some(_) if has(&self.strangers) => Standing::Unknown,
             Some(it) if has(&it.changed) || !(it.is_known || it.changed.is_empty()) => {
                 Standing::New

@@ -106,9 +106,6 @@ fn rows_that_are_added_to_an_export_are_read_like_any_others() {
     assert_stops(file, &answers, "has a blank in row 3");
     assert_eq!(
         people(file, &format!("{answers}&send_if=Status%3D")),
-        [
-            "Total/Ana  Ruiz/Status=Do not contact/opted out",
-            "12/Bo Li"
-        ]
+        ["Total/Ana  Ruiz/Status=Do not contact", "12/Bo Li"]
     );
 }
