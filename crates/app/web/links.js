@@ -24,7 +24,8 @@ const CALL = /\b(call|dial|ring|text|phone|tel|llam[ae]r?|marque)( us)?( at| on|
 /** As in "020 7946 0018 24 hours a day". */
 const OPENING_HOURS = /^ (24 ?h|24\/7|7 d[aí]|\d\d? ?[ap]\.?m\b)/i;
 /** These scripts put no space between an address and the next word. */
-const UNSPACED = /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]/u;
+const UNSPACED =
+  /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]/u;
 /** A mark that may be inside an address, or inside a sentence. */
 const MAY_GO_ON = /^[\p{Pd}’·。．\u00ad\u200b-\u200d\u2060][a-z]/iu;
 
@@ -87,7 +88,8 @@ function number(found, before, after) {
   const last = / \d\d?$/.exec(found);
   const text = last && OPENING_HOURS.test(last[0] + after) ? found.slice(0, last.index) : found;
   // A short group after a long one may be the number's end, or the sentence's next word.
-  if (/\d{3} \d\d?$/.test(text) || mayBeAPiece(text, before, found.slice(text.length) + after)) return undefined;
+  if (/\d{3} \d\d?$/.test(text) || mayBeAPiece(text, before, found.slice(text.length) + after))
+    return undefined;
   const isDate = /^\d\d?([.-])\d\d?\1\d{4}|^\d{4}-\d\d-\d\d/.test(text);
   const isAmount = /^\d{1,3}(\.\d{3})+$| 000$/.test(text);
   return isNumber(text, before) && !isDate && !isAmount ? dialled(text) : undefined;
@@ -104,7 +106,11 @@ export function partsOf(written) {
     const before = text.slice(Math.max(0, index - 24), index);
     const after = text.slice(index + found.length, index + found.length + 24);
     if (isUnit || JOINED_BEFORE.test(before) || (!isAddress && COUNTRY_BEFORE.test(before))) continue;
-    const part = isAddress ? address(found, after) : isAmerican ? dialled(found) : number(found, before, after);
+    const part = isAddress
+      ? address(found, after)
+      : isAmerican
+        ? dialled(found)
+        : number(found, before, after);
     if (!part || (!isAddress && JOINED_AFTER.test(text.slice(index + part.text.length)))) continue;
     const shown = written.slice(index, index + part.text.length);
     if (isAddress && shown !== part.text) continue;
