@@ -21,7 +21,7 @@ pub(super) struct Proof {
     lacking: Option<(u64, RelayId)>,
     /// The page after our last, which is wanted with a snapshot's and shows whether that follows ours.
     joint: Option<u64>,
-    /// The last such page that has come.
+    /// The last such page that has come with a certificate, and follows ours.
     compared: Option<u64>,
     /// Those who have certified a history that leaves out our last certified page.
     pub rivals: Vec<RelayId>,
@@ -132,12 +132,12 @@ impl Proof {
         let heads = match number.checked_sub(last) {
             _ if !self.rivals.is_empty() => None,
             Some(0) if self.asked == Some(theirs.number) => heads_of(theirs),
-            Some(1) => {
-                self.compared = Some(number);
-                theirs.previous()
-            }
+            Some(1) => theirs.previous(),
             _ => None,
         };
+        if number > last && heads.as_ref() == Some(&settled.heads) && heads_of(theirs).is_some() {
+            self.compared = Some(number);
+        }
         // Only two certificates prove it, and a log may start after a page that never had one.
         if let Some(heads) = heads.filter(|it| *it != settled.heads)
             && heads_of(theirs).is_some()

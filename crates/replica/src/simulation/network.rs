@@ -1,12 +1,14 @@
 //! Links of 30 to 80 ms a round trip that can lose, repeat, delay, hold back and cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use lantern_fake_network::Flights;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::certified::Certified;
 use crate::log::Entry;
 use crate::message::{Body, Envelope, RaftMessage};
 
@@ -51,6 +53,10 @@ pub struct Network {
     pub garbling: f64,
     /// Loses every copy of a certified page that one replica sends another.
     pub loses_pages: bool,
+    /// A machine that sends these pages ahead of each of its messages.
+    pub slips_in: Option<(usize, Vec<Certified>)>,
+    /// A machine that sends nobody a copy of these pages.
+    pub withholds: Option<(usize, RangeInclusive<u64>)>,
     /// A replaced relay has links only to replicas that say they need it, as in the mesh.
     pub drops_replaced: bool,
     /// Makes every message take exactly this long.
@@ -65,6 +71,19 @@ impl Network {
     pub fn send(&mut self, mut packet: Packet, at_ms: u64, rng: &mut ChaCha8Rng) {
         let is_pages = |envelope: Envelope| matches!(envelope.body, Body::Pages(_));
         if self.loses_pages && Envelope::decode(&packet.bytes).is_some_and(is_pages) {
+            return;
+        }
+        if let Some((_, pages)) = self.slips_in.as_ref().filter(|it| it.0 == packet.from)
+            && let Some(mut envelope) = Envelope::decode(&packet.bytes)
+        {
+            envelope.body = Body::Pages(pages.clone());
+            let bytes = envelope.encode();
+            self.deliver_at(Packet { bytes, ..packet }, at_ms);
+        }
+        if let Some((_, numbers)) = self.withholds.as_ref().filter(|it| it.0 == packet.from)
+            && let Some(Body::Pages(pages)) = Envelope::decode(&packet.bytes).map(|it| it.body)
+            && pages.iter().any(|it| numbers.contains(&it.number.0))
+        {
             return;
         }
         let is_unheard = |word| self.unheard.contains(&(packet.to, word));

@@ -1,13 +1,17 @@
 //! A leader that tells different followers that different pages are committed.
 
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
 use lantern_protocol::planted::{self, Flaw};
-use lantern_protocol::{Certificate, Hash, PageNumber, RelayId, Shard};
+use lantern_protocol::{Certificate, Hash, PageNumber, RelayId, Round, Shard};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
 use super::leader::Liar;
 use crate::agreement::{ALONE_MS, Agreement};
+use crate::certified::Certified;
 use crate::chain::Command;
 use crate::lock::{Backing, Stand, digest};
 use crate::message::{Body, WitnessRequest};
@@ -17,7 +21,7 @@ use crate::simulation::checker::Violation;
 use crate::simulation::faults::Damage;
 use crate::simulation::liveness::stuck_by;
 use crate::simulation::lost_majority::forked_by;
-use crate::simulation::network::Packet;
+use crate::simulation::network::{Network, Packet};
 use crate::simulation::scenarios::{Outcome, running};
 use crate::simulation::seeds;
 use crate::simulation::world::{ROUND_MS, World};
@@ -394,9 +398,12 @@ fn pairs_of_five_that_were_cut_apart_and_told_different_pages_go_on_by_themselve
     go_on_after_a_lie_and_a_cut(5, &[1, 2], &[3, 4]);
 }
 
+/// What the liar does about the pages that could prove the fork.
+type Dodge = fn(&mut Network, RangeInclusive<u64>);
+
 /// The liar serves one pair, forgets it, and serves the other until that is so many pages ahead. Then the
 /// first pair comes back. Returns whether it has kept to its branch, and tells of the other.
-fn keeps_its_branch(seed: u64, lead: u64) -> bool {
+fn keeps_its_branch(seed: u64, lead: u64, dodge: Dodge) -> bool {
     let mut world = running(seed);
     let stop = |world: &mut World| (0..MACHINES).for_each(|it| world.kill(it));
     let start = |world: &mut World, these: &[usize]| these.iter().for_each(|it| world.start(*it));
@@ -414,6 +421,7 @@ fn keeps_its_branch(seed: u64, lead: u64) -> bool {
     world.machines[0].disk.0.borrow_mut().contents = world.machines[0].backup.clone();
     start(&mut world, &[0, 3, 4]);
     world.publish(own - common + lead, 120_000).unwrap();
+    dodge(&mut world.network, own - 1..=own + 1);
     start(&mut world, &[1, 2]);
     let until_ms = world.now_ms + 15_000;
     while let Err(violation) = world.run_for(until_ms.saturating_sub(world.now_ms)) {
@@ -433,7 +441,7 @@ fn a_pair_with_the_shorter_branch_keeps_it_and_tells_of_the_fork() {
     let kept = |bug| {
         let is_kept = |run: &&(u64, u64)| {
             BUG.set(bug);
-            let is_kept = keeps_its_branch(run.0, run.1);
+            let is_kept = keeps_its_branch(run.0, run.1, |_, _| ());
             BUG.set(None);
             is_kept
         };
@@ -441,4 +449,36 @@ fn a_pair_with_the_shorter_branch_keeps_it_and_tells_of_the_fork() {
     };
     assert_eq!(kept(None), runs);
     assert!(kept(Some(Bug::JoinsAnotherHistory)).len() < runs.len() / 2);
+}
+
+/// The seeds and leads at which the pair takes the other branch.
+fn spliced(dodge: Dodge) -> Vec<(u64, u64)> {
+    let runs = Vec::from_iter((1..=4).flat_map(|seed| [(seed, 3), (seed, 70)]));
+    Vec::from_par_iter(
+        runs.into_par_iter()
+            .filter(|it| !keeps_its_branch(it.0, it.1, dodge)),
+    )
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn it_keeps_its_branch_though_the_liar_sends_junk_for_the_next_page() {
+    let send_junk: Dodge = |network, numbers| {
+        let junk = |number| Certified {
+            number: PageNumber(number),
+            round: Round(0),
+            pages: Vec::new(),
+            receipt: Bytes::new(),
+        };
+        network.slips_in = Some((0, numbers.map(junk).collect()));
+    };
+    assert_eq!(spliced(send_junk), []);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: withheld-page-hides-a-fork")]
+fn it_keeps_its_branch_though_the_liar_withholds_that_page() {
+    let runs = spliced(|network, numbers| network.withholds = Some((0, numbers)));
+    assert_eq!(runs, [], "open bug: withheld-page-hides-a-fork");
 }
