@@ -207,6 +207,11 @@ pub enum Error {
          signed; start any replica that is down, or restart that relay to clear its report"
     )]
     ForkUnshown(Shard, RelayId),
+    #[error(
+        "shard {0} needs a relay that is gone, but has not stopped yet, so nothing was signed; try again \
+         in ten seconds, or give the number of another shard to repair only that one"
+    )]
+    NotYetStopped(Shard),
     #[error("shard {0} has gone on meanwhile, so nothing was signed")]
     GoesOn(Shard),
     #[error(

@@ -121,9 +121,14 @@ impl Survey {
         self.answer(relay).is_none() && self.in_force().relay(relay).is_none_or(|it| it.retiring)
     }
 
-    /// Whether the shard's voters have no majority without those that are gone, so that they can vote
-    /// no successor in.
+    /// Whether the shard has stopped for want of relays that are gone, so that it can vote no successor in.
     pub fn is_stranded(&self, shard: Shard) -> bool {
+        self.needing_the_gone(shard)
+            .is_some_and(|it| !it.keeps_up())
+    }
+
+    /// The shard's newest report, if its voters have no majority without those that are gone.
+    pub(crate) fn needing_the_gone(&self, shard: Shard) -> Option<&ReplicaReport> {
         let reports = self
             .answers
             .keys()
@@ -135,9 +140,7 @@ impl Survey {
             let gone = voters.iter().filter(|it| self.is_gone(**it)).count();
             gone > 0 && 2 * gone >= voters.len()
         };
-        newest.is_some_and(|it| {
-            !it.keeps_up() && (lacks_a_majority(&it.voters) || lacks_a_majority(&it.outgoing))
-        })
+        newest.filter(|it| lacks_a_majority(&it.voters) || lacks_a_majority(&it.outgoing))
     }
 
     /// How far the relays' time is ahead of this machine's: the median of their clocks. Between two

@@ -189,6 +189,10 @@ fn examine_shard(
     let awaits_repair = sources.replicas.values().any(|it| it.awaits_repair);
     let is_due = scope.shard.is_some() || awaits_repair || survey.is_stranded(shard);
     if !(differ || is_stopped && is_due) {
+        // Each shard misses a dead relay in its own time. One that is passed over would stay stopped.
+        if !scope.without.is_empty() && survey.needing_the_gone(shard).is_some() {
+            return Err(Error::NotYetStopped(shard));
+        }
         let mut alarmed = accounts.iter().map(|it| it.relay);
         return match alarmed.find(|it| !sources.replicas.contains_key(it)) {
             Some(follower) => Err(Error::ForkUnshown(shard, follower)),

@@ -43,6 +43,8 @@ pub struct Group {
     followed: BTreeMap<RelayId, usize>,
     /// Has told the others different things, which stops the shard until a repair.
     pub liar: Option<RelayId>,
+    /// Its replicas say that they are current, as they do for a moment after losing their majority.
+    pub is_unaware: bool,
 }
 
 pub struct Wires(pub Mutex<Cluster>);
@@ -69,6 +71,7 @@ impl Cluster {
             held: BTreeMap::new(),
             followed: BTreeMap::new(),
             liar: None,
+            is_unaware: false,
         };
         let mut cluster = Self {
             now_ms: 1_000_000,
@@ -300,7 +303,7 @@ impl Cluster {
             Some(json!({
                 "shard": shard, "voters": group.voters, "next_page": held,
                 "role": if is_blank { "recovering" } else { "follower" },
-                "current": self.has_majority(shard) && !is_blank,
+                "current": (self.has_majority(shard) || group.is_unaware) && !is_blank,
                 "page_directory": newest.map(|it| it.0), "last_round": newest.map(|it| it.1),
                 "missing_pages": 0,
                 "dissenters": Vec::from_iter(liar),

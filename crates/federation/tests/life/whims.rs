@@ -144,7 +144,7 @@ fn device(rng: &mut StdRng) -> Request {
     Request::new(role, &Identity::from_seed(&[rng.random_range(0..KEYS); 32]))
 }
 
-fn machine(rng: &mut StdRng) -> Request {
+pub fn machine(rng: &mut StdRng) -> Request {
     let number = KEYS + rng.random_range(0..KEYS);
     let role = Role::Relay {
         cooperative: format!("Cooperative {}", rng.random_range(0..16)),

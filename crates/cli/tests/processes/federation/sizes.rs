@@ -72,13 +72,6 @@ fn one_of_two_is_replaced_alive_and_the_other_dead() {
     world.wait_for("the advice", || {
         said(&world, "fed status").contains("--without")
     });
-    // Each shard misses the dead relay in its own time, and a repair is for those that have.
-    world.wait_for("the same for both shards", || {
-        let status = world.run("fed status --json").stdout;
-        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
-        let advice = |shard: usize| status["shards"][shard]["stopped"].to_string();
-        (0..2).all(|shard| advice(shard).contains("--without"))
-    });
     world.wait_for("the repair", || {
         said(&world, "fed repair --without 1 --yes --in 2").contains("Signed")
     });
