@@ -1,6 +1,6 @@
 // A federation of real processes, from `lantern demo`, that serves the built app.
 
-import { execFile, spawn } from "node:child_process";
+import { execFile, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
@@ -26,6 +26,14 @@ export async function until(what, look) {
   throw new Error(`gave up waiting for ${what}`);
 }
 
+/** The folders of this file's federations. @type {string[]} */
+const roots = [];
+
+export function printLogs() {
+  for (const cwd of roots)
+    console.error(spawnSync("tail -n 20 *.log", { cwd, shell: true }).stdout?.toString());
+}
+
 /** @param {Record<string, string>} variables for every process of it */
 export async function startFederation(variables = {}) {
   const env = { ...process.env, LANTERN_PASSPHRASE: PASSPHRASE, ...variables };
@@ -48,6 +56,7 @@ export async function startFederation(variables = {}) {
     throw new Error(`the demo printed no member's link; is the app built?\n${printed}`);
   }
   const root = dirname(organizer);
+  roots.push(root);
   /** @param {string[]} args */
   const lantern = async (...args) =>
     (await promisify(execFile)(LANTERN, args, { cwd: root, env })).stdout.trim();

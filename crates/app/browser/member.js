@@ -6,7 +6,7 @@ import { delimiter, join } from "node:path";
 import { test } from "node:test";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
-import { PACE, READS, TIMEOUT_MS, until } from "./federation.js";
+import { PACE, printLogs, READS, TIMEOUT_MS, until } from "./federation.js";
 
 /** @import {Browser, BrowserContextOptions, Page} from "playwright-core" */
 
@@ -24,11 +24,14 @@ export function startBrowserWith(variables, ...args) {
 
 /** Script errors and breaches of the content policy, in any tab. @type {string[]} */
 const faults = [];
+/** @type {import("playwright-core").BrowserContext[]} */
+const phones = [];
 
 /** A browser profile of her own. @param {Browser} browser @param {BrowserContextOptions} options */
 export async function newPhone(browser, options = {}) {
   const usual = { locale: "en-GB", timezoneId: "Asia/Kolkata", viewport: { width: 360, height: 740 } };
   const context = await browser.newContext({ ...usual, ...options });
+  phones.push(context);
   context.setDefaultTimeout(TIMEOUT_MS);
   context.on("weberror", (it) => faults.push(it.error().message));
   context.on("console", (it) => /Content Security|Trusted/.test(it.text()) && faults.push(it.text()));
@@ -41,10 +44,18 @@ export function step(name, work) {
   test(name, async (context) => {
     if (failed) return context.skip();
     failed = true;
-    await work();
+    await work().catch(explain);
     assert.deepEqual(faults, []);
     failed = false;
   });
+}
+
+/** Prints what each tab shows, and the ends of the logs. @param {Error} error */
+async function explain(error) {
+  for (const tab of phones.flatMap((it) => it.pages()))
+    console.error(`--- ${tab.url()}\n${await tab.innerText("body", { timeout: 2000 }).catch(String)}`);
+  printLogs();
+  throw error;
 }
 
 /** @param {Page} page @param {string | RegExp} text */

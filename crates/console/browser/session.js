@@ -3,6 +3,7 @@
 // DELAY_MS holds back each answer by a random time up to that, which brings out races.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
@@ -58,7 +59,7 @@ export function step(name, work) {
   test(name, async (context) => {
     if (failed) return context.skip();
     failed = true;
-    await work().catch(picture);
+    await work().catch(explain);
     failed = false;
   });
 }
@@ -70,13 +71,16 @@ export function scene(name, work) {
     await page.goto(`${demo.url}/icon.svg`);
     await page.evaluate("sessionStorage.clear()");
     await logIn();
-    await work().catch(picture);
+    await work().catch(explain);
     assert.deepEqual(faults, []);
   });
 }
 
-/** @param {Error} error */
-async function picture(error) {
+/** Prints what the page shows, and the ends of the logs. @param {Error} error */
+async function explain(error) {
+  const shown = await page.innerText("body", { timeout: 2000 }).catch(String);
+  console.error(`--- ${page.url()}\n${shown.slice(0, 4000)}`);
+  console.error(spawnSync("tail -n 20 *.log", { cwd: demo.root, shell: true }).stdout?.toString());
   const folder = process.env.SCREENSHOTS;
   if (folder) await page.screenshot({ path: `${folder}/failed-${Date.now()}.png`, fullPage: true });
   throw error;

@@ -7,6 +7,7 @@
 mod error;
 mod family;
 pub mod folder;
+pub mod logs;
 mod port;
 mod usage;
 mod wait;
@@ -230,9 +231,7 @@ impl Cluster {
         for relay in 0..self.relays.len() {
             let ended = |process: &mut Child| !matches!(process.try_wait(), Ok(None));
             if self.relays[relay].process.take_if(ended).is_some() {
-                let log = fs::read_to_string(self.log(relay)).unwrap_or_default();
-                let lines: Vec<&str> = log.lines().collect();
-                let log = lines[lines.len().saturating_sub(QUOTED_LOG_LINES)..].join("\n");
+                let log = logs::end(&self.log(relay), QUOTED_LOG_LINES);
                 return Err(ClusterError::Exited { relay, log });
             }
         }
@@ -295,6 +294,7 @@ impl Drop for Cluster {
         for mut process in (self.relays.iter_mut()).filter_map(|relay| relay.process.take()) {
             let _ = process.wait();
         }
+        logs::print_after_a_panic(&self.root);
     }
 }
 

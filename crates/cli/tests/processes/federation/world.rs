@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::Duration;
 
-use lantern_cluster::{Family, ReservedPort};
+use lantern_cluster::{Family, ReservedPort, logs};
 use lantern_phone::Client;
 use lantern_protocol::{
     Bucket, CertifiedPage, Directory, DirectoryStore, Header, Identity, PageNumber, RelayId,
@@ -291,13 +291,7 @@ impl World {
 }
 
 impl Drop for World {
-    /// The logs go with the folder, so a test that fails prints their ends.
     fn drop(&mut self) {
-        for name in self.running.keys().filter(|_| std::thread::panicking()) {
-            let log = fs::read_to_string(self.path(&format!("{name}.log"))).unwrap_or_default();
-            let lines = Vec::from_iter(log.lines());
-            let end = lines[lines.len().saturating_sub(40)..].join("\n");
-            eprintln!("--- {name}.log\n{end}");
-        }
+        logs::print_after_a_panic(self.root.path());
     }
 }

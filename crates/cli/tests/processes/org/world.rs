@@ -1,5 +1,7 @@
 //! A cluster of real processes, and the commands that its organizers and members run.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -89,9 +91,15 @@ impl World {
     }
 
     pub fn spawn(&self, line: &str, rest: &[&str]) -> Child {
-        self.cluster
-            .spawn(self.command(line, rest).stdout(Stdio::null()))
-            .unwrap()
+        let mut options = File::options();
+        let log = options.create(true).append(true);
+        let mut log = log.open(self.path("agents-and-phones.log")).unwrap();
+        writeln!(log, "$ {line} {}", rest.join(" ")).unwrap();
+        let mut command = self.command(line, rest);
+        (self
+            .cluster
+            .spawn(command.stdout(Stdio::null()).stderr(log)))
+        .unwrap()
     }
 
     pub fn start(&self, agent: &str, options: &[&str]) -> (Child, Client) {
