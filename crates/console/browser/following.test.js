@@ -58,6 +58,7 @@ step("she passes on only what she has read, and drops another", async () => {
   await see("wait for you to approve or drop them: 1");
   await inspect("following");
   await decide("Pass it on: ").click();
+  await see("It goes to everyone, in your name");
   await answer("Yes, pass it on");
   await reaches("ada", "Smoke on <b>Elder</b> Street");
 

@@ -13,7 +13,8 @@ import { time } from "./time.js";
  *   languages_by: string | null, reply: string | null}} Desk
  * @typedef {{desk: number, desk_name: string, alert: string, fate: keyof typeof FATES, hold: unknown, why: string,
  *   kind: string, urgent: boolean, text: string, variants: {values: string[], text: string}[],
- *   is_correction: boolean, earlier_text: string | null, published_ms: number, expires_ms: number | null}} Incoming
+ *   is_correction: boolean, earlier_text: string | null, published_ms: number, expires_ms: number | null,
+ *   passed_on_as: string | null}} Incoming
  * @typedef {{is_current: boolean, pruned_pages: number, desks: Desk[], waiting: Incoming[], recent: Incoming[]}} Following
  */
 
@@ -47,6 +48,8 @@ const [invitation, approve, rate] = ["invitation", "approve", "rate"].map((it) =
 const kinds = $("div", "rule-kinds");
 /** The desk whose rule the form changes. @type {Desk | null} */
 let changing = null;
+/** As the screen shows them. @type {Desk[]} */
+let followed = [];
 
 /** @param {string[]} state its label and tone @param {string} title @param {(Node | string)[]} rest */
 function card([label, tone], title, ...rest) {
@@ -67,10 +70,15 @@ function texts({ text, variants }) {
   ]);
 }
 
+/** @param {Rule} rule */
+const audience = ({ group }) => (group === null ? "everyone" : `the group ${isolated(group)}`);
+
 /** @param {Incoming} it @param {"approve" | "drop"} decision */
 async function decide(it, decision) {
+  const to = audience(followed.find((known) => known.desk === it.desk)?.rule ?? USUAL);
+  const whom = it.passed_on_as ? `whoever has an earlier version, or to ${to} if nobody has` : to;
   const [title, warning, yes] = {
-    approve: ["Pass it on?", "It goes in your name, and cannot be taken back.", "Yes, pass it on"],
+    approve: ["Pass it on?", `It goes to ${whom}, in your name, and cannot be taken back.`, "Yes, pass it on"],
     drop: ["Drop it?", "None of your members gets this from you.", "Yes, drop it"],
   }[decision];
   const body = [make("div", { className: "bubble stack" }, ...texts(it)), warning];
@@ -111,8 +119,8 @@ async function end(it) {
 
 /** @param {Desk} it */
 function desk(it) {
-  const { kinds, group, approve, per_hour } = it.rule;
-  const to = group === null ? "everyone" : `the group ${isolated(group)}`;
+  const { kinds, approve, per_hour } = it.rule;
+  const to = audience(it.rule);
   const when = approve ? "once you approve each" : `by themselves, up to ${number(per_hour)} an hour`;
   const languages = it.languages_by
     ? `Each person gets the language under ${isolated(it.languages_by)}.`
@@ -144,6 +152,7 @@ function list(id, items, show) {
 export const showFollowing = coalesced($("section", "screen-following"), async () => {
   /** @type {Following} */
   const { desks, waiting, recent, pruned_pages } = await get("following");
+  followed = desks;
   list("to-pass-on", waiting, incoming);
   list("desks", desks, desk);
   list("from-desks", recent, incoming);
@@ -161,7 +170,7 @@ async function openRule(it) {
     [...new Set([...names, ...(chosen === null ? [] : [chosen])])].map((name) => [name, name]);
   const names = groups.map((it) => it.name);
   offer(group, [["", "Everyone"], ...choices(names, rule.group)]);
-  offer(field, [["", "The detail with “lang” in its name"], ...choices(fields, rule.language_field)]);
+  offer(field, [["", "The detail that is called Language, or the like"], ...choices(fields, rule.language_field)]);
   [group.value, field.value] = [rule.group ?? "", rule.language_field ?? ""];
   [invitation.value, approve.checked, rate.value] = ["", rule.approve, String(rule.per_hour)];
   const box = (/** @type {string[]} */ [value, label]) =>

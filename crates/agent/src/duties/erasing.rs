@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use super::backups::DAY_MS;
-use super::editing;
+use super::{editing, following};
 use crate::books::Books;
 use crate::dispatch::Dispatch;
+use crate::following::Follower;
 use crate::outbox::Stored;
 use crate::{AlertId, Error, Result};
 
@@ -30,7 +31,7 @@ impl Erasing {
     }
 
     /// Erases the next slice. If that fails, the next pass has them.
-    pub fn step(&mut self, books: &mut Books) -> Result<()> {
+    pub fn step(&mut self, books: &mut Books, follower: &mut Follower) -> Result<()> {
         let Some(now) = books.clock.certified() else {
             return Ok(());
         };
@@ -47,6 +48,7 @@ impl Erasing {
             .then(|| books.clock.instant() + ERASE_INTERVAL);
         if !old.is_empty() {
             catch_up_follow_ups(books)?;
+            following::note_erasure(books, follower, &old)?;
             (books.store).transaction(|| books.outbox.erase(&books.store, old))?;
             books.compaction.is_wanted = true;
         }
@@ -86,7 +88,12 @@ fn catch_up_follow_ups(books: &mut Books) -> Result<()> {
 }
 
 /// Erases these alerts, or none if one is still open.
-pub fn erase(dispatch: &mut Dispatch, books: &mut Books, ids: &[AlertId]) -> Result<u64> {
+pub fn erase(
+    dispatch: &mut Dispatch,
+    books: &mut Books,
+    follower: &mut Follower,
+    ids: &[AlertId],
+) -> Result<u64> {
     let find = |id: &AlertId| match books.find(*id)? {
         (_, alert) if alert.is_open() => Err(Error::Conflict(format!(
             "alert {id} has not ended; cancel it first"
@@ -95,17 +102,19 @@ pub fn erase(dispatch: &mut Dispatch, books: &mut Books, ids: &[AlertId]) -> Res
     };
     let alerts: std::collections::BTreeMap<_, _> =
         ids.iter().map(find).collect::<Result<_, _>>()?;
-    erase_found(dispatch, books, alerts.into_iter().collect())
+    erase_found(dispatch, books, follower, alerts.into_iter().collect())
 }
 
 fn erase_found(
     dispatch: &mut Dispatch,
     books: &mut Books,
+    follower: &mut Follower,
     alerts: Vec<(u32, Stored)>,
 ) -> Result<u64> {
     let count = alerts.len() as u64;
     if count > 0 {
         catch_up_follow_ups(books)?;
+        following::note_erasure(books, follower, &alerts)?;
         editing::commit_other(dispatch, books, true, |store, outbox| {
             outbox.erase(store, alerts)
         })?;
@@ -117,9 +126,10 @@ fn erase_found(
 pub fn erase_before(
     dispatch: &mut Dispatch,
     books: &mut Books,
+    follower: &mut Follower,
     before_ms: u64,
     from: u32,
 ) -> Result<(u64, Option<u32>)> {
     let (old, next) = old_slice(books, before_ms, from)?;
-    Ok((erase_found(dispatch, books, old)?, next))
+    Ok((erase_found(dispatch, books, follower, old)?, next))
 }

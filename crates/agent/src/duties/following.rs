@@ -3,6 +3,8 @@
 //! A copy's id and revision follow from the desk's. So the outbox shows after a crash what has gone, and
 //! phones drop what a restored agent sends again, whichever versions it reads.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use lantern_notification::{Credit, Invitation};
 use lantern_protocol::OrganizerId;
 
@@ -11,21 +13,35 @@ use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::dispatch::standing::language_field;
 use crate::following::Follower;
-use crate::following::ledger::Thread;
 use crate::following::rule::{MOST_DESKS, Rule, Unfollowed};
-use crate::outbox::copies::Copying;
+use crate::following::texts;
+use crate::following::thread::{Facts, Thread};
+use crate::outbox::Stored;
+use crate::outbox::copies::{Copies, Copying};
+use crate::outbox::series::{Series, Version};
 use crate::outbox::submission::Submission;
-use crate::{AlertId, AlertStatus, Audience, Draft, Error, Result, State, Texts};
+use crate::{AlertId, Audience, Draft, Error, Result};
 
 const DAY_MS: u64 = 86_400_000;
 /// As long as phones remember an alert that was deleted. A later correction counts as a new alert.
 const REMEMBERED_DAYS: u16 = 30;
-/// A backlog's newest pages are read first, so no correction of so young an alert lies unread for long.
-const FRESH_MS: u64 = 60_000;
+
+pub fn is_due(books: &Books, follower: &Follower) -> bool {
+    let may_be_revoked = follower.directory != books.in_force().version
+        || books.clock.certified().is_some() == follower.withheld.is_some();
+    follower.is_due(books.clock.instant()) || (may_be_revoked && !follower.rules().is_empty())
+}
 
 /// A failure of the store is the status's to report, and is tried again at the next look.
 pub fn step(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Follower) {
-    if follower.is_due(books.clock.instant()) {
+    if books.profile.unreviewed.is_some() {
+        follower.note_unreviewed(books.clock.now().steady_ms);
+    }
+    if !follower.rules().is_empty() && books.clock.certified().is_none() {
+        dispatch.attempt(books, |dispatch, books| withhold(dispatch, books, follower));
+    }
+    if is_due(books, follower) {
+        follower.directory = books.in_force().version;
         let accepted = books.outbox.open.next_number;
         follower.step(books.clock.instant());
         let _later = settle(dispatch, books, follower);
@@ -36,42 +52,100 @@ pub fn step(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Follower)
     }
 }
 
-/// Ends what has expired or is revoked, and passes on what is due.
+/// With no fresh receipt, as after a start or a sleep, a desk may have been revoked unknown to the agent.
+/// So copies are kept from the sender until there is one.
+fn withhold(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Follower) -> Result<()> {
+    if follower.withheld.is_none() {
+        let mut copies = Vec::new();
+        for number in &books.outbox.open.numbers {
+            let alert = books.sound_alert(number)?;
+            copies.extend(alert.filter(|it| it.credit().is_some()).map(|it| it.id));
+        }
+        follower.withheld = Some(copies);
+    }
+    for id in follower.withheld.iter().flatten() {
+        dispatch.sender.cancel(*id, books.clock.wall_ms());
+    }
+    Ok(())
+}
+
+/// Stops what is revoked, judges what has come, and passes on what is due.
 pub fn settle(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Follower) -> Result<()> {
     // Nothing could be sent now anyway, and none of this can be undone.
     let Some(now) = books.clock.certified() else {
         return Ok(());
     };
     let now_ms = now.reached_ms().max(books.clock.now_ms());
-    stop_revoked(dispatch, books, follower, now_ms)?;
-    follower.ledger.handle_time(now_ms);
-    let days = books.profile.preferences.erase_after_days;
-    let kept_ms = u64::from(days.unwrap_or(u16::MAX).min(REMEMBERED_DAYS)) * DAY_MS;
-    (follower.ledger).forget(|_, it| !it.is_open() && it.newest.published_ms + kept_ms < now_ms);
-    if dispatch.paused || books.roster.summary.importing {
-        return Ok(());
+    let stopped = stop_revoked(dispatch, books, follower, now_ms);
+    // A cancel that could not be written still holds its alert back.
+    if follower.withheld.take().is_some_and(|it| !it.is_empty()) {
+        dispatch.attempt(books, Dispatch::requeue);
     }
-    let is_current = follower.is_current == Some(true);
-    for number in follower.ledger.due() {
+    stopped?;
+    if books.profile.unreviewed.is_none() {
+        follower.date_review(now.present_ms(), books.clock.now().steady_ms);
+    }
+    let remembered_ms = now_ms.saturating_sub(u64::from(REMEMBERED_DAYS) * DAY_MS);
+    (follower.ledger).handle_time(texts_kept_since_ms(books, now_ms), remembered_ms);
+
+    let can_send = !dispatch.paused && !books.roster.summary.importing;
+    let (read, reviewed_ms) = (follower.read(), follower.reviewed_ms());
+    let mut past_rates = BTreeMap::new();
+    for number in follower.ledger.choose(read, now_ms, can_send) {
         let thread = &follower.ledger.threads()[&number];
-        if is_current || thread.is_approved || now_ms < thread.newest.published_ms + FRESH_MS {
-            match pass_on(dispatch, books, follower.rule(thread.newest.desk)?, thread) {
-                Ok(copy) => follower.ledger.handle_passed(number, copy),
-                Err(error @ Error::Refused(_)) => return Err(error),
-                Err(error)
-                    if books
-                        .store
-                        .write_failure()
-                        .or(books.store.fault())
-                        .is_some() =>
-                {
-                    return Err(error);
-                }
-                Err(error) => follower.ledger.handle_refusal(number, error.to_string()),
+        let (desk, (copies, series)) = (thread.newest.desk, copies_of(books, thread)?);
+        let id = books.checker().copy_id(desk, thread.newest.id);
+        let row = series.find(id).and_then(|it| it.row.as_ref());
+        if row.is_some_and(|it| it.credit().is_some()) {
+            follower.ledger.handle_passed(number, id);
+            continue;
+        }
+        if awaits_receipts(dispatch, books, &series) {
+            continue;
+        }
+        let facts = Facts {
+            rule: &follower.rule(desk)?.clone(),
+            now_ms,
+            reviewed_ms,
+            is_with_members: is_with_members(&copies, &series),
+            copies: &copies,
+        };
+        let ledger = &mut follower.ledger;
+        let past_rate =
+            (past_rates.entry(desk)).or_insert_with(|| ledger.past_rate(desk, facts.rule));
+        if !ledger.judge(number, &facts, read, past_rate.contains(&number)) || !can_send {
+            continue;
+        }
+        match pass_on(dispatch, books, &facts, &ledger.threads()[&number], &series) {
+            Ok(copy) => ledger.handle_passed(number, copy),
+            // An outbox that is full for this one may take a correction.
+            Err(Error::Refused(_)) => {}
+            Err(error) if (books.store.write_failure().or(books.store.fault())).is_some() => {
+                return Err(error);
             }
+            Err(error) => ledger.handle_refusal(number, error.to_string()),
         }
     }
     Ok(())
+}
+
+/// The text of a desk's alert is kept no longer than her own are.
+pub fn texts_kept_since_ms(books: &Books, now_ms: u64) -> u64 {
+    let days = books.profile.preferences.erase_after_days;
+    now_ms.saturating_sub(u64::from(days.unwrap_or(u16::MAX).min(REMEMBERED_DAYS)) * DAY_MS)
+}
+
+fn is_with_members(copies: &Copies, series: &Series) -> bool {
+    !copies.holders.is_empty() || series.traces().any(|it| it.state.is_open())
+}
+
+/// Whether its copies have only just ended, and receipts have yet to say if anyone at all has one.
+fn awaits_receipts(dispatch: &Dispatch, books: &Books, series: &Series) -> bool {
+    let shards = dispatch.settings().shards;
+    let is_settling = |it: &Version| books.outbox.doubts.is_settling(it.number, shards);
+    let is_sure = |it: &Stored| it.is_open() || !it.saved().is_empty();
+    let mut rows = series.versions.iter().flat_map(|it| &it.row);
+    series.versions.iter().any(is_settling) && !rows.any(is_sure)
 }
 
 /// What is still in the outbox stops too.
@@ -93,84 +167,91 @@ fn stop_revoked(
         if !has_had_key {
             continue;
         }
-        if let Some(copy) = last_copy(books, thread)?.filter(|it| it.state.is_open()) {
-            alerts::cancel(dispatch, books, copy.alert)?;
+        let versions = copies_of(books, thread)?.1.versions;
+        let mut rows = versions.into_iter().filter_map(|it| it.row);
+        let open = rows.rfind(|it| it.is_open() && it.credit().is_some());
+        if let Some(copy) = &open {
+            alerts::cancel(dispatch, books, copy.id)?;
         }
-        follower.ledger.stop(number);
+        follower.ledger.stop(number, open.is_some());
     }
     Ok(())
 }
 
-/// Returns the id of her copy, which the outbox may have had already.
+/// To all who may have any version, and to the rule's group if nobody may. Returns the id of her copy.
 fn pass_on(
     dispatch: &mut Dispatch,
     books: &mut Books,
-    rule: &Rule,
+    facts: &Facts,
     thread: &Thread,
+    series: &Series,
 ) -> Result<AlertId> {
-    let heard = &thread.newest;
-    let id = books.checker().copy_id(heard.desk, heard.id);
-    let earlier = last_copy(books, thread)?;
-    if earlier.as_ref().is_some_and(|it| it.alert == id) {
-        return Ok(id);
-    }
-    let has_reached_nobody =
-        |it: &AlertStatus| it.state == State::Expired && it.saved + it.may_have == 0;
-    let earlier = earlier.filter(|it| it.corrects.is_some() || !has_reached_nobody(it));
-    let corrects = (earlier.as_ref()).map(|it| it.to_correct.or(it.latest).unwrap_or(it.alert));
-    let audience = rule
-        .group
-        .clone()
-        .map_or(Audience::Everyone, Audience::Group);
-    let texts = languages_by(books, rule).filter(|_| !heard.variants.is_empty());
+    let (heard, rule) = (&thread.newest, facts.rule);
+    let rows = series
+        .versions
+        .iter()
+        .filter(|it| it.row.is_some() && facts.is_with_members);
+    let corrects = rows
+        .max_by_key(|it| !it.trace.is_void())
+        .map(|it| it.trace.id);
+    let held = corrects.or(thread.copy.filter(|_| facts.is_with_members));
+    let group = (rule.group.clone()).map_or(Audience::Everyone, Audience::Group);
+    let field = languages_by(books, rule).filter(|_| !heard.variants.is_empty());
+    let texts = field.map(|it| texts::for_roster(&heard.variants, it, &books.roster, &books.store));
     let draft = Draft {
-        to: corrects.map_or(audience, Audience::RecipientsOf),
+        to: held.map_or(group, Audience::RecipientsOf),
         kind: Some(heard.kind),
         urgent: heard.urgent,
         text: heard.text.clone(),
-        texts: texts.map(|field| Texts {
-            field,
-            variants: heard.variants.clone(),
-        }),
+        texts: texts.transpose()?,
         passes_on: Credit::of(heard.desk, heard.id),
-        // Or it would take the time of a correction that she has scheduled.
-        send_in_ms: Some(0),
         expires_ms: heard.expires_ms,
-        never_expires: heard.expires_ms.is_none(),
         corrects,
-        seen: earlier.and_then(|it| it.latest),
+        seen: series
+            .latest()
+            .map(|it| it.trace.id)
+            .filter(|_| corrects.is_some()),
         ..Draft::default()
     };
-    let ids = Vec::from_iter(corrects);
+    let mut earlier = facts.copies.clone();
+    earlier.stand_until_ms = thread.stands_until_ms(facts.copies);
     let copy = Copying {
-        id,
+        id: books.checker().copy_id(heard.desk, heard.id),
         revision: heard.revision,
-        earlier: books.checker().copies(&ids, &Default::default())?.0,
+        earlier,
     };
-    let submission = Submission::copy(draft, copy);
-    let accepted = intake::accept(dispatch, books, vec![submission]).remove(0)?;
-    Ok(accepted.alert)
+    let mut outcomes = intake::accept(dispatch, books, vec![Submission::copy(draft, copy)]);
+    Ok(outcomes.remove(0)?.alert)
 }
 
-/// The newest that the outbox has. After a crash, the ledger may not know of it.
-fn last_copy(books: &Books, thread: &Thread) -> Result<Option<AlertStatus>> {
+/// After a crash, the ledger may not know of the newest.
+fn copies_of(books: &Books, thread: &Thread) -> Result<(Copies, Series)> {
     let (heard, checker) = (&thread.newest, books.checker());
-    let copy_of = |id| checker.copy_id(heard.desk, id);
-    let ids = [
-        Some(copy_of(heard.id)),
-        thread.copy,
-        heard.corrects.map(copy_of),
-    ];
-    for id in ids.into_iter().flatten() {
-        match books.find(id) {
-            Ok((number, it)) if it.credit().is_some() => {
-                return checker.status(number, &it).map(Some);
-            }
-            Ok(_) | Err(Error::UnknownAlert | Error::Damaged(_)) => {}
-            Err(error) => return Err(error),
-        }
+    let versions = heard.corrects.into_iter().chain([heard.id]);
+    let ids = versions
+        .map(|it| checker.copy_id(heard.desk, it))
+        .chain(thread.copy);
+    checker.copies(
+        &Vec::from_iter(ids),
+        &thread.erased.clone().unwrap_or_default(),
+    )
+}
+
+/// For alerts that are about to be erased. A desk's correction must still find those who have them.
+pub fn note_erasure(
+    books: &Books,
+    follower: &mut Follower,
+    alerts: &[(u32, Stored)],
+) -> Result<()> {
+    let stems = BTreeSet::from_iter(alerts.iter().map(|it| it.1.id.stem()));
+    let threads = follower.ledger.threads().iter();
+    let theirs = threads.filter(|it| it.1.copy.is_some_and(|it| stems.contains(&it.stem())));
+    let known = theirs.map(|(number, it)| Ok((*number, copies_of(books, it)?.0)));
+    for (number, mut copies) in known.collect::<Result<Vec<_>>>()? {
+        copies.holders.optimize();
+        follower.ledger.handle_erasure(number, copies);
     }
-    Ok(None)
+    follower.save(&books.store)
 }
 
 /// The desk never chooses the field, or it could give those with some value a text that marks them out.

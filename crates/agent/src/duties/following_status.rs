@@ -2,11 +2,11 @@
 
 use lantern_protocol::OrganizerId;
 
-use super::following::languages_by;
+use super::following::{languages_by, texts_kept_since_ms};
 use crate::books::Books;
 use crate::following::Follower;
-use crate::following::ledger::Thread;
 use crate::following::rule::{Desk, Fate, Following, Incoming, Rule, Standing};
+use crate::following::thread::Thread;
 use crate::status::{Concern, Finding};
 
 const RECENT: usize = 50;
@@ -18,6 +18,8 @@ pub fn following(books: &Books, follower: &Follower) -> Following {
     let status = follower.phone.as_ref().filter(|_| !desks.is_empty());
     let status = status.map(|it| it.status());
     let mut threads = Vec::from_iter(follower.ledger.threads().values());
+    let kept_ms = texts_kept_since_ms(books, books.clock.now_ms());
+    threads.retain(|it| it.is_open() || it.newest.published_ms >= kept_ms);
     threads.sort_by_key(|it| it.newest.published_ms);
     let (waiting, ended): (Vec<_>, Vec<_>) = threads.into_iter().partition(|it| it.is_open());
     let describe = |it| incoming(books, it);
@@ -125,7 +127,8 @@ pub fn warnings(books: &Books, follower: &Follower) -> Vec<Finding> {
 pub fn to_redo(follower: &Follower) -> Option<&'static str> {
     (!follower.rules().is_empty()).then_some(
         "Look at the Following page, or `lantern org following`. End or change again any rule \
-         that you did lately, and drop again any desk's alert that you dropped or cancelled.",
+         that you did lately. Once you have confirmed, look there again: new alerts that desks sent \
+         since the backup will wait for you to approve or drop them.",
     )
 }
 

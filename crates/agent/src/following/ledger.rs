@@ -1,56 +1,25 @@
-//! What becomes of each alert that a desk marks. It touches neither disk nor clock.
+//! The alerts that desks have marked, and the rate that each desk's share. It touches neither disk nor clock.
 //!
-//! Only the newest version of an alert counts. So one that still waits when its correction comes is
-//! never sent, and whichever order pages are read in, the last word is the same.
+//! A backlog is read newest first, so alerts are judged only once it is all read, and the rate is given out
+//! in the order of publication. Only a live warning goes ahead of that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lantern_notification::{AlertId, Kind, Variant};
+use lantern_notification::AlertId;
 use lantern_protocol::{OrganizerId, PublicKey};
-use serde::{Deserialize, Serialize};
 
-use super::rule::{Fate, Hold, Incoming, MOST_PER_HOUR, Rule};
+use super::rule::{Fate, Hold, MOST_PER_HOUR, Rule};
+use super::thread::{Facts, Heard, Thread};
 use crate::error::{Error, Result};
+use crate::outbox::copies::Copies;
 
 const HOUR_MS: u64 = 3_600_000;
 /// For each desk. Beyond that, one that matters least is forgotten.
 const MOST_THREADS: usize = 2 * MOST_PER_HOUR as usize;
-
-/// One version of a marked alert, as the phone verified it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Heard {
-    pub desk: OrganizerId,
-    /// The desk's key at the time.
-    pub device: PublicKey,
-    pub id: AlertId,
-    pub revision: u64,
-    pub corrects: Option<AlertId>,
-    pub kind: Kind,
-    pub urgent: bool,
-    /// As relays certified it. The desk's own clock decides nothing.
-    pub published_ms: u64,
-    pub expires_ms: Option<u64>,
-    pub text: String,
-    pub variants: Vec<Variant>,
-}
-
-/// An alert and its corrections.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Thread {
-    pub newest: Heard,
-    pub fate: Fate,
-    /// It holds every later version too, until she approves one.
-    pub hold: Option<Hold>,
-    /// She has approved the newest version.
-    pub is_approved: bool,
-    /// Her alert for the last version that was passed on.
-    pub copy: Option<AlertId>,
-    /// When its first version was published, if that was let go without her.
-    counted_ms: Option<u64>,
-    earlier_text: Option<String>,
-    /// The key of the newest version has been revoked, and all that waited has been stopped.
-    is_stopped: bool,
-}
+/// The newest pages are read first, so no correction of so young an alert lies unread for long.
+const FRESH_MS: u64 = 60_000;
+/// How long such an alert waits for a backlog, if it was published before the agent came back.
+const PATIENCE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -59,57 +28,14 @@ pub struct Ledger {
     changed: BTreeSet<u32>,
 }
 
-impl Thread {
-    pub fn is_open(&self) -> bool {
-        self.fate == Fate::Open
-    }
-
-    /// Whether members have a version, or one was to go with no further word of hers.
-    fn was_let_go(&self) -> bool {
-        self.copy.is_some() || self.counted_ms.is_some() || self.is_approved
-    }
-
-    fn end(&mut self, fate: Fate) {
-        (self.fate, self.newest.variants) = (fate, Vec::new());
-    }
-
-    pub fn describe(&self, desk_name: String) -> Incoming {
-        let (it, hold) = (self.newest.clone(), self.hold.clone());
-        let hold = hold.filter(|_| self.is_open());
-        let why = match (self.fate, &hold) {
-            (_, Some(Hold::Approval)) => "It waits for your approval.".into(),
-            (_, Some(Hold::Rate)) => {
-                "It waits for you, since the desk has passed your rate.".into()
-            }
-            (_, Some(Hold::Dropped)) => {
-                "It waits for you, since you dropped an earlier version.".into()
-            }
-            (_, Some(Hold::Refused(why))) => format!("It waits for you, since {why}."),
-            (Fate::Open, _) => "It goes as soon as the agent has caught up and can send.".into(),
-            (Fate::PassedOn, _) => "It was passed on.".into(),
-            (Fate::Dropped, _) => "It was dropped.".into(),
-            (Fate::Expired, _) => "It expired before it could be passed on.".into(),
-            (Fate::Revoked, _) => "It was stopped, since the desk's key was revoked.".into(),
-            (Fate::OtherKind, _) => "Your rule leaves its kind out.".into(),
-        };
-        Incoming {
-            desk: it.desk,
-            desk_name,
-            alert: it.id,
-            fate: self.fate,
-            hold,
-            why,
-            kind: it.kind,
-            urgent: it.urgent,
-            text: it.text,
-            variants: it.variants,
-            is_correction: it.corrects.is_some(),
-            earlier_text: self.earlier_text.clone(),
-            published_ms: it.published_ms,
-            expires_ms: it.expires_ms,
-            passed_on_as: self.copy,
-        }
-    }
+/// How far the agent has read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Read {
+    All,
+    /// The newest pages. It has been reading them as they come since this time.
+    Newest {
+        since_ms: u64,
+    },
 }
 
 impl Ledger {
@@ -128,86 +54,109 @@ impl Ledger {
         std::mem::take(&mut self.changed)
     }
 
-    /// A version that comes again, or after a later one, changes nothing.
     pub fn handle_alert(&mut self, rule: &Rule, heard: Heard) {
-        let known = self.find(heard.desk, heard.id);
-        if known.is_some_and(|(_, it)| it.newest.revision >= heard.revision) {
-            return;
+        if let Some((number, _)) = self.find(heard.desk, heard.id) {
+            return self.change(number, |it| it.hear(rule, heard));
         }
-        let (number, earlier) = known.unzip();
-        let was_let_go = earlier.is_some_and(Thread::was_let_go);
-        let held = earlier.and_then(|it| it.hold.clone());
-        let is_wanted = was_let_go || rule.kinds.contains(&heard.kind);
-        let hold = match held.filter(|it| !matches!(it, Hold::Refused(_))) {
-            _ if rule.approve => Some(Hold::Approval),
-            None if is_wanted && !was_let_go && self.is_past_rate(rule, &heard) => Some(Hold::Rate),
-            held => held,
-        };
-        let counts = is_wanted && !was_let_go && hold.is_none();
-        let mut thread = Thread {
-            fate: Fate::Open,
-            hold,
-            is_approved: false,
-            copy: earlier.and_then(|it| it.copy),
-            counted_ms: (earlier.and_then(|it| it.counted_ms))
-                .or(counts.then_some(heard.published_ms)),
-            earlier_text: (earlier.map(|it| it.newest.text.clone())).filter(|it| !it.is_empty()),
-            is_stopped: false,
-            newest: heard,
-        };
-        if !is_wanted {
-            thread.end(Fate::OtherKind);
-        }
-        let number = number.unwrap_or_else(|| self.make_room(thread.newest.desk));
-        self.threads.insert(number, thread);
+        let number = self.make_room(heard.desk, rule);
+        self.threads.insert(number, Thread::new(rule, heard));
         self.changed.insert(number);
     }
 
-    /// It goes by when alerts were published, so a backlog is judged as it would have been at the time.
-    fn is_past_rate(&self, rule: &Rule, heard: &Heard) -> bool {
-        let counted = self.of(heard.desk).filter_map(|(_, it)| it.counted_ms);
-        let near = counted.filter(|ms| ms.abs_diff(heard.published_ms) < HOUR_MS);
-        near.count() >= rule.per_hour as usize
+    /// Of those that have yet to be judged by the rate, the ones that so many came before within an hour.
+    pub fn past_rate(&self, desk: OrganizerId, rule: &Rule) -> BTreeSet<u32> {
+        let claim = |(number, it): (u32, &Thread)| {
+            let ms = it.counted_ms.or_else(|| it.claim_ms(rule))?;
+            Some((ms, it.counted_ms.is_none(), number))
+        };
+        let mut claims = Vec::from_iter(self.of(desk).filter_map(claim));
+        claims.sort_unstable();
+        let (mut hour, mut past) = (VecDeque::new(), BTreeSet::new());
+        for (ms, is_new, number) in claims {
+            while hour.pop_front_if(|first| *first + HOUR_MS <= ms).is_some() {}
+            match is_new && hour.len() >= rule.per_hour as usize {
+                true => _ = past.insert(number),
+                false => hour.push_back(ms),
+            }
+        }
+        past
     }
 
-    /// Returns a free number. A flood forgets neither what has gone nor what counts against the rate.
-    fn make_room(&mut self, desk: OrganizerId) -> u32 {
+    /// Returns a free number. A flood forgets neither what has gone, nor what is within the rate, nor a drop.
+    fn make_room(&mut self, desk: OrganizerId, rule: &Rule) -> u32 {
         if self.of(desk).count() >= MOST_THREADS {
-            let is_flooded = self.of(desk).filter(|it| !it.1.was_let_go()).count()
-                >= MOST_THREADS - MOST_PER_HOUR as usize;
-            let rank = |it: &Thread| {
-                let is_spared = it.was_let_go() == is_flooded;
-                (is_spared, it.is_open(), it.newest.published_ms)
+            let past = self.past_rate(desk, rule);
+            let matters = |&(number, it): &(u32, &Thread)| {
+                let is_within = it.claim_ms(rule).is_some() && !past.contains(&number);
+                it.was_let_go() || it.fate == Fate::Dropped || is_within
             };
-            let least = self.of(desk).min_by_key(|it| rank(it.1)).map(|it| it.0);
+            let others = self.of(desk).filter(|it| !matters(it)).count();
+            let is_flooded = others >= MOST_THREADS - MOST_PER_HOUR as usize;
+            let rank = |it: &(u32, &Thread)| {
+                let is_spared = matters(it) == is_flooded;
+                (is_spared, it.1.is_open(), it.1.newest.published_ms)
+            };
+            let least = self.of(desk).min_by_key(rank).map(|it| it.0);
             self.forget(|number, _| Some(number) == least);
         }
         let taken = (0..).zip(self.threads.keys());
         taken.take_while(|(free, it)| free == *it).count() as u32
     }
 
-    /// What was to go by itself is judged again. What waits for her still does.
-    pub fn handle_rule(&mut self, desk: OrganizerId, rule: &Rule) {
-        let is_due = |it: &Thread| it.is_open() && it.hold.is_none() && !it.is_approved;
-        self.change_all(
-            |it| it.newest.desk == desk && is_due(it),
-            |it| {
-                if it.copy.is_none() && !rule.kinds.contains(&it.newest.kind) {
-                    it.counted_ms = None;
-                    it.end(Fate::OtherKind);
-                } else if rule.approve {
-                    it.hold = Some(Hold::Approval);
-                }
-            },
-        );
+    /// All that is open is judged again. Nothing that waits for her is released by that.
+    pub fn handle_rule(&mut self) {
+        (self.threads.values_mut()).for_each(|it| it.is_judged = false);
     }
 
-    pub fn handle_time(&mut self, now_ms: u64) {
-        let has_expired = |it: &Thread| it.newest.expires_ms.is_some_and(|ms| ms <= now_ms);
-        self.change_all(
-            |it| it.is_open() && has_expired(it),
-            |it| it.end(Fate::Expired),
-        );
+    /// What was to go may have been cancelled since, so her approval of it no longer counts.
+    pub fn handle_restore(&mut self) {
+        self.handle_rule();
+        self.change_all(Thread::is_due, |it| it.is_approved = false);
+    }
+
+    /// The threads that are to be judged now: the urgent first, and then as they were published.
+    pub fn choose(&mut self, read: Read, now_ms: u64, can_send: bool) -> Vec<u32> {
+        let mut chosen = Vec::new();
+        for (number, it) in self.threads.iter_mut().filter(|it| it.1.is_open()) {
+            let (seen_ms, published_ms) =
+                (*it.seen_ms.get_or_insert(now_ms), it.newest.published_ms);
+            let has_expired = it.newest.expires_ms.is_some_and(|ms| ms <= now_ms);
+            let is_chosen = match read {
+                Read::Newest { since_ms } if !it.is_approved && it.is_due() => {
+                    let has_waited = published_ms >= since_ms || seen_ms + PATIENCE_MS <= now_ms;
+                    can_send && now_ms < published_ms + FRESH_MS && (has_waited || it.was_let_go())
+                }
+                Read::Newest { .. } if !it.is_approved => it.is_judged && has_expired,
+                _ => !it.is_judged || has_expired || (can_send && it.is_due()),
+            };
+            chosen.extend(is_chosen.then_some((!it.newest.urgent, published_ms, *number)));
+        }
+        chosen.sort_unstable();
+        chosen.into_iter().map(|it| it.2).collect()
+    }
+
+    /// Returns whether it is to go. Unread pages may tell otherwise, so until they are read a thread that
+    /// is due is neither held nor ended.
+    pub fn judge(&mut self, number: u32, facts: &Facts, read: Read, is_past_rate: bool) -> bool {
+        let (before, rule) = (&self.threads[&number], facts.rule);
+        let is_final = read == Read::All || before.is_approved || !before.is_due();
+        // Those that are read first are the latest, so they count here too.
+        let is_crowded = |ms| {
+            let counted = self.of(before.newest.desk).filter_map(|it| it.1.counted_ms);
+            counted.filter(|it| it + HOUR_MS > ms).count() >= rule.per_hour as usize
+        };
+        let is_crowded = !is_final && before.claim_ms(rule).is_some_and(is_crowded);
+        let mut after = before.clone();
+        after.judge(facts, is_past_rate || is_crowded);
+        after.is_judged = is_final;
+        let is_due = after.is_due();
+        if is_final || is_due {
+            let is_same =
+                before.is_judged && (before.fate, &before.hold) == (after.fate, &after.hold);
+            self.changed.extend((!is_same).then_some(number));
+            self.threads.insert(number, after);
+        }
+        is_due
     }
 
     /// The threads whose newest version has a key that `key_of` no longer gives for its desk.
@@ -218,30 +167,33 @@ impl Ledger {
         revoked.map(|it| *it.0).collect()
     }
 
-    /// For one that is revoked, once its copy has been stopped.
-    pub fn stop(&mut self, number: u32) {
+    /// For one that is revoked, once any copy that was open has been stopped.
+    pub fn stop(&mut self, number: u32, had_open_copy: bool) {
         self.change(number, |it| {
             it.is_stopped = true;
+            it.was_copy_stopped |= had_open_copy;
             if it.is_open() {
                 it.end(Fate::Revoked);
             }
         });
     }
 
-    /// Those that are to go with no further word of hers: the urgent first, and then as they were published.
-    pub fn due(&self) -> Vec<u32> {
-        let due = (self.threads.iter()).filter(|(_, it)| it.is_open() && it.hold.is_none());
-        let mut due = Vec::from_iter(due);
-        due.sort_by_key(|(_, it)| (!it.newest.urgent, it.newest.published_ms));
-        due.into_iter().map(|it| *it.0).collect()
+    pub fn handle_passed(&mut self, number: u32, copy: AlertId) {
+        self.change(number, |it| it.pass(copy));
     }
 
-    /// From here on, only the outbox has its text.
-    pub fn handle_passed(&mut self, number: u32, copy: AlertId) {
-        self.change(number, |it| {
-            (it.copy, it.newest.text, it.earlier_text) = (Some(copy), String::new(), None);
-            it.end(Fate::PassedOn);
-        });
+    pub fn handle_erasure(&mut self, number: u32, copies: Copies) {
+        self.change(number, |it| it.erased = Some(copies));
+    }
+
+    /// For those that have ended. A drop is remembered for good, without its text.
+    pub fn handle_time(&mut self, texts_before_ms: u64, threads_before_ms: u64) {
+        let is_older = |it: &Thread, ms| !it.is_open() && it.newest.published_ms < ms;
+        self.change_all(
+            |it| is_older(it, texts_before_ms) && it.has_texts(),
+            Thread::erase_texts,
+        );
+        self.forget(|_, it| is_older(it, threads_before_ms) && it.hold != Some(Hold::Dropped));
     }
 
     pub fn handle_refusal(&mut self, number: u32, why: String) {
@@ -267,7 +219,7 @@ impl Ledger {
     }
 
     pub fn approve(&mut self, number: u32) {
-        self.change(number, |it| (it.hold, it.is_approved) = (None, true));
+        self.change(number, Thread::approve);
     }
 
     pub fn drop(&mut self, number: u32) {

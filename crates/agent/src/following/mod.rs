@@ -7,22 +7,26 @@
 pub mod ledger;
 mod phone;
 pub mod rule;
+pub mod texts;
+pub mod thread;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lantern_notification::Invitation;
+use lantern_notification::{AlertId, Invitation};
 use lantern_protocol::{Directories, OrganizerId};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::links::reading::Line;
+use crate::profile::Profile;
 use crate::roster::renamings::Renamings;
 use crate::store::{Store, row};
-use ledger::{Heard, Ledger, Thread};
+use ledger::{Ledger, Read};
 use phone::Phone;
 use rule::{Rule, Unfollowed};
+use thread::{Heard, Thread};
 
 /// Between looks at what time alone can change. A page is taken as soon as it comes.
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -30,7 +34,16 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 #[derive(Default, Serialize, Deserialize)]
 struct Rules(BTreeMap<OrganizerId, Rule>);
 
+/// When she last reviewed a restore. It is [`UNREVIEWED`] until a receipt can date that.
+#[derive(Default, Serialize, Deserialize)]
+struct Reviewed(u64);
+
+const UNREVIEWED: u64 = u64::MAX;
+/// The rules are the first row of their table.
+const REVIEWED_ROW: u32 = 1;
+
 row!(Rules, FollowingRules);
+row!(Reviewed, FollowingRules);
 row!(Thread, FollowingAlerts);
 
 impl Rules {
@@ -58,6 +71,13 @@ pub struct Follower {
     /// Whether it has read every page up to now. `None` while a run is catching up.
     pub is_current: Option<bool>,
     pub ledger: Ledger,
+    /// Her open copies, while they are kept from the sender.
+    pub withheld: Option<Vec<AlertId>>,
+    /// The version of the directory that was in force at the last look.
+    pub directory: u32,
+    reviewed: Reviewed,
+    /// The machine's uptime when a review was last seen to be owed.
+    unreviewed_ms: Option<u64>,
     has_new_rules: bool,
     /// The store may hold anything, so the next write replaces every row.
     is_in_doubt: bool,
@@ -71,10 +91,49 @@ impl Follower {
         (it.rules, it.phone) = (store.sound_or_default(0)?, Phone::load(store, directories)?);
         it.ledger = Ledger::new(store.select(Some)?);
         (it.ledger).forget(|_, thread| !it.rules.0.contains_key(&thread.newest.desk));
+        it.reviewed = store.sound_or_default(REVIEWED_ROW)?;
+        if Profile::load(store)?.unreviewed.is_some() {
+            it.handle_restore();
+        }
         if let Some(phone) = it.phone.as_mut().filter(|_| !it.rules.0.is_empty()) {
             phone.begin_run(&it.line);
         }
         Ok(it)
+    }
+
+    fn handle_restore(&mut self) {
+        self.ledger.handle_restore();
+        (self.reviewed.0, self.next_look) = (UNREVIEWED, None);
+        self.has_new_rules |= !self.rules.0.is_empty();
+    }
+
+    /// For each step in which a review is owed.
+    pub fn note_unreviewed(&mut self, uptime_ms: u64) {
+        self.unreviewed_ms = Some(uptime_ms);
+        if self.reviewed.0 != UNREVIEWED {
+            self.handle_restore();
+        }
+    }
+
+    /// For when none is owed. A review may come before the first receipt, so it is dated back by uptime.
+    pub fn date_review(&mut self, now_ms: u64, uptime_ms: u64) {
+        if self.reviewed.0 == UNREVIEWED {
+            let since_ms = uptime_ms.saturating_sub(self.unreviewed_ms.take().unwrap_or(uptime_ms));
+            (self.reviewed.0, self.has_new_rules) = (now_ms.saturating_sub(since_ms), true);
+        }
+    }
+
+    pub fn reviewed_ms(&self) -> u64 {
+        self.reviewed.0
+    }
+
+    pub fn read(&self) -> Read {
+        let since_ms = match self.is_current {
+            Some(true) => return Read::All,
+            Some(false) => u64::MAX,
+            None => self.phone.as_ref().map_or(0, |it| it.began_ms),
+        };
+        Read::Newest { since_ms }
     }
 
     pub fn line(&self) -> &Arc<Line> {
@@ -91,7 +150,10 @@ impl Follower {
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        let is_in_use = self.phone.is_some() || !self.rules.0.is_empty() || self.is_in_doubt;
+        let is_in_use = self.phone.is_some()
+            || !self.rules.0.is_empty()
+            || self.is_in_doubt
+            || self.withheld.is_some();
         let has_pages = self.line.has_parcels() || self.phone.iter().any(Phone::is_behind);
         (is_in_use && self.next_look.is_none_or(|it| it <= now))
             || (has_pages && !self.rules.0.is_empty())
@@ -136,7 +198,7 @@ impl Follower {
     }
 
     pub fn set_rule(&mut self, desk: OrganizerId, rule: Rule) {
-        self.ledger.handle_rule(desk, &rule);
+        self.ledger.handle_rule();
         self.rules.0.insert(desk, rule);
         (self.has_new_rules, self.next_look) = (true, None);
     }
@@ -193,6 +255,7 @@ impl Follower {
             }
             if has_new_rules {
                 store.put(0, &self.rules)?;
+                store.put(REVIEWED_ROW, &self.reviewed)?;
             }
             for &number in &changed {
                 match self.ledger.threads().get(&number) {

@@ -2,7 +2,7 @@
 //!
 //! Its inbox is emptied as alerts come, so nothing is kept of one that its desk did not mark.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{
@@ -12,8 +12,8 @@ use lantern_protocol::{Directories, OrganizerId, fresh};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::ledger::Heard;
 use super::rule::Standing;
+use super::thread::Heard;
 use crate::books::clock::Clock;
 use crate::error::{Error, Result};
 use crate::links::reading::Line;
@@ -44,6 +44,8 @@ pub struct Phone {
     keeper: KeeperHalf,
     /// Of its rows in the store.
     numbers: BTreeMap<Key, u32>,
+    /// When its reader began.
+    pub began_ms: u64,
 }
 
 impl Phone {
@@ -75,6 +77,7 @@ impl Phone {
         Self {
             keeper: keeper.unattended(),
             numbers,
+            began_ms: 0,
         }
     }
 
@@ -110,15 +113,19 @@ impl Phone {
 
     /// Has a reader begin if one must, and returns whether it did.
     pub fn begin_run(&mut self, line: &Line) -> bool {
-        let start = self.keeper.new_run();
-        start.map(|it| line.restart(Some(it))).is_some()
+        let Some(start) = self.keeper.new_run() else {
+            return false;
+        };
+        line.restart(Some(start));
+        self.began_ms = (CLOCKS.wall_ms)();
+        true
     }
 
     pub fn is_behind(&self) -> bool {
         self.keeper.is_behind()
     }
 
-    /// Takes some of what the reader has left, and returns the marked alerts that nothing has corrected.
+    /// Takes some of what the reader has left, and returns the marked alerts in that.
     pub fn step(&mut self, line: &Line, is_current: &mut Option<bool>) -> Vec<Heard> {
         if self.begin_run(line) {
             *is_current = None;
@@ -138,24 +145,26 @@ impl Phone {
         if let Some(start) = self.keeper.go_back() {
             line.go_back(start);
         }
-        let (mut heard, mut shown) = (Vec::new(), Vec::new());
         for event in events {
             match event {
                 Event::Current => *is_current = Some(true),
                 Event::CutOff => *is_current = Some(false),
-                Event::Shown(entry) | Event::Silent(entry) => {
-                    shown.push(entry.alert.entry_id());
-                    let newest = Some(entry.alert).filter(|_| entry.corrected_by.is_none());
-                    heard.extend(newest.and_then(|it| self.marked(it)));
-                }
                 _ => {}
             }
         }
-        if !shown.is_empty() {
-            self.keeper.announced();
-            let _gone_already = self.keeper.delete(&shown);
+        // A step that fails returns no events, but what it had found is in the inbox.
+        let mut entries = self.keeper.inbox();
+        if entries.is_empty() {
+            return Vec::new();
         }
-        heard
+        self.keeper.announced();
+        let ids = Vec::from_iter(entries.iter().map(|it| it.alert.entry_id()));
+        let _gone_already = self.keeper.delete(&ids);
+        let unmarked = entries.iter().filter(|it| it.alert.pass_on.is_none());
+        let unmarked = BTreeSet::from_iter(unmarked.map(|it| Some(it.alert.id)));
+        entries.retain(|it| !unmarked.contains(&it.corrected_by));
+        entries.sort_by_key(|it| (it.alert.published_ms, it.alert.sent_ms));
+        Vec::from_iter(entries.into_iter().filter_map(|it| self.marked(it.alert)))
     }
 
     fn marked(&self, alert: Alert) -> Option<Heard> {
@@ -167,6 +176,7 @@ impl Phone {
             device: directory.organizer(alert.organizer)?.card.signing,
             id: alert.id,
             revision: alert.revision,
+            outranks: alert.outranks,
             corrects: alert.corrects,
             kind: alert.kind,
             urgent: alert.urgent,

@@ -114,10 +114,12 @@ pub enum Fate {
 pub enum Hold {
     Approval,
     Rate,
-    /// She dropped an earlier version.
+    /// She dropped an earlier version, or cancelled its copy before anyone had that.
     Dropped,
     /// The outbox would not take it, for this reason.
     Refused(String),
+    /// It was published before she reviewed a restore, and she may have stopped it since the backup.
+    Review,
 }
 
 /// What came of ending a rule.

@@ -141,7 +141,7 @@ impl Agent {
     pub async fn erase(&self, ids: Vec<AlertId>) -> Result<u64> {
         self.check_owner()?;
         check_limit(ids.len())?;
-        self.perform(move |dispatch, books| erasing::erase(dispatch, books, &ids))
+        self.call(move |it| erasing::erase(&mut it.dispatch, &mut it.books, &mut it.follower, &ids))
             .await
     }
 
@@ -152,8 +152,9 @@ impl Agent {
         while let Some(from) = next {
             let erased;
             (erased, next) = self
-                .perform(move |dispatch, books| {
-                    erasing::erase_before(dispatch, books, before_ms, from)
+                .call(move |it| {
+                    let (dispatch, books) = (&mut it.dispatch, &mut it.books);
+                    erasing::erase_before(dispatch, books, &mut it.follower, before_ms, from)
                 })
                 .await
                 .map_err(|it| it.after(total, "alerts were erased"))?;

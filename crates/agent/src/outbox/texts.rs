@@ -30,7 +30,7 @@ pub struct Texts {
 }
 
 impl Texts {
-    pub(super) fn check_limits(&self) -> Result<()> {
+    pub(crate) fn check_limits(&self) -> Result<()> {
         check_label("a field's name", &self.field)?;
         if self.variants.len() > MOST_VARIANTS {
             let reason = format!("an alert can have at most {MOST_VARIANTS} texts besides its own");

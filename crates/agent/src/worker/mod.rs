@@ -147,7 +147,7 @@ impl Worker {
             || (dispatch.claims.are_unpaid() && books.clock.certified().is_some())
             || !health.outages.is_empty()
             || books.listing.is_new()
-            || self.follower.is_due(now)
+            || following::is_due(books, &self.follower)
             || dispatch.sender.has_work(Priority::Express)
             || deadlines::has_deadlines(dispatch, books)
             || books.outbox.doubts.is_due(dispatch.round(), now)
@@ -199,7 +199,9 @@ impl Worker {
             () if !is_idle => return None,
             () if clock.is_unremembered() => |it| it.books.clock.keep(&it.books.store),
             () if books.ratchet.is_due() => |it| upkeep::step_ratchet(&mut it.books),
-            () if self.erasing.is_due(books) => |it| it.erasing.step(&mut it.books),
+            () if self.erasing.is_due(books) => {
+                |it| it.erasing.step(&mut it.books, &mut it.follower)
+            }
             () if books.compaction.is_due(clock) => |it| it.with(upkeep::compact),
             () if self.backups.is_due(books) => |it| it.backups.step(&mut it.books),
             () if books.roster.is_indexing() => {

@@ -146,7 +146,9 @@ impl Alert {
     }
 
     pub(super) fn is_version_before(&self, id: AlertId, revision: u64) -> bool {
-        id.stem() == self.id.stem() && revision > self.revision
+        id.stem() == self.id.stem()
+            && revision > self.revision
+            && !self.outranks.contains(&id.tag())
     }
 
     pub(super) fn reader(&self) -> (OrganizerId, u32) {

@@ -189,6 +189,13 @@ impl Inbox {
                 self.origins.remove(&(alert.origin(), identity));
                 self.repeats.remove(&identity);
                 self.undated.remove(&identity);
+                // A following agent ranks the versions itself, and must see them all. So only the byte
+                // that tells a repeat is kept of this one's revision, which then outdates no other.
+                if alert.pass_on.is_some() {
+                    let revision = u64::from(alert.revision as u8);
+                    self.deleted.push((identity, Deleted { got_ms, revision }));
+                    continue;
+                }
                 let goes = |it: &&Alert| {
                     is_same_entry(people, it.enrolment, alert.enrolment)
                         || !it.is_version_before(alert.id, alert.revision)
@@ -359,5 +366,39 @@ impl Inbox {
         };
         versions.sort_by_key(|it| thread.place(it));
         Thread { versions, ..thread }
+    }
+}
+
+#[test]
+fn a_deleted_version_outdates_none_that_outranks_it_and_none_that_a_following_agent_must_see() {
+    let version = |tag: u16, outranks: &[u16], is_marked: bool| Alert {
+        pass_on: is_marked.then(Default::default),
+        passed_on: None,
+        revision: (1 << 45) + 1000 * u64::from(tag),
+        outranks: outranks.into(),
+        organizer: OrganizerId(0),
+        organizer_name: String::new(),
+        enrolment: NO_ENROLMENT,
+        person: None,
+        id: AlertId(7).version(tag),
+        kind: lantern_notification::Kind::Safety,
+        urgent: false,
+        sent_ms: 0,
+        published_ms: None,
+        expires_ms: None,
+        corrects: (tag > 0).then_some(AlertId(7).version(0)),
+        text: tag.to_string(),
+        page: lantern_protocol::PageNumber(0),
+    };
+    for is_marked in [false, true] {
+        let (mut inbox, people) = (Inbox::default(), People::default());
+        inbox.add(version(2, &[], is_marked), 0);
+        assert_eq!(inbox.delete(&people, &|_, _| true), 1);
+        assert!(!inbox.is_outdated(&people, &version(1, &[2], is_marked)));
+        assert_eq!(
+            inbox.is_outdated(&people, &version(1, &[], is_marked)),
+            !is_marked
+        );
+        assert_eq!(inbox.identities().count(), if is_marked { 1 } else { 2 });
     }
 }

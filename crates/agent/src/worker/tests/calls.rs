@@ -39,8 +39,8 @@ calls! { it, d, b;
     begin_release(id: AlertId, named: &[String], plan: Option<&str>) -> release::Release =
         release::begin_release(b, id, named, plan);
     release(rest: release::Release) -> Option<release::Release> = release::release(d, b, rest);
-    erase(ids: &[AlertId]) -> u64 = erasing::erase(d, b, ids);
-    erase_before(ms: u64, from: u32) -> (u64, Option<u32>) = erasing::erase_before(d, b, ms, from);
+    erase(ids: &[AlertId]) -> u64 = erasing::erase(d, b, &mut it.follower, ids);
+    erase_before(ms: u64, from: u32) -> (u64, Option<u32>) = erasing::erase_before(d, b, &mut it.follower, ms, from);
 
     person(id: &str) -> Listed = b.roster.person(&b.store, id);
     people(query: &PeopleQuery) -> PeoplePage = b.roster.page(&b.store, query);

@@ -1,7 +1,8 @@
 //! Passing on, from the moment that the follower's phone has verified an alert. The test plays the desk and that phone.
 
 mod lives;
-mod open;
+mod orders;
+mod versions;
 
 use lantern_notification::{InvitationSecret, Passing};
 use lantern_protocol::OrganizerId;
@@ -11,7 +12,7 @@ use serde_json::json;
 use super::restore::restore;
 use super::*;
 use crate::duties::{following, following_status};
-use crate::following::ledger::Heard;
+use crate::following::thread::Heard;
 use crate::store::bad_disk::BadDisk;
 use crate::{
     AlertId, AlertsQuery, Change, Concern, Decisions, Fate, Following, Hold, Incoming, Kind,
@@ -55,6 +56,7 @@ impl Bench {
             device: self.local.organizers[1].public_key(),
             id: first.version(version),
             revision: (1 << 45) + 1000 * u64::from(version) + 7,
+            outranks: Vec::new(),
             corrects: (version > 0).then_some(first),
             kind: Kind::Safety,
             urgent: false,

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use lantern_agent::http::{Client, ClientError};
-use lantern_agent::{Concern, Fate, Following, Standing};
+use lantern_agent::{Concern, Fate, Following, Hold, Standing};
 use lantern_cluster::Plan;
 use lantern_phone::{InboxEntry, Phone};
 use serde_json::{Value, json};
@@ -234,11 +234,27 @@ fn each_alert_is_passed_on_once_through_a_crash_a_locked_agent_and_a_restore() {
             .contains("lantern org following")
     );
     world.run("org --dir spare review --confirm", &[]);
-    wait("both alerts", || {
-        let (recent, queued) = (following(&client).recent, status(&client).queued);
-        let passed = recent.iter().filter(|it| it.fate == Fate::PassedOn);
-        (passed.count() == 2 && queued == 0).then_some(())
+    let have_gone = |count| {
+        wait("the copies", || {
+            let (recent, queued) = (following(&client).recent, status(&client).queued);
+            let passed = recent.iter().filter(|it| it.fate == Fate::PassedOn);
+            (passed.count() == count && queued == 0).then_some(())
+        })
+    };
+    // The correction goes by itself. She may have stopped the other alert since the backup.
+    have_gone(1);
+    let held = wait("the other alert", || {
+        following(&client)
+            .waiting
+            .pop()
+            .filter(|it| it.hold.is_some())
     });
+    assert_eq!((held.text.as_str(), held.hold), ("Two", Some(Hold::Review)));
+    world.run(
+        "org --dir spare following approve 0",
+        &[&held.alert.to_string()],
+    );
+    have_gone(2);
     world.warn(&["--all", "Three"]);
     wait("the last", || {
         world

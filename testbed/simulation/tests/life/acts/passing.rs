@@ -1,6 +1,6 @@
 //! Following a desk, whose marked alerts the followers' agents pass on by themselves.
 
-use lantern_agent::{AlertsQuery, Change, ReplyOutcome, Rule};
+use lantern_agent::{AlertsQuery, Change, Hold, ReplyOutcome, Rule};
 
 use super::people::person;
 use crate::ledger::{Aim, number_in};
@@ -42,11 +42,23 @@ impl Life {
         self.followers.insert(follower);
     }
 
+    /// New alerts from before the review of a restore wait for her, and she had stopped none of them.
+    fn approve_after_review(&mut self, follower: usize) {
+        let following = self.call(follower, |it| async move { it.following().await });
+        let waiting = following.unwrap().waiting.into_iter();
+        for held in waiting.filter(|it| it.hold == Some(Hold::Review)) {
+            let _unreviewed = self.call(follower, |it| async move {
+                it.approve(held.desk, held.alert).await
+            });
+        }
+    }
+
     /// Only the time of a copy is taken from the agent. The ledger says whether it may be, and for whom.
     pub fn note_copies(&mut self, follower: usize) {
         if !self.followers.contains(&follower) {
             return;
         }
+        self.approve_after_review(follower);
         let sent = self.call(follower, |it| async move {
             it.alerts(AlertsQuery::default()).await
         });

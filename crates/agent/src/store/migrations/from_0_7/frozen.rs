@@ -66,7 +66,7 @@ pub struct Alert {
     _left_out: [BTreeMap<String, RoaringBitmap>; 2],
     _kind: (u8, bool),
     text: String,
-    texts: Option<(String, Vec<(Names, String)>)>,
+    pub texts: Option<(String, Vec<(Names, String)>)>,
     pub merge: bool,
     _times: (u64, Option<u64>, [Wait; 2]),
     place: Place,

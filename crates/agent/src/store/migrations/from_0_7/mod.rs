@@ -4,7 +4,7 @@
 //! not open as it is. All of them share one transaction, and none may change the index of alerts.
 //! A new store comes this way too, while it is empty.
 
-mod frozen;
+pub(super) mod frozen;
 mod passing;
 mod snapshots;
 mod statuses;

@@ -4,6 +4,7 @@
 //! not open as it is. All of them share one transaction, and none may change the index of alerts.
 //! A new store comes this way too, while it is empty.
 
+mod following;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
@@ -13,5 +14,6 @@ use crate::store::vault::Vault;
 /// A later subject reads what the earlier ones wrote.
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let tally = whole::prove(db, vault)?;
+    following::convert(db, vault)?;
     Ok(whole::sum_up(db, vault, tally, 15)?)
 }
