@@ -78,7 +78,11 @@ async function decide(it, decision) {
   const to = audience(followed.find((known) => known.desk === it.desk)?.rule ?? USUAL);
   const whom = it.passed_on_as ? `whoever has an earlier version, or to ${to} if nobody has` : to;
   const [title, warning, yes] = {
-    approve: ["Pass it on?", `It goes to ${whom}, in your name, and cannot be taken back.`, "Yes, pass it on"],
+    approve: [
+      "Pass it on?",
+      `It goes to ${whom}, in your name, and cannot be taken back.`,
+      "Yes, pass it on",
+    ],
     drop: ["Drop it?", "None of your members gets this from you.", "Yes, drop it"],
   }[decision];
   const body = [make("div", { className: "bubble stack" }, ...texts(it)), warning];
@@ -170,7 +174,10 @@ async function openRule(it) {
     [...new Set([...names, ...(chosen === null ? [] : [chosen])])].map((name) => [name, name]);
   const names = groups.map((it) => it.name);
   offer(group, [["", "Everyone"], ...choices(names, rule.group)]);
-  offer(field, [["", "The detail that is called Language, or the like"], ...choices(fields, rule.language_field)]);
+  offer(field, [
+    ["", "The detail that is called Language, or the like"],
+    ...choices(fields, rule.language_field),
+  ]);
   [group.value, field.value] = [rule.group ?? "", rule.language_field ?? ""];
   [invitation.value, approve.checked, rate.value] = ["", rule.approve, String(rule.per_hour)];
   const box = (/** @type {string[]} */ [value, label]) =>

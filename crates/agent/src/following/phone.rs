@@ -168,8 +168,7 @@ impl Phone {
     }
 
     fn marked(&self, alert: Alert) -> Option<Heard> {
-        let published_ms = alert.published_ms?;
-        let directory = self.keeper.directories().at_time(published_ms);
+        let directory = self.keeper.directories().version(alert.marked_under)?;
         Some(Heard {
             variants: alert.pass_on?.variants,
             desk: alert.organizer,
@@ -180,7 +179,7 @@ impl Phone {
             corrects: alert.corrects,
             kind: alert.kind,
             urgent: alert.urgent,
-            published_ms,
+            published_ms: alert.published_ms?,
             expires_ms: alert.expires_ms,
             text: alert.text,
         })

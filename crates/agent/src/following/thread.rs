@@ -19,7 +19,7 @@ const MOST_OUTRANKED: usize = 1_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Heard {
     pub desk: OrganizerId,
-    /// The desk's key at the time.
+    /// The desk's key that signed it.
     pub device: PublicKey,
     pub id: AlertId,
     pub revision: u64,

@@ -18,6 +18,10 @@ pub struct Alert {
     /// Its organizer signed it as one to pass on, with these texts besides. Only a phone that joined
     /// [as a follower](lantern_notification::Invitation::as_follower) gets an alert in that form.
     pub pass_on: Option<Languages>,
+    /// For such an alert, the version of the directory whose key proved it. Its time may lie under another.
+    /// This is not stored, since an agent takes the alert at once.
+    #[serde(skip)]
+    pub marked_under: u32,
     /// Its organizer says that it is another's. It is then never one to pass on.
     pub passed_on: Option<PassedOn>,
     /// Of two versions of one alert, that with the higher is right.
@@ -108,7 +112,9 @@ impl Alert {
             Passing::Marked(languages) => (Some(languages), None),
             Passing::PassedOn(credit) => (None, Some(credit)),
         };
+        let directory = devices.directory().filter(|_| pass_on.is_some());
         Self {
+            marked_under: directory.map_or(0, |it| it.version),
             pass_on,
             passed_on: credit.map(|it| PassedOn {
                 writer: it.writer(),

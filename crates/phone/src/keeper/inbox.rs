@@ -373,6 +373,7 @@ impl Inbox {
 fn a_deleted_version_outdates_none_that_outranks_it_and_none_that_a_following_agent_must_see() {
     let version = |tag: u16, outranks: &[u16], is_marked: bool| Alert {
         pass_on: is_marked.then(Default::default),
+        marked_under: 0,
         passed_on: None,
         revision: (1 << 45) + 1000 * u64::from(tag),
         outranks: outranks.into(),

@@ -118,6 +118,7 @@ impl From<OldAlert> for Alert {
     fn from(old: OldAlert) -> Self {
         Self {
             pass_on: None,
+            marked_under: 0,
             passed_on: None,
             outranks: Vec::new(),
             revision: old.sent_ms,

@@ -316,3 +316,25 @@ fn following_goes_through_the_proxy_and_says_when_it_is_cut_off_or_the_desk_is_r
     assert_eq!(stopped.fate, Fate::Revoked);
     [desk, north].into_iter().for_each(kill);
 }
+
+#[test]
+fn a_stolen_desks_alert_is_stopped_although_the_replacement_is_dated_before_it() {
+    let world = World::with_followers(Plan::small(2), &["north"]);
+    let (desk, (north, client)) = (world.start("first", &[]).0, world.start("north", &[]));
+    world.follow("north", &["--approve"]);
+    is_followed(&client);
+    world.run("org --dir first backup desk.backup", &[]);
+    world.run("org --dir next restore desk.backup --new-device", &[]);
+    kill(north);
+    world.warn(&["--all", "From a thief"]);
+    // A change that is signed offline takes effect just after the version before it.
+    world.run(
+        "fed replace-organizer 0 next/request.json --offline --yes",
+        &[],
+    );
+    world.run("fed publish", &[]);
+    let (north, client) = world.start("north", &[]);
+    let stopped = wait("the stop", || following(&client).recent.pop());
+    assert_eq!(stopped.fate, Fate::Revoked);
+    [desk, north].into_iter().for_each(kill);
+}
