@@ -1,7 +1,11 @@
-# Open: a desk's languages are matched by name
+# A desk's languages were matched only by name
 
-**How it shows.** A follower's member whose language is `Spanish` does not get the desk's text for `es`. She gets the main text.
+**Found** while passing on was built. A member whose language was `Spanish` did not get the desk's text for `es`.
 
-**Why it is open.** The values of a field are the organizer's own words, and a table of names would be a guess.
+**Cause.** Values were compared as words. A table of names had been dismissed as a guess.
 
-**Test.** `a_desks_text_for_es_reaches_a_member_who_reads_spanish`, which is expected to fail.
+**Fix.** A value that no text names exactly is looked up in ISO 639, by code, English name and own name, with any region left off. It then gets the first text for the same language. The other choice was the main text, so a wrong match costs little.
+
+**Cost.** The crate `isolang`. Languages with no two-letter code, such as Cantonese, still match only by name.
+
+**Test.** `a_desks_text_reaches_a_member_whatever_either_calls_her_language`.
