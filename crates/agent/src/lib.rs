@@ -51,13 +51,13 @@ use wall::now_ms;
 pub use deputies::{Deputies, Deputy, DeputyState, KeyRequest, Removal, Unlock};
 pub use duties::invitations::{Print, TakenBack};
 pub use duties::mail_merge::{INVITATION_HEADING, MailMerge};
-pub use error::{Affected, Departure, DepartureKind, Error, Flagged, Naming, Refusal};
+pub use error::{Affected, Departure, DepartureKind, Error, Flagged, NamedBy, Naming, Refusal};
 pub use following::rule::{
     Desk, Fate, Following, Hold, Incoming, MOST_PER_HOUR, Rule, Standing, Unfollowed,
 };
 #[cfg(feature = "simulation")]
 pub use interface::SimulatedAgent;
-pub use interface::{Agent, EXPORT_HEADINGS, Import, Replies, Restored, http};
+pub use interface::{Agent, EXPORT_HEADINGS, Import, Rehearsal, Replies, Restored, http};
 pub use lantern_notification::{AlertId, Kind, MAX_TEXT_BYTES};
 pub use likeness::{Likeness, contact_key};
 pub use names::headings;
@@ -79,10 +79,12 @@ pub use roster::change::{Change, Differing, Upserted};
 pub use roster::choices::{Choice, Role};
 pub use roster::departures::Regrouping;
 pub use roster::held_replies::{Doubt, Question};
+pub use roster::links::holds_invitation;
 pub use roster::person::{
     Answered, Arrival, Enrolment, Group, Identified, Invited, LeftBehind, Listed, MAX_PEOPLE,
     Named, Others, PeoplePage, PeopleQuery, Person, ReplyOutcome, Stage,
 };
+pub use roster::renewals::Renewals;
 pub use roster::roles::{Heading, Meaning, Roles};
 pub use roster::upsert::{NO_VERSION, Renamed, Upsert};
 pub use roster::values::Tally;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::Result;
+use crate::roster::naming::{Name, Names};
 use crate::store::{Store, row};
 
 /// Tells a script's secret from the agent's own token, even while the agent is locked.
@@ -74,6 +75,8 @@ pub struct StoredToken {
     pub hash: Option<SecretHash>,
     pub alerts: Uses,
     pub corrections: Uses,
+    /// The number of the first alert after it was made. Earlier ones under its name are a revoked token's.
+    pub first_alert: u32,
 }
 
 row!(StoredToken, Tokens);
@@ -88,6 +91,7 @@ pub struct Pass {
     pub number: u32,
     pub hash: SecretHash,
     pub writer: String,
+    pub first_alert: u32,
     pub sends: bool,
 }
 
@@ -103,6 +107,16 @@ pub fn all(store: &Store) -> Result<Vec<(u32, StoredToken)>> {
         ControlFlow::Continue(())
     })?;
     Ok(all)
+}
+
+impl Names for Grant {
+    fn names(&mut self) -> Vec<Name<'_>> {
+        let Self::Send(it) = self else {
+            return Vec::new();
+        };
+        let groups = it.groups.iter_mut().map(Name::Group);
+        (groups.chain(it.texts_by.as_mut().map(Name::Field))).collect()
+    }
 }
 
 impl StoredToken {
@@ -124,6 +138,7 @@ impl StoredToken {
             number,
             hash: self.hash?,
             writer: self.writer(),
+            first_alert: self.first_alert,
             sends: matches!(self.token.may, Grant::Send(_)),
         })
     }

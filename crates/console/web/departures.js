@@ -1,4 +1,4 @@
-// Asking what a change to the roster means for alerts that are still to go.
+// Asking what a change to the roster means for alerts that are still to go, and for rules and tokens.
 
 /** @import {Affected} from "./api.js" */
 import { Problem } from "./api.js";
@@ -9,7 +9,8 @@ import { time } from "./time.js";
 /**
  * @typedef {{group?: string, field?: string, value?: string}} About
  * @typedef {{kind: "lost" | "unlisted", about: About, renamed_to: string | null, people: Affected,
- *   others: number, candidates: string[], existing: string[], alert: {text: string, send_ms: number}}} Departure
+ *   others: number, candidates: string[], existing: string[], named_by: "alert" | "rule" | "token",
+ *   alert: {text: string, send_ms: number} | null}} Departure
  * @typedef {About & {renamed_to?: string, left?: boolean, keep?: boolean}} Answer
  * @typedef {{key: string, element: HTMLElement, answer: () => Answer | null}} Question
  */
@@ -25,18 +26,19 @@ function inWords({ group, field = "", value }) {
 
 /** What happens, and each answer but a renaming. @param {Departure} departure
  * @returns {[string, Record<string, string>]} */
-function wording({ kind, about, renamed_to, people: who, alert }) {
+function wording({ kind, about, renamed_to, people: who, named_by, alert }) {
   const called = who.count > who.first.length ? people(who.count) : names(who.first);
-  const scheduled = `${excerpt(alert.text)}, which is scheduled for ${time(alert.send_ms)}`;
+  const lasting = named_by === "rule" ? "the alerts of a desk that you follow" : "a script’s alerts";
+  const alerts = alert ? `${excerpt(alert.text)}, which is scheduled for ${time(alert.send_ms)}` : lasting;
   if (kind === "unlisted") {
     return [
-      `This file has no column for ${inWords(about)}, but a new one like it. That is used by ${scheduled}.`,
+      `This file has no column for ${inWords(about)}, but a new one like it. That is used by ${alerts}.`,
       { keep: "The new column is something else" },
     ];
   }
   const without = renamed_to === null ? "" : `, without the new name ${quoted(renamed_to)}`;
   return [
-    `This takes ${inWords(about)} from ${called}${without}. It decides who gets ${scheduled}.`,
+    `This takes ${inWords(about)} from ${called}${without}. It decides who gets ${alerts}.`,
     { left: "They have left it" },
   ];
 }

@@ -12,14 +12,12 @@ use roaring::RoaringBitmap;
 use crate::cohorts::Label;
 use crate::roster::Roster;
 use crate::store::Store;
-use crate::{Result, Tally, group_key, value_key};
+use crate::{Result, Tally, value_key};
 
 /// Audiences get keys until people are in this many cohorts each on average.
 const MOST_AUDIENCES_EACH: u64 = 8;
 /// The commonest, counting a blank as one.
 const MOST_LANGUAGES: usize = 8;
-/// A field holds people's languages if its name has this in it.
-const LANGUAGE: &str = "lang";
 
 #[derive(Clone, Default)]
 pub(super) struct Standing {
@@ -68,14 +66,10 @@ impl Standing {
     }
 }
 
-pub fn language_field(roster: &Roster) -> Option<String> {
-    (roster.fields().into_iter()).find(|it| group_key(it).contains(LANGUAGE))
-}
-
 /// `None` while there is more of the roster to read. A label is a keyed hash of the audience's name,
 /// unless that is taken.
 pub(super) fn audiences(roster: &Roster, store: &Store) -> Result<Option<Vec<(Label, Standing)>>> {
-    let field = language_field(roster);
+    let field = roster.language_field();
     if let Some(field) = &field
         && !roster.index_ahead(store, field)?
     {

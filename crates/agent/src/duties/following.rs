@@ -11,7 +11,6 @@ use lantern_protocol::OrganizerId;
 use super::{alerts, editing, intake};
 use crate::books::Books;
 use crate::dispatch::Dispatch;
-use crate::dispatch::standing::language_field;
 use crate::following::Follower;
 use crate::following::rule::{MOST_DESKS, Rule, Unfollowed};
 use crate::following::texts;
@@ -258,7 +257,7 @@ pub fn note_erasure(
 pub fn languages_by(books: &Books, rule: &Rule) -> Option<String> {
     let named = rule.language_field.clone();
     let is_there = |it: &String| books.roster.has_field(&books.store, it).unwrap_or(true);
-    (named.or_else(|| language_field(&books.roster))).filter(is_there)
+    (named.or_else(|| books.roster.language_field())).filter(is_there)
 }
 
 pub fn follow(

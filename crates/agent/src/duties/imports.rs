@@ -7,7 +7,7 @@
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
-use super::vetting::Vetting;
+use super::vetting::{self, Vetting};
 use super::{editing, release};
 use crate::books::Books;
 use crate::dispatch::Dispatch;
@@ -16,13 +16,18 @@ use crate::outbox::Stored;
 use crate::outbox::snapshot::differences::Unsent;
 use crate::outbox::snapshot::{self, differences::Differences};
 use crate::roster::import;
+use crate::roster::naming::Names;
 use crate::roster::renamings::Renamings;
-use crate::{Affected, Answer, Audience, Differing, Error, Regrouping, Result, Upsert, Upserted};
+use crate::roster::renewals::Renewals;
+use crate::{
+    Affected, Answer, Audience, Differing, Error, Regrouping, Result, Upsert, Upserted, tokens,
+};
 
 #[derive(Default)]
 pub struct Imports {
     /// Of the import that is staged.
     vetting: Option<Vetting>,
+    pub renewals: Renewals,
     waiter: Option<ImportWaiter>,
 }
 
@@ -39,14 +44,14 @@ impl Imports {
         if books.health.store_error.is_some() {
             books.check_whole()?;
         }
-        self.vetting = None;
+        (self.vetting, self.renewals) = Default::default();
         import::discard(&books.roster, &books.store)?;
         Ok(!books.roster.summary.importing)
     }
 
     /// Begins to go through the staged import, with these answers.
-    pub fn answer(&mut self, books: &Books, answers: &[Answer]) -> Result<()> {
-        self.vetting = Some(Vetting::new(books, answers)?);
+    pub fn answer(&mut self, books: &Books, follower: &Follower, answers: &[Answer]) -> Result<()> {
+        self.vetting = Some(Vetting::new(books, follower, answers)?);
         Ok(())
     }
 
@@ -73,8 +78,8 @@ impl Imports {
         Ok(answer)
     }
 
-    /// The renamings of people, of alerts, of rules and of names that drafts may use take effect in one write, and so do
-    /// the values that alerts are to take.
+    /// The renamings of people, of alerts, of rules, of tokens and of names that drafts may use take effect in one
+    /// write, and so do the values that alerts are to take.
     fn commit_vetted(
         &mut self,
         dispatch: &mut Dispatch,
@@ -83,10 +88,13 @@ impl Imports {
     ) -> Result<Differences> {
         let mut vetting = match self.vetting.take() {
             Some(vetting) => vetting,
-            None => Vetting::new(books, &[])?,
+            None => Vetting::new(books, follower, &[])?,
         };
-        // An alert may have been scheduled meanwhile.
-        vetting.watch(books.checker().watched()?, books.checker().unsent()?);
+        // An alert may have been scheduled meanwhile, or a rule or a token made.
+        vetting.watch(
+            vetting::watched(books, follower)?,
+            books.checker().unsent()?,
+        );
         while !vetting.step(books)? {}
         let (regrouping, mut differences) = (vetting.regrouping, vetting.differences);
         regrouping.check(&books.roster, &books.store)?;
@@ -94,10 +102,17 @@ impl Imports {
         look_up_scheduled(books)?;
         let alerts = renamed_alerts(books, &regrouping)?;
         let all = Renamings::clone(&books.roster.renamings).then(&regrouping.renamings);
+        let (roster, renamings) = (&books.roster, &regrouping.renamings);
+        let (earlier, mut language) = (roster.renamings.clone(), roster.language_to_keep());
+        language.follow(renamings, &regrouping.after);
+        let renewals = std::mem::take(&mut self.renewals);
+        let outdated = renewals.outdated(roster, renamings);
+        let is_outdating = outdated != roster.outdated;
+        let newly = |field: &str| outdated.since(&roster.outdated, renamings, field);
+        differences.note_outdated((&books.store, roster), newly)?;
         let (store, mendings) = (&books.store, std::mem::take(&mut differences.mendings));
         let series = mendings.keys().map(|it| books.versions_of(*it));
         let series: Vec<_> = series.collect::<Result<_, _>>()?;
-        let earlier = books.roster.renamings.clone();
         import::commit(&mut books.roster, store, || {
             (alerts.iter()).try_for_each(|(number, alert)| store.put(*number, alert))?;
             for ((number, mending), series) in mendings.iter().zip(&series) {
@@ -107,11 +122,23 @@ impl Imports {
                 let reworded = alerts.iter().map(|it| it.0).collect();
                 snapshot::follow(store, &regrouping.renamings, &reworded)?;
                 follower.store_renamed(store, &regrouping.renamings)?;
+                for (number, mut row) in tokens::all(store)? {
+                    row.token.may.follow(renamings, &regrouping.after);
+                    store.put(number, &row)?;
+                }
+                store.put(0, &language)?;
                 store.put(0, &all)?;
+            }
+            if is_outdating {
+                store.put(0, &outdated)?;
             }
             Ok(())
         })?;
-        books.roster.renamings = all;
+        let roster = &mut books.roster;
+        (roster.renamings, roster.language, roster.outdated) = (all, language, outdated);
+        if is_outdating {
+            books.outbox.details_stamp = rand::random();
+        }
         follower.rename(&regrouping.renamings);
         (mendings.iter())
             .for_each(|(number, it)| release::follow_mending(dispatch, books, *number, it));
@@ -156,6 +183,7 @@ impl Imports {
 pub fn upsert(
     dispatch: &mut Dispatch,
     books: &mut Books,
+    follower: &Follower,
     people: Vec<impl Into<Upsert>>,
 ) -> Result<Upserted> {
     let (people, mut undecided) = (people.into_iter().map(Into::into), Affected::default());
@@ -163,7 +191,7 @@ pub fn upsert(
     if undecided.count > 0 {
         return Err(Error::Renamed(undecided));
     }
-    let mut vetting = Vetting::new(books, &[])?;
+    let mut vetting = Vetting::new(books, follower, &[])?;
     vetting.follow(books, &mut changes)?;
     vetting.regrouping.check(&books.roster, &books.store)?;
     let mut counts = Upserted::default();
@@ -198,6 +226,7 @@ fn renamed_alerts(books: &Books, regrouping: &Regrouping) -> Result<Vec<(u32, St
     let (renamings, mut renamed) = (&regrouping.renamings, Vec::new());
     for number in (books.outbox.open.numbers.iter()).take_while(|_| !renamings.is_empty()) {
         if let Some(alert) = books.sound_alert(number)? {
+            snapshot::check_renamings(&books.store, (number, &alert), renamings)?;
             let new = alert.under(renamings, &regrouping.after)?;
             renamed.extend(new.map(|it| (number, it)));
         }
@@ -206,7 +235,7 @@ fn renamed_alerts(books: &Books, regrouping: &Regrouping) -> Result<Vec<(u32, St
 }
 
 /// What the answer to a change says of unsent alerts. The change has been made, so a failed read leaves that out.
-fn sum_up(books: &Books, differences: Differences) -> Option<Differing> {
+pub fn sum_up(books: &Books, differences: Differences) -> Option<Differing> {
     let held = |it: &Unsent| {
         let is_open = books.outbox.merging.contains(it.number);
         let row = is_open.then(|| books.sound_alert(it.number));

@@ -79,6 +79,7 @@ pub fn preview(
     let mut listed = alert.recipients().range(shown.from..);
     Ok(Preview {
         recipients: alert.recipients().len(),
+        merge: alert.merge,
         pass_on: alert.is_marked(),
         languages_passed_on: alert.languages_passed_on(),
         followers: books.roster.followers().len(),

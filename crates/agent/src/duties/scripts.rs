@@ -25,7 +25,10 @@ pub fn vet(books: &Books, pass: &Pass, mut draft: Draft) -> Result<Draft> {
     check_draft(books, pass, sender(&current(books, pass)?)?, &draft)?;
     if let Some(key) = &mut draft.key {
         check_label("an idempotency key", key)?;
-        *key = hex::encode(tokens::hash(format!("{}\n{key}", pass.writer).as_bytes()));
+        let since = Some(pass.first_alert).filter(|it| *it > 0);
+        let since = since.map_or(String::new(), |it| format!("{it}\n"));
+        let own = format!("{}\n{since}{key}", pass.writer);
+        *key = hex::encode(tokens::hash(own.as_bytes()));
     }
     Ok(draft)
 }
@@ -34,6 +37,8 @@ pub fn vet(books: &Books, pass: &Pass, mut draft: Draft) -> Result<Draft> {
 pub fn charged(books: &Books, pass: &Pass, draft: &Draft) -> Result<(u32, StoredToken)> {
     let mut row = current(books, pass)?;
     let grant = sender(&row)?.clone();
+    // It may have waited for an import that gave its names to others.
+    check_draft(books, pass, &grant, draft)?;
     let uses = match draft.corrects {
         Some(id) => check_correctable(books, pass, &grant, id).map(|()| &mut row.corrections)?,
         None => &mut row.alerts,
@@ -46,7 +51,7 @@ pub fn charged(books: &Books, pass: &Pass, draft: &Draft) -> Result<(u32, Stored
 
 /// To a script, another's alert is one that does not exist.
 pub fn own(books: &Books, pass: &Pass, id: AlertId) -> Result<(u32, Stored)> {
-    let found = Some(books.find(id)?).filter(|it| is_by(pass, &it.1));
+    let found = Some(books.find(id)?).filter(|it| is_by(pass, it.0, &it.1));
     found.ok_or(Error::UnknownAlert)
 }
 
@@ -61,8 +66,8 @@ pub fn screened(status: AlertStatus) -> AlertStatus {
     }
 }
 
-fn is_by(pass: &Pass, alert: &Stored) -> bool {
-    alert.origin.login.as_ref() == Some(&pass.writer)
+fn is_by(pass: &Pass, number: u32, alert: &Stored) -> bool {
+    number >= pass.first_alert && alert.origin.login.as_ref() == Some(&pass.writer)
 }
 
 fn sender(row: &StoredToken) -> Result<&SendGrant> {
@@ -91,6 +96,7 @@ fn check_draft(books: &Books, pass: &Pass, grant: &SendGrant, draft: &Draft) -> 
         send_in_ms,
         corrects,
         key: _,
+        is_literal: _,
         new_key: _,
         written_ms: _,
         urgent: _,
@@ -116,7 +122,7 @@ fn check_draft(books: &Books, pass: &Pass, grant: &SendGrant, draft: &Draft) -> 
     }
     let today = |name: &String| group_key(books.roster.renamings.field(name).unwrap_or(name));
     if let Some(field) = texts.as_ref().map(|it| &it.field)
-        && grant.texts_by.as_ref().map(today) != Some(today(field))
+        && grant.texts_by.as_deref().map(group_key) != Some(today(field))
     {
         return Err(refused(&format!("choose texts by {field:.128?}")));
     }
@@ -131,12 +137,12 @@ fn check_draft(books: &Books, pass: &Pass, grant: &SendGrant, draft: &Draft) -> 
     }
 }
 
-/// A correction takes over from earlier versions, which an earlier token of this name may have written. And it
-/// would be the last word, which a script must not take from a person.
+/// A correction takes over from earlier versions, which in a store from release 0.8.0 a revoked token of this name
+/// may have written. And it would be the last word, which a script must not take from a person.
 fn check_correctable(books: &Books, pass: &Pass, grant: &SendGrant, id: AlertId) -> Result<()> {
     let (number, alert) = own(books, pass, id)?;
     for version in books.outbox.series(&books.store, number, &alert)?.versions {
-        let row = version.row.filter(|it| is_by(pass, it));
+        let row = version.row.filter(|it| is_by(pass, version.number, it));
         let others = "correct an alert that someone else has corrected, or that is partly erased";
         let row = row.ok_or_else(|| refused(others))?;
         check_kind(grant, row.kind)?;
@@ -172,7 +178,8 @@ fn check_audience(books: &Books, grant: &SendGrant, to: &Audience) -> Result<()>
         return Err(refused("send to everyone"));
     }
     let today = |name: &String| group_key(books.roster.renamings.group(name).unwrap_or(name));
-    let allowed = std::collections::HashSet::<_>::from_iter(grant.groups.iter().map(today));
+    let allowed =
+        std::collections::HashSet::<_>::from_iter(grant.groups.iter().map(|it| group_key(it)));
     match groups.iter().find(|it| !allowed.contains(&today(it))) {
         Some(name) => Err(refused(&format!("send to the group {name:.128?}"))),
         None => Ok(()),

@@ -3,6 +3,7 @@
 use super::editing;
 use crate::books::Books;
 use crate::dispatch::Dispatch;
+use crate::roster::naming::Names;
 use crate::roster::person::check_label;
 use crate::status::{Concern, Finding};
 use crate::tokens::{self, Grant, Issued, SendGrant, StoredToken, Token};
@@ -13,13 +14,19 @@ const MOST_GROUPS: usize = 1_000;
 /// A token's row has the time of each use in the last hour, and is written with every alert.
 const MOST_PER_HOUR: u16 = 1_000;
 
-pub fn add(dispatch: &mut Dispatch, books: &mut Books, name: &str, may: Grant) -> Result<Issued> {
+pub fn add(
+    dispatch: &mut Dispatch,
+    books: &mut Books,
+    name: &str,
+    mut may: Grant,
+) -> Result<Issued> {
     books.check_reviewed()?;
     let name = name.trim().to_owned();
     check_label("a token's name", &name)?;
     if let Grant::Send(it) = &may {
         check_grant(books, it)?;
     }
+    may.follow(&books.roster.renamings, &books.roster.roles);
     let all = tokens::all(&books.store)?;
     if all.len() >= MOST_TOKENS {
         let reason = format!("an agent has at most {MOST_TOKENS} tokens");
@@ -34,6 +41,7 @@ pub fn add(dispatch: &mut Dispatch, books: &mut Books, name: &str, may: Grant) -
         hash: None,
         alerts: Default::default(),
         corrections: Default::default(),
+        first_alert: books.outbox.open.next_number,
     };
     let is_a_login = (books.profile.logins.iter()).any(|it| it.is_called(&row.writer()));
     if is_a_login || find(books, &row.token.name).is_ok() {

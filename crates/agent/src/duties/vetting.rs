@@ -1,14 +1,16 @@
-//! Holding a list of changes to the roster against the alerts that are still to go.
+//! Holding a list of changes to the roster against the alerts that are still to go, and against rules and tokens.
 
 use roaring::RoaringBitmap;
 
 use crate::books::Books;
+use crate::error::NamedBy;
+use crate::following::Follower;
 use crate::outbox::snapshot::differences::{Differences, Unsent};
 use crate::roster::departures::Watched;
 use crate::roster::import::Slice;
 use crate::roster::{Roster, rows};
 use crate::store::unless_damaged;
-use crate::{Answer, Change, Person, Regrouping, Result, Roles};
+use crate::{Answer, Change, Person, Regrouping, Result, Roles, tokens};
 
 /// People whom one step reads: about ten milliseconds' work.
 const OTHERS_SLICE: usize = 2_000;
@@ -26,10 +28,10 @@ pub struct Vetting {
 }
 
 impl Vetting {
-    pub fn new(books: &Books, answers: &[Answer]) -> Result<Self> {
+    pub fn new(books: &Books, follower: &Follower, answers: &[Answer]) -> Result<Self> {
         Ok(Self {
             differences: Differences::new(books.checker().unsent()?, answers)?,
-            regrouping: regrouping(books, answers)?,
+            regrouping: regrouping(books, follower, answers)?,
             roles: None,
             next_slice: 0,
             listed: RoaringBitmap::new(),
@@ -37,7 +39,7 @@ impl Vetting {
         })
     }
 
-    /// It starts again if alerts name or merge more than they did.
+    /// It starts again if more is named or merged than was.
     pub fn watch(&mut self, watched: Watched, unsent: Vec<Unsent>) {
         if !self.differences.watch(unsent) || !self.regrouping.watched.covers(&watched) {
             self.regrouping.watched = watched;
@@ -149,7 +151,20 @@ impl Vetting {
     }
 }
 
-pub fn regrouping(books: &Books, answers: &[Answer]) -> Result<Regrouping> {
-    let watched = books.checker().watched()?;
+pub fn regrouping(books: &Books, follower: &Follower, answers: &[Answer]) -> Result<Regrouping> {
+    let watched = watched(books, follower)?;
     Regrouping::new(&books.roster, &books.store, watched, answers)
+}
+
+/// All that scheduled alerts, rules and tokens name.
+pub fn watched(books: &Books, follower: &Follower) -> Result<Watched> {
+    let mut watched = books.checker().watched()?;
+    for mut rule in follower.rules().values().cloned() {
+        rule.language_field = (rule.language_field).or_else(|| books.roster.language_field());
+        watched.add(&mut rule, NamedBy::Rule, None);
+    }
+    for (_, mut row) in tokens::all(&books.store)? {
+        watched.add(&mut row.token.may, NamedBy::Token, None);
+    }
+    Ok(watched)
 }

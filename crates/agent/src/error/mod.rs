@@ -9,7 +9,7 @@ use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_IOERR_SHORT_READ;
 use serde::{Deserialize, Serialize};
 
-pub use questions::{Affected, Departure, DepartureKind, Flagged, Naming};
+pub use questions::{Affected, Departure, DepartureKind, Flagged, NamedBy, Naming};
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -119,7 +119,7 @@ impl Error {
     /// The same, for someone who may read no alert.
     pub(crate) fn without_alerts_texts(mut self) -> Self {
         if let Self::Departures(all) = &mut self {
-            all.iter_mut().for_each(|it| it.alert.text.clear());
+            (all.iter_mut().flat_map(|it| &mut it.alert)).for_each(|it| it.text.clear());
         }
         self
     }

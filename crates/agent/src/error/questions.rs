@@ -58,7 +58,7 @@ pub enum DepartureKind {
     Unlisted,
 }
 
-/// A question about something that these people lose, and that an alert needs.
+/// A question about something that these people lose, and that a scheduled alert, a rule or a token names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Departure {
     pub kind: DepartureKind,
@@ -72,10 +72,30 @@ pub struct Departure {
     pub candidates: Vec<String>,
     /// Those of the candidates that people have already. Renaming to one makes the two one.
     pub existing: Vec<String>,
-    /// One of the alerts that name it.
-    pub alert: Naming,
+    pub named_by: NamedBy,
+    /// One of the alerts that name it, if any does.
+    pub alert: Option<Naming>,
     /// What happens, in a sentence.
     pub text: String,
+}
+
+/// If several kinds name one thing, a question speaks of the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NamedBy {
+    Alert,
+    Rule,
+    Token,
+}
+
+impl fmt::Display for NamedBy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Alert => "a scheduled alert",
+            Self::Rule => "a rule for passing alerts on",
+            Self::Token => "a script's token",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result};
 use crate::links::reading::Line;
 use crate::profile::Profile;
+use crate::roster::naming::Names;
 use crate::roster::renamings::Renamings;
+use crate::roster::roles::Roles;
 use crate::store::{Store, row};
 use ledger::{Ledger, Read};
 use phone::Phone;
@@ -49,12 +51,8 @@ row!(Thread, FollowingAlerts);
 impl Rules {
     fn under(&self, renamings: &Renamings) -> Self {
         let mut rules = self.0.clone();
-        for rule in rules.values_mut() {
-            let group = rule.group.take();
-            rule.group = group.map(|it| renamings.group(&it).cloned().unwrap_or(it));
-            let field = rule.language_field.take();
-            rule.language_field = field.map(|it| renamings.field(&it).cloned().unwrap_or(it));
-        }
+        // A rule names no value, and so the roles of headings do not bear on it.
+        (rules.values_mut()).for_each(|it| it.follow(renamings, &Roles::default()));
         Self(rules)
     }
 }

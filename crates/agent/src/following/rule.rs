@@ -5,6 +5,7 @@ use lantern_protocol::OrganizerId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
+use crate::roster::naming::{Name, Names};
 
 /// Each costs the agent a search of every page, and her a decision.
 pub const MOST_DESKS: usize = 16;
@@ -22,7 +23,7 @@ pub struct Rule {
     pub approve: bool,
     /// An alert waits for her if so many have gone by themselves within an hour of it. Corrections do not count.
     pub per_hour: u32,
-    /// The field of her roster that holds people's languages, if not the one that has "lang" in its name.
+    /// The field of her roster that holds people's languages, if not the one that the roster takes for that.
     pub language_field: Option<String>,
 }
 
@@ -140,6 +141,14 @@ impl Default for Rule {
             per_hour: 10,
             language_field: None,
         }
+    }
+}
+
+impl Names for Rule {
+    fn names(&mut self) -> Vec<Name<'_>> {
+        let group = self.group.as_mut().map(Name::Group);
+        let field = self.language_field.as_mut().map(Name::Field);
+        group.into_iter().chain(field).collect()
     }
 }
 

@@ -10,7 +10,6 @@ use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::duties::{alerts, preview, release, scripts};
 use crate::outbox::submission::Submission;
-use crate::outbox::texts;
 use crate::roster::person::check_limit;
 use crate::worker::{Job, Worker};
 use crate::{
@@ -123,15 +122,15 @@ impl Agent {
 
     /// Tries merge fields a slice at a time, so that other sends pass in between.
     async fn try_merges(&self, mut submission: Submission) -> Result<Submission> {
-        let draft = &submission.draft;
-        // Otherwise braces would take the place of each reader's value.
-        if let Some(id) = draft
-            .corrects
-            .filter(|_| !draft.merge && submission.edits.is_none())
-            && texts::all(draft.texts.as_ref(), &draft.text).any(|it| it.contains("{{"))
-            && self.alert(id).await.is_ok_and(|it| it.merge)
-        {
-            submission.merge();
+        if submission.may_merge_unasked() {
+            let decide = |it: &mut Worker| {
+                // Whatever is wrong with the alert that it names is reported when the draft is checked.
+                if (it.books.checker().merges_unasked(&submission)).unwrap_or(false) {
+                    submission.merge();
+                }
+                Ok(submission)
+            };
+            submission = self.ask(&self.queues.prompt, decide).await?;
         }
         while !submission.is_ready() {
             let slice = |_: &Dispatch, books: &Books, mut submission| {

@@ -7,10 +7,12 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::people::ROW_SLICE;
 use super::{Agent, job, slices};
-use crate::duties::{imports, vetting};
+use crate::duties::imports;
+use crate::duties::vetting::{self, Vetting};
 use crate::roster::import;
+use crate::roster::renewals::Renewals;
 use crate::worker::Worker;
-use crate::{Answer, Change, Error, Regrouping, Result, Upserted};
+use crate::{Answer, Change, Differing, Error, Regrouping, Result, Upserted};
 
 /// Nothing changes until it is committed. From then on it finishes, even after a crash.
 pub struct Import {
@@ -22,7 +24,22 @@ pub struct Import {
     _only_one: OwnedMutexGuard<()>,
 }
 
+/// Finds what a list would leave unsent alerts differing from, and changes nothing.
+pub struct Rehearsal {
+    agent: Agent,
+    /// `None` if no merged alert is still to go.
+    vetting: Option<Vetting>,
+}
+
 impl Agent {
+    pub async fn rehearse_import(&self, answers: Vec<Answer>) -> Result<Rehearsal> {
+        let vetting = self.call(move |it| Vetting::new(&it.books, &it.follower, &answers));
+        Ok(Rehearsal {
+            agent: self.clone(),
+            vetting: Some(vetting.await?).filter(|it| !it.differences.alerts.is_empty()),
+        })
+    }
+
     /// Waits for any other import to end. Nobody's details change and nobody is removed until this
     /// one has, so that what it compared still holds when it is applied.
     pub async fn begin_import(&self) -> Result<Import> {
@@ -42,7 +59,7 @@ impl Agent {
     pub async fn regrouping(&self, answers: Vec<Answer>) -> Result<Regrouping> {
         self.check_answers(&answers)?;
         self.index_fields(&answers).await?;
-        self.perform(move |_, it| vetting::regrouping(it, &answers))
+        self.call(move |it| vetting::regrouping(&it.books, &it.follower, &answers))
             .await
     }
 
@@ -85,6 +102,15 @@ impl Import {
         Ok(())
     }
 
+    /// Says which values the list gives anew, and whom it leaves with the old ones.
+    pub async fn renews(&self, renewals: Renewals) -> Result<()> {
+        let note = |it: &mut Worker| {
+            it.imports.renewals = renewals;
+            Ok(())
+        };
+        self.agent.call(note).await
+    }
+
     /// Returns once every change has been made. A [`Change::Replace`] counts as an update.
     pub async fn commit(self) -> Result<Upserted> {
         self.commit_answering(Vec::new()).await
@@ -96,11 +122,34 @@ impl Import {
         let agent = &self.agent;
         agent.check_answers(&answers)?;
         agent.index_fields(&answers).await?;
-        (agent.call(move |it| it.imports.answer(&it.books, &answers))).await?;
+        (agent.call(move |it| it.imports.answer(&it.books, &it.follower, &answers))).await?;
         while !agent.call(|it| it.imports.vet(&it.books)).await? {}
         let applied =
             agent.call(|it| (it.imports).commit(&mut it.dispatch, &mut it.books, &mut it.follower));
         applied.await?.await.or(Err(Error::Stopped))?
+    }
+}
+
+impl Rehearsal {
+    pub async fn push(&mut self, changes: Vec<Change>) -> Result<()> {
+        for mut slice in slices(changes, ROW_SLICE) {
+            if let Some(mut vetting) = self.vetting.take() {
+                let follow =
+                    move |it: &mut Worker| vetting.follow(&it.books, &mut slice).map(|_| vetting);
+                self.vetting = Some(self.agent.call(follow).await?);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn differing(self) -> Result<Option<Differing>> {
+        let Some(vetting) = self.vetting else {
+            return Ok(None);
+        };
+        (self
+            .agent
+            .read(|it| imports::sum_up(it, vetting.differences)))
+        .await
     }
 }
 

@@ -37,7 +37,7 @@ use crate::tokens::Pass;
 use crate::worker::{Job, Queues, Worker};
 use crate::{Error, Result, threads};
 pub use export::EXPORT_HEADINGS;
-pub use import::Import;
+pub use import::{Import, Rehearsal};
 pub use replies::Replies;
 pub use setup::Restored;
 #[cfg(feature = "simulation")]

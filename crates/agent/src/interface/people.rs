@@ -41,7 +41,7 @@ impl Agent {
         self.check_distinct(&people).await?;
         if people.len() <= ROW_SLICE && answers.is_empty() {
             return self
-                .perform(|dispatch, books| imports::upsert(dispatch, books, people))
+                .call(|it| imports::upsert(&mut it.dispatch, &mut it.books, &it.follower, people))
                 .await;
         }
         let (mut changes, mut undecided);

@@ -35,7 +35,11 @@ pub struct Draft {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub texts: Option<Texts>,
     /// Whether `{{name}}`, `{{id}}` and `{{FIELD}}` in the text are filled in for each person.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub merge: bool,
+    /// Its request said `"merge": false`, and did not just leave that out.
+    #[serde(skip)]
+    pub is_literal: bool,
     /// An edit or a correction otherwise merges the values that the alert was confirmed with.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_values: bool,
@@ -205,6 +209,9 @@ pub struct Shown {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub recipients: u64,
+    /// Its fields would be filled in, whether or not the draft said so.
+    #[serde(default)]
+    pub merge: bool,
     /// It would be marked as one to pass on.
     #[serde(default)]
     pub pass_on: bool,

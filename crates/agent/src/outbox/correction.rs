@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use super::alert::State;
 use super::audience::Audience;
 use super::checker::Checker;
-use super::series::Series;
+use super::series::{Series, Trace};
 use super::stored::{Place, Stored};
 use super::submission::Submission;
 use crate::error::{Error, Result};
@@ -40,7 +40,12 @@ impl Checker<'_> {
             alert.kind = series.to_correct(original).unwrap_or(original).kind;
         }
         // Quiet hours that let a wrong text through must not silence what puts it right.
-        alert.urgent |= original.urgent || series.after(original.id).any(|it| it.urgent);
+        let is_urgent = |it: &Trace| it.urgent && !it.is_void();
+        let is_void = series.latest().is_some() && series.counting().all(|it| it.number != number);
+        alert.urgent |= match is_void {
+            true => series.traces().any(is_urgent),
+            false => original.urgent || series.after(original.id).any(is_urgent),
+        };
         alert.place.series = Some(series.number);
         if original.is_open() && alert.expires_ms.is_none() && !draft.never_expires {
             (alert.expires_ms, alert.waits.expires) = (original.expires_ms, original.waits.expires);

@@ -12,6 +12,7 @@ use super::snapshot::differences::Unsent;
 use super::snapshot::{Mending, Reader, Snapshot};
 use super::stored::Stored;
 use crate::error::{Affected, Error, Result};
+use crate::roster::person::Person;
 use crate::roster::rows;
 use crate::store::unless_damaged;
 
@@ -148,7 +149,7 @@ impl Checker<'_> {
             return Ok("a key for their phone was erased too soon, so invite them again".into());
         }
         let template = Template::parse(alert.text(alert.readers().text_of(number)))?;
-        let today = self.roster.roles.expand(record.person.clone());
+        let today = self.details(number, record.person.clone());
         let mut then = today.clone();
         reader.apply(self.store, &template.fields, (number, &mut then))?;
         Ok(match template.fill(&then) {
@@ -167,6 +168,12 @@ impl Checker<'_> {
         })
     }
 
+    /// What a release would take her values from.
+    fn details(&self, number: u32, person: Person) -> Person {
+        let all = self.roster.roles.expand(person);
+        self.roster.outdated.taken_from(number, &all).unwrap_or(all)
+    }
+
     /// Today's values of these fields for `people`, where the alert has none, or with `replaces` another.
     pub fn mending(
         &self,
@@ -181,7 +188,7 @@ impl Checker<'_> {
             let Some(record) = unless_damaged(rows::record(self.store, person))? else {
                 continue;
             };
-            let details = self.roster.roles.expand(record.person);
+            let details = self.details(person, record.person);
             for (field, name) in fields.iter().zip(&names) {
                 let kept = reader.value(self.store, person, field)?;
                 let today = merge::value(&details, name);

@@ -5,13 +5,14 @@ use lantern_protocol::{OrganizerId, fresh};
 use rand::RngExt;
 
 use super::alert::{Draft, State};
+use super::audience::Audience;
 use super::checker::Checker;
 use super::erasure::UsedKey;
 use super::revision::{Revision, last_byte};
 use super::series::{Series, Trace};
 use super::stored::{Fingerprint, Stored};
 use super::submission::Submission;
-use super::unreached::Unreached;
+use super::unreached::{Miss, Unreached};
 use crate::error::{Error, Result};
 use crate::roster::person::check_label;
 
@@ -62,7 +63,16 @@ impl Checker<'_> {
             Some(_) => earlier.recipients(),
             None => &(self.audience_now(earlier)? & self.roster.enrolled()),
         };
-        self.unreached(&repeat.draft.to, &earlier.left_out, recipients)
+        let to = &repeat.draft.to;
+        let mut all = self.unreached(to, &earlier.left_out, recipients)?;
+        // The ids of recipients who have since been removed, or given others, lead to nobody now.
+        let by_name = match &earlier.to {
+            Audience::People(_) => recipients.clone(),
+            to => self.roster.kept_numbers(to.people()) & recipients,
+        };
+        let former = by_name.difference_len(&self.named(&[], to.people()));
+        all.retain(|it| it.reason != Miss::UnknownPerson || it.count > former);
+        Ok(all)
     }
 
     /// If the alert that this draft's key made has been erased, whether it was saved for everyone.

@@ -87,6 +87,11 @@ impl<'a> Template<'a> {
     }
 }
 
+/// Whether a text that has it between braces has just that field there.
+pub(super) fn can_stand_in_braces(name: &str) -> bool {
+    Template::parse(&format!("{{{{{name}}}}}")).is_ok_and(|it| it.fields == [name])
+}
+
 /// Whether it is her name or her id, which no list gives a value that is meant for another alert.
 pub(super) fn names_her(field: &str) -> bool {
     matches!(group_key(field).as_str(), "id" | "name")
@@ -105,6 +110,13 @@ pub(super) fn why_held(field: &str, today: Option<Cow<str>>) -> String {
         Some(value) => format!("{lack} in this alert, and {value:?} on the roster"),
         None => lack.to_string(),
     }
+}
+
+/// For someone whose value a list [has left behind](crate::roster::outdated).
+pub(super) fn why_outdated(field: &str, value: &str) -> String {
+    format!(
+        "{{{{{field}}}}} is still {value:?}, since the import that gave others new values had none for them; change it, or import it again if it is right"
+    )
 }
 
 /// In words, if she has another value `today`.

@@ -104,22 +104,30 @@ impl Merges {
                 continue;
             };
             let today = roster.roles.expand(record.person);
+            let current = roster.outdated.taken_from(number, &today);
+            let current = current.as_ref().unwrap_or(&today);
             if self.untaken.contains(number) {
-                self.taking.take(number, &today);
+                self.taking.take(number, current);
             }
             if !recipients.contains(number) || self.tried.contains(number) {
                 continue;
             }
             let hers = readers.text_of(number);
-            let mut then = (!kept[hers].is_empty()).then(|| today.clone());
+            let mut then = (!kept[hers].is_empty()).then(|| current.clone());
             if let Some(then) = &mut then {
                 reader.apply(store, &kept[hers], (number, then))?;
             }
-            let (then, id, name) = (then.as_ref().unwrap_or(&today), &today.id, &today.name);
+            let (then, id, name) = (then.as_ref().unwrap_or(current), &today.id, &today.name);
             match templates[hers].fill(then) {
                 Err(Unfilled::NoValue(field)) if kept[hers].contains(&&*field) => {
-                    let reason = merge::why_held(&field, merge::value(&today, &field));
+                    let reason = merge::why_held(&field, merge::value(current, &field));
                     self.held.add(id, name, reason);
+                }
+                Err(Unfilled::NoValue(field))
+                    if merge::value(current, &field).is_none()
+                        && let Some(old) = merge::value(&today, &field) =>
+                {
+                    self.failed.add(id, name, merge::why_outdated(&field, &old));
                 }
                 Err(reason) => self.failed.add(id, name, reason.to_string()),
                 Ok(text) => {

@@ -50,7 +50,7 @@ impl Checker<'_> {
         let (mut unknown, mut missed, mut seen) =
             (Vec::new(), RoaringBitmap::new(), IndexSet::new());
         for id in to.people() {
-            match roster.number(id) {
+            match roster.number_in_any_version(id) {
                 Ok(number) if recipients.contains(number) => {}
                 Ok(number) => drop(missed.insert(number)),
                 Err(_) if id == GONE || seen.insert(id) => unknown.push(id.as_str()),

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use super::alert::{Draft, State};
-use super::audience::{Audience, Filter};
+use super::audience::Audience;
 use super::checker::Checker;
-use super::merge::Template;
+use super::merge::{Template, can_stand_in_braces};
 use super::stored::Stored;
 use super::texts::{Texts, check_text};
 use crate::error::{Error, Result};
 use crate::group_key;
+use crate::roster::naming::Names;
 use crate::roster::renamings::Renamings;
 use crate::roster::roles::Roles;
 
@@ -24,20 +25,6 @@ impl Audience {
         taken_in.iter().chain(left_out)
     }
 
-    fn follow(&mut self, renamings: &Renamings, roles: &Roles) {
-        let group = |name: &mut String| replace(name, renamings.group(name));
-        match self {
-            Self::Group(name) => group(name),
-            Self::Mix(mix) => {
-                (mix.groups.iter_mut().chain(&mut mix.except_groups)).for_each(group);
-                for Filter { field, values } in &mut mix.only {
-                    follow_values(field, values.iter_mut(), renamings, roles);
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// Two names may have become one.
     fn drop_repeats(&mut self) {
         if let Self::Mix(mix) = self {
@@ -47,13 +34,6 @@ impl Audience {
             }
             mix.only.dedup();
         }
-    }
-}
-
-impl Texts {
-    fn follow(&mut self, renamings: &Renamings, roles: &Roles) {
-        let values = self.variants.iter_mut().flat_map(|it| &mut it.values);
-        follow_values(&mut self.field, values, renamings, roles);
     }
 }
 
@@ -71,10 +51,9 @@ impl Stored {
             *text = with_new_fields(text, renamings);
         }
         let is_reworded = !new.all_texts().eq(self.all_texts());
-        new.to.follow(renamings, roles);
+        new.follow(renamings, roles);
         new.to.drop_repeats();
         new.left_out.follow(renamings);
-        (new.texts.iter_mut()).for_each(|it| it.follow(renamings, roles));
         new.keep_values(self.texts.as_ref());
         let checked = (new.texts.iter().try_for_each(Texts::check_limits))
             .and_then(|()| check_text("the text", &new.text));
@@ -114,27 +93,15 @@ impl Checker<'_> {
     }
 }
 
-fn replace(name: &mut String, new: Option<&String>) {
-    new.inspect(|it| name.clone_from(it));
-}
-
-fn follow_values<'a>(
-    field: &mut String,
-    values: impl Iterator<Item = &'a mut String>,
-    renamings: &Renamings,
-    roles: &Roles,
-) {
-    replace(field, renamings.field(field));
-    values.for_each(|it| replace(it, renamings.value(roles, field, it)));
-}
-
+/// Its words stay as they are, whatever the new names have in them.
 fn with_new_fields(text: &str, renamings: &Renamings) -> String {
     let is_renamed = |it: &Template| it.fields.iter().any(|it| renamings.field(it).is_some());
     let Some(Template { literals, fields }) = Template::parse(text).ok().filter(is_renamed) else {
         return text.into();
     };
     let piece = |(field, literal): (&&str, &&str)| {
-        let field = renamings.field(field).map_or(*field, |it| it);
+        let new = renamings.field(field).filter(|it| can_stand_in_braces(it));
+        let field = new.map_or(*field, |it| it);
         format!("{{{{{field}}}}}{literal}")
     };
     let rest = fields.iter().zip(&literals[1..]).map(piece);

@@ -13,6 +13,7 @@ use super::stored::Stored;
 use super::texts::{Readers, Texts, Variant};
 use crate::error::{Error, Result};
 use crate::names::value_key;
+use crate::roster::uid::Uid;
 
 /// A feed may name thousands of postcodes in which she has no members.
 const MOST_MISSING: usize = 20;
@@ -22,6 +23,13 @@ impl Checker<'_> {
     /// would let in those whom it was meant to keep out, so it is a mistake, like an unknown field.
     pub(super) fn audience(&self, to: &Audience, left_out: &LeftOut) -> Result<RoaringBitmap> {
         let roster = self.roster;
+        let excepted = to.mix().into_iter().flat_map(|it| &it.except_people);
+        let named = to.people().iter().chain(excepted);
+        for (uid, seen) in named.filter_map(|it| Uid::with_version(it)) {
+            if let Ok(number) = roster.number(uid) {
+                roster.check_version(self.store, number, seen)?;
+            }
+        }
         match &self.by_todays_names(to) {
             Audience::Everyone => Ok(roster.present().clone()),
             Audience::Group(name) => Ok(self.named(std::slice::from_ref(name), &[])),
@@ -29,7 +37,8 @@ impl Checker<'_> {
             Audience::RecipientsOf(earlier) => Ok(self.recipients_of(*earlier)? & roster.present()),
             Audience::Mix(mix) => {
                 (mix.except_groups.iter()).try_for_each(|it| roster.group(it).map(drop))?;
-                (mix.except_people.iter()).try_for_each(|it| roster.number(it).map(drop))?;
+                (mix.except_people.iter())
+                    .try_for_each(|it| roster.number_in_any_version(it).map(drop))?;
                 (mix.only.iter()).try_for_each(|it| self.check_field(&it.field))?;
                 self.mixed(mix, left_out)
             }
@@ -225,7 +234,7 @@ impl Checker<'_> {
     }
 
     pub(super) fn named(&self, groups: &[String], people: &[String]) -> RoaringBitmap {
-        let people = people.iter().filter_map(|it| self.roster.number(it).ok());
+        let people = (people.iter()).flat_map(|it| self.roster.number_in_any_version(it));
         let groups = groups.iter().filter_map(|it| self.roster.group(it).ok());
         groups.fold(people.collect(), |all, group| all | group)
     }

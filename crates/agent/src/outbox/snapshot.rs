@@ -16,9 +16,10 @@ use std::collections::BTreeSet;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::merge::{is_same_field, names_her};
+use super::alert::State;
+use super::merge::{self, is_same_field, names_her};
 use super::{Stored, series};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::roster::renamings::Renamings;
 use crate::store::{Store, row, unless_damaged};
 use block::Block;
@@ -93,6 +94,22 @@ impl Snapshot {
         self.0.extend(other.0);
         (self.0).sort_by_key(|it| (it.first_row, it.people.is_empty().then_some(it.mark)));
         self.0.dedup_by_key(|it| it.mark);
+    }
+
+    /// Of the layers that have any of these fields, or of all.
+    pub(super) fn marks(&self, fields: Option<&BTreeSet<&str>>) -> BTreeSet<u64> {
+        let has_any =
+            |it: &&Layer| fields.is_none_or(|all| all.iter().any(|one| it.column(one).is_some()));
+        self.0.iter().filter(has_any).map(|it| it.mark).collect()
+    }
+
+    /// Takes out the layers with these marks, where another has one of their fields.
+    pub(super) fn overrule(&mut self, marks: &BTreeSet<u64>) {
+        let mut rest = self.clone();
+        rest.0.retain(|it| !marks.contains(&it.mark));
+        let has_rival =
+            |it: &Layer| (it.columns.iter().flat_map(|it| &it.names)).any(|it| rest.has(it));
+        (self.0).retain(|it| !marks.contains(&it.mark) || it.people.is_empty() || !has_rival(it));
     }
 
     fn having(&self, field: &str) -> impl Iterator<Item = (&Layer, &Column)> {
@@ -270,6 +287,38 @@ pub fn sweep(store: &Store) -> Result<()> {
     }
     let stray = store.select(|it: Block| (!marks.contains(&it.mark)).then_some(()))?;
     (stray.into_iter()).try_for_each(|(row, ())| store.delete::<Block>(row..=row))
+}
+
+/// Fails if a scheduled alert would say something else once its texts have its fields' new names.
+pub fn check_renamings(
+    store: &Store,
+    (number, alert): (u32, &Stored),
+    renamings: &Renamings,
+) -> Result<()> {
+    if !alert.merge || alert.state() != State::Scheduled {
+        return Ok(());
+    }
+    let snapshot = Snapshot::load(store, number)?;
+    let columns = snapshot.0.iter().flat_map(|it| &it.columns);
+    let columns = Vec::from_iter(columns.filter_map(|it| it.names.last()));
+    for field in alert.merged_fields() {
+        let Some(new) = renamings.field(field) else {
+            continue;
+        };
+        let is_another = |it: &&String| {
+            !is_same_field(it, field) && is_same_field(renamings.field(it).unwrap_or(it), new)
+        };
+        let why = match () {
+            () if !merge::can_stand_in_braces(new) => "that name cannot stand between braces",
+            () if columns.iter().any(is_another) => "it has other values under that name",
+            () => continue,
+        };
+        return Err(Error::Conflict(format!(
+            "{field:?} cannot be renamed to {new:?}, since the scheduled alert {} merges it and {why}; choose another name",
+            alert.id
+        )));
+    }
+    Ok(())
 }
 
 /// Lets every snapshot answer to its fields' new names too, in the caller's transaction.

@@ -1,5 +1,7 @@
 //! Which of a draft's merged values come from earlier versions, and which from today's roster.
 
+use std::collections::BTreeSet;
+
 use roaring::RoaringBitmap;
 
 use super::audience::Audience;
@@ -16,6 +18,36 @@ use crate::error::{Error, Result};
 const SPARE_PEOPLE: u64 = 5_000;
 
 impl Checker<'_> {
+    /// Whether a draft with braces is for a series that has been merged, so that braces would take the place of each
+    /// reader's value. If it says not to merge, that holds unless all that it has in braces are the series' fields.
+    pub fn merges_unasked(&self, submission: &Submission) -> Result<bool> {
+        let draft = &submission.draft;
+        let Some(id) = submission.edits.or(draft.corrects) else {
+            return Ok(false);
+        };
+        let original = self.outbox.find(self.store, id)?;
+        let old = &original.1;
+        // An edit can turn merging off, and must not turn it on for braces that were meant as they stand.
+        let had_braces = old.all_texts().any(|it| it.contains("{{"));
+        if submission.edits.is_some() && (old.place.corrects.is_none() || had_braces) {
+            return Ok(false);
+        }
+        let (kept, unknown) = self.inheritance(submission, Some(&original))?;
+        let series = self.outbox.series_of(self.store, old)?;
+        let rows = series.counting().flat_map(|it| &it.row).chain([old]);
+        let merged = Vec::from_iter(rows.filter(|it| it.merge));
+        if !draft.is_literal {
+            return Ok(!merged.is_empty() || kept != Snapshot::default());
+        }
+        let fields = merged.iter().flat_map(|it| it.merged_fields());
+        let fields = BTreeSet::from_iter(fields.chain(unknown.iter().map(String::as_str)));
+        let is_its = |field: &&str| {
+            kept.has(field) || fields.iter().any(|it| merge::is_same_field(it, field))
+        };
+        let mut written = texts::all(draft.texts.as_ref(), &draft.text).map(Template::parse);
+        Ok(written.all(|it| it.is_ok_and(|it| it.fields.iter().all(is_its))))
+    }
+
     /// For the `alert` that a draft makes, whose `audience` need not have enrolled.
     pub(super) fn sources(
         &self,
@@ -80,18 +112,35 @@ impl Checker<'_> {
         let Some((number, original)) = original else {
             return Ok((kept, unknown));
         };
-        for version in self.outbox.series(self.store, *number, original)?.versions {
-            let counts = submission.edits.is_none() && !version.trace.is_void();
-            if let Some(row) = version.row.filter(|_| counts || version.number == *number) {
-                let own = Snapshot::load(self.store, version.number)?;
-                let erased = own.unrecorded_by_erased().map(String::as_str);
-                for field in erased.chain(own.unrecorded(&row)) {
-                    let today = self.roster.renamings.field(field);
-                    unknown.push(today.map_or(field, |it| it).into());
-                }
-                kept.join(own);
+        let series = self.outbox.series(self.store, *number, original)?;
+        // If all were given up, it is the alert as she first confirmed it.
+        let only = match submission.edits {
+            Some(_) => Some(*number),
+            None if series.latest().is_some() => None,
+            None => (series.versions.iter().find(|it| it.row.is_some())).map(|it| it.number),
+        };
+        let (mut seen, mut unsent) = (BTreeSet::new(), BTreeSet::new());
+        for version in &series.versions {
+            let is_needed = only.is_none_or(|it| it == version.number);
+            let Some(row) = version.row.as_ref().filter(|_| is_needed) else {
+                continue;
+            };
+            let own = Snapshot::load(self.store, version.number)?;
+            let new = Vec::from_iter(own.marks(None).into_iter().filter(|it| seen.insert(*it)));
+            if only.is_none() && version.trace.is_void() {
+                unsent.extend(new);
+                continue;
             }
+            // A version that was written meanwhile has those layers too, though it may merge nothing from them.
+            unsent = &unsent - &own.marks(Some(&row.merged_fields()));
+            let erased = own.unrecorded_by_erased().map(String::as_str);
+            for field in erased.chain(own.unrecorded(row)) {
+                let today = self.roster.renamings.field(field);
+                unknown.push(today.map_or(field, |it| it).into());
+            }
+            kept.join(own);
         }
+        kept.overrule(&unsent);
         Ok((kept, unknown))
     }
 }

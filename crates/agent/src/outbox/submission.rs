@@ -11,7 +11,7 @@ use super::audience::Audience;
 use super::copies::Copying;
 use super::express;
 use super::merges::Merges;
-use super::texts::{Texts, check_text};
+use super::texts::{self, Texts, check_text};
 use crate::error::{Error, Result};
 use crate::tokens::Pass;
 
@@ -82,6 +82,13 @@ impl Submission {
             is_mailing,
             ..draft.into()
         })
+    }
+
+    /// Whether it has braces that an earlier version may give a meaning.
+    pub fn may_merge_unasked(&self) -> bool {
+        let draft = &self.draft;
+        let mut all = texts::all(draft.texts.as_ref(), &draft.text);
+        !draft.merge && self.has_original() && all.any(|it| it.contains("{{"))
     }
 
     /// For a draft that did not ask for that itself.

@@ -83,7 +83,7 @@ impl Unreached {
         {
             match only.reason {
                 Miss::UnknownGroup => return Error::UnknownGroup(name.clone()),
-                Miss::UnknownPerson => return Error::UnknownPerson(name.clone()),
+                Miss::UnknownPerson if name != GONE => return Error::UnknownPerson(name.clone()),
                 Miss::NotEnrolled => return Error::NotEnrolled(name.clone()),
                 _ => {}
             }

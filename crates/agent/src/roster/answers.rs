@@ -67,7 +67,7 @@ impl Answer {
     }
 }
 
-/// Fails unless someone has each old name or an alert names it, and each new one can be had.
+/// Fails unless someone has each old name or something [names](super::naming) it, and each new one can be had.
 pub(super) fn renamings(
     roster: &Roster,
     store: &Store,

@@ -1,7 +1,10 @@
-//! People who lose a group, a field or a value that a scheduled alert names.
+//! People who lose a group, a field or a value that a scheduled alert, a rule or a token [names](super::naming).
 //!
-//! A renaming and a real departure leave the same roster, and want opposite things of the alert. So such a
-//! change is refused until the organizer has said which it is.
+//! A renaming and a real departure leave the same roster, and want opposite things of what names it. So
+//! such a change is refused until the organizer has said which it is.
+//!
+//! A rule or a token lasts for years, in which people move every day. For those she is not asked about a plain
+//! move: one that takes the name from fewer than half who have it, and gives none of them a name that is new.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,10 +12,11 @@ use std::sync::Arc;
 use super::answers::{self, Answer};
 use super::field_index::values;
 use super::index::Roster;
+use super::naming::{Name, Names};
 use super::person::Person;
 use super::renamings::Renamings;
 use super::roles::Roles;
-use crate::error::{Affected, Departure, DepartureKind, Error, Naming, Result};
+use crate::error::{Affected, Departure, DepartureKind, Error, NamedBy, Naming, Result};
 use crate::names::label::Label;
 use crate::names::{group_key, value_key};
 use crate::store::Store;
@@ -21,18 +25,26 @@ use crate::store::Store;
 const COUNTED_NAMES: usize = 100;
 const OFFERED_NAMES: usize = 5;
 
-/// What scheduled alerts name, by key. Among a field's values, a blank stands for having none.
+/// What is named, by key. Among a field's values, a blank stands for having none.
 #[derive(Default)]
 pub struct Watched {
-    groups: BTreeMap<String, Arc<Naming>>,
+    groups: Holders,
     fields: BTreeMap<String, WatchedField>,
 }
 
 #[derive(Default)]
 struct WatchedField {
     name: String,
-    values: BTreeMap<String, Arc<Naming>>,
+    values: Holders,
 }
+
+/// One of those that name something.
+struct Holder {
+    by: NamedBy,
+    alert: Option<Naming>,
+}
+
+type Holders = BTreeMap<String, Arc<Holder>>;
 
 /// Takes one change to the roster person by person, renames as the answers say, and gathers the questions
 /// that they leave open.
@@ -45,7 +57,7 @@ pub struct Regrouping {
     pub(crate) after: Roles,
     /// The keys of the fields that people have.
     known_fields: BTreeSet<String>,
-    /// By key, the fields that scheduled alerts need and the list has no column for.
+    /// By key, the fields that are named and the list has no column for.
     unlisted: BTreeMap<String, Unlisted>,
     /// The keys of the fields that no new column is. `None` stands for all.
     kept: BTreeSet<Option<String>>,
@@ -54,30 +66,42 @@ pub struct Regrouping {
 
 struct Unlisted {
     field: String,
-    alert: Arc<Naming>,
+    holder: Arc<Holder>,
     /// How many of those who have it gain a new column.
     gainers: u64,
+    /// The keys of the first values that they have under it.
+    values: BTreeSet<String>,
 }
 
 struct Open {
     about: Label,
-    alert: Arc<Naming>,
+    holder: Arc<Holder>,
     people: Affected,
     gained: BTreeMap<String, u64>,
 }
 
-/// Something that one person loses, an alert that names it, and what she gains of its kind.
-type Loss<'a> = (Label, &'a Arc<Naming>, Vec<&'a str>);
+/// Something that one person loses, what names it, and what she gains of its kind.
+type Loss<'a> = (Label, &'a Arc<Holder>, Vec<&'a str>);
 
 impl Watched {
-    pub fn add_group(&mut self, name: &str, alert: &Arc<Naming>) {
-        self.groups.entry(group_key(name)).or_insert(alert.clone());
-    }
-
-    pub fn add_value(&mut self, field: &str, value: &str, alert: &Arc<Naming>) {
-        let watched = self.fields.entry(group_key(field)).or_default();
-        field.clone_into(&mut watched.name);
-        (watched.values.entry(value_key(value))).or_insert(alert.clone());
+    /// Alerts come first, since what one of them names is asked about more often.
+    pub fn add(&mut self, named: &mut impl Names, by: NamedBy, alert: Option<Naming>) {
+        let holder = Arc::new(Holder { by, alert });
+        for name in named.names() {
+            let (field, values) = match name {
+                Name::Group(group) => {
+                    (self.groups.entry(group_key(group))).or_insert(holder.clone());
+                    continue;
+                }
+                Name::Field(field) => (field, vec![String::new()]),
+                Name::Values(field, all) => (field, all.iter().map(|it| value_key(it)).collect()),
+            };
+            let watched = self.fields.entry(group_key(field)).or_default();
+            watched.name.clone_from(field);
+            for value in values {
+                watched.values.entry(value).or_insert(holder.clone());
+            }
+        }
     }
 
     fn names(&self, label: &Label) -> bool {
@@ -90,14 +114,32 @@ impl Watched {
         }
     }
 
-    /// Whether it has all that `other` has.
+    /// Whether it asks about all that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
-        let has_values = |(key, theirs): (&String, &WatchedField)| {
-            let ours = self.fields.get(key);
-            ours.is_some_and(|ours| theirs.values.keys().all(|it| ours.values.contains_key(it)))
+        let has_all = |ours: &Holders, theirs: &Holders| {
+            (theirs.iter()).all(|(key, it)| ours.get(key).is_some_and(|own| own.by <= it.by))
         };
-        other.groups.keys().all(|it| self.groups.contains_key(it))
-            && other.fields.iter().all(has_values)
+        let has_values = |(key, theirs): (&String, &WatchedField)| {
+            (self.fields.get(key)).is_some_and(|ours| has_all(&ours.values, &theirs.values))
+        };
+        has_all(&self.groups, &other.groups) && other.fields.iter().all(has_values)
+    }
+}
+
+impl Open {
+    fn is_plain_move(&self, roster: &Roster, known_fields: &BTreeSet<String>) -> bool {
+        let mut gained = self.gained.keys();
+        let (had, is_any_new) = match &self.about {
+            Label::Group { group } => (
+                roster.group(group).map_or(0, |it| it.len()),
+                gained.any(|it| roster.group(it).is_err()),
+            ),
+            Label::Field { field } | Label::Value { field, .. } => (
+                roster.count_having(field),
+                gained.any(|it| !known_fields.contains(&group_key(it))),
+            ),
+        };
+        2 * self.people.count < had && !is_any_new
     }
 }
 
@@ -137,18 +179,20 @@ impl Regrouping {
     pub fn set_headings<'a>(&mut self, headings: impl IntoIterator<Item = &'a String>) {
         let listed = BTreeSet::from_iter(headings.into_iter().map(|it| group_key(it)));
         let choosing = self.watched.fields.values();
-        let choosing = choosing.filter_map(|it| Some((&it.name, it.values.values().next()?)));
-        for (field, alert) in choosing {
+        let choosing =
+            choosing.filter_map(|it| Some((&it.name, it.values.values().min_by_key(|it| it.by)?)));
+        for (field, holder) in choosing {
             let key = group_key(field);
             let is_answered = self.renamings.field(field).is_some()
                 || self.kept.contains(&None)
                 || self.kept.contains(&Some(key.clone()));
             if !is_answered && !listed.contains(&key) {
-                let (field, alert, gainers) = (field.clone(), alert.clone(), 0);
+                let (field, holder, gainers) = (field.clone(), holder.clone(), 0);
                 let unlisted = Unlisted {
                     field,
-                    alert,
+                    holder,
                     gainers,
+                    values: BTreeSet::new(),
                 };
                 self.unlisted.insert(key, unlisted);
             }
@@ -188,7 +232,18 @@ impl Regrouping {
                 continue;
             }
             it.gainers += 1;
-            gained.retain(|new| is_named_alike(new.0, key) || value_key(new.1) == value_key(own));
+            // People's values may have changed too, among those that are named or that others had.
+            let named = &self.watched.fields.get(key).map(|it| &it.values);
+            it.values
+                .extend((it.values.len() < COUNTED_NAMES).then(|| value_key(own)));
+            gained.retain(|new| {
+                let value = value_key(new.1);
+                let is_named = !value.is_empty() && named.is_some_and(|it| it.contains_key(&value));
+                is_named_alike(new.0, key)
+                    || value == value_key(own)
+                    || is_named
+                    || it.values.contains(&value)
+            });
             if !gained.is_empty() {
                 let about = Label::Field {
                     field: it.field.clone(),
@@ -196,24 +251,27 @@ impl Regrouping {
                 let gained = Vec::from_iter(gained.into_iter().map(|it| it.0.clone()));
                 losses.insert(
                     (DepartureKind::Unlisted, about.key()),
-                    (about, it.alert.clone(), gained),
+                    (about, it.holder.clone(), gained),
                 );
             }
         }
-        for (about, alert, gained) in self.losses(before, after) {
+        for (about, holder, gained) in self.losses(before, after) {
             let key = about.key();
             if !self.left.contains(&None) && !self.left.contains(&Some(key.clone())) {
                 let gained = Vec::from_iter(gained.into_iter().map(String::from));
-                losses.insert((DepartureKind::Lost, key), (about, alert.clone(), gained));
+                losses.insert((DepartureKind::Lost, key), (about, holder.clone(), gained));
             }
         }
-        for (key, (about, alert, gained)) in losses {
+        for (key, (about, holder, gained)) in losses {
             let open = self.open.entry(key).or_insert_with(|| Open {
                 people: Affected::default(),
                 gained: BTreeMap::new(),
                 about,
-                alert,
+                holder: holder.clone(),
             });
+            if holder.by < open.holder.by {
+                open.holder = holder;
+            }
             let reason = match gained.is_empty() {
                 true => "gets nothing in its place".into(),
                 false => format!("gets {}", gained.join(" and ")),
@@ -235,8 +293,8 @@ impl Regrouping {
             .iter()
             .filter(|_| !self.watched.groups.is_empty())
         {
-            if let Some(alert) = self.watched.groups.get(&group_key(name)) {
-                losses.extend(self.group_lost(name, alert, before, after));
+            if let Some(holder) = self.watched.groups.get(&group_key(name)) {
+                losses.extend(self.group_lost(name, holder, before, after));
             }
         }
         for (key, watched) in &self.watched.fields {
@@ -248,7 +306,7 @@ impl Regrouping {
     fn group_lost<'a>(
         &self,
         name: &str,
-        alert: &'a Arc<Naming>,
+        holder: &'a Arc<Holder>,
         before: &Person,
         after: &'a Person,
     ) -> Option<Loss<'a>> {
@@ -259,7 +317,7 @@ impl Regrouping {
         let gained = after.groups.iter().filter(|it| !is_in(before, it));
         let group = name.to_owned();
         let gained = gained.map(String::as_str).collect();
-        Some((Label::Group { group }, alert, gained))
+        Some((Label::Group { group }, holder, gained))
     }
 
     fn values_lost<'a>(
@@ -284,10 +342,10 @@ impl Regrouping {
                 now.iter().any(|it| it.0 == new_key)
                     || (self.after.is_groups(&today) && is_in(after, new))
             };
-            let Some(alert) = watched.values.get(&old).filter(|_| !is_kept()).or(as_blank) else {
+            let Some(holder) = watched.values.get(&old).filter(|_| !is_kept()).or(as_blank) else {
                 continue;
             };
-            let group = (self.group_lost(value, alert, before, after))
+            let group = (self.group_lost(value, holder, before, after))
                 .filter(|_| self.before.gives_groups(key));
             let (field, value) = (field.clone(), value.to_owned());
             losses.push(group.unwrap_or_else(|| match now.is_empty() {
@@ -297,11 +355,11 @@ impl Regrouping {
                     let (same, others): (Vec<_>, _) = gained.partition(|it| value_key(it.1) == old);
                     let gained = if same.is_empty() { others } else { same };
                     let gained = gained.into_iter().map(|it| it.0.as_str()).collect();
-                    (Label::Field { field }, alert, gained)
+                    (Label::Field { field }, holder, gained)
                 }
                 false => {
                     let gained = now.iter().map(|it| it.1).collect();
-                    (Label::Value { field, value }, alert, gained)
+                    (Label::Value { field, value }, holder, gained)
                 }
             }));
         }
@@ -323,11 +381,12 @@ impl Regrouping {
                     existing.push(name.clone());
                 }
             }
+            let by = open.holder.by;
             let mut text = match kind {
                 DepartureKind::Unlisted => format!(
-                    "a scheduled alert names {about}, which this list lacks, though it has a new column like it for {people}"
+                    "{by} names {about}, which this list lacks, though it has a new column like it for {people}"
                 ),
-                _ => format!("a scheduled alert names {about}, which is taken from {people}"),
+                _ => format!("{by} names {about}, which is taken from {people}"),
             };
             if let Some(new) = &renamed_to {
                 text += &format!(", without the new name {new:?}");
@@ -337,7 +396,8 @@ impl Regrouping {
                 others: (roster.having(store, &about)?.len()).saturating_sub(people.count),
                 candidates,
                 existing,
-                alert: Naming::clone(&open.alert),
+                named_by: by,
+                alert: open.holder.alert.clone(),
                 about,
                 renamed_to,
                 people,
@@ -349,7 +409,9 @@ impl Regrouping {
             (DepartureKind::Unlisted, Label::Field { field }) => {
                 2 * open.people.count > self.unlisted[field].gainers
             }
-            _ => true,
+            _ => {
+                open.holder.by == NamedBy::Alert || !open.is_plain_move(roster, &self.known_fields)
+            }
         };
         let asked = self.open.iter().filter(is_asked);
         let mut questions: Vec<_> = asked.map(question).collect::<Result<_>>()?;

@@ -14,7 +14,7 @@ use super::held_replies::HeldReplies;
 use super::index::Roster;
 use super::person::{MAX_PEOPLE, Named, Others, Person};
 use super::roles::Roles;
-use super::rows::{self, Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
+use super::rows::{Entry, FIRST_FORMER, FormerIds, FormerPhone, LostPhones, Record, Summary};
 use super::uid::Uid;
 use super::upsert::Renamed;
 use super::{former_buckets, opt_outs};
@@ -86,16 +86,7 @@ impl<'a> Edit<'a> {
     pub fn number(&self, id: &str) -> Result<u32> {
         if let Some((uid, seen)) = Uid::with_version(id) {
             let number = self.number(uid)?;
-            let record = rows::record(self.store, number)?;
-            let is_as_seen = self.roster.version(self.store, number, &record) == seen
-                || Roster::phone_version(self.store, number, &record) == seen;
-            return match is_as_seen {
-                true => Ok(number),
-                false => Err(Error::Conflict(format!(
-                    "{:?} has been changed since you read their details; read them again",
-                    record.person.id
-                ))),
-            };
+            return (self.roster.check_version(self.store, number, seen)).map(|()| number);
         }
         let number = match self.ids.get(id) {
             Some(number) => *number,
@@ -408,8 +399,19 @@ impl<'a> Edit<'a> {
         });
         let roles = self.roles.as_ref().unwrap_or(&self.roster.roles);
         let renamings = self.roster.renamings.without_reused(roles, people);
+        let edited = self.entries.iter().filter_map(|it| match it {
+            (number, (Some(Entry::Present(before)), Entry::Present(after))) => {
+                Some((*number, &before.person, &after.person))
+            }
+            _ => None,
+        });
+        let outdated = self.roster.outdated.without_changed(edited);
+        let language =
+            Some(self.roster.language_to_keep()).filter(|it| *it != self.roster.language);
         store.transaction(|| {
             renamings.iter().try_for_each(|it| store.put(0, it))?;
+            outdated.iter().try_for_each(|it| store.put(0, it))?;
+            language.iter().try_for_each(|it| store.put(0, it))?;
             let mut entries = self.entries.iter();
             entries.try_for_each(|(number, (_, after))| store.put(*number, after))?;
             let mut phones = former_phones.iter();
@@ -441,6 +443,12 @@ impl<'a> Edit<'a> {
         self.roster.summary = self.summary;
         if let Some(renamings) = renamings {
             self.roster.renamings = renamings;
+        }
+        if let Some(outdated) = outdated {
+            self.roster.outdated = outdated;
+        }
+        if let Some(language) = language {
+            self.roster.language = language;
         }
         let lost = self.changes.lost_phone.iter();
         self.changes.former_channels = lost

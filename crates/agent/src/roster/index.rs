@@ -10,7 +10,9 @@ use roaring::RoaringBitmap;
 
 use super::cut_offs::LeaveChecks;
 use super::field_index::Values;
+use super::language::Language;
 use super::opt_outs::OptOuts;
+use super::outdated::Outdated;
 use super::person::{Group, MAX_PEOPLE};
 use super::renamings::Renamings;
 use super::roles::Roles;
@@ -45,6 +47,8 @@ pub struct Roster {
     pub roles: Roles,
     /// What drafts may still call by an earlier name.
     pub renamings: Renamings,
+    pub language: Language,
+    pub outdated: Outdated,
     invitations: HashMap<u64, u32>,
     /// The invitation that each person last answered.
     pub(super) answered: HashMap<u64, u32>,
@@ -73,6 +77,8 @@ impl Roster {
             values: Values::default(),
             roles: store.sound_or_default(0)?,
             renamings: store.sound_or_default(0)?,
+            language: store.sound_or_default(0)?,
+            outdated: store.sound_or_default(0)?,
             invitations: HashMap::new(),
             answered: HashMap::new(),
             phones: BTreeSet::new(),
@@ -129,6 +135,11 @@ impl Roster {
         number.ok_or_else(|| Error::UnknownPerson(id.into()))
     }
 
+    /// The same for `UID@VERSION` too, whatever her version is.
+    pub fn number_in_any_version(&self, id: &str) -> Result<u32> {
+        self.number(Uid::with_version(id).map_or(id, |it| it.0))
+    }
+
     pub fn count_opted_out(&self, among: &RoaringBitmap) -> u64 {
         self.opt_outs.present.intersection_len(among)
     }
@@ -159,7 +170,7 @@ impl Roster {
 
     /// The uids of those who hold these ids now, for keeping.
     pub fn uids(&self, ids: &[String]) -> Vec<String> {
-        let numbers = ids.iter().filter_map(|id| self.number(id).ok());
+        let numbers = ids.iter().flat_map(|id| self.number_in_any_version(id));
         numbers.map(|it| self.uid(it).to_string()).collect()
     }
 
@@ -283,6 +294,27 @@ impl Roster {
 
     pub fn fields(&self) -> Vec<String> {
         self.fields.keys().cloned().collect()
+    }
+
+    /// How many people have the field, in any spelling.
+    pub(super) fn count_having(&self, field: &str) -> u64 {
+        let key = group_key(field);
+        let spellings = self.fields.iter().filter(|it| group_key(it.0) == key);
+        spellings.map(|it| u64::from(*it.1)).sum()
+    }
+
+    pub fn language_field(&self) -> Option<String> {
+        (self.language).among(&self.fields(), |it| self.count_having(it))
+    }
+
+    /// What to remember of it before a change. Half of a list says nothing.
+    pub fn language_to_keep(&self) -> Language {
+        let field = (!self.summary.importing).then(|| self.language_field());
+        Language(field.flatten().or(self.language.0.clone()))
+    }
+
+    pub(super) fn members_of_groups(&self) -> impl Iterator<Item = &RoaringBitmap> {
+        self.groups.values().map(|it| &it.1)
     }
 
     pub(super) fn invitee(&self, invitation: u64) -> Option<u32> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lantern_notification::Pair;
 use serde::{Deserialize, Serialize};
 
+use super::links::holds_invitation;
 use super::uid::Uid;
 use crate::error::{Error, Result};
 use crate::names::{group_key, look_different, search_key};
@@ -242,6 +243,12 @@ impl Person {
             .keys()
             .try_for_each(|field| check_label("a field's name", field))?;
         let texts = self.values().chain(self.fields.keys()).chain(&self.groups);
+        if texts.clone().any(|it| holds_invitation(it)) {
+            return Err(Error::Invalid(format!(
+                "the details of {:.40?} have an invitation in them, with which anyone who reads the roster could join; leave it out",
+                self.id
+            )));
+        }
         match texts.map(String::len).sum::<usize>() <= MAX_PERSON_BYTES {
             true => Ok(()),
             false => Err(Error::Invalid(format!(
@@ -267,7 +274,7 @@ impl Person {
         }
     }
 
-    fn values(&self) -> impl Iterator<Item = &String> {
+    fn values(&self) -> impl Iterator<Item = &String> + Clone {
         [&self.id, &self.name]
             .into_iter()
             .chain(self.fields.values())

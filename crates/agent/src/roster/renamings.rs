@@ -1,7 +1,7 @@
 //! New names for groups, fields and values. Only the organizer says that something is a renaming.
 //!
 //! A renaming is whole: everyone who has the old name gets the new one, and so does every scheduled
-//! alert. The old name then leads to the new one, until someone is given it again.
+//! alert, rule and token. In a draft the old name then leads to the new one, until someone is given it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -101,6 +101,20 @@ impl Roster {
         short_tag(store, "phone version", &phone)
     }
 
+    /// Fails unless `seen` is one of her two versions.
+    pub fn check_version(&self, store: &Store, number: u32, seen: &str) -> Result<()> {
+        let record = rows::record(store, number)?;
+        let is_as_seen = self.version(store, number, &record) == seen
+            || Self::phone_version(store, number, &record) == seen;
+        match is_as_seen {
+            true => Ok(()),
+            false => Err(Error::Conflict(format!(
+                "{:?} has been changed since you read their details; read them again",
+                record.person.id
+            ))),
+        }
+    }
+
     /// Those who still need an answer are added to `undecided`, and make no change.
     pub fn plan(
         &self,

@@ -36,6 +36,8 @@ pub(crate) enum Table {
     Renamings = 42,
     Snapshots = 44,
     SnapshotBlocks = 45,
+    Language = 46,
+    Outdated = 47,
     CutOffs = 50,
     LeaveChecks = 51,
     Told = 52,
@@ -87,6 +89,8 @@ impl Table {
                 "a phone that was cut off"
             }
             Self::Roles => "the roles of columns",
+            Self::Language => "the field for languages",
+            Self::Outdated => "the list of outdated values",
             Self::Renamings => "the earlier names of groups",
             Self::FormerIds => "a person's earlier ids",
         })

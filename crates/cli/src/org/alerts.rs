@@ -8,8 +8,8 @@ use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use lantern_agent::http::{Client, ClientError};
 use lantern_agent::{
-    Accepted, Affected, AlertId, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Kind,
-    Preview, State,
+    Accepted, Affected, AlertId, AlertStatus, AlertsPage, AlertsQuery, Audience, Draft, Kind, Miss,
+    Preview, State, Unreached,
 };
 use lantern_protocol::clock::now_ms;
 
@@ -106,7 +106,7 @@ pub struct Send {
     /// Do not ask before sending to 100 people or more, or an alert to pass on.
     #[arg(long)]
     yes: bool,
-    /// Wait until the alert ends. Fails unless it was saved for everyone.
+    /// Wait until the alert ends. Fails unless it was saved for everyone, and for each person and group that it names.
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
@@ -141,6 +141,15 @@ pub struct Edit {
     expires: Option<When>,
     #[command(flatten)]
     whom: Whom,
+}
+
+/// What `send --wait` prints.
+#[derive(serde::Serialize)]
+struct Ended<'a> {
+    #[serde(flatten)]
+    status: AlertStatus,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    unreached: &'a [Unreached],
 }
 
 pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
@@ -205,7 +214,7 @@ fn cancel(client: &Client, alert: AlertId, json: bool) -> Result<ExitCode> {
 
 fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
     let mut draft = args.draft(client)?;
-    warn_of_fields(&draft);
+    settle_merging(&mut draft, client, "previews");
     let is_repeat = |draft: &Draft| {
         client
             .post("previews", draft)
@@ -284,17 +293,30 @@ fn send(args: &Send, client: &Client, json: bool) -> Result<ExitCode> {
         warn_if_unprinted(printed, accepted.alert);
         return Ok(ExitCode::SUCCESS);
     }
-    let progress = ProgressBar::new(accepted.recipients);
+    let (progress, mut was_scheduled) = (ProgressBar::new(accepted.recipients), false);
     loop {
         let status = status(client, accepted.alert).map_err(|error| {
             anyhow!("alert {} was accepted, so do not send it again, but it cannot be followed: {error}", accepted.alert)
         })?;
         progress.set_position(status.saved);
+        was_scheduled |= status.state == State::Scheduled;
         let is_stuck = |held: &Affected| status.saved + held.count >= status.recipients;
         if !status.state.is_open() || status.held.as_ref().is_some_and(is_stuck) {
             progress.finish_and_clear();
-            warn_if_unprinted(answer(&status, json, show::alert), accepted.alert);
-            let has_missed_some = status.state != State::Saved || status.dropped > 0;
+            // Until an alert starts, people can enrol and groups can fill. Whoever did not is among the dropped.
+            let is_missed = |it: &Unreached| match it.reason {
+                Miss::UnknownPerson => true,
+                Miss::NotEnrolled | Miss::OptedOut => !was_scheduled,
+                Miss::UnknownGroup => !was_scheduled || !status.missing.is_empty(),
+                Miss::EmptyGroup | Miss::UnknownValue | Miss::EmptyValue => false,
+            };
+            let has_missed_some = status.state != State::Saved
+                || status.dropped > 0
+                || accepted.unreached.iter().any(is_missed);
+            let unreached = &accepted.unreached;
+            let ended = Ended { status, unreached };
+            let printed = answer(&ended, json, |it| show::alert(&it.status));
+            warn_if_unprinted(printed, accepted.alert);
             return Ok(ExitCode::from(u8::from(has_missed_some)));
         }
         std::thread::sleep(POLL);
@@ -355,9 +377,6 @@ impl Send {
                 "Warning: no follower has the original, so without --pass-on this is not passed on.",
             );
         }
-        let variants = texts.iter().flat_map(|it| &it.variants).map(|it| &it.text);
-        let has_fields = variants.chain([&self.text]).any(|it| it.contains("{{"));
-        let merge = self.merge || (has_fields && original.is_some_and(|it| it.merge));
         let corrects = self.corrects;
         let to = self.whom.audience()?;
         let to = to.or(corrects.map(Audience::RecipientsOf));
@@ -372,7 +391,8 @@ impl Send {
             urgent: self.urgent,
             text: self.text.clone(),
             texts,
-            merge,
+            merge: self.merge,
+            is_literal: false,
             new_values: self.new_values,
             pass_on: self.pass_on,
             passes_on: None,
@@ -398,7 +418,7 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
     let (send_ms, send_in_ms) = When::split(args.at);
     let kept = old.expires_ms.map(|unix_ms| When::At { unix_ms });
     let (expires_ms, expires_in_ms) = When::split(args.expires.or(kept));
-    let draft = Draft {
+    let mut draft = Draft {
         to: args.whom.audience()?.unwrap_or(Draft::default().to),
         kind: args.kind,
         urgent: old.urgent,
@@ -415,10 +435,10 @@ fn edit(args: Edit, client: &Client, json: bool) -> Result<ExitCode> {
         ..Draft::default()
     };
     ensure!(!has_passed(&draft), "that time has passed");
-    warn_of_fields(&draft);
+    let previews = format!("alerts/{}/previews", args.alert);
+    settle_merging(&mut draft, client, &previews);
     if draft.merge && !draft.new_values {
-        let preview = client.post(&format!("alerts/{}/previews", args.alert), &draft)?;
-        warn_of_kept_values(&preview);
+        warn_of_kept_values(&client.post(&previews, &draft)?);
     }
     let accepted: Accepted = client.put(&format!("alerts/{}", args.alert), &draft)?;
     warn_of_unreached(&accepted);
@@ -436,11 +456,19 @@ fn warn_of_unreached(accepted: &Accepted) {
     }
 }
 
-fn warn_of_fields(draft: &Draft) {
+/// The agent says whether braces are fields, if the draft does not.
+fn settle_merging(draft: &mut Draft, client: &Client, previews: &str) {
     let variants = draft.texts.iter().flat_map(|it| &it.variants);
     let mut texts = variants.map(|it| &it.text).chain([&draft.text]);
-    if !draft.merge && texts.any(|it| it.contains("{{")) {
-        remark("Warning: without --merge, {{...}} is sent as typed.");
+    if draft.merge || !texts.any(|it| it.contains("{{")) {
+        return;
+    }
+    // A script can neither preview nor merge. Any other failure comes again with the draft itself.
+    let preview = (!client.is_script()).then(|| client.post::<Preview>(previews, draft));
+    match preview {
+        Some(Ok(it)) if it.merge => draft.merge = true,
+        Some(Err(_)) => {}
+        _ => remark("Warning: without --merge, {{...}} is sent as typed."),
     }
 }
 

@@ -10,7 +10,7 @@ use crate::terminal::{answer, plain};
 
 #[derive(Default, clap::Args)]
 struct Renamings {
-    /// Rename a group, for all who are in it and in scheduled alerts.
+    /// Rename a group, for all who are in it and in scheduled alerts, rules and tokens.
     #[arg(long, num_args = 2, value_names = ["OLD", "NEW"])]
     rename_group: Vec<String>,
     /// Rename a field in the same way.
@@ -26,7 +26,7 @@ struct Renamings {
 pub struct Args {
     #[command(flatten)]
     renamings: Renamings,
-    /// Whoever loses a group or a value that a scheduled alert names has left it, unless it is renamed.
+    /// Whoever loses a group or a value that a scheduled alert, a rule or a token names has left it, unless it is renamed.
     #[arg(long)]
     left: bool,
     /// Alerts that are still to go keep their merged values, as they do unless you say otherwise.
@@ -43,7 +43,7 @@ pub struct Args {
 /// `lantern org rename`.
 #[derive(clap::Subcommand)]
 pub enum Rename {
-    /// Rename a group. If another has the new name, the two become one, in scheduled alerts too.
+    /// Rename a group. If another has the new name, the two become one, in scheduled alerts, rules and tokens too.
     Group { old: String, new: String },
     /// Rename a field.
     Field { old: String, new: String },
@@ -162,16 +162,15 @@ pub fn describe(departures: &[Departure]) -> Vec<String> {
         let renamed = it.renamed_to.is_none().then(|| {
             format!("  If it is renamed, add `--rename-{option} {old} {new}`{others}.{merged}")
         });
-        let alert = format!("  The alert is {}: {}", it.alert.id, it.alert.text);
+        let alert = (it.alert.iter()).map(|it| format!("  The alert is {}: {}", it.id, it.text));
         let options = match it.kind {
             DepartureKind::Lost => "  If they have left it, add `--left`.".into(),
             DepartureKind::Unlisted => {
                 format!("  If the new column is something else, add `--keep-field {old}`.")
             }
         };
-        [format!("Question: {}.", it.text), alert, options]
-            .into_iter()
-            .chain(renamed)
+        let lines = [format!("Question: {}.", it.text)].into_iter().chain(alert);
+        Vec::from_iter(lines.chain([options]).chain(renamed))
     };
     departures
         .iter()

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use lantern_agent::{Choice, EXPORT_HEADINGS, Meaning, Roles, group_key, is_within};
+use lantern_agent::{
+    Choice, EXPORT_HEADINGS, INVITATION_HEADING, Meaning, Roles, group_key, holds_invitation,
+    is_within,
+};
 
 use super::assigned::{self, Assigned, Source};
 use super::cell::{self, FAULT_MARK};
@@ -86,7 +89,13 @@ impl Layout {
             .is_some();
         let fellows = assigned.fellows_of_answers(is_known, choices);
         assigned.choose(choices)?;
-        let (names, sources) = (assigned.names, assigned.sources);
+        let (mut names, mut sources) = (assigned.names, assigned.sources);
+        // No choice keeps these, since the roster takes none of them.
+        let invitations = columns_of_invitations(table, first, columns);
+        for &index in &invitations {
+            (columns[index].role, sources[index]) = (Role::Skip, Source::Guessed);
+            names.retain(|it| *it != index);
+        }
         report.names = Vec::from_iter(names.iter().map(|it| columns[*it].heading.clone()));
         let headed = header.map_or(columns.len(), Row::filled_width);
         let mut questions = Vec::new();
@@ -100,6 +109,7 @@ impl Layout {
             let contest = assigned::contest(column, is_known, choices.roles)
                 .filter(|_| sources[index] == Source::Guessed && export.is_none());
             let question = match () {
+                _ if invitations.contains(&index) => continue,
                 _ if let Some(question) = contest => question,
                 _ if export.is_none() && fellows.contains(&index) => {
                     "may have the role that you gave to another column"
@@ -259,6 +269,23 @@ fn columns(table: &Table, header: Option<Row>, first: usize) -> Vec<Column> {
         });
     }
     columns
+}
+
+/// The last of a mail merge's sheet, and any in which most of the filled cells have an invitation.
+fn columns_of_invitations(table: &Table, first: usize, columns: &[Column]) -> Vec<usize> {
+    let mut leads = vec![0_i64; columns.len()];
+    for row in table.rows().skip(first) {
+        for (index, lead) in leads.iter_mut().enumerate() {
+            match row.cell(index) {
+                "" => {}
+                cell if holds_invitation(cell) => *lead += 1,
+                _ => *lead -= 1,
+            }
+        }
+    }
+    let key = group_key(INVITATION_HEADING);
+    let has_them = |it: &usize| leads[*it] > 0 || group_key(&columns[*it].heading) == key;
+    (0..columns.len()).filter(has_them).collect()
 }
 
 /// Returns the columns of the name, and that of the other fields.

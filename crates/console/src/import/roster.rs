@@ -4,7 +4,7 @@
 
 use lantern_agent::{
     Agent, Arrival, Change, Import, Listed, MAX_PEOPLE, Named, PeopleQuery, Person, Regrouping,
-    Renamed, Roles, Stage, group_key, name_key,
+    Rehearsal, Renamed, Renewals, Roles, Stage, group_key, name_key,
 };
 
 use super::differences::{describe, describe_newcomer};
@@ -15,7 +15,7 @@ use super::movers::Movers;
 use super::others::own_value;
 use super::previews::{Plan, Previews};
 use super::report::{Cause, Counted, CutOff, Missing, Rename, Unforeseen, Update};
-use super::{Error, Report, id_column, quote};
+use super::{Error, Report, Role, id_column, quote};
 
 /// People who are held unpacked at one time.
 pub(super) const SLICE: usize = 4_000;
@@ -24,14 +24,16 @@ struct Comparison<'a> {
     agent: &'a Agent,
     list: &'a List,
     report: &'a mut Report,
-    /// `None` in a preview.
+    /// `None` in a preview, which has the next instead.
     import: Option<Import>,
+    rehearsal: Option<Rehearsal>,
     /// Those of the present slice.
     changes: Vec<Change>,
     plan: Plan,
     /// The preview that this one is to be held against.
     earlier_plan: Option<&'a Plan>,
     regrouping: Regrouping,
+    renewals: Renewals,
     /// What headings stand for until this import.
     earlier_roles: Roles,
     /// Those that will no longer give everyone's id or name.
@@ -80,10 +82,18 @@ pub async fn import(
         list,
         report,
         import,
+        rehearsal: match write {
+            true => None,
+            false => Some(agent.rehearse_import(answers.clone()).await?),
+        },
         changes: Vec::new(),
         plan: Plan::default(),
         earlier_plan: (list.options.since.as_ref()).and_then(|it| previews.find(it)),
         regrouping,
+        renewals: Renewals::new(
+            (list.layout.with_role(Role::Field)).map(|it| list.layout.field_names[it].clone()),
+            list.layout.is_export,
+        ),
         ended_headings: ended.map(|it| &columns[it].heading).collect(),
         movers: Movers::new(list, &earlier),
         earlier_roles: earlier,
@@ -93,10 +103,9 @@ pub async fn import(
         leavers: Leavers::of(agent, list).await?,
         successors: 0,
     };
-    if let Some(import) = &mut it.import
-        && list.roles != it.earlier_roles
-    {
-        import.push(vec![Change::Roles(list.roles.clone())]).await?;
+    if list.roles != it.earlier_roles {
+        it.changes.push(Change::Roles(list.roles.clone()));
+        it.push().await?;
     }
     if some.total > 0 {
         let found = it.update_known().await?;
@@ -107,8 +116,11 @@ pub async fn import(
     it.add_the_rest().await?;
     it.report.renamed.append(it.decided);
     it.report.plan = it.plan.finish();
+    if let Some(rehearsal) = it.rehearsal {
+        it.report.changes.differing = rehearsal.differing().await?;
+    }
     let (import, undecided, successors) = (it.import, it.undecided, it.successors);
-    let plan = it.plan;
+    let (plan, renewals) = (it.plan, it.renewals);
     let regrouped = agent.check_regrouping(it.regrouping).await;
     if let Err(lantern_agent::Error::Departures(all)) = &regrouped {
         report.departures.clone_from(all);
@@ -120,6 +132,7 @@ pub async fn import(
     check_whole(list, report, undecided)?;
     regrouped?;
     if let Some(import) = import {
+        import.renews(renewals).await?;
         report.changes.differing = import.commit_answering(answers).await?.differing;
     }
     Ok(())
@@ -129,6 +142,7 @@ impl Comparison<'_> {
     /// Someone who is not in the file and stays. Where a heading stops giving everyone's id or name,
     /// she keeps what it gave as a field.
     fn keep(&mut self, known: &Listed) -> Result<(), Error> {
+        self.renewals.note(&self.regrouping, known, None);
         let (before, mut after) = (&known.person, known.person.clone());
         for &heading in &self.ended_headings {
             let key = group_key(heading);
@@ -193,7 +207,11 @@ impl Comparison<'_> {
         index: usize,
     ) -> Result<Person, Error> {
         let (list, row) = (self.list, self.list.first_row(index));
-        for column in list.drop_worn(&known.person, entry) {
+        let names = &list.layout.field_names;
+        let unread = Vec::from_iter(entry.unread.iter().map(|it| &names[*it]));
+        let worn = list.drop_worn(&known.person, entry);
+        (self.renewals).note(&self.regrouping, known, Some((&entry.person, &unread)));
+        for column in worn {
             self.report.unread.add(|| list.describe_unread(row, column));
         }
         list.update(&known.person, entry)
@@ -289,8 +307,9 @@ impl Comparison<'_> {
 
     async fn push(&mut self) -> Result<(), Error> {
         let changes = std::mem::take(&mut self.changes);
-        match &mut self.import {
-            Some(import) if !changes.is_empty() => Ok(import.push(changes).await?),
+        match (&mut self.import, &mut self.rehearsal) {
+            (Some(import), _) if !changes.is_empty() => Ok(import.push(changes).await?),
+            (_, Some(rehearsal)) => Ok(rehearsal.push(changes).await?),
             _ => Ok(()),
         }
     }

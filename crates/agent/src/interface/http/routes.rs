@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, Path, Query};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::middleware;
@@ -233,7 +233,7 @@ async fn accept(agent: Agent, Json(codes): Json<Vec<String>>) -> impl IntoRespon
 async fn preview(
     agent: Agent,
     Query(shown): Query<Shown>,
-    Json(draft): Json<Draft>,
+    Posted(draft): Posted,
 ) -> impl IntoResponse {
     agent.foresee(draft.into(), shown).await.map(Json)
 }
@@ -242,7 +242,7 @@ async fn alerts(agent: Agent, Query(query): Query<AlertsQuery>) -> impl IntoResp
     agent.alerts(query).await.map(Json)
 }
 
-async fn send(agent: Agent, Json(draft): Json<Draft>) -> impl IntoResponse {
+async fn send(agent: Agent, Posted(draft): Posted) -> impl IntoResponse {
     agent.send(draft).await.map(Json)
 }
 
@@ -252,7 +252,12 @@ async fn send_many(agent: Agent, Json(list): Json<Box<RawValue>>) -> Result<Json
     let Json(items) =
         Json::<Vec<IgnoredAny>>::from_bytes(list.get().as_bytes()).map_err(invalid)?;
     check_batch("drafts", items.len())?;
-    let Json(drafts) = Json::from_bytes(list.get().as_bytes()).map_err(invalid)?;
+    let Json(mut drafts) =
+        Json::<Vec<Draft>>::from_bytes(list.get().as_bytes()).map_err(invalid)?;
+    if drafts.iter().any(|it| it.corrects.is_some()) {
+        let Json(said) = Json::<Vec<Said>>::from_bytes(list.get().as_bytes()).map_err(invalid)?;
+        (drafts.iter_mut().zip(said)).for_each(|(draft, said)| said.note(draft));
+    }
     let outcomes = agent.send_many(drafts).await.into_iter();
     let describe = |outcome| match outcome {
         Ok(accepted) => json!(accepted),
@@ -294,6 +299,33 @@ async fn cancel(agent: Agent, Path(id): Path<AlertId>) -> impl IntoResponse {
     agent.cancel(id).await.map(Json)
 }
 
+/// What a draft says of merging, which its own field cannot tell from saying nothing.
+#[derive(Deserialize)]
+struct Said {
+    merge: Option<bool>,
+}
+
+impl Said {
+    fn note(&self, draft: &mut Draft) {
+        draft.is_literal = self.merge == Some(false);
+    }
+}
+
+struct Posted(Draft);
+
+impl<S: Send + Sync> FromRequest<S> for Posted {
+    type Rejection = JsonRejection;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, JsonRejection> {
+        let Json(body) = Json::<Box<RawValue>>::from_request(request, state).await?;
+        let Json(mut draft) = Json::<Draft>::from_bytes(body.get().as_bytes())?;
+        if draft.corrects.is_some() {
+            Json::<Said>::from_bytes(body.get().as_bytes())?.note(&mut draft);
+        }
+        Ok(Self(draft))
+    }
+}
+
 /// A draft with no `to` keeps the alert's audience. One whose list has come out empty must not.
 #[derive(serde::Deserialize)]
 #[serde(try_from = "serde_json::Value")]
@@ -324,7 +356,8 @@ impl TryFrom<serde_json::Value> for Edited {
         let has_to = body.get("to").is_some();
         let [keeps_urgent, keeps_merge, keeps_mark] =
             ["urgent", "merge", "pass_on"].map(|it| body.get(it).is_none());
-        let draft: Draft = serde_json::from_value(body).map_err(|it| it.to_string())?;
+        let mut draft: Draft = serde_json::from_value(body).map_err(|it| it.to_string())?;
+        draft.is_literal = !keeps_merge && !draft.merge;
         match has_to && draft.to.is_unset() {
             true => Err("`to` names nobody; leave it out to keep the alert's audience".into()),
             false => Ok(Self {

@@ -98,7 +98,8 @@ impl Token {
 
 fn bearer(request: &Request) -> Option<&[u8]> {
     let given = request.headers().get(header::AUTHORIZATION)?;
-    given.as_bytes().strip_prefix(b"Bearer ")
+    let (scheme, token) = given.as_bytes().split_at_checked("Bearer ".len())?;
+    (scheme.eq_ignore_ascii_case(b"Bearer ")).then(|| token.trim_ascii_start())
 }
 
 fn scripts_secret(request: &Request) -> Option<Vec<u8>> {
@@ -139,4 +140,13 @@ pub async fn admit(
     (request.extensions_mut()).insert(login.during(&held, SystemTime::now() + NO_END));
     drop(held);
     Ok(next.run(request).await)
+}
+
+#[test]
+fn the_scheme_has_no_case() {
+    for (given, is_taken) in [("bearer t", true), ("BEARER  t", true), ("Bearert", false)] {
+        let request = Request::builder().header(header::AUTHORIZATION, given);
+        let request = request.body(axum::body::Body::empty()).unwrap();
+        assert_eq!(bearer(&request), is_taken.then_some(&b"t"[..]));
+    }
 }

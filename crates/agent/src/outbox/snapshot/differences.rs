@@ -12,7 +12,8 @@ use crate::error::{Error, Result};
 use crate::outbox::merge;
 use crate::roster::departures::is_named_alike;
 use crate::roster::renamings::Renamings;
-use crate::store::Store;
+use crate::roster::{Roster, rows};
+use crate::store::{Store, unless_damaged};
 use crate::{Answer, Differing, Person, group_key};
 
 /// A merged alert that is scheduled or queued.
@@ -126,6 +127,27 @@ impl Differences {
         };
         let values = Vec::from_iter(self.fields.iter().filter_map(changed));
         (self.noted).extend((!values.is_empty()).then_some((number, values)));
+    }
+
+    /// Alerts that take a field's new values lose the old ones of those whom `outdated` gives for it.
+    pub fn note_outdated(
+        &mut self,
+        (store, roster): (&Store, &Roster),
+        outdated: impl Fn(&str) -> RoaringBitmap,
+    ) -> Result<()> {
+        for field in Vec::from_iter(self.fields.iter().filter(|it| self.takes_new(it)).cloned()) {
+            for number in outdated(&field) & roster.present() {
+                let record = unless_damaged(rows::record(store, number))?;
+                let old = (record.as_ref()).and_then(|it| merge::value(&it.person, &field));
+                self.noted.entry(number).or_default().push(Changed {
+                    field: field.clone(),
+                    old: old.unwrap_or_default().into(),
+                    new: String::new(),
+                    is_beside: false,
+                });
+            }
+        }
+        self.settle(store)
     }
 
     /// Holds those who have been noted against the snapshots.

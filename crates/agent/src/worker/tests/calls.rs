@@ -45,7 +45,7 @@ calls! { it, d, b;
     person(id: &str) -> Listed = b.roster.person(&b.store, id);
     people(query: &PeopleQuery) -> PeoplePage = b.roster.page(&b.store, query);
     values(field: &str) -> Option<Vec<Tally>> = b.roster.commonest(&b.store, field);
-    upsert(people: Vec<impl Into<Upsert>>) -> Upserted = imports::upsert(d, b, people);
+    upsert(people: Vec<impl Into<Upsert>>) -> Upserted = imports::upsert(d, b, &it.follower, people);
     remove(ids: Vec<String>) -> () = editing::edit(d, b, |it| it.each(&ids, Edit::remove));
     opt_out(ids: Vec<String>, is_out: bool) -> () =
         editing::edit(d, b, |it| it.each(&ids, |it, number| it.opt_out(number, is_out)));
@@ -54,11 +54,11 @@ calls! { it, d, b;
 
     begin_import() -> bool = it.imports.begin(b);
     stage_import(slice: Vec<Change>, added: u64) -> u64 = import::stage(&b.roster, &b.store, slice, added);
-    answer_import(answers: &[Answer]) -> () = it.imports.answer(b, answers);
+    answer_import(answers: &[Answer]) -> () = it.imports.answer(b, &it.follower, answers);
     vet_import() -> bool = it.imports.vet(b);
     commit_import() -> oneshot::Receiver<Result<Upserted, Error>> = it.imports.commit(d, b, &mut it.follower);
     apply_import() -> () = it.imports.apply(d, b);
-    regrouping(answers: &[Answer]) -> Regrouping = vetting::regrouping(b, answers);
+    regrouping(answers: &[Answer]) -> Regrouping = vetting::regrouping(b, &it.follower, answers);
     check_regrouping(regrouping: Regrouping) -> () = imports::check_regrouping(b, regrouping);
 
     enrol(all: Vec<Enrolment>) -> () = invitations::enrol(d, b, all);

@@ -19,6 +19,7 @@ mod layouts;
 mod life;
 mod merged;
 mod mixes;
+mod names;
 mod outbox;
 mod passing;
 mod phones;

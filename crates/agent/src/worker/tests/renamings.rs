@@ -133,7 +133,7 @@ fn taking_people_out_of_a_named_group_is_refused_with_the_question() {
         assert_eq!(json!(question.about), json!({"group": "B"}));
         assert_eq!((question.people.count, question.others), (3, 1));
         assert_eq!(question.candidates, ["C"]);
-        assert_eq!(question.alert.id, id);
+        assert_eq!(question.alert.unwrap().id, id);
         let alone = asked(bench.worker().upsert(vec![Person::with_id("7".into())]));
         assert_eq!(alone.people.first[0].id, "7");
         asked(bench.import(grouped(&PARTLY), left("A")));

@@ -222,3 +222,63 @@ fn a_preview_says_that_a_review_or_a_full_outbox_would_refuse_it() {
     let refusal = bench.send(to("0", "flood")).unwrap_err().to_string();
     assert!(refusal.ends_with(&preview.error.unwrap()));
 }
+
+#[test]
+fn someone_who_is_named_with_her_version_is_reached_or_left_out_unless_she_has_changed() {
+    let mut bench = bench();
+    let her = bench.worker().person("0").unwrap();
+    let name = format!("{}@{}", her.uid, her.version);
+    let audiences = [
+        (json!({"people": [name, "1"]}), 2),
+        (json!({"mix": {"groups": ["South"], "people": [name]}}), 2),
+        (
+            json!({"mix": {"everyone": true, "except_people": [name]}}),
+            3,
+        ),
+    ];
+    let mut scheduled = Vec::new();
+    for (to, count) in audiences.clone() {
+        let accepted = bench.send(later(draft(to, "Hearing"), SOON_MS)).unwrap();
+        assert_eq!((accepted.recipients, accepted.unreached), (count, vec![]));
+        scheduled.push(accepted.alert);
+    }
+    bench.put("0", "Ana", &["North"]);
+    for ((to, count), id) in audiences.into_iter().zip(scheduled) {
+        assert_eq!(bench.alert(id).recipients, count);
+        let refused = bench.send(draft(to, "Hearing"));
+        assert!(matches!(refused, Err(Error::Conflict(_))), "{refused:?}");
+    }
+}
+
+#[test]
+fn a_repeat_does_not_call_a_recipient_unknown_who_has_since_been_removed() {
+    let people = json!(["0", "1"]);
+    for to in [
+        json!({"people": people}),
+        json!({"mix": {"people": people}}),
+    ] {
+        let (mut bench, draft) = (bench(), keyed("k", draft(to, "Hearing")));
+        bench.sent(draft.clone());
+        bench.drain();
+        bench.worker().remove(vec!["0".into()]).unwrap();
+        let repeat = bench.send(draft).unwrap();
+        assert_eq!((repeat.repeat, repeat.unreached), (true, vec![]));
+    }
+}
+
+#[test]
+fn an_edit_of_an_alert_whose_only_recipient_was_removed_is_told_that_it_is_for_nobody() {
+    let mut bench = bench();
+    let id = bench.sent(later(to("0", "Hearing"), SOON_MS));
+    bench.worker().remove(vec!["0".into()]).unwrap();
+    let text = "Later".into();
+    let edit = Submission::edit(
+        id,
+        Draft {
+            text,
+            ..Draft::default()
+        },
+    );
+    let refusal = bench.worker().accept(vec![edit]).remove(0).unwrap_err();
+    assert!(refusal.to_string().contains("is for nobody"), "{refusal}");
+}

@@ -3,6 +3,7 @@
 
 mod exports;
 mod identity;
+mod names;
 mod other_lists;
 mod renamings;
 mod sequences;

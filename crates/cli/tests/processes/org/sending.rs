@@ -110,6 +110,28 @@ fn a_new_organizer_joins_enrols_sends_and_outlives_a_stolen_laptop() {
 }
 
 #[test]
+fn waiting_fails_if_a_person_or_a_group_that_was_named_gets_nothing() {
+    let world = World::new();
+    let (agent, _) = world.start("first", &[]);
+    let phone = world.enrol("first", "ana");
+    world.run("org add --dir first bo", &[]);
+    for (more, reason) in [
+        ("--to bo", "not_enrolled"),
+        ("--to nobody", "unknown_person"),
+        ("--to nobody --at 5s", "unknown_person"),
+        ("--group nowhere", "unknown_group"),
+    ] {
+        let line = format!("org send --dir first --json --wait --to ana {more} Hearing");
+        let output = world.attempt(&line, &[]);
+        let answer: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{more}");
+        assert_eq!(answer["state"], "saved");
+        assert_eq!(answer["unreached"][0]["reason"], reason);
+    }
+    [agent, phone].into_iter().for_each(kill);
+}
+
+#[test]
 fn a_correction_keeps_its_kind_and_slips_are_pointed_out() {
     let world = World::new();
     let (agent, client) = world.start("first", &[]);

@@ -438,13 +438,16 @@ fn a_sender_cancels_its_own_alert_and_what_it_leaves_unsent_waits_for_the_owner(
         status["login_removed"] == true
     };
 
-    // A correction of a marked alert is marked, so a later token of that name needs the right too.
+    // A later token of the same name cannot correct it, which would be marked too.
     let desk = "add-sender desk --all --kind safety --per-hour 5";
     let marker = world.tokens(&format!("{desk} --pass-on --texts-by Tongue"));
     let marked = world.scripts_alert(&marker, "--all --pass-on --text-for Tongue=es Sal Leave");
     world.tokens("revoke desk");
     let line = format!("send --corrects {marked} Stay");
-    assert_fails(world.script(&world.tokens(desk), &line), "passed on");
+    assert_fails(
+        world.script(&world.tokens(desk), &line),
+        "no alert has that id",
+    );
 
     // Neither a login's removal nor a restart takes it for an orphan.
     let login = json!({"name": "Bo", "passphrase": PASSPHRASE});

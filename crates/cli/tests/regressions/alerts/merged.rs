@@ -28,14 +28,14 @@ fn an_import_says_what_differs_and_a_newcomer_is_released() {
     her.import("id,Code\n1,rent1\n", "--id id").unwrap();
     her.enrol("1");
     her.run("send --all --merge --at 1h {{Code}}");
-    let said = her
-        .import("id,Code\n1,board1\n7,rent7\n", "--id id")
-        .unwrap();
     let id = find(&her, "").alert;
-    assert!(
-        said.contains(&format!("Alert {id} is still to go")),
-        "{said}"
-    );
+    for options in ["--id id --preview", "--id id"] {
+        let said = her.import("id,Code\n1,board1\n7,rent7\n", options).unwrap();
+        assert!(
+            said.contains(&format!("Alert {id} is still to go")),
+            "{said}"
+        );
+    }
     her.enrol("7");
     her.run("add 7 --group north --new-values");
     let advice = || {
@@ -76,6 +76,39 @@ fn the_correction_of_a_merged_alert_is_merged_without_being_told() {
     let output = org(&her.root, &line).output().unwrap();
     assert!(!String::from_utf8_lossy(&output.stderr).contains("as typed"));
     assert!(find(&her, "Now").merge);
+}
+
+#[test]
+fn so_is_a_later_correction_or_an_edit_of_one_unless_it_says_not_to_and_has_other_braces() {
+    let her = Organizer::start();
+    her.run("add 1 --field Code=rent1");
+    her.enrol("1");
+    her.run("send --all --merge --at 1h {{Code}}");
+    her.run(&format!("send --corrects {} Plain", find(&her, "").alert));
+    let id = find(&her, "Plain").alert;
+    let sample = |text: &str, more: Value| {
+        let mut draft = json!({"corrects": id, "to": {"recipients_of": id}, "text": text});
+        (draft.as_object_mut().unwrap()).extend(more.as_object().unwrap().clone());
+        let preview = her.client.post::<Preview>("previews", &draft);
+        preview.ok().map(|it| it.sample)
+    };
+    let (unsaid, not) = (|| json!({}), || json!({"merge": false}));
+    assert_eq!(sample("{{Code}}", unsaid()).unwrap(), "rent1");
+    assert_eq!(sample("{{Code}}", not()).unwrap(), "rent1");
+    for text in ["Type {{ to begin", "{{Cdoe}}"] {
+        assert_eq!(sample(text, unsaid()), None);
+        assert_eq!(sample(text, not()).unwrap(), text);
+    }
+
+    let line = format!("edit {id} Now-{{{{Code}}}}");
+    let output = org(&her.root, &line).output().unwrap();
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("as typed"));
+    let now = find(&her, "Now");
+    assert!(now.merge);
+    let (id, text) = (now.alert, "Type {{");
+    let draft = json!({"corrects": id, "to": {"recipients_of": id}, "text": text, "merge": false});
+    her.client.post::<Value>("alerts/batch", &[draft]).unwrap();
+    assert!(!find(&her, text).merge);
 }
 
 /// The backup is from `stores/make-merged`.

@@ -5,6 +5,9 @@
 //! A new store comes this way too, while it is empty.
 
 mod following;
+mod invitations;
+mod tokens;
+
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
@@ -15,5 +18,7 @@ use crate::store::vault::Vault;
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     let tally = whole::prove(db, vault)?;
     following::convert(db, vault)?;
+    invitations::convert(db, vault)?;
+    tokens::convert(db, vault)?;
     Ok(whole::sum_up(db, vault, tally, 15)?)
 }

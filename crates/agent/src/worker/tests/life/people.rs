@@ -85,10 +85,12 @@ impl Life {
             outcome => outcome.map(|()| Vec::new()).unwrap(),
         };
         let is_for_correction = |question: &Departure| {
-            let mut named = before
-                .alerts
-                .values()
-                .filter(|it| it.id == question.alert.id);
+            let mut named = before.alerts.values().filter(|it| {
+                question
+                    .alert
+                    .as_ref()
+                    .is_some_and(|named| named.id == it.id)
+            });
             !matches!(question.about, Label::Group { .. })
                 && named
                     .any(|it| matches!(it.aim, Aim::Holders(_)) && self.model.has_left(it, before))

@@ -303,3 +303,41 @@ fn a_backup_takes_the_snapshot_to_a_restored_store() {
     bench.drain_after(alert);
     assert_eq!(bench.texts("1"), ["use rent1"]);
 }
+
+#[test]
+fn a_cancelled_correction_gives_nothing_even_to_one_that_names_it() {
+    for has_plain_one_between in [false, true] {
+        let mut bench = with_codes();
+        let first = finished(&mut bench, ballot());
+        let slip = Draft {
+            urgent: !has_plain_one_between,
+            ..todays(sorry(first))
+        };
+        let slip = bench.sent(later(slip, SOON_MS));
+        if has_plain_one_between {
+            bench.sent(Draft {
+                corrects: Some(first),
+                ..to("0", "wait")
+            });
+            (0..10).for_each(|_| bench.round(|_| true));
+        }
+        bench.worker().cancel(slip).unwrap();
+        let last = bench.sent(sorry(slip));
+        bench.drain();
+        assert_eq!(bench.unmarked("1"), ["sorry, rent1"]);
+        assert!(!bench.alert(last).urgent);
+    }
+}
+
+#[test]
+fn a_ballot_that_never_went_in_any_version_keeps_its_first_codes() {
+    let mut bench = with_codes();
+    let first = scheduled(&mut bench, ballot());
+    let slip = bench.sent(todays(sorry(first)));
+    bench.worker().cancel(slip).unwrap();
+    let again = Draft {
+        corrects: Some(slip),
+        ..ballot()
+    };
+    assert_eq!(bench.preview(again).unwrap().sample, "use rent0");
+}
