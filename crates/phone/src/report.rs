@@ -33,8 +33,7 @@ pub(crate) struct Start {
     pub takes_over: bool,
     /// Whether it must start well before the cursor, which would show how far the keeper had got.
     pub goes_back: bool,
-    /// Whether its backlog starts at the cursor, because runs have been too short to get there.
-    pub oldest_first: bool,
+    pub backlog_order: BacklogOrder,
     /// The earliest that the federation's time can be, if pages have shown it since the phone was last restarted, and else 0.
     pub known_ms: u64,
     /// Whether pages have borne its wall clock out since it was last restarted.
@@ -47,6 +46,16 @@ pub(crate) struct Start {
     pub aged_ms: u64,
     /// No earlier page can be opened with the phone's keys. `None` if it has joined nobody.
     pub first_day_ms: Option<u64>,
+}
+
+/// The shorter her runs have been, the sooner one reads from the cursor.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum BacklogOrder {
+    /// As suits the replicas. The cursor may then move only at the very end.
+    Any,
+    /// The last few minutes, and then from the cursor.
+    RecentFirst,
+    OldestFirst,
 }
 
 /// Only the member's own acts change these, and a new reader then takes over. The reader adds to what is spent.

@@ -22,6 +22,7 @@ impl State {
     /// Only at points that replicas could work out themselves.
     pub fn checkpoint(&mut self) {
         (self.record.checkpoint, self.unsaved) = (self.progress.clone(), true);
+        self.run.headway.note_checkpoint();
         // Pages that wait to be read again may hold deleted alerts.
         let read_ms = (self.progress.as_of_ms).filter(|_| !self.must_read_again());
         self.inbox.forget_deleted(read_ms.unwrap_or(0));

@@ -25,6 +25,7 @@ mod record;
 mod repeats;
 mod reports;
 mod run;
+mod short_runs;
 mod state;
 mod status;
 mod time;

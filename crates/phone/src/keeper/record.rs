@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::erasure::Erasure;
 use super::handed::Handed;
 use super::owed::Owed;
+use super::short_runs::Headway;
 use super::time::{CLOCK_TOLERANCE_MS, Heard};
 use super::told::Told;
 use super::unsearched::Unsearched;
@@ -25,7 +26,7 @@ pub(super) struct Run {
     /// For quiet hours.
     pub zone: Zone,
     pub level: bool,
-    pub has_moved: bool,
+    pub headway: Headway,
     pub gap: Option<Gap>,
     /// The reader that has been asked for begins past the cursor, so another must follow it.
     pub is_asked_too_late: bool,
@@ -90,7 +91,7 @@ pub(crate) struct Record {
     /// The record format of a version that could not be read, or else 0.
     #[serde(skip)]
     pub needed_format: u8,
-    /// How many runs have lately ended with pages ahead of a cursor that had not moved.
+    /// It is 1 after a run that ended in its backlog, and 2 if the next did not move the stored cursor either.
     #[serde(skip)]
     pub stuck_runs: u8,
     #[serde(skip)]

@@ -163,6 +163,7 @@ impl State {
             }
             Report::Left(from, trouble) => events.push(Event::Switched { from, trouble }),
         }
+        self.count_run();
         self.announce(now, events);
         // Versions come one by one, and only recent pages show that none is missing.
         if is_reading && self.current_for_ms(now) > 0 {
@@ -212,7 +213,7 @@ impl State {
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()));
-        self.run.has_moved = true;
+        self.note_headway(now);
         self.unsaved |= self.record.owed.note_page(&page);
         if self.record.owed.is_too_late(&self.directories, &page) {
             self.give_up_declined(events);

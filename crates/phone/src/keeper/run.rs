@@ -5,6 +5,7 @@ use lantern_protocol::{Directory, PageNumber};
 use super::cursor::CHECKPOINT_PAGES;
 use super::event::Event;
 use super::record::{Gap, Run};
+use super::short_runs::Headway;
 use super::state::State;
 use super::window::Preview;
 use crate::chain::Cursor;
@@ -13,14 +14,11 @@ use crate::consent::Way;
 use crate::options::Reads;
 use crate::report::{Choices, Start};
 
-/// After so many, a run reads its backlog from the cursor.
-const MAX_STUCK_RUNS: u8 = 2;
-
 impl State {
     pub fn begin_run(&mut self, reads: Reads, now: Moment) -> Start {
-        self.count_run();
         (self.run, self.run_status, self.unsaved) = (Run::default(), None, true);
         (self.run.is_on, self.run.heard) = (true, now);
+        self.run.headway = Headway::new(self.record.stuck_runs, now);
         self.member.forget_ahead();
         // One who joined at the light pace is asked about a later whole one anyway.
         let joined = self.directories.at_time(self.record.created.wall_ms);
@@ -79,7 +77,7 @@ impl State {
             audits: self.record.audits.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
-            oldest_first: self.record.stuck_runs >= MAX_STUCK_RUNS && !self.run.has_moved,
+            backlog_order: self.backlog_order(),
             known_ms: self.clock(now).earliest_time_ms().unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.clock(now).trusts_clock(),
@@ -100,22 +98,10 @@ impl State {
     /// Replicas see a run end, so the next may start there.
     pub fn end_run(&mut self) {
         self.record.may_be_ahead = self.run.told_until.is_some();
-        self.count_run();
         self.checkpoint_search();
-        self.run = Run::default();
         self.checkpoint();
-    }
-
-    /// Pages ahead of the cursor are dropped with their run, so short ones could read the same for ever.
-    /// Call it only as a run ends, or an alert would decide whether the count is stored.
-    fn count_run(&mut self) {
-        let stuck = self.record.stuck_runs;
-        self.record.stuck_runs = match self.run.preview.newest() {
-            _ if self.run.level => 0,
-            _ if self.run.has_moved => stuck.saturating_sub(1),
-            Some(_) => MAX_STUCK_RUNS.min(stuck.saturating_add(1)),
-            None => stuck,
-        };
+        self.count_run();
+        self.run = Run::default();
     }
 
     /// When the run began or last got anywhere.

@@ -14,7 +14,7 @@ use super::reading::Reading;
 use super::repairs::Setback;
 use crate::chain::{Cursor, VerifiedPage};
 use crate::error::Trouble;
-use crate::report::{Report, Start};
+use crate::report::{BacklogOrder, Report, Start};
 use crate::transport::Source;
 
 /// 19 MB by default, and over two hours. If a backlog takes longer, the oldest are read again.
@@ -36,8 +36,8 @@ pub(super) struct Progress {
     is_first_in_doubt: bool,
     /// The oldest page that a source says it holds, if other pages must show whether that can be true.
     claimed_edge: Option<u64>,
-    /// Until the phone is level, its backlog is read from the cursor.
-    is_oldest_first: bool,
+    /// It holds until the phone is level.
+    backlog_order: BacklogOrder,
     /// Of the last page that came.
     source: Option<Source>,
     /// Past the cursor. The keeper has previewed them, and gets them again in order.
@@ -76,7 +76,7 @@ impl Progress {
             is_first_in_doubt: start.since_ms.is_some(),
             claimed_edge: None,
             source: None,
-            is_oldest_first: start.oldest_first,
+            backlog_order: start.backlog_order,
             pages: BTreeMap::new(),
             batch: Batch::default(),
             is_contradicted: false,
@@ -86,11 +86,15 @@ impl Progress {
     }
 
     pub fn is_oldest_first(&self) -> bool {
-        self.is_oldest_first
+        self.backlog_order == BacklogOrder::OldestFirst
+    }
+
+    pub fn may_go_backwards(&self) -> bool {
+        self.backlog_order == BacklogOrder::Any
     }
 
     pub fn note_level(&mut self) {
-        self.is_oldest_first = false;
+        self.backlog_order = BacklogOrder::Any;
     }
 
     pub fn is_placed(&self) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! The newest part comes first, and the rest in order, so that the cursor moves and little has to be
 //! held. Encrypted answers all come newest first, since replicas can then prepare them once for all who
-//! return together. Which pages are asked for depends only on the cursor and on what relays keep.
+//! return together, unless the last run ended in its backlog. Which pages are asked for depends only on that, on the
+//! cursor and on what relays keep.
 
 mod stopgap;
 
@@ -298,7 +299,7 @@ impl Mixed {
 
     /// Only in order do pages show where a layout ends, so the backlog must be thought to have one.
     fn goes_backwards(&self, reading: &Reading, progress: &Progress, first: u64) -> bool {
-        if !progress.is_ahead() || progress.is_oldest_first() {
+        if !progress.is_ahead() || !progress.may_go_backwards() {
             return false;
         }
         let oldest = self.paces.of_page(reading, progress, first);

@@ -3,6 +3,7 @@
 mod audits;
 mod fallback;
 mod pairs;
+mod short_runs;
 mod twins;
 
 use super::*;
