@@ -11,3 +11,13 @@
 **Test.** `on_a_thin_link_a_light_readers_new_alerts_pass_her_backlog`.
 
 **Cost.** One more round trip before a long backlog. A browser sees only whole WebSocket messages, so it can overrate its link.
+
+## With encrypted reads (open)
+
+**How it shows.** After the same absence, new alerts were up to 15 s late on 128 kbit/s, and 53 s on 64.
+
+**Cause.** Pages that wait in her own link make her front look late. She leaves it, asks the next for the same pages, and often uploads her question again. In the simulation she asked 23 times in four minutes, and twice with no backlog.
+
+**Why it is open.** It needs the same new design as [the choked link](crowd-shared-link-chokes.md).
+
+**Test.** `new_pages_do_not_wait_behind_a_backlog_on_a_thin_link`, an expected failure. A new page waits 46 s, against 1.7 s with no backlog.

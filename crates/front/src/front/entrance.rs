@@ -66,6 +66,8 @@ pub(super) struct Entrance {
     callers: Queue<CallerId>,
     askers: Queue<PhoneId>,
     callers_begun: u64,
+    /// When the front first looked at its clock.
+    opened_ms: Option<u64>,
     window: usize,
     entering: BTreeMap<Entrant, Entry>,
     /// Those that have not widened the window yet, in askers' places.
@@ -202,6 +204,7 @@ impl Front {
 
     pub(super) fn watch_entrance(&mut self, replica: &impl Replica) {
         let (now_ms, mut slow) = (replica.now().ms, BTreeMap::<_, usize>::new());
+        self.entrance.opened_ms.get_or_insert(now_ms);
         self.forget_entered(replica);
         // Each network counts once, since its callers also wait behind its own handshakes.
         let mut ungreeted = HashSet::new();
@@ -302,6 +305,11 @@ impl Front {
         taken.map(|it| it.network).collect()
     }
 
+    /// Whether partners may still be dialling it.
+    pub(super) fn has_just_started(&self, now_ms: u64) -> bool {
+        (self.entrance.opened_ms).is_none_or(|ms| now_ms < ms + KEYS_WAIT_MS)
+    }
+
     fn give_keys(&mut self, phone: PhoneId, replica: &impl Replica) {
         let since_ms = replica.now().ms;
         self.note_stage(phone, Stage::HasKeys { since_ms }, since_ms);
@@ -310,6 +318,16 @@ impl Front {
 
     pub(super) fn note_subscription(&mut self, phone: PhoneId, share: ShareId, since_ms: u64) {
         self.note_stage(phone, Stage::Subscribed { since_ms, share }, since_ms);
+    }
+
+    /// The front has called for her question. She keeps her place while she uploads it, and does not count as served.
+    pub(super) fn await_question(&mut self, phone: PhoneId, ended: ShareId) {
+        if let Some(entry) = self.entrance.entering.get_mut(&Entrant::Phone(phone))
+            && let Stage::Subscribed { since_ms, share } = entry.stage
+            && share == ended
+        {
+            entry.stage = Stage::HasKeys { since_ms };
+        }
     }
 
     fn note_stage(&mut self, phone: PhoneId, stage: Stage, now_ms: u64) {
@@ -432,6 +450,7 @@ impl Entrance {
             callers: Queue::new(),
             askers: Queue::new(),
             callers_begun: 0,
+            opened_ms: None,
             window: USUAL_WINDOW,
             entering: BTreeMap::new(),
             soon_served: 0,

@@ -162,10 +162,7 @@ impl Front {
                 partner: (partner, seed),
                 bytes,
             } => {
-                let mut holders =
-                    vec![Holder::new(self.me, None), Holder::new(partner, Some(seed))];
-                // She sends a question's bytes when it is new, so her partner has not seen it either.
-                holders[1].lacks_question = bytes.is_some();
+                let holders = vec![Holder::new(self.me, None), Holder::new(partner, Some(seed))];
                 let question = Some(((question, slots), bytes));
                 (
                     sharing,
@@ -241,7 +238,12 @@ impl Front {
                 link.key.filter(|_| is_offered)?,
             ))
         }));
-        if heard.len() < settings.majority() && now.ms < until_ms {
+        // After a restart she needs the one partner that has her question.
+        let enough = match self.has_just_started(now.ms) {
+            true => settings.replicas.into(),
+            false => settings.majority(),
+        };
+        if heard.len() < enough && now.ms < until_ms {
             self.awaiting_keys.insert(phone, until_ms);
             return;
         }
@@ -437,6 +439,9 @@ impl Front {
             if let Some(pages) = self.take_back_fetch(ticket) {
                 self.end_fetch((phone, sharing), (pages.start..pages.start, 0), Vec::new());
             }
+        }
+        if trouble == Some(Trouble::Unasked) {
+            self.await_question(phone, share);
         }
         self.subscriptions.remove(&share);
         self.phone(phone).sharings.retain(|(_, it)| *it != share);

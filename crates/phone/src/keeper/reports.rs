@@ -213,7 +213,9 @@ impl State {
         (self.progress.as_of_ms, self.progress.moved) = (Some(page.time_ms()), now);
         self.progress.last_page = page.whole().map(|_| page.encoded());
         self.move_cursor(Cursor::after(page.link()));
-        self.note_headway(now);
+        if (self.run.headway).note_page(number.next(), self.run.level, now) {
+            self.checkpoint();
+        }
         self.unsaved |= self.record.owed.note_page(&page);
         if self.record.owed.is_too_late(&self.directories, &page) {
             self.give_up_declined(events);

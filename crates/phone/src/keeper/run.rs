@@ -77,7 +77,7 @@ impl State {
             audits: self.record.audits.clone(),
             takes_over: self.run.gap.is_some(),
             goes_back: self.run.hides_place,
-            backlog_order: self.backlog_order(),
+            backlog_order: self.run.headway.backlog_order(self.run.level),
             known_ms: self.clock(now).earliest_time_ms().unwrap_or(0),
             age_ms: (now.since(created)).map_or(0..=u64::MAX, |ms| ms..=ms.max(by_wall_ms)),
             trusts_clock: self.clock(now).trusts_clock(),
@@ -102,6 +102,20 @@ impl State {
         self.checkpoint();
         self.count_run();
         self.run = Run::default();
+    }
+
+    pub(super) fn count_run(&mut self) {
+        if !self.run.is_on {
+            return;
+        }
+        let Run {
+            headway,
+            preview,
+            level,
+            ..
+        } = &mut self.run;
+        let count = headway.count(*level, preview.newest().is_some());
+        self.unsaved |= std::mem::replace(&mut self.record.stuck_runs, count) != count;
     }
 
     /// When the run began or last got anywhere.

@@ -4,7 +4,8 @@
 //! count is always what the next run needs if this one ends now. It follows the reader's reports and their
 //! times alone, so no alert decides when it is written.
 
-use super::state::State;
+use lantern_protocol::PageNumber;
+
 use crate::clock::Moment;
 use crate::report::BacklogOrder;
 
@@ -39,38 +40,34 @@ impl Headway {
     pub fn note_checkpoint(&mut self) {
         self.has_lasted = self.has_moved;
     }
-}
 
-impl State {
-    pub(super) fn backlog_order(&self) -> BacklogOrder {
-        match self.run.headway.stuck_runs {
-            _ if self.run.level => BacklogOrder::Any,
+    pub fn backlog_order(&self, is_level: bool) -> BacklogOrder {
+        match self.stuck_runs {
+            _ if is_level => BacklogOrder::Any,
             0 => BacklogOrder::Any,
-            2.. if !self.run.headway.has_moved => BacklogOrder::OldestFirst,
+            2.. if !self.has_moved => BacklogOrder::OldestFirst,
             _ => BacklogOrder::RecentFirst,
         }
     }
 
-    /// The cursor has just passed a page.
-    pub(super) fn note_headway(&mut self, now: Moment) {
-        let ends_block = (self.next_page()).is_some_and(|it| it.0.is_multiple_of(BLOCK_PAGES));
-        let (it, now_ms) = (&mut self.run.headway, now.uptime_ms);
-        it.has_moved = true;
-        if it.stuck_runs > 0 && !self.run.level && ends_block && now_ms >= it.stores_ms {
-            it.stores_ms = now_ms + LEAST_GAP_MS.max(now_ms.saturating_sub(it.began_ms) / 4);
-            self.checkpoint();
+    /// The cursor has moved to `next`. Returns whether to store it.
+    pub fn note_page(&mut self, next: PageNumber, is_level: bool, now: Moment) -> bool {
+        let (ends_block, now_ms) = (next.0.is_multiple_of(BLOCK_PAGES), now.uptime_ms);
+        self.has_moved = true;
+        let is_due = self.stuck_runs > 0 && !is_level && ends_block && now_ms >= self.stores_ms;
+        if is_due {
+            self.stores_ms = now_ms + LEAST_GAP_MS.max(now_ms.saturating_sub(self.began_ms) / 4);
         }
+        is_due
     }
 
-    pub(super) fn count_run(&mut self) {
-        let it = &mut self.run.headway;
-        it.was_ahead |= self.run.preview.newest().is_some();
-        let count = match it.was_ahead {
-            _ if self.run.level => 0,
-            _ if it.has_lasted => 1.min(it.stuck_runs + u8::from(it.was_ahead)),
-            true => 2.min(it.stuck_runs + 1),
-            false => return,
-        };
-        self.unsaved |= std::mem::replace(&mut self.record.stuck_runs, count) != count;
+    /// The count that should be stored now. `is_ahead` says that the keeper has pages past its cursor.
+    pub fn count(&mut self, is_level: bool, is_ahead: bool) -> u8 {
+        self.was_ahead |= is_ahead;
+        let most = if self.has_lasted { 1 } else { 2 };
+        match is_level {
+            true => 0,
+            false => most.min(self.stuck_runs + u8::from(self.was_ahead)),
+        }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Only ciphertexts are compared, so any relay that has the question can predict the verdict.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use lantern_protocol::{Header, RelayId};
@@ -19,10 +20,13 @@ use crate::error::Trouble;
 use crate::report::Report;
 use crate::transport::Source;
 
-/// An audit has stalled once new pages have come so often without its own. Nothing counts while the phone
-/// gets no pages, and it is minutes since every replica is tried: reading again must not deepen an overload.
+/// An audit has stalled once new pages have come so often while replicas withheld its own. Nothing counts while the
+/// phone gets no pages, and it is minutes since every replica is tried: reading again must not deepen an overload.
 const MAX_WAITS: u32 = 150;
-/// Or once so many wait behind it, which takes two days' backlog.
+/// While replicas are full or her link is slow, only one page in so many counts. That takes five hours, so no
+/// overload convicts anybody, and no excuse lasts for ever.
+const EXCUSED_PAGES: u64 = 32;
+/// No more are chosen while so many wait, which takes two days' backlog. One that is withheld has then stalled.
 const MAX_PENDING: usize = 16;
 const RETRIES: Backoff = Backoff::new(3, 2000, 60_000);
 
@@ -33,8 +37,19 @@ pub(super) struct Auditor {
     retries: Backoff,
     /// A source has failed it since the phone woke.
     has_failed: bool,
+    /// What has kept its pages from her in this run.
+    hindrance: Hindrance,
     /// The page after the phone's newest, when it last looked.
     top: u64,
+}
+
+/// The later one holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Hindrance {
+    None,
+    Withheld,
+    /// A replica had no room for her, or a page was too slow in crossing her link.
+    Excused,
 }
 
 struct Fetched<'a> {
@@ -54,7 +69,9 @@ pub(super) fn choose(
     let mut is_news = reading.audits.note_vouched(pair, first.number, page_ms);
     // A new page has one part. Auditing all of a run at once would take megabytes.
     for part in 0..pages.parts() {
-        if reading.rng.random_ratio(1, PAGES_AN_AUDIT as u32) {
+        if reading.rng.random_ratio(1, PAGES_AN_AUDIT as u32)
+            && reading.audits.pending.len() <= MAX_PENDING
+        {
             is_news = true;
             reading.audits.pending.push_back(Audit {
                 pair,
@@ -97,11 +114,12 @@ impl Auditor {
             pages: Vec::new(),
             retries: RETRIES,
             has_failed: false,
+            hindrance: Hindrance::None,
             top: progress.top(),
         }
     }
 
-    /// Whether a dozing phone should stay awake for it.
+    /// Whether a dozing phone should stay awake for it, and a short run go on.
     pub fn is_busy(&self) -> bool {
         !self.has_failed
     }
@@ -125,10 +143,23 @@ impl Auditor {
             .await
         {
             self.has_failed = true;
+            self.hindrance = self.hindrance.max(match &trouble {
+                Trouble::Busy(_) => Hindrance::Excused,
+                Trouble::Unreachable(_) if self.pull.is_within_page() => Hindrance::Excused,
+                // One that has no room even to say so takes the connection and closes it.
+                Trouble::Unreachable(it) if it.kind() != ErrorKind::TimedOut => Hindrance::Excused,
+                _ => Hindrance::Withheld,
+            });
             self.retries.note_try(reading);
             reading.blame(source, trouble);
         }
-        if std::mem::replace(&mut self.top, progress.top()) < self.top {
+        let (before, top) = (std::mem::replace(&mut self.top, progress.top()), self.top);
+        let counts = match self.hindrance {
+            Hindrance::None => false,
+            Hindrance::Withheld => before < top,
+            Hindrance::Excused => before / EXCUSED_PAGES < top / EXCUSED_PAGES,
+        };
+        if counts {
             (reading.audits.pending.iter_mut()).for_each(|it| it.waits += 1);
             reading.report_audits();
         }
@@ -139,7 +170,10 @@ impl Auditor {
                 true
             } else if lacking.is_empty() && self.pull.is_idle() {
                 self.compare(reading, &audit.sample)
-            } else if audit.waits > MAX_WAITS || reading.audits.pending.len() > MAX_PENDING {
+            } else if audit.waits > MAX_WAITS
+                || (self.hindrance == Hindrance::Withheld
+                    && reading.audits.pending.len() > MAX_PENDING)
+            {
                 if !audit.was_vouched {
                     self.end(reading, true);
                     continue;
@@ -181,6 +215,7 @@ impl Auditor {
         }
         self.pages.clear();
         self.retries.reset();
+        self.hindrance = Hindrance::None;
         let (now_ms, mut doubted) = (reading.federation_ms(), None);
         match (is_true, audit.was_vouched) {
             (true, _) => {}

@@ -44,7 +44,7 @@ pub(crate) struct Audit {
     pub page_ms: u64,
     /// Otherwise its voucher was wrong, and she has taken nothing from it.
     pub was_vouched: bool,
-    /// How often new pages have come since.
+    /// How often new pages have come while its own were withheld.
     pub waits: u32,
 }
 

@@ -35,6 +35,10 @@ impl Backoff {
         self.tries += 1;
     }
 
+    pub fn tries(&self) -> u32 {
+        self.tries
+    }
+
     pub fn reset(&mut self) {
         (self.tries, self.at_ms) = (0, 0);
     }

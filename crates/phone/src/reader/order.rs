@@ -38,6 +38,8 @@ struct Entry {
     /// Exponentially distributed. Divided by the weight, the least is first.
     draw: f32,
     failed_ms: u64,
+    /// What is remembered of it is more than a broken connection.
+    is_to_blame: bool,
     rests_until_ms: u64,
     shunned_until_ms: u64,
 }
@@ -66,6 +68,7 @@ impl Order {
                 listed,
                 draw: draw(rng),
                 failed_ms: 0,
+                is_to_blame: false,
                 rests_until_ms: 0,
                 shunned_until_ms: 0,
             });
@@ -118,6 +121,7 @@ impl Order {
         };
         if let Some(entry) = self.entry(source) {
             (entry.failed_ms, entry.rests_until_ms) = (now_ms, now_ms + rest_ms);
+            entry.is_to_blame |= !matches!(trouble, Trouble::Unreachable(_));
         }
         if trouble.is_lie() {
             self.shun(source, now_ms, rng);
@@ -127,7 +131,25 @@ impl Order {
     /// Not while the phone is looking for a page, or it would never get to the end of the order.
     pub fn forgive(&mut self, now_ms: u64) {
         let old = (self.0.iter_mut()).filter(|entry| entry.failed_ms + REMEMBERED_MS <= now_ms);
-        old.for_each(|entry| entry.failed_ms = 0);
+        old.for_each(|entry| (entry.failed_ms, entry.is_to_blame) = (0, false));
+    }
+
+    /// For one that has answered, and then let a connection time out.
+    pub fn note_silence(&mut self, source: Source) {
+        if let Some(entry) = self.entry(source) {
+            entry.is_to_blame = true;
+        }
+    }
+
+    pub fn is_to_blame(&self, source: Source) -> bool {
+        (self.0.iter()).any(|it| it.listed.source == source && it.is_to_blame)
+    }
+
+    /// Forgets that connections to it broke, since it is back.
+    pub fn pardon(&mut self, source: Source) {
+        if let Some(entry) = self.entry(source).filter(|it| !it.is_to_blame) {
+            (entry.failed_ms, entry.rests_until_ms) = (0, 0);
+        }
     }
 
     pub fn shun(&mut self, source: Source, now_ms: u64, rng: &mut impl Rng) {

@@ -84,7 +84,8 @@ impl Paces {
             .next_back();
         let hint = hint.map(|(page, it)| (*page, it.version));
         let before = progress.before(page).map(|it| (it.number.0, it.directory));
-        match (hint.max(before), progress.from(page)) {
+        let after = progress.from(page);
+        match (hint.max(before), after) {
             (Some((number, version)), _) if number == page => version,
             (_, Some(after)) if page + RECENT_PAGES >= progress.top() && page > progress.next() => {
                 after.directory
@@ -93,6 +94,8 @@ impl Paces {
             (None, _) => (progress.passed()).unwrap_or_else(|| {
                 let directories = &reading.directories;
                 let planned = directories.at_time(progress.began_ms(directories)).version;
+                // A version may be published late, or never.
+                let planned = after.map_or(planned, |it| planned.min(it.directory));
                 // Only a way that is tried can be corrected.
                 let readable = (1..=planned).rfind(|it| reading.way(*it).is_some());
                 readable.unwrap_or(planned)

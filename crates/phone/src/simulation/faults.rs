@@ -14,6 +14,8 @@ pub enum Fault {
     Busy,
     /// Out of connections, and says so. Those that it had are gone.
     Full,
+    /// Out of connections for whole pages. It keeps the subscribers that it has.
+    RefusesPages,
     /// Gets no page after the fault begins, and does not say so.
     Stale,
     /// The same, but it sends no ticks and says so when asked.

@@ -44,6 +44,7 @@ mod subscribed;
 mod tokens;
 mod too_old;
 mod upgrade;
+mod uplink;
 mod world;
 
 use std::cell::RefCell;
@@ -337,6 +338,7 @@ impl Trial {
             link: std::mem::take(&mut self.link),
             requests: Vec::new(),
             now_ms: 0,
+            phone: 0,
             news_ms: u64::MAX,
             busy_until_ms: 0,
         }

@@ -16,6 +16,7 @@ use super::fronts::Fronts;
 use super::fronts::callers::{Showing, forged_notice, true_notice};
 use super::fronts::doors::Doors;
 use super::replicas::{Answer, Part, ROUND_TRIP_MS, Replicas};
+use super::uplink::{Cargo, Uplink};
 use crate::error::Trouble;
 use crate::transport::{self, Connection, Network, Piece};
 
@@ -24,6 +25,7 @@ const SYN_ACK_BYTES: usize = 60;
 const HANDSHAKE_BYTES: usize = 1940;
 /// With the request that follows it.
 const HELLO_BYTES: u64 = 1700;
+const REQUEST_BYTES: u64 = 150;
 const SUBSCRIPTION: &str = "/v1/buckets/0/subscription";
 const SEGMENT_BYTES: usize = 1448;
 
@@ -42,6 +44,8 @@ pub struct Link {
     /// The same for frames from the phone, and when the last will have left.
     pub up_bytes_per_s: Option<u64>,
     pub sent_ms: u64,
+    /// In place of that rate. It carries dials and requests too.
+    pub uplink: Option<Uplink>,
     /// Added to every round trip.
     pub detour_ms: u64,
     /// A proxy takes this long to reach a relay, and does not say that one is silent.
@@ -95,6 +99,8 @@ pub struct Wires {
     pub link: Link,
     pub requests: Vec<Request>,
     pub now_ms: u64,
+    /// The one that is dialling, where several share these.
+    pub phone: usize,
     /// When a connection that the reader waits on next has news.
     pub news_ms: u64,
     pub busy_until_ms: u64,
@@ -128,12 +134,14 @@ impl Network for Simulated {
         let relay = relay.map(|it| it.id).or(wires.link.cache).unwrap();
         wires.link.dials.push((wires.now_ms, relay));
         wires.link.sent_bytes += HELLO_BYTES;
+        let dial = wires.link.dials.len();
+        (wires.link.uplink.iter_mut()).for_each(|it| it.dial(dial, wires.phone, wires.now_ms));
         Box::new(Wire {
             wires: self.clone(),
             relay,
             asked: None,
             answer: Answer::new(),
-            dial: wires.link.dials.len(),
+            dial,
             is_admitted: false,
             is_upgraded: false,
             segment_ms: None,
@@ -148,8 +156,22 @@ impl Network for Simulated {
 impl Wires {
     /// Lets time pass until the phone has news, or else to `wake_ms`. Returns that time.
     pub fn wait(&mut self, wake_ms: u64) -> u64 {
+        self.run_uplink();
         let until_ms = std::mem::replace(&mut self.news_ms, u64::MAX).min(wake_ms);
         self.fronts.run(&mut self.replicas, until_ms)
+    }
+
+    fn run_uplink(&mut self) {
+        let Some(uplink) = &mut self.link.uplink else {
+            return;
+        };
+        let (frames, next_ms) = (uplink.run(self.now_ms), uplink.next_ms());
+        // The phone looks at once at what the next round brings.
+        self.has_come(next_ms);
+        for (dial, at_ms, request) in frames {
+            let call = self.fronts.call(dial, self.link.dials[dial - 1].1);
+            call.requests.push_back((at_ms + ROUND_TRIP_MS, request));
+        }
     }
 
     /// Whether the time has come. If not, the reader is woken then.
@@ -178,6 +200,7 @@ impl Drop for Wire {
         wires.busy_until_ms -= unsent_ms;
         wires.fronts.hang_up(self.dial);
         wires.link.hang_ups += 1;
+        (wires.link.uplink.iter_mut()).for_each(|it| it.hang_up(self.dial));
         (wires.link.doors.iter_mut()).for_each(|it| it.hang_up(self.relay, self.dial));
     }
 }
@@ -209,8 +232,16 @@ impl Connection for Wire {
                         .frames
                         .push((wires.now_ms, self.relay, request.clone()));
                     wires.link.frame_dials.push(self.dial);
-                    let call = wires.fronts.call(self.dial, self.relay);
-                    call.requests.push_back((at_ms, request));
+                    if let Some(uplink) = &mut wires.link.uplink {
+                        uplink.write(
+                            self.dial,
+                            (length as u64, Cargo::Frame(request)),
+                            wires.now_ms,
+                        );
+                    } else {
+                        let call = wires.fronts.call(self.dial, self.relay);
+                        call.requests.push_back((at_ms, request));
+                    }
                 }
                 return;
             }
@@ -236,10 +267,29 @@ impl Connection for Wire {
             + proxy_ms.unwrap_or(0);
         wires.has_come(at_ms);
         self.asked = Some((at_ms, path));
+        if let Some(uplink) = &mut wires.link.uplink {
+            let bytes = if self.received_bytes == 0 {
+                HELLO_BYTES
+            } else {
+                REQUEST_BYTES
+            };
+            uplink.write(self.dial, (bytes, Cargo::Request), wires.now_ms);
+        }
     }
 
     fn receive(&mut self) -> Result<Option<Piece>, Trouble> {
         let wires = &mut *self.wires.0.borrow_mut();
+        wires.run_uplink();
+        if let (Some((at_ms, _)), Some(uplink)) = (&mut self.asked, &wires.link.uplink) {
+            let [reached_ms, asked_ms] = [uplink.reached_ms(self.dial), uplink.asked_ms(self.dial)];
+            if reached_ms.is_some_and(|ms| wires.has_come(ms + ROUND_TRIP_MS)) {
+                self.received_bytes = self.received_bytes.max(SYN_ACK_BYTES as u64);
+            }
+            match asked_ms {
+                Some(ms) => *at_ms = (*at_ms).max(ms + ROUND_TRIP_MS),
+                None => return Ok(None),
+            }
+        }
         if let (Some((at_ms, path)), Some(doors)) = (&mut self.asked, &mut wires.link.doors)
             && !self.is_admitted
             && *at_ms <= wires.now_ms
@@ -316,6 +366,7 @@ impl Connection for Wire {
             (self.answer).extend(records.chain(reset).map(|it| (wires.now_ms, it)));
         }
         while let Some((at_ms, part)) = self.answer.front_mut() {
+            *at_ms = (wires.link.uplink.as_ref()).map_or(*at_ms, |it| it.after_cut_ms(*at_ms));
             if !wires.has_come(*at_ms) {
                 break;
             }

@@ -273,6 +273,11 @@ impl Replicas {
                     .replicas(SHARD)
                     .contains(&relay) => {}
             ["buckets", _, "pages", ..] if stalls => self.answer.push_back((now_ms, Part::Silence)),
+            ["buckets", _, "pages", ..]
+                if self.fault(relay, now_ms) == Some(Fault::RefusesPages) =>
+            {
+                return busy;
+            }
             ["buckets", _, "feed", ..] if catches_up => return busy,
             ["buckets", _, "pages", page] if catches_up && number(page) >= held.end => return busy,
             ["directory", "2", ref query @ ..] if self.later_file.is_some() => {

@@ -140,6 +140,17 @@ fn a_question_is_sent_once_and_then_named_to_its_front_and_to_its_partner() {
 }
 
 #[test]
+fn a_partner_that_has_a_question_is_not_sent_it_by_a_front_to_which_it_is_new() {
+    let shard = &mut signed_shard(1, 100);
+    let mut reader = Reader::new(shard, 2, 0);
+    let bytes = reader.asker.asked.bytes.clone();
+    reader.follow_with(shard, 1, 0);
+    (reader.phone, reader.asker.asked.bytes) = (shard.connect(2, 0), bytes);
+    reader.follow_with(shard, 1, 0);
+    assert_eq!((reader.hear(shard), shard.forwarded), (pages([0]), 1));
+}
+
+#[test]
 fn a_front_that_lacks_a_question_says_so_and_keeps_nothing() {
     let shard = &mut signed_shard(1, 100);
     let mut reader = Reader::new(shard, 2, 0);
@@ -156,6 +167,25 @@ fn a_front_that_lacks_a_question_says_so_and_keeps_nothing() {
     reader.asker.asked.bytes = bytes;
     reader.follow_with(shard, 1, 0);
     assert_eq!(reader.hear(shard), pages([0]));
+}
+
+#[test]
+fn a_caller_keeps_her_place_at_the_door_while_the_front_waits_for_her_question() {
+    let shard = &mut signed_shard(1, 1000);
+    let mut reader = Reader::new(shard, 2, 0);
+    reader.asker.forget_bytes();
+    (0..200).for_each(|it| _ = shard.call(0, it));
+    shard.wait(100);
+    let let_in = std::mem::take(&mut shard.let_in);
+    assert!((1..100).contains(&let_in.len()));
+    for (_, caller) in let_in {
+        reader.phone = shard.connect(0, 0);
+        shard.fronts[0].handle_caller_gone(caller, Some(reader.phone.1));
+        reader.follow_with(shard, 1, 0);
+        assert_eq!(reader.hear(shard), trouble(0, Trouble::Unasked));
+    }
+    shard.wait(500);
+    assert_eq!(shard.let_in.len(), 0);
 }
 
 #[test]

@@ -88,6 +88,24 @@ fn neither_another_network_nor_a_connected_phone_waits_behind_one_networks_crowd
     assert!(matches!(shard.receive(connected)[..], [Reply::Keys { .. }]));
 }
 
+#[test]
+fn a_front_that_has_just_started_waits_a_second_for_its_last_partners_key() {
+    for (links, count) in [(true, 6), (false, 5)] {
+        let shard = &mut shard(1, 1000);
+        shard.unlink(0, 5);
+        let phone = shard.connect(0, 0);
+        shard.send(phone, Request::Keys);
+        assert!(shard.receive(phone).is_empty());
+        if links {
+            shard.link(0, 5);
+        }
+        shard.wait(1100);
+        assert!(
+            matches!(&shard.receive(phone)[..], [Reply::Keys { keys, .. }] if keys.len() == count)
+        );
+    }
+}
+
 fn crowded_relays(shard: &Simulation, front: usize) -> Option<Vec<u16>> {
     let (notice, _) = shard.notice(front)?;
     let mut relays = Vec::from_iter(notice.words.iter().map(|it| it.relay.0));

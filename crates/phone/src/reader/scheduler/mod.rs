@@ -39,6 +39,8 @@ use mixed::Mixed;
 
 /// A connection that idles for longer seldom outlives the routers on its way.
 const LONGEST_IDLE_MS: u64 = 900_000;
+/// What a pending audit may add to a run that stops once it is current. The next run would have to begin it again.
+const AUDIT_MS: u64 = 8000;
 
 pub(super) struct Scheduler {
     reading: Reading,
@@ -50,6 +52,8 @@ pub(super) struct Scheduler {
     search: Option<Box<Search>>,
     /// While an audit is pending.
     auditor: Option<Box<Auditor>>,
+    /// When it first had every page.
+    level_ms: Option<u64>,
     has_been_level: bool,
 }
 
@@ -76,6 +80,7 @@ impl Scheduler {
             time: ByPages::default(),
             search: search.map(Box::new),
             auditor: None,
+            level_ms: None,
             has_been_level: false,
         }
     }
@@ -167,7 +172,7 @@ impl Scheduler {
             if is_level
                 && !is_searching
                 && self.report_level()
-                && !self.auditor.as_ref().is_some_and(|it| it.is_busy())
+                && !self.is_auditing()
                 && (matches!(live, Live::Fed(_)) || !self.mixed.subscriber.awaits_directory())
                 && let Some(every) = self.reading.setup.reads.dozes_for()
             {
@@ -294,11 +299,19 @@ impl Scheduler {
     /// Returns whether the newest page is recent, without which being level means nothing.
     fn report_level(&mut self) -> bool {
         let is_recent = self.reading.timetable.has_told() && !self.reading.is_overdue();
-        if is_recent && !std::mem::replace(&mut self.has_been_level, true) {
-            self.reading.report(Report::Level);
-            self.progress.note_level();
+        if is_recent && !self.has_been_level {
+            let since_ms = *self.level_ms.get_or_insert(self.reading.now_ms());
+            if !self.is_auditing() || self.reading.clock.has_come(since_ms + AUDIT_MS) {
+                self.has_been_level = true;
+                self.reading.report(Report::Level);
+                self.progress.note_level();
+            }
         }
         is_recent
+    }
+
+    fn is_auditing(&self) -> bool {
+        self.auditor.as_ref().is_some_and(|it| it.is_busy())
     }
 
     /// `None` if one has failed, and the phone has gone back to the first page that its pair vouched for.

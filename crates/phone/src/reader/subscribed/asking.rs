@@ -40,7 +40,7 @@ pub(super) struct Asking {
     directory: SignedDirectory,
     pub began_ms: u64,
     pub has_passed: bool,
-    /// What sending its question may take. It is 0 if the front should have had that.
+    /// What sending its question may take. For a hash it is 0, unless that may wait behind an earlier upload.
     pub upload_ms: u64,
     /// Its partner is not her first choice, on the front's word alone.
     pub has_stand_in: bool,
@@ -101,7 +101,7 @@ impl Asking {
         }
     }
 
-    /// Gives the question to a front, by its hash if that will do, with a new seed for the partner.
+    /// Gives the question to a front, by its hash unless it has called for the bytes, with a new seed for the partner.
     fn encrypt(
         reading: &mut Reading,
         relays: &mut Relays,
@@ -124,7 +124,7 @@ impl Asking {
         let question = (purpose.question)
             .get_or_insert_with(|| Question::new(reading, &purpose.layout, &channels[..used]));
         let asked = question.asked.clone();
-        let bytes = question.bytes_for(pair);
+        let bytes = question.bytes_for(front);
         relays.uploaded_bytes += bytes.as_ref().map_or(0, |it| it.len() as u64);
         let vouching = Vouching {
             pair,
@@ -135,12 +135,15 @@ impl Asking {
         };
         let mut asking = Self::new(reading, relays, Kind::Encrypted(vouching));
         asking.holders.push((relay, 1, key.id()));
-        asking.upload_ms = (bytes.as_ref()).map_or(0, |it| purpose.deadlines.upload_ms(it.len()));
+        if bytes.is_some() || purpose.deadlines.has_slow_uploads() {
+            asking.upload_ms = purpose.deadlines.upload_ms(asked.bytes.len());
+        }
         asking.has_stand_in = purpose.stays_at.take() == Some(front);
         // Her partner will have the question, so it is her next front.
         (reading.order).put_after(Source::Relay(relay), id.source());
         let before = purpose.last_pair.replace(pair);
         if asking.has_stand_in {
+            (purpose.question.iter_mut()).for_each(|it| it.home.note_stand_in(front));
             asking.renews_ms = asking.began_ms + reading.rng.random_range(STAND_IN_MS);
             (before.into_iter().flatten().filter(|it| *it != relay))
                 .for_each(|it| reading.order.put_last(Source::Relay(it)));
@@ -294,6 +297,14 @@ impl Asking {
             pages,
             answer: Answer::new(it.secrets.clone(), ciphertext),
         })
+    }
+
+    /// Of an encrypted question.
+    pub fn pair(&self) -> Option<Pair> {
+        match &self.kind {
+            Kind::Encrypted(it) => Some(it.pair),
+            Kind::Shared(_) => None,
+        }
     }
 
     /// Whether the front was given only the hash of a question.

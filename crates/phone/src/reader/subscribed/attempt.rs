@@ -104,7 +104,10 @@ impl Attempt {
         self.pushes.take_if(|_| !wants.follows);
         self.is_late |= !silent.is_empty();
         self.is_spent |= self.is_late || self.asking.is_due_for_renewal(reading);
-        (silent.into_iter()).for_each(|source| reading.blame(source, timed_out()));
+        for source in silent {
+            reading.blame(source, timed_out());
+            reading.order.note_silence(source);
+        }
         self.owes_page = owes_new;
         let page_ms = owes_new.then(|| purpose.deadlines.of_page(wants, now_ms));
         let backlog_ms = purpose
@@ -344,6 +347,17 @@ impl Attempt {
                         .then_some(Claim::Newest(page, hint(directory))),
                 );
             }
+            // Only her clock says that this layout has begun. Its version may have been signed, and not published.
+            Unopened
+                if is_own
+                    && wants.follows
+                    && reading.newest().is_none()
+                    && let Some(line) = relays.lines.open.get(&leg.line)
+                    && line.directory < purpose.layout.version =>
+            {
+                self.is_over = true;
+                (relays.claims).push(Claim::Newest(line.next, hint(line.directory)));
+            }
             Unasked if is_own && self.asking.was_by_hash() => {
                 self.is_over = true;
                 if let Some(question) = &mut purpose.question {
@@ -381,7 +395,6 @@ impl Attempt {
                 relays.doubts_clock |= trouble == Expired;
                 match trouble {
                     Full { wait_ms } => {
-                        (purpose.question.iter_mut()).for_each(|it| it.was_refused = true);
                         reading.blame(source, Trouble::Busy(Duration::from_millis(wait_ms.into())))
                     }
                     // A sharing that has served is ended for good reasons too, as when the replicas change.
@@ -414,7 +427,8 @@ impl Attempt {
             false => relays.doubts.not_heard(front, old, now_ms),
         }
         if purpose.is_encrypted() && !self.is_spent {
-            purpose.stays_at = (!self.asking.has_stand_in).then_some(front);
+            let is_allowed = (purpose.question.iter()).all(|it| it.home.allows_stand_in());
+            purpose.stays_at = (is_allowed && !self.asking.has_stand_in).then_some(front);
         }
         let replicas = relays.candidates(reading, purpose);
         let stand_ins = relays.doubts.stand_ins(&replicas, front, now_ms);

@@ -62,6 +62,10 @@ impl Deadlines {
         (bytes as u64 / UPLOAD_BYTES_A_MS) << (2 * self.slow_uploads)
     }
 
+    pub fn has_slow_uploads(&self) -> bool {
+        self.slow_uploads > 0
+    }
+
     pub fn note_slow_upload(&mut self) {
         self.slow_uploads = MAX_SLOW_UPLOADS.min(self.slow_uploads + 1);
     }

@@ -139,6 +139,11 @@ impl Doubts {
         }
     }
 
+    /// It has restarted, so the fronts that did not hear it were right.
+    pub fn forget_silence(&mut self, partner: RelayId) {
+        self.unheard.retain(|quarrel, _| quarrel.1 != partner);
+    }
+
     pub fn forget_old(&mut self, now_ms: u64) {
         self.wrong.retain(|(_, at_ms)| now_ms < at_ms + WRONG_MS);
         (self.wrong_fronts).retain(|_, (_, at_ms)| now_ms < *at_ms + WRONG_MS);

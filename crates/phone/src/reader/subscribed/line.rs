@@ -78,6 +78,8 @@ pub(super) struct Line {
     used_ms: u64,
     /// The page that it last said is still to come.
     pub next: u64,
+    /// The latest version of the directory that it has.
+    pub directory: u32,
     /// Whether it last said that it is in touch with the shard.
     pub is_current: bool,
     /// From when that counts against other fronts.
@@ -191,6 +193,15 @@ impl Line {
             self.asked_ms = Some(now_ms);
             self.send(&Request::Keys);
         }
+    }
+
+    /// Whether its replica says that it has the pages before `next`. The newest may be on its way there.
+    pub fn keeps_up(&self, next: u64) -> bool {
+        self.next.saturating_add(1) >= next
+    }
+
+    pub fn awaits_keys(&self) -> bool {
+        self.asked_ms.is_some()
     }
 
     pub fn new_sharing(&mut self) -> SharingNumber {
@@ -322,11 +333,11 @@ impl Lines {
     /// If the replicas' own answers show that no `shares` of them can serve the newest page, those
     /// that have answered, each with its next page. A replica that is slow counts as able while any of them hears it.
     /// A pair is never asked directly, so it takes a replica that has the page and hears another.
-    /// A majority must have answered, or for a pair more than can be faulty, unless the shard goes on without one that is not among the `former`.
+    /// A majority must have answered or be out of reach, or for a pair more than can be faulty.
     pub fn lone_holders(
         &self,
         reading: &Reading,
-        [replicas, former]: [&[RelayId]; 2],
+        replicas: &[RelayId],
         teams: Teams,
     ) -> Vec<(RelayId, u64)> {
         let shares = teams.size();
@@ -340,10 +351,14 @@ impl Lines {
             None if self.unreached.contains(relay) => false,
             None => is_heard(**relay) || !self.is_slow(reading, **relay),
         };
-        let is_late = |it| self.unreached.contains(it) && !former.contains(it);
-        let goes_on = replicas.iter().any(is_late) && lines.values().any(|it| it.is_current);
+        let is_out_of_reach = |relay: &&RelayId| match self.with_room(**relay) {
+            _ if lines.contains_key(relay) || self.full.contains(relay) => false,
+            Some((_, line)) if line.connection.heard_ms > 0 => false,
+            Some((_, line)) if line.is_slow(reading) => true,
+            _ => self.unreached.contains(relay),
+        };
         let enough = shares.max((replicas.len() / 2).min(MAY_BE_FAULTY) + 1);
-        let is_stranded = (lines.len() >= enough || goes_on)
+        let is_stranded = lines.len() + replicas.iter().filter(is_out_of_reach).count() >= enough
             && match teams {
                 Teams::Pairs => {
                     (lines.iter()).all(|(id, it)| it.keys.len() < shares || !is_able(&id))
@@ -406,6 +421,38 @@ impl Lines {
             .is_some_and(|(_, line)| line.is_return)
     }
 
+    pub fn has_line(&self, relay: RelayId) -> bool {
+        self.with_room(relay).is_some()
+    }
+
+    /// Its line, if that has carried no sharing.
+    pub fn unused(&self, relay: RelayId) -> Option<&Line> {
+        Some(self.with_room(relay)?.1).filter(|it| it.last_number == 0)
+    }
+
+    pub fn is_unreached(&self, relay: RelayId) -> bool {
+        self.unreached.contains(&relay)
+    }
+
+    /// Whether she has no line to it, and not because it is full.
+    pub fn may_be_down(&self, relay: RelayId) -> bool {
+        !self.has_line(relay) && !self.full.contains(&relay)
+    }
+
+    /// Whether one that has just come back offers its key.
+    pub fn is_heard_after_outage(&self, relay: RelayId) -> bool {
+        (self.open.values()).any(|it| it.is_return && it.key_of(relay).is_some())
+    }
+
+    pub fn dials(&self) -> u64 {
+        self.dials
+    }
+
+    /// One more replica that was out of reach may be dialled at once.
+    pub fn end_wait(&mut self) {
+        self.redials.at_ms = 0;
+    }
+
     /// Of those that have answered, the one that hears the most replicas.
     pub fn best_linked(&mut self) -> Option<(LineId, &mut Line)> {
         let answered = self.open.iter_mut().filter(|it| it.1.answered.is_some());
@@ -413,7 +460,7 @@ impl Lines {
     }
 
     pub fn are_keys_awaited(&self) -> bool {
-        self.open.values().any(|it| it.asked_ms.is_some())
+        self.open.values().any(Line::awaits_keys)
     }
 
     /// A line to `relay` that has room and fresh keys. If there is none, it sets about getting one.
@@ -464,6 +511,7 @@ impl Lines {
             uploads_ms: 0,
             used_ms: reading.now_ms(),
             next: 0,
+            directory: 0,
             is_current: false,
             heeded_ms: 0,
             replied_ms: 0,
@@ -516,6 +564,11 @@ impl Lines {
                 false => self.full.remove(&id.0),
             };
             reading.connections.note_end(id.source(), &line.connection);
+            if line.connection.heard_ms > 0
+                && matches!(&trouble, Trouble::Unreachable(it) if it.kind() == ErrorKind::TimedOut)
+            {
+                reading.order.note_silence(id.source());
+            }
             reading.blame(id.source(), trouble);
         }
     }

@@ -10,7 +10,7 @@
 //! | [`vigil`] | Whether a late page exists |
 //! | [`subscription`] | When its slots are shared afresh |
 //! | [`purpose`], [`question`] | What outlasts a sharing |
-//! | [`doubts`] | Among whom |
+//! | [`doubts`], [`home`] | Among whom |
 //! | [`asking`] | What each of them is sent. Nothing else knows a slot's channel |
 //! | [`attempt`], [`deadline`] | Whether a sharing still serves |
 //! | [`line`], [`leg`], [`pipe`] | What goes on a connection |
@@ -27,6 +27,7 @@ mod crowd;
 mod deadline;
 mod doubts;
 mod fallback;
+mod home;
 mod leg;
 mod line;
 mod parts;

@@ -12,7 +12,7 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
 use super::doubts::MAY_BE_FAULTY;
-use crate::reader::audits::Pair;
+use super::home::Home;
 use crate::reader::reading::Reading;
 
 /// A question links her visits. Phones must not all make a new one at once.
@@ -23,10 +23,7 @@ const UPLOADS_TO_A_FRONT: usize = 2;
 pub(super) struct Question {
     pub asked: Asked,
     pub secrets: Arc<Secrets>,
-    /// The replicas that should have its bytes.
-    holders: BTreeSet<RelayId>,
-    /// A front has had no room for it. So each now gets only the hash, until it calls for more.
-    pub was_refused: bool,
+    pub home: Home,
     /// How many each front has had.
     uploads: BTreeMap<RelayId, usize>,
     /// The fronts that have said that they lack the bytes. Each gets them if she asks it again.
@@ -43,19 +40,17 @@ impl Question {
         Self {
             asked,
             secrets: secrets.into(),
-            holders: BTreeSet::new(),
-            was_refused: false,
+            home: Home::default(),
             uploads: BTreeMap::new(),
             called_by: BTreeSet::new(),
             ends_ms: reading.now_ms() + reading.rng.random_range(LIFE_MS),
         }
     }
 
-    /// What goes with an `Ask` to this pair.
-    pub fn bytes_for(&mut self, pair @ [front, _]: Pair) -> Option<Bytes> {
-        let is_wanted =
-            self.called_by.remove(&front) || !self.was_refused && !self.holders.contains(&front);
-        self.holders.extend(pair);
+    /// What goes with an `Ask` to this front. It gets only the hash until it calls for more, which also
+    /// shows that it is there and has room.
+    pub fn bytes_for(&mut self, front: RelayId) -> Option<Bytes> {
+        let is_wanted = self.called_by.remove(&front);
         *self.uploads.entry(front).or_default() += usize::from(is_wanted);
         // They cannot all be lying, so relays have been losing questions.
         let sated = self.uploads.keys().filter(|it| self.has_had_enough(**it));

@@ -284,11 +284,8 @@ impl Subscriber {
     }
 
     fn lone_holders_for(&self, reading: &Reading, teams: Teams) -> Vec<(RelayId, u64)> {
-        let (in_force, shard) = (self.relays.directory(reading), reading.setup.shard);
-        let replicas = in_force.replicas(shard);
-        let earlier = reading.directories.iter().take(in_force.version as usize);
-        let former = (earlier.map(|it| it.replicas(shard))).rfind(|it| *it != replicas);
-        (self.relays.lines).lone_holders(reading, [replicas, former.unwrap_or(replicas)], teams)
+        let replicas = self.relays.directory(reading).replicas(reading.setup.shard);
+        self.relays.lines.lone_holders(reading, replicas, teams)
     }
 
     pub fn is_queued(&self, reading: &Reading) -> bool {
@@ -384,7 +381,7 @@ impl Subscriber {
             line.batch.count_frame();
             if let Reply::Keys { held, .. } | Reply::Following { held, .. } = &reply {
                 line.note_next(held.pages.end, reading.now_ms());
-                line.is_current = held.is_current;
+                (line.is_current, line.directory) = (held.is_current, held.directory);
                 if held.directory > reading.directories.latest().version {
                     self.versions.ask(reading, id.source());
                 }

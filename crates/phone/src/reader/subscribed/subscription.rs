@@ -4,7 +4,7 @@
 //! tried, and the first of those to pass the check takes over.
 
 use lantern_protocol::{LayoutId, RelayId, SignedDirectory};
-use lantern_subscription::frames::{Reply, SharingNumber};
+use lantern_subscription::frames::{self, Reply, SharingNumber};
 
 use super::asking::{Asking, Lack};
 use super::attempt::Attempt;
@@ -119,7 +119,19 @@ impl Subscription {
         reply: Reply,
     ) -> Result<(), Trouble> {
         let attempt = &mut self.attempts[place];
+        // The upload for a layout that has not begun is part of the same try.
+        if attempt.asking.was_by_hash()
+            && matches!(reply, Reply::Trouble { trouble: frames::Trouble::Unasked, relay, .. } if Some(relay) == attempt.plan.front)
+        {
+            self.ahead_ms = self.ahead_ms.min(Some(reading.now_ms()));
+        }
         if attempt.hear((reading, relays, &mut self.purpose), leg, reply)? && !attempt.is_spent {
+            if let Some(question) = &mut self.purpose.question
+                && let Some(pair) = attempt.asking.pair()
+                && let Some(line) = relays.lines.open.get(&attempt.legs[leg].line)
+            {
+                question.home.note_served(reading, pair, line);
+            }
             (self.attempts.iter_mut().enumerate())
                 .for_each(|(other, it)| it.is_over |= other != place);
         }
@@ -156,6 +168,7 @@ impl Subscription {
                 .ahead_ms
                 .is_some_and(|at_ms| reading.clock.has_come(at_ms))
         {
+            self.go_home(reading, relays);
             self.review(reading, relays);
             self.share(reading, relays, may_share);
         }
@@ -173,6 +186,50 @@ impl Subscription {
         let stays_at = (self.purpose.stays_at).filter(|_| trying.is_empty());
         let again = stays_at.and_then(|front| relays.doubts.plan_at(&replicas, front, now_ms));
         again.or_else(|| relays.doubts.plan(&replicas, teams, trying, now_ms))
+    }
+
+    /// As [`Self::plan`], but after an outage the replicas that hold her question come first.
+    fn next_plan(
+        &mut self,
+        reading: &mut Reading,
+        relays: &mut Relays,
+        trying: &[Plan],
+    ) -> Option<Plan> {
+        let usual = self.plan(reading, relays, trying)?;
+        let is_free = trying.is_empty() && self.purpose.question.is_some();
+        let home = (usual
+            .front
+            .filter(|it| is_free && self.purpose.stays_at != Some(*it)))
+        .and_then(|front| {
+            let replicas = relays.candidates(reading, &self.purpose);
+            let home = &mut self.purpose.question.as_mut()?.home;
+            home.plan_after_outage(
+                reading,
+                (&mut relays.lines, &relays.doubts),
+                &replicas,
+                front,
+            )
+        });
+        home.or(Some(usual))
+    }
+
+    /// Asks her own pair again once that has restarted. A backlog would lose its place by that.
+    fn go_home(&mut self, reading: &mut Reading, relays: &mut Relays) {
+        if let [only] = &self.attempts[..]
+            && !only.is_spent
+            && only.asking.has_passed
+            && only.legs[0].following == Following::Yes
+            && self.purpose.wants.fetches.is_empty()
+            && let Some(question) = &mut self.purpose.question
+            && let Some((plan, line)) =
+                question
+                    .home
+                    .way_back(reading, &mut relays.lines, only.legs[0].line)
+            && relays.lines.open[&line].keeps_up(self.purpose.wants.next)
+        {
+            question.home.note_return(reading, &mut relays.doubts);
+            self.attempts[0].is_spent = self.begin(reading, relays, &plan, &[line]);
+        }
     }
 
     /// Moves to a better front, once that has answered. Otherwise a relay that was restarted would
@@ -197,10 +254,19 @@ impl Subscription {
             })
         };
         match plan.and_then(|it| it.front).filter(is_better) {
-            Some(better) if relays.lines.prepare(reading, better).is_none() => return,
+            Some(better) => {
+                let Some(line) = relays.lines.prepare(reading, better) else {
+                    return;
+                };
+                self.attempts[0].is_spent =
+                    relays.lines.open[&line].keeps_up(self.purpose.wants.next);
+            }
             // On a slow path every dial seems slow, and the next review would dial again.
             None if relays.lines.are_keys_awaited() => return relays.lines.is_seeking = true,
-            better => self.attempts[0].is_spent = better.is_some(),
+            None => {}
+        }
+        if self.attempts[0].is_spent {
+            (self.purpose.question.iter_mut()).for_each(|it| it.home.give_up());
         }
         let is_calm = !order.iter().any(|it| reading.order.record(*it).0);
         if is_calm && !self.attempts[0].is_spent && self.attempts[0].plan.front.is_some() {
@@ -231,7 +297,7 @@ impl Subscription {
         while reading.clock.has_come(self.retries.at_ms.max(tour_ms))
             // Planning is most of what a phone does while she waits.
             && (trying.is_empty() || tries_all || !relays.doubts.suspects(&trying).is_empty())
-            && let Some(plan) = self.plan(reading, relays, &trying)
+            && let Some(plan) = self.next_plan(reading, relays, &trying)
             && (trying.is_empty()
                 // After a failed check, each suspect must be left out of one.
                 || !relays.doubts.suspects(&trying).is_subset(&plan.team)

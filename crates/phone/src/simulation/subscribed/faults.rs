@@ -228,7 +228,12 @@ pub fn links_that_are_cut_between_replicas_make_no_page_late() {
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn without_a_majority_a_phone_says_so_asks_for_nothing_less_and_is_back_in_time() {
-    let world = with_pages(1, 100);
+    // No page is saved meanwhile. Survivors would give her any that she lacked.
+    let mut world = following(1);
+    world.send(ORDINARY);
+    world.publish(4);
+    world.round.0 += 154;
+    publish(&mut world, 20);
     for (seed, fault) in seeds(4).flat_map(|seed| [Fault::Dead, Fault::Paused].map(|it| (seed, it)))
     {
         let (mut trial, back_ms) = (Trial::new(&world, seed), FAILS_MS + 300_000 + 700 * seed);

@@ -178,6 +178,42 @@ pub fn a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody()
 }
 
 #[test]
+pub fn any_survivor_is_enough_for_the_pages_that_it_has() {
+    for (replicas, dead) in [(2, 1), (6, 3), (6, 5)] {
+        for fault in [Fault::Dead, Fault::Paused] {
+            assert!(
+                catches_up_in_time(replicas, &vec![fault; dead]),
+                "{dead} of {replicas}: {fault:?}"
+            );
+        }
+    }
+}
+
+#[test]
+pub fn a_new_phone_is_in_time_while_no_front_has_a_partner() {
+    let mut world = following(1);
+    world.publish(100);
+    let created_ms = world.now_ms();
+    publish(&mut world, 10);
+    let from_ms = world.now_ms();
+    for fault in [Fault::HasNoPartners, Fault::Dead] {
+        let mut trial = Trial::new(&world, 0);
+        let record = Record::new(None, at(created_ms));
+        trial.state = State::light_reader(world.directories.clone(), world.member.clone(), record);
+        (0..6).for_each(|it| {
+            trial.suffer(
+                RelayId(it),
+                if it < 3 { fault } else { Fault::HasNoPartners },
+                0..u64::MAX,
+            )
+        });
+        trial.run(&world, from_ms..from_ms + PROMISED_MS, 0);
+        assert_eq!(trial.shown().len(), 1, "{fault:?}");
+        assert!(trial.link.page_count < 30, "{}", trial.link.page_count);
+    }
+}
+
+#[test]
 fn so_it_is_if_the_other_two_are_silent_and_refuse_no_dial() {
     let faults = NO_TEAM.map(|it| if it == Fault::Dead { Fault::Frozen } else { it });
     assert!(catches_up_in_time(6, &faults));

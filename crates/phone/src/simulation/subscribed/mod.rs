@@ -76,7 +76,12 @@ impl Trial {
                 team: partners.iter().map(|it| it.0).chain([*to]).collect(),
                 is_direct: terms.front.is_none(),
             }),
-            Request::Ask { partner, .. } => Some(Shared {
+            // An upload follows its hash, and is no new choice.
+            Request::Ask {
+                partner,
+                bytes: None,
+                ..
+            } => Some(Shared {
                 at_ms: *at_ms,
                 to: *to,
                 team: [*to, partner.0].into(),

@@ -4,6 +4,7 @@ use lantern_protocol::{RecordFormat, Round};
 
 use super::*;
 use crate::consent::{Choice, Consent};
+use crate::keeper::Record;
 use crate::simulation::at;
 use crate::simulation::world::{lay_out, to_whole};
 use crate::{AlertId, Light, Reads};
@@ -48,6 +49,30 @@ impl Trial {
 
     fn cursor(&self) -> u64 {
         self.state.next_page().unwrap().0
+    }
+}
+
+#[test]
+pub fn a_phone_that_holds_a_layout_which_is_not_published_reads_on_under_the_old_one() {
+    for away in [0, 10, 300] {
+        let mut world = following(1);
+        world.plan(2, lay_out(60));
+        world.publish(5);
+        let mut trial = agreeing(&world, 0);
+        trial.state.directories = world.directories.clone();
+        let record = Record::new(None, at(world.now_ms()));
+        (trial.state.progress, trial.state.record) = (record.checkpoint.clone(), record);
+        publish(&mut world, away);
+        let from_ms = world.now_ms();
+        publish(&mut world, 10);
+        world.publish_plans();
+        publish(&mut world, 10);
+        trial.run(&world, from_ms..world.now_ms(), 0);
+        assert_eq!(trial.shown().len(), world.sent.len(), "{away}");
+        assert!(
+            trial.longest_wait_ms(&world, from_ms..u64::MAX) < 3000,
+            "{away}"
+        );
     }
 }
 

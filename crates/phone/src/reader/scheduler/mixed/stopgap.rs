@@ -66,7 +66,7 @@ impl Stopgap {
     /// The newest pages go first.
     pub fn ask(&mut self, reading: &mut Reading, progress: &Progress, subscriber: &mut Subscriber) {
         let holders = subscriber.lone_holders(reading);
-        if holders.is_empty() || !progress.is_placed() || progress.is_contradicted() {
+        if holders.is_empty() || progress.is_contradicted() {
             self.since_ms = None;
             if self.is_idle() {
                 self.pull.hang_up();
@@ -94,7 +94,13 @@ impl Stopgap {
 
 fn newest_gap(progress: &Progress, end: u64) -> Option<Range<u64>> {
     let mut gaps = progress.gaps();
-    gaps.push(progress.top()..end);
+    // A new phone needs one page to find its first by.
+    let first = if progress.is_placed() {
+        0
+    } else {
+        end.saturating_sub(1)
+    };
+    gaps.push(progress.top().max(first)..end);
     (gaps.into_iter().map(|it| it.start..it.end.min(end))).rfind(|it| !it.is_empty())
 }
 
@@ -145,6 +151,9 @@ impl Sink for Agreed<'_> {
         let settings = &page.directory().settings;
         let bytes = CertifiedPage::wire_bytes(settings, settings.pace) as u64;
         *self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
+        if !self.progress.is_placed() && reading.newest().is_none() {
+            reading.saw_page(page.header());
+        }
         self.progress.add(reading, source, page)
     }
 }

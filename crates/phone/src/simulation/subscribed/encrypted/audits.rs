@@ -218,6 +218,89 @@ fn an_audit_that_nobody_answers_has_failed_but_not_one_that_meets_an_outage() {
     }
 }
 
+/// A phone on 64 kbit/s whose last run ended with an audit. A hundred channels make a page of 23 kB.
+fn with_pending_audit(channels: u16) -> (World, Trial) {
+    read_encrypted();
+    let mut world = World::light(1, &[channels], |_| {});
+    world.publish(2);
+    let mut trial = Trial::with_trusted_clock(&world, 0);
+    (trial.audit_ms, trial.link.bytes_per_s) = (Some(BEGINS_MS + 3000), Some(8000));
+    trial.run(&world, BEGINS_MS..world.pages[1].saved_ms + 1000, 0);
+    trial.state.end_run();
+    assert_eq!(trial.state.record.audits.pending.len(), 1);
+    world.publish(1);
+    (world, trial)
+}
+
+#[test]
+fn runs_that_are_too_short_for_an_audit_convict_nobody() {
+    let (mut world, mut trial) = with_pending_audit(250);
+    for _ in 0..170 {
+        let from_ms = world.now_ms();
+        world.publish(2);
+        trial.run(&world, from_ms..from_ms + 6000, 0);
+        trial.state.end_run();
+    }
+    let accuses = |it: &Event| matches!(it, Event::Switched { trouble, .. } if trouble.is_lie());
+    assert!(!trial.events.iter().any(|it| accuses(&it.1)));
+    assert_eq!(trial.state.record.audits.pending.len(), 1);
+    let pages = trial.events.iter().filter_map(|it| match &it.1 {
+        Event::Page(page) => Some(page.header().number),
+        _ => None,
+    });
+    let pages = Vec::from_iter(pages);
+    assert!(
+        pages.len() > 300 && pages.is_sorted_by(|one, next| one < next),
+        "{pages:?}"
+    );
+}
+
+#[test]
+fn a_run_that_stops_once_it_is_current_finishes_its_audit() {
+    let run_for = |run_ms| {
+        let (mut world, mut trial) = with_pending_audit(100);
+        let from_ms = world.now_ms();
+        world.publish(5);
+        trial.verdicts.clear();
+        trial.run(&world, from_ms..from_ms + run_ms, 0);
+        let [(current_ms, Event::Current)] = trial.verdicts[..] else {
+            panic!("{:?}", trial.verdicts);
+        };
+        (
+            current_ms - from_ms,
+            trial.state.record.audits.pending.len(),
+        )
+    };
+    let (current_ms, _) = run_for(20_000);
+    assert_eq!(run_for(current_ms + 1).1, 0);
+}
+
+#[test]
+fn replicas_that_have_no_room_for_an_audit_are_not_convicted_for_hours() {
+    read_encrypted();
+    let (world, audit_ms) = (with_pages(1, 300), BEGINS_MS + 20_000);
+    let (mut trial, pair) = (Trial::new(&world, 1), first_pair(&world, 1));
+    trial.audit_ms = Some(audit_ms);
+    (0..6).for_each(|it| trial.suffer(RelayId(it), Fault::RefusesPages, 0..audit_ms + 1_000_000));
+    trial.run_to_the_last_page(&world);
+    trial.assert_has_all_once(&world);
+    assert_eq!(trial.strikes(pair, &world), [0, 0]);
+    assert!(trial.link.page_count > 0 && trial.state.record.audits.pending.is_empty());
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn but_that_is_no_excuse_for_ever() {
+    read_encrypted();
+    let mut world = following(1);
+    world.publish(4900);
+    let (mut trial, pair) = (Trial::new(&world, 1), first_pair(&world, 1));
+    trial.audit_ms = Some(BEGINS_MS + 20_000);
+    (0..6).for_each(|it| trial.suffer(RelayId(it), Fault::RefusesPages, 0..u64::MAX));
+    trial.run_to_the_last_page(&world);
+    assert_eq!(trial.strikes(pair, &world), [1, 1]);
+}
+
 #[test]
 fn a_days_keys_go_once_no_audit_could_need_them() {
     read_encrypted();

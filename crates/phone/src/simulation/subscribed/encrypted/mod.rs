@@ -3,7 +3,9 @@
 mod audits;
 mod fallback;
 mod pairs;
+mod restarts;
 mod short_runs;
+mod thin_links;
 mod twins;
 
 use super::*;
@@ -26,24 +28,38 @@ fn read_encrypted() {
 }
 
 impl Trial {
+    /// An upload must follow its hash at the same front, and counts as one with it.
     fn asks(&self) -> Vec<Asked> {
-        let asked = |(at_ms, to, request): &(u64, RelayId, Request)| match request {
-            Request::Ask {
+        let mut asks = Vec::<Asked>::new();
+        for (at_ms, to, request) in &self.link.frames {
+            let Request::Ask {
                 question,
                 slots,
                 partner,
                 bytes,
                 ..
-            } => Some(Asked {
+            } = request
+            else {
+                continue;
+            };
+            let new = Asked {
                 at_ms: *at_ms,
                 pair: [*to, partner.0],
                 question: u64::from_le_bytes(*question.0.first_chunk().unwrap()),
                 slots: *slots,
                 has_bytes: bytes.is_some(),
-            }),
-            _ => None,
-        };
-        self.link.frames.iter().filter_map(asked).collect()
+            };
+            if new.has_bytes {
+                let last =
+                    (asks.iter_mut()).rfind(|it| (it.pair[0], it.question) == (*to, new.question));
+                *last
+                    .filter(|it| !it.has_bytes)
+                    .expect("the hash goes first") = new;
+            } else {
+                asks.push(new);
+            }
+        }
+        asks
     }
 }
 
@@ -106,6 +122,7 @@ as_for_light_reads! {
     late::a_majority_in_reach_is_enough_though_one_of_them_lacks_the_page,
     late::a_backlog_does_not_wait_until_both_of_two_replicas_have_it,
     late::a_majority_in_reach_is_enough_though_one_of_them_can_borrow_from_nobody,
+    paces::a_phone_that_holds_a_layout_which_is_not_published_reads_on_under_the_old_one,
     paces::a_live_phone_follows_every_change_in_time,
     paces::a_replica_that_is_cut_off_at_a_change_of_pace_holds_no_phone_back,
     #[cfg_attr(not(feature = "slow"), ignore = "slow")]

@@ -22,6 +22,24 @@ fn when_her_front_dies_her_partner_takes_over_and_is_given_only_the_hash() {
 }
 
 #[test]
+fn the_question_for_a_coming_layout_is_uploaded_as_soon_as_its_front_calls_for_it() {
+    read_encrypted();
+    let mut world = following(1);
+    world.plan(30, crate::simulation::world::lay_out(7));
+    world.publish_plans();
+    publish(&mut world, 20);
+    let mut trial = paces::agreeing(&world, 0);
+    trial.state.directories = world.directories.clone();
+    trial.run_to_the_last_page(&world);
+    trial.assert_has_all_once(&world);
+    let (named, asks) = (trial.sharings(), trial.asks());
+    assert!(
+        asks.len() == 2 && asks[1].has_bytes && asks[1].at_ms < named[1].at_ms + 500,
+        "{asks:?}"
+    );
+}
+
+#[test]
 fn a_front_that_has_lost_the_question_is_sent_it_again() {
     read_encrypted();
     let world = with_pages(1, 20);
@@ -32,7 +50,7 @@ fn a_front_that_has_lost_the_question_is_sent_it_again() {
     trial.assert_has_all_once(&world);
     let asks = trial.asks();
     let asked = asks.iter().map(|it| (it.pair[0], it.has_bytes));
-    let expected = [(front, true), (partner, false), (partner, true)];
+    let expected = [(front, true), (partner, true)];
     assert_eq!(Vec::from_iter(asked), expected);
     assert!(trial.longest_wait_ms(&world, 0..u64::MAX) < 2000);
 }
@@ -62,7 +80,7 @@ fn she_is_in_time_though_every_front_loses_it_again_and_again() {
 }
 
 #[test]
-fn fronts_that_have_no_room_get_her_question_only_once_between_them() {
+fn fronts_that_have_no_room_get_only_the_hash_of_her_question() {
     read_encrypted();
     let world = with_pages(1, 20);
     let mut trial = Trial::new(&world, 0);
@@ -82,7 +100,7 @@ fn fronts_that_have_no_room_get_her_question_only_once_between_them() {
         BTreeSet::from_iter(asks.iter().map(|it| it.pair[0])).len(),
         6
     );
-    assert_eq!(asks.iter().filter(|it| it.has_bytes).count(), 1);
+    assert_eq!(asks.iter().filter(|it| it.has_bytes).count(), 0);
 }
 
 #[test]
@@ -220,6 +238,18 @@ fn a_pair_that_lacks_the_pages_does_not_hide_the_replicas_that_have_them() {
     let (dead, behind, holder) = (Fault::Dead, Fault::OutOfTouch, Fault::HasNoPartners);
     let faults = [dead, dead, behind, behind, holder, holder];
     assert!(late::catches_up_in_time(6, &faults));
+}
+
+#[test]
+fn a_lone_survivor_gives_her_whole_pages() {
+    read_encrypted();
+    late::any_survivor_is_enough_for_the_pages_that_it_has();
+}
+
+#[test]
+fn so_do_fronts_with_no_partner_in_her_first_run() {
+    read_encrypted();
+    late::a_new_phone_is_in_time_while_no_front_has_a_partner();
 }
 
 #[test]

@@ -259,11 +259,19 @@ impl Watchers for Cartel {
         } = &request
         {
             let known = self.questions.iter().position(|it| it.0 == *question);
-            let nth = known.unwrap_or_else(|| {
-                let bytes = bytes.clone().expect("a new question comes with its bytes");
-                self.questions.push((*question, bytes));
-                self.questions.len() - 1
-            });
+            let nth = known.unwrap_or(self.questions.len());
+            match (known, bytes) {
+                (Some(_), _) => {}
+                (None, Some(bytes)) => self.questions.push((*question, bytes.clone())),
+                // The front will call for the bytes.
+                (None, None) => {
+                    let relay = partner.0;
+                    self.note(format!(
+                        "{sharing:?} names a new question of {slots} slots, with relay {relay}"
+                    ));
+                    return self.town.relays.send(phone, request);
+                }
+            }
             let seed = self
                 .open(terms, partner)
                 .expect("it is sealed as the docs say");

@@ -1,0 +1,177 @@
+//! Links on which a question takes seconds: one that a crowd shares, and a phone's own.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::*;
+use crate::report::Report;
+use crate::simulation::at;
+use crate::simulation::uplink::Uplink;
+
+const PHONES: u64 = 60;
+/// A question of this world, and a handshake.
+const ENTRY_BYTES: u64 = 24_000;
+const STEP_MS: u64 = 100;
+const CUT_MS: Range<u64> = BEGINS_MS + 20_000..BEGINS_MS + 35_000;
+
+struct Outcome {
+    /// Those that lacked a page which was over 10 s old, at some time after the grace.
+    late: usize,
+    /// By each phone on average, since the link became thin.
+    sent_bytes: u64,
+}
+
+/// From `thin_ms` on, the link carries an entry of every phone in `entries_ms`. Phones are opened `apart_ms` apart.
+fn share_a_link(
+    (thin_ms, entries_ms): (u64, u64),
+    apart_ms: u64,
+    cut_ms: Range<u64>,
+    grace_ends_ms: u64,
+) -> Outcome {
+    read_encrypted();
+    let mut world = following(1);
+    while world.now_ms() < grace_ends_ms + PROMISED_MS {
+        world.publish(1);
+    }
+    let mut trial = Trial::new(&world, 0);
+    trial.link.uplink = Some(Uplink::new(100_000_000, 500));
+    let wires = Rc::new(RefCell::new(trial.wires(&world, world.now_ms())));
+    let (mut phones, mut late) = (Vec::new(), BTreeSet::new());
+    for now_ms in (BEGINS_MS..world.now_ms()).step_by(STEP_MS as usize) {
+        wires.borrow_mut().now_ms = now_ms;
+        if let Some(uplink) =
+            (wires.borrow_mut().link.uplink.as_mut()).filter(|_| now_ms == thin_ms)
+        {
+            uplink.bytes_per_s = PHONES * ENTRY_BYTES * 1000 / entries_ms;
+            (uplink.cut_ms, uplink.sent_bytes) = (cut_ms.clone(), Default::default());
+        }
+        let opened = (0..PHONES).filter(|it| BEGINS_MS + it * apart_ms <= now_ms);
+        phones.extend(opened.skip(phones.len()).map(|seed| {
+            let mut trial = Trial::with_trusted_clock(&world, seed);
+            let start = trial.state.begin_run(trial.reads, at(now_ms));
+            (trial.reader(start, &wires, now_ms), 0)
+        }));
+        let due = (world.pages).partition_point(|it| it.saved_ms + PROMISED_MS <= now_ms);
+        for (phone, (reader, next)) in phones.iter_mut().enumerate() {
+            wires.borrow_mut().phone = phone;
+            for report in reader.step(now_ms).0 {
+                if let Report::Pages(pages) = report {
+                    *next += pages.len();
+                }
+            }
+            late.extend((now_ms >= grace_ends_ms && *next < due).then_some(phone));
+        }
+    }
+    let uplink = &wires.borrow().link.uplink;
+    Outcome {
+        late: late.len(),
+        sent_bytes: uplink
+            .iter()
+            .flat_map(|it| it.sent_bytes.values())
+            .sum::<u64>()
+            / PHONES,
+    }
+}
+
+impl Outcome {
+    #[track_caller]
+    fn assert_in_time(&self, why: &str) {
+        let Self { late, sent_bytes } = self;
+        assert!(
+            *late == 0,
+            "{why}: {late} are late, after {sent_bytes} bytes each"
+        );
+    }
+}
+
+/// The link needs 84 s for all of them, and they get twice that.
+fn open_phones(apart_ms: u64) -> Outcome {
+    share_a_link((BEGINS_MS, 84_000), apart_ms, 0..0, BEGINS_MS + 160_000)
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn phones_that_are_opened_in_turn_get_through_a_shared_link_with_little_waste() {
+    let outcome = open_phones(140_000 / PHONES);
+    outcome.assert_in_time("in turn");
+    assert!(outcome.sent_bytes < 2 * ENTRY_BYTES);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: crowd-shared-link-chokes")]
+fn so_do_phones_that_are_opened_together() {
+    open_phones(0).assert_in_time("open bug: crowd-shared-link-chokes");
+}
+
+/// All are served before the link becomes thin. It needs 30 s for a new handshake of each, and they get twice that.
+fn cut_the_link(cut_ms: Range<u64>) -> Outcome {
+    share_a_link((CUT_MS.start, 168_000), 0, cut_ms, CUT_MS.end + 60_000)
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+fn phones_that_are_served_need_little_of_a_shared_link() {
+    let outcome = cut_the_link(0..0);
+    outcome.assert_in_time("with no cut");
+    assert!(outcome.sent_bytes < 1000);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: crowd-shared-link-outage-lasts")]
+fn they_are_in_time_again_a_minute_after_it_was_cut() {
+    cut_the_link(CUT_MS).assert_in_time("open bug: crowd-shared-link-outage-lasts");
+}
+
+/// With a queue of half a second.
+fn behind_link(world: &World, bytes_per_s: u64) -> Trial {
+    let mut trial = Trial::with_trusted_clock(world, 0);
+    trial.link.uplink = Some(Uplink::new(bytes_per_s, 500));
+    trial.link.bytes_per_s = Some(bytes_per_s);
+    trial
+}
+
+/// Whether a run that stops at its first verdict shows her alert. She follows five organizers.
+fn one_run_shows_the_alert(bytes_per_s: u64) -> bool {
+    read_encrypted();
+    let mut world = with_pages(5, 10);
+    let from_ms = world.now_ms();
+    world.publish(30);
+    let mut trial = behind_link(&world, bytes_per_s);
+    trial.run(&world, from_ms..world.now_ms(), 0);
+    let shown_ms = trial.shown().first().map_or(u64::MAX, |it| it.0);
+    shown_ms <= trial.verdicts[0].0
+}
+
+#[test]
+#[should_panic(expected = "open bug: phone-once-starves-on-thin-uplink")]
+fn a_one_off_run_gets_its_alert_though_its_question_takes_ten_seconds() {
+    assert!(one_run_shows_the_alert(100_000));
+    assert!(
+        one_run_shows_the_alert(8000),
+        "open bug: phone-once-starves-on-thin-uplink"
+    );
+}
+
+/// For the pages that are saved once her first has come. A question takes 5 s, as a city's does on 64 kbit/s.
+fn longest_wait_after_missing_ms(pages: usize) -> u64 {
+    read_encrypted();
+    let mut world = with_pages(1, pages);
+    let back_ms = world.now_ms();
+    world.publish(45);
+    let mut trial = behind_link(&world, 4000);
+    trial.run(&world, back_ms..world.now_ms() + 60_000, 0);
+    trial.longest_wait_ms(&world, *trial.read_ms.values().min().unwrap()..u64::MAX)
+}
+
+#[test]
+#[should_panic(expected = "open bug: phone-backlog-delays-new-alerts")]
+fn new_pages_do_not_wait_behind_a_backlog_on_a_thin_link() {
+    assert!(longest_wait_after_missing_ms(10) <= PROMISED_MS);
+    let wait_ms = longest_wait_after_missing_ms(700);
+    assert!(
+        wait_ms <= PROMISED_MS,
+        "open bug: phone-backlog-delays-new-alerts, {wait_ms} ms"
+    );
+}
