@@ -24,7 +24,7 @@ of the shorter one dropped their logs' ends and **went on from the leader's**. T
 | **Ask for that page along with the proof, and refuse once two certified pages do not chain** | Chosen. No run without a certified fork waits for anything. It costs one more page for each catch-up by a snapshot |
 
 In a simulation of the same fork, the pair keeps its branch in all 16 runs, and in 2 without the check. The fork tests on real processes then passed all 90 runs, most of them with slow syncs. With two runs on each core, the old program had missed the fork in 40 of 48.
-The check is not complete: a leader that withholds the page, or has pruned it, can still get its log taken, and any peer can keep the page from being asked for by sending junk under its number. A restart forgets the proof until it is shown again.
+The check is not complete: a leader that [withholds the page](bugs/withheld-page-hides-a-fork.md), or has pruned it, can still get its log taken. [Junk under its number](bugs/junk-hides-a-fork.md) had the same effect in 0.8.0. A restart forgets the proof until it is shown again.
 
 A replica may still drop an entry that was never locked before it has seen the proof. So the test requires that the outsider gets the place, unless the logs show that two honest replicas were recovering from such a step during the repair.
 A rebalance must then give it the place. The test now also requires that the liar retires. Its first version excused any such step, however long before, which a model that checked it found too loose.
@@ -46,10 +46,11 @@ The snapshot now includes the journal, for this test and the three others that u
 With two tests on each core, `the_owners_backups_go_on_while_deputies_are_removed` failed once. A deputy's removal changed the token while the note that a backup was saved waited for the worker.
 The client repeats no change that was cut short, so the backup was whole but was not counted. That note can be given twice, and the client now repeats it. The test is unchanged.
 
-## A repair of two shards: a fault of the test
+## A repair of two shards: a fault of the product
 
 `one_of_two_is_replaced_alive_and_the_other_dead` failed once in a whole run of CI, with one shard repaired of two. It ran the repair as soon as the status advised it for either shard, 3 s after a relay's death.
-A shard counts as stranded only once its last replica no longer keeps up, which each finds in its own time. The test now waits for that advice on both, and demands the same as before.
+A shard counts as stranded only once its last replica no longer keeps up, which each finds in its own time. The test was made to wait for that advice on both.
+That was a wrong verdict, since an administrator has no such wait. [The repair has been fixed](bugs/repair-passes-over-a-shard.md), and the wait is gone.
 
 ## Races that were found by reading
 
