@@ -1,7 +1,7 @@
 //! The shard's time: the median of its replicas' wall clocks, so that one wrong clock decides
 //! nothing. It only limits how far ahead a round may be and who should lead, never safety.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lantern_protocol::{RelayId, Round};
 
@@ -33,6 +33,8 @@ pub(crate) struct ShardClock {
     off_since_ms: Option<u64>,
     /// Our clock has been level with a majority's since the start.
     pub was_right: bool,
+    /// The peers whose clocks have reached most others' since the start.
+    kept_up: BTreeSet<RelayId>,
     /// The latest time that two clocks have ever reached together.
     seconded: Option<Now>,
     /// The latest time that a committed round has shown. One that is committed late shows less.
@@ -58,6 +60,24 @@ impl ShardClock {
             .into_iter()
             .nth_back(clocks - 1)
             .unwrap_or(0)
+    }
+
+    /// The latest time that at least `clocks` replicas would take a round of. One whose clock has been slow
+    /// since the start goes by the others', since no log shows how long a reboot took.
+    pub fn taken_ms(&self, clocks: usize, now: Now) -> u64 {
+        let most_ms = self.most_ms(now);
+        let taken_ms = |(peer, reading): (&RelayId, &Now)| match self.kept_up.contains(peer) {
+            true => reading.wall_ms_at(now),
+            false => reading.wall_ms_at(now).max(most_ms),
+        };
+        let mut times = Vec::from_iter(self.readings.iter().map(taken_ms).chain([now.wall_ms]));
+        times.sort_unstable();
+        times.into_iter().nth_back(clocks - 1).unwrap_or(0)
+    }
+
+    /// The latest time that over half of the known clocks have reached.
+    fn most_ms(&self, now: Now) -> u64 {
+        self.reached_ms(self.readings.len().div_ceil(2) + 1, now)
     }
 
     /// The earliest time that at least `clocks` clocks have not passed, or the end of time if fewer are known.
@@ -105,6 +125,11 @@ impl ShardClock {
         self.seconded = Some(Now { wall_ms, ..now });
         let off = self.wall_ms(now).abs_diff(now.wall_ms) > tolerance_ms;
         self.was_right |= !off && self.readings.len() + 1 >= majority.max(2);
+        if self.readings.len() + 1 >= majority {
+            let least_ms = self.most_ms(now).saturating_sub(tolerance_ms);
+            let level = (self.readings.iter()).filter(|it| it.1.wall_ms_at(now) >= least_ms);
+            self.kept_up.extend(level.map(|it| *it.0));
+        }
         self.off_since_ms = off.then(|| self.off_since_ms.unwrap_or(now.steady_ms));
     }
 

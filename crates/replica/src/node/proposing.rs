@@ -24,7 +24,7 @@ pub(super) fn propose(
     let (round, shard) = (proposal.round, group.setup.shard);
     let directory = group.setup.directories.at(round);
     // A round that the followers refuse would block this log, so our own clock is not enough.
-    let reached_ms = group.clock.reached_ms(group.majority(), group.now);
+    let taken_ms = group.clock.taken_ms(group.majority(), group.now);
     let last = proposed.or(group.logged_round());
     let goes_back =
         group.must_go_back() && last.is_some_and(|it| directory.settings.may_go_back(it, round));
@@ -38,7 +38,7 @@ pub(super) fn propose(
         || !group.chain.admits_at_any_time(&proposal, directory, shard)
     {
         Err(Refusal::StaleRound)
-    } else if group.is_ahead(round, 1, reached_ms.max(group.log_time_ms())) {
+    } else if group.is_ahead(round, 1, taken_ms.max(group.log_time_ms())) {
         Err(Refusal::FutureRound)
     } else {
         proposal.directory = version_to_name(group, round).ok_or(Refusal::NoMajority)?;

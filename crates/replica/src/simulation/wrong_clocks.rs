@@ -57,3 +57,41 @@ fn nor_does_one_whose_clock_is_slow_by_less_than_it_was_off() -> Outcome {
     }
     Ok(())
 }
+
+/// The power fails everywhere. So many replicas stay down, and so many others come back with slow clocks.
+fn power_cut(count: usize, (down, slow): (usize, usize), slow_ms: i64, seed: u64) -> Outcome {
+    let mut world = running_among(count as u8, seed);
+    world.publish(4, 10_000).unwrap();
+    (0..count).for_each(|it| world.cut_power(it));
+    world.run_for(15_000)?;
+    for nth in down..count {
+        let machine = (nth + seed as usize) % count;
+        world.machines[machine].clock_error_ms = if nth < down + slow { -slow_ms } else { 0 };
+        world.start(machine);
+        world.run_for(300)?;
+    }
+    world.publish(20, 40_000).map(drop)
+}
+
+#[test]
+fn nor_does_a_minority_of_slow_clocks_after_a_power_cut_everywhere() -> Outcome {
+    for (count, faults) in [(4, (1, 1)), (6, (2, 1)), (6, (1, 2))] {
+        for (slow_ms, seed) in [(8_000, 0), (20_000, 1), (HOUR_MS, 2), (HOUR_MS, 3)] {
+            power_cut(count, faults, slow_ms, seed)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "open bug: pair-stops-beside-slow-clock")]
+fn a_pair_goes_on_beside_a_slow_clock_when_the_other_reboots() {
+    let mut world = running_among(2, 1);
+    world.machines[1].clock_error_ms = -HOUR_MS;
+    world.publish(20, 40_000).unwrap();
+    world.cut_power(0);
+    world.run_for(15_000).unwrap();
+    world.start(0);
+    let goes_on = world.publish(20, 60_000).is_ok();
+    assert!(goes_on, "open bug: pair-stops-beside-slow-clock");
+}
