@@ -223,3 +223,16 @@ tests:
             exp_annotations:
               summary: "The agent at a has a problem. Run `lantern org status`."
       - { alertname: LanternAgentUnwell, eval_time: 25m, exp_alerts: [] }
+
+  - name: a locked agent pages although one scrape in four is lost
+    interval: 15s
+    input_series:
+      - series: 'lantern_agent_locked{job="lantern-agent",instance="a"}'
+        values: "stale 1 1 1 stale 1 1 1 stale 1 1 1 stale 1 1 1 stale 1 1 1 stale"
+    alert_rule_test:
+      - alertname: LanternAgentLocked
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: "lantern-agent", instance: "a", severity: "critical" }
+            exp_annotations:
+              summary: "The agent at a is locked, and sends nothing until it has its passphrase."

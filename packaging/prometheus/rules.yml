@@ -1,10 +1,12 @@
 # Alert rules for Lantern. See docs/monitoring.md.
 # Test them with `promtool test rules rules.test.yml`.
+#
+# A lost scrape ends a series, which would start each `for` again. So every rule takes the last value of a minute.
 groups:
   - name: lantern-federation
     rules:
       - alert: LanternShardStopped
-        expr: lantern_fed_shard_stopped == 1
+        expr: last_over_time(lantern_fed_shard_stopped[1m]) == 1
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -12,7 +14,7 @@ groups:
 
       # A shard of two replicas never has a margin, so one must also be missing.
       - alert: LanternMarginLost
-        expr: lantern_fed_shard_margin == 0 and lantern_fed_shard_missing_replicas > 0
+        expr: last_over_time(lantern_fed_shard_margin[1m]) == 0 and last_over_time(lantern_fed_shard_missing_replicas[1m]) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -20,7 +22,7 @@ groups:
 
       # Whatever else fails the status, such as a dead relay, a full one or a fork.
       - alert: LanternNeedsAttention
-        expr: lantern_fed_exit_code == 1
+        expr: last_over_time(lantern_fed_exit_code[1m]) == 1
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -28,7 +30,7 @@ groups:
 
       # The relay warns its own volunteer at 7 days.
       - alert: LanternDiskFilling
-        expr: lantern_fed_relay_disk_days < 14
+        expr: last_over_time(lantern_fed_relay_disk_days[1m]) < 14
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -36,35 +38,35 @@ groups:
 
       # One that has expired counts as a site that is down.
       - alert: LanternCertificateExpiring
-        expr: lantern_fed_site_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: last_over_time(lantern_fed_site_certificate_expiry_timestamp_seconds[1m]) - time() < 14 * 86400
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "The certificate at {{ $labels.address }} expires within 14 days. Renew it."
 
       - alert: LanternAppCutOff
-        expr: lantern_fed_app_cut_off_shards > 0
+        expr: last_over_time(lantern_fed_app_cut_off_shards[1m]) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "The app gets no alerts in {{ $value }} of the shards, where browsers reach too few relays."
 
       - alert: LanternAppSiteDown
-        expr: lantern_fed_site_up{site="app"} == 0
+        expr: last_over_time(lantern_fed_site_up{site="app"}[1m]) == 0
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "Nobody can open an invitation's link at {{ $labels.address }}. Run `lantern fed status`."
 
       - alert: LanternAppCopyStale
-        expr: lantern_fed_app_copy_stale == 1
+        expr: last_over_time(lantern_fed_app_copy_stale[1m]) == 1
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "The app's site leads new members to no relay. Copy the `directories` folder there again."
 
       - alert: LanternOrganizerSilent
-        expr: lantern_fed_organizer_can_send == 0
+        expr: last_over_time(lantern_fed_organizer_can_send[1m]) == 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -72,7 +74,7 @@ groups:
 
       # Without the pass, the monitor learns only how many.
       - alert: LanternOrganizersSilent
-        expr: lantern_fed_organizers_unable > 0 unless on (job, instance) lantern_fed_organizer_can_send
+        expr: last_over_time(lantern_fed_organizers_unable[1m]) > 0 unless on (job, instance) last_over_time(lantern_fed_organizer_can_send[1m])
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -86,7 +88,7 @@ groups:
           summary: "Nothing watches the federation, since `lantern fed status --serve` does not answer."
 
       - alert: LanternMonitorStale
-        expr: time() - lantern_fed_survey_timestamp_seconds > 180
+        expr: time() - last_over_time(lantern_fed_survey_timestamp_seconds[1m]) > 180
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -102,14 +104,14 @@ groups:
           summary: "The agent at {{ $labels.instance }} does not answer."
 
       - alert: LanternAgentLocked
-        expr: lantern_agent_locked == 1
+        expr: last_over_time(lantern_agent_locked[1m]) == 1
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "The agent at {{ $labels.instance }} is locked, and sends nothing until it has its passphrase."
 
       - alert: LanternAgentUnwell
-        expr: lantern_agent_problems > 0 and lantern_agent_locked == 0
+        expr: last_over_time(lantern_agent_problems[1m]) > 0 and last_over_time(lantern_agent_locked[1m]) == 0
         for: 5m
         labels: { severity: critical }
         annotations:

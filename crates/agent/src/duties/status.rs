@@ -132,12 +132,7 @@ pub fn problems(dispatch: &Dispatch, books: &Books, traffic: &Traffic) -> Vec<Fi
     let no_channel = room::no_channel(dispatch, books).filter(|_| !traffic.clock_is_off);
     if no_channel.is_some() || (is_listed && room::outdated(books).is_some()) {
         // No relay invites her, and none is at fault for that.
-        of_links.retain(|it| {
-            matches!(
-                it.kind,
-                Concern::NoRelays | Concern::SecondCopy | Concern::Clock
-            )
-        });
+        of_links.retain(Finding::holds_uninvited);
         problems.extend(no_channel);
     }
     if books.knows_route() || traffic.relays > 0 {
@@ -225,7 +220,7 @@ fn expired(books: &Books) -> Option<Finding> {
     Some(Finding::new(Concern::Expired, text).at(Some(alert.send_ms)))
 }
 
-fn is_listed(dispatch: &Dispatch, books: &Books) -> bool {
+pub fn is_listed(dispatch: &Dispatch, books: &Books) -> bool {
     let directory = dispatch.sender.directory();
     directory.organizer_with_key(&books.listing.key).is_some()
 }

@@ -72,3 +72,13 @@ impl Finding {
         Self { at_ms, ..self }
     }
 }
+
+impl Finding {
+    /// For one of the links': whether it means anything while the directory lets no relay invite her.
+    pub(crate) fn holds_uninvited(&self) -> bool {
+        matches!(
+            self.kind,
+            Concern::NoRelays | Concern::SecondCopy | Concern::Clock
+        )
+    }
+}

@@ -44,12 +44,14 @@ impl Monitor {
         let signs = self.0.lock().upgrade()?;
         let (traffic, now_ms) = (signs.links.traffic.lock().clone(), now_ms());
         let bars = *signs.bars.lock();
+        let mut link_problems = link_problems(&traffic, now_ms);
+        link_problems.retain(|it| !bars.is_barred || it.holds_uninvited());
         Some(Vitals {
             needs_review: bars.needs_review,
             is_barred: bars.is_barred,
             is_offering: traffic.is_offering(now_ms),
             relays_linked: traffic.relays_linked,
-            link_problems: link_problems(&traffic, now_ms),
+            link_problems,
         })
     }
 

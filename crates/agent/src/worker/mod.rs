@@ -83,6 +83,7 @@ impl Worker {
         let needs_review = matches!(refusal, Some(Error::Refused(Refusal::NeedsReview)));
         let is_barred = (refusal.is_some() && !needs_review)
             || self.books.listing.has_old_records(now_ms)
+            || !crate::duties::status::is_listed(&self.dispatch, &self.books)
             || self.dispatch.sender.arrangement().awaits_layout();
         Bars {
             needs_review,

@@ -15,4 +15,4 @@ mod relays;
 mod repair;
 mod sizes;
 mod status;
-mod world;
+pub mod world;

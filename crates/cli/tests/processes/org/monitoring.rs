@@ -91,3 +91,26 @@ fn a_monitor_sees_what_stops_alerts_and_nothing_of_them() {
     assert!(complains("directory"));
     kill(agent);
 }
+
+#[test]
+fn an_agent_that_awaits_its_channel_does_not_blame_the_relays() {
+    let mut world =
+        crate::federation::world::World::founded_with(2, "--buckets 1 --pace-for light");
+    let port = ReservedPort::new().unwrap();
+    let address = port.address.to_string();
+    world.ok("org --dir bo init --name Bo --roster 50");
+    world.ok("fed add-organizer bo/request.json --in 3600");
+    world.publish("");
+    world.ok("org --dir bo join federation/directories");
+    world.start(
+        "bo",
+        &format!("org --dir bo run --listen 127.0.0.1:0 --admin-listen {address}"),
+    );
+    let has = |line: &str| {
+        TcpStream::connect(&address).is_ok() && ask(&address, "GET /metrics").1.contains(line)
+    };
+    world.wait_for("its links", || has("lantern_agent_relays_linked 2"));
+    let blames = || has("lantern_agent_trouble{kind=\"stalled_shards\"} 1").then_some(());
+    assert!(crate::support::within(std::time::Duration::from_secs(15), blames).is_none());
+    assert!(has("lantern_agent_barred 1"));
+}
