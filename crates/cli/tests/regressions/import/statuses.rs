@@ -244,3 +244,13 @@ fn an_error_in_one_column_of_groups_keeps_only_that_columns_groups() {
     let groups = |id| Vec::from_iter(her.person(id).person.groups);
     assert_eq!([groups("1"), groups("2")], [vec!["Oak", "Rent"], vec![]]);
 }
+
+#[test]
+fn a_blank_takes_no_value_from_another_column_of_the_same_groups() {
+    let her = Organizer::start();
+    let list = "ID,Name,Block,Helps\n1,Ana,Oak,Elm\n2,Cy,,Oak\n3,Di,Elm,Oak\n";
+    her.import(list, "--groups Block --groups Helps").unwrap();
+    ["1", "2", "3"].into_iter().for_each(|it| her.enrol(it));
+    let said = her.run("send --all --only Block=Oak --yes Hello");
+    assert!(said.contains("for 1 person"), "{said}");
+}
