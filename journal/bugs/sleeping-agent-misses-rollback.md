@@ -1,6 +1,7 @@
 # An agent that slept missed a rollback of the relays
 
 **Found** by a model that tested the relays. All of a shard's disks went back to copies while an agent was paused. When it woke, it did not send the lost alerts again, and saved nothing new until the pages' numbers had caught up.
+Another model found the same of an agent that was awake, if the relays went on before it could show them its receipt.
 
 **Cause.** A running agent took a receipt only if its number was at least the next. The search for losses never saw the lower ones. A restarted agent had no next number, and so noticed.
 

@@ -550,4 +550,22 @@ pub(crate) mod tests {
         );
         assert_eq!(verdict(&survey).0, 1);
     }
+
+    #[test]
+    #[should_panic(expected = "open bug: status-ignores-relays-problems")]
+    fn a_relay_that_says_that_its_disk_is_full_is_not_well() {
+        let mut survey = sound(6);
+        let report = &mut survey
+            .answers
+            .get_mut(&RelayId(0))
+            .unwrap()
+            .as_mut()
+            .unwrap()
+            .report;
+        (report.disk_days, report.problems) = (Some(0), vec!["the disk is full today".into()]);
+        assert!(
+            verdict(&survey).0 != 0,
+            "open bug: status-ignores-relays-problems"
+        );
+    }
 }

@@ -58,6 +58,8 @@ pub struct Network<P, M> {
     pub conditions: Conditions,
     /// Parties that reach no one.
     pub cut: BTreeSet<P>,
+    /// What some parties' links add to every trip.
+    pub far_ms: BTreeMap<P, u64>,
     /// Each message's time, ends and size. A long run may clear it.
     pub seen: Vec<(u64, P, P, usize)>,
     flights: Flights<(P, P, M)>,
@@ -71,6 +73,7 @@ impl<P: Copy + Ord, M: Message> Network<P, M> {
         Self {
             conditions,
             cut: BTreeSet::new(),
+            far_ms: BTreeMap::new(),
             seen: Vec::new(),
             flights: Flights::default(),
             ordered_ms: BTreeMap::new(),
@@ -86,6 +89,10 @@ impl<P: Copy + Ord, M: Message> Network<P, M> {
             return;
         }
         let mut at_ms = now_ms + self.conditions.delay_ms(bytes, &mut self.rng);
+        at_ms += [from, to]
+            .iter()
+            .filter_map(|it| self.far_ms.get(it))
+            .sum::<u64>();
         if message.keeps_order() {
             let last_ms = self.ordered_ms.entry((from, to)).or_default();
             at_ms = at_ms.max(*last_ms);

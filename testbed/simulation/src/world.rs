@@ -218,6 +218,11 @@ impl<A: Seat> World<A> {
         self.network.conditions = conditions;
     }
 
+    /// Its link adds so much to every trip.
+    pub fn set_far(&mut self, party: Party, trip_ms: u64) {
+        self.network.far_ms.insert(party, trip_ms);
+    }
+
     /// How many frames its processor handles in a second, or `None` for no limit.
     pub fn set_speed(&mut self, relay: usize, frames_per_s: Option<u64>) {
         self.relays[relay].frames_per_s = frames_per_s;

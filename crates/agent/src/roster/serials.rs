@@ -77,6 +77,11 @@ impl Serials {
         Some(self.restored_ms).filter(|it| *it > 0 && !self.is_undated)
     }
 
+    /// Pages that had the last restore's marks may be gone.
+    pub(super) fn mark_again(&mut self) {
+        self.is_unmarked |= self.restored_ms().is_some();
+    }
+
     /// A restore that has no time yet came after those marks.
     pub(super) fn note_marked(&mut self) {
         self.is_unmarked &= self.is_undated;

@@ -61,6 +61,7 @@ impl Edit<'_> {
         if are_pages_void {
             (self.summary.untold).extend(roster.enrolled().iter().filter(is_there));
         }
+        self.summary.serials.mark_again();
         let store = self.store;
         let mut void = store.select(|it: Told| (it.at_ms >= since_ms).then_some(it))?;
         for (_, told) in &mut void {

@@ -165,3 +165,17 @@ fn notice_of_a_faster_pace_unseats_no_leader() {
     assert!(gaps(&world)[1..].iter().all(|it| *it == 6));
     assert_eq!(world.agents[0].troubles(world.now_ms), []);
 }
+
+#[test]
+#[should_panic(expected = "open bug: long-round-trip-sends-nothing")]
+fn an_agent_behind_a_slow_proxy_sends_beside_quick_ones() {
+    let sends = |trip_ms| {
+        let mut world = running(&plan(2), 1);
+        world.set_far(Party::Agent(0), trip_ms);
+        world.run(4 * ROUND_MS);
+        world.agents[0].send("Fire", Priority::Express, [0], world.now_ms);
+        world.drains_within(30 * ROUND_MS)
+    };
+    assert!(sends(700));
+    assert!(sends(1_100), "open bug: long-round-trip-sends-nothing");
+}

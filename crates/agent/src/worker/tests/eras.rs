@@ -42,7 +42,7 @@ impl Bench {
     }
 
     /// It is in force at once, and makes void every page since the start.
-    fn repair(&mut self, shards: &[Shard]) {
+    pub fn repair(&mut self, shards: &[Shard]) {
         let before = self.local.directory.clone();
         let mut next = before.successor(before.settings.round_at(now_ms()));
         let repair = |&shard| Repair {
@@ -286,4 +286,29 @@ fn an_alert_that_expired_only_by_false_clocks_goes_after_the_repair() {
     assert_eq!(shown, [2, 0, 0]);
     let warnings = bench.status().warnings;
     assert!(warnings.iter().all(|it| it.kind != Concern::Expired));
+}
+
+#[test]
+#[should_panic(expected = "open bug: repair-unsaves-delivered")]
+fn a_repair_that_keeps_an_alerts_pages_leaves_it_saved() {
+    let mut bench = Bench::new(1);
+    let alert = bench.sent(to("0", "Leave now"));
+    bench.drain();
+    assert_eq!(bench.alert(alert).saved, 1);
+    let before = bench.local.directory.clone();
+    let last_round = before.settings.round_at(now_ms() + 20_000).max(bench.round);
+    let mut next = before.successor(last_round.next());
+    next.repairs = Vec::from(SHARDS.map(|shard| Repair {
+        shard,
+        page: PageNumber(1_000),
+        last_round: Some(last_round),
+        heads: vec![Default::default(); 2],
+    }));
+    let next = next.sign(&bench.local.federation).unwrap();
+    bench.worker().hear(Notice::Directory(next));
+    bench.work();
+    assert!(
+        bench.alert(alert).saved == 1,
+        "open bug: repair-unsaves-delivered"
+    );
 }

@@ -400,3 +400,25 @@ fn remove_after_a_rollback(before_ms: i64, after_ms: i64) {
     assert_eq!(bench.notices("ana").last(), Some(&(Removed, "")));
     assert_eq!(bench.last_word("ana").0, Removed);
 }
+
+#[test]
+fn a_restore_is_marked_again_after_a_repair() {
+    let mut bench = Bench::new(0);
+    let backup = bench.backup().unwrap();
+    bench.put("ana", "Ana", &[]);
+    bench.enrol("ana", "ana");
+    bench.drain();
+    bench.go_back_to(&backup);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    let marks = |bench: &mut Bench| {
+        Vec::from_iter((0..10).filter_map(|_| {
+            bench.round(|_| true);
+            bench.mark_in("ana", bench.phones["ana"].read.len() - 1)
+        }))
+    };
+    let first = marks(&mut bench);
+    assert_eq!(first.len(), 1);
+    let shards = Vec::from_iter(bench.local.directory.settings.all_shards());
+    bench.repair(&shards);
+    assert_eq!(marks(&mut bench), first);
+}

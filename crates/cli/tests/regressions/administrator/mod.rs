@@ -3,6 +3,7 @@
 mod certificates;
 mod clocks;
 mod dead_successors;
+mod false_calm;
 mod light_reads;
 mod repairs;
 mod room;
