@@ -3,6 +3,9 @@
 //! The partner dials. So TLS proves the front to it, and its batches leave by a socket whose buffer
 //! grows with the path, which an accepted one's does not.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Once};
@@ -57,17 +60,7 @@ pub(crate) struct Fellow {
 
 /// Links the relay's own front and partner, and dials each other front for as long as the directory says.
 pub(super) async fn keep(desk: Arc<Desk>) {
-    let (one, other) = tokio::io::duplex(OWN_BUFFER_BYTES);
-    tokio::spawn(be_front(
-        desk.clone(),
-        Fellow {
-            partner: desk.me,
-            lends: true,
-            vouches: true,
-        },
-        one,
-    ));
-    tokio::spawn(be_partner(desk.clone(), desk.me, other));
+    tokio::spawn(keep_own(desk.clone()));
     let mut dialled = HashMap::<RelayId, (String, JoinHandle<()>)>::new();
     loop {
         let now = desk.moment();
@@ -133,6 +126,24 @@ pub(super) fn tune(socket: &TcpStream) -> io::Result<()> {
         });
     }
     SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES)
+}
+
+/// Every subscription needs this link. When either side ends, the other finds its stream closed.
+async fn keep_own(desk: Arc<Desk>) {
+    loop {
+        let (one, other) = tokio::io::duplex(OWN_BUFFER_BYTES);
+        let itself = Fellow {
+            partner: desk.me,
+            lends: true,
+            vouches: true,
+        };
+        let (front, partner) = tokio::join!(
+            tokio::spawn(be_front(desk.clone(), itself, one)),
+            tokio::spawn(be_partner(desk.clone(), desk.me, other)),
+        );
+        tracing::debug!(?front, ?partner, "the relay's link to itself has ended");
+        sleep(REDIAL_AFTER).await;
+    }
 }
 
 async fn keep_dialling(desk: Arc<Desk>, front: RelayEntry) {
