@@ -8,6 +8,6 @@
 
 **Fix.** A run asks again whenever anything in the question changes, and `member update` prints the question that its folder leaves open. So an answer is for the last question that was shown.
 
-**Limit.** An answer still names no terms. One who overlooks the newer question agrees to it, as `agree` then prints.
+**Limit.** An answer [still names no terms](answer-names-no-terms.md). One who overlooks the newer question agrees to it, as `agree` then prints.
 
 **Test.** `an_open_question_is_asked_again_when_its_terms_change`.

@@ -8,6 +8,6 @@
 
 **Cost.** Two new frames. A relay of 0.6.0 drops a link on which it is asked for a version, and dials again. A former relay's address is dialled for good, by all relays together about once in a thousandth of the time since it left, and by each at most every 10 s.
 
-**What is left.** Former relays that can reach no present one still go on, as do those that run 0.6.0 and know no present one.
+**What is left.** Former relays that can reach no present one [still go on](former-relays-pass-for-current.md), as do those that run 0.6.0 and know no present one.
 
 **Tests.** The first two in `federation::missed_versions`.

@@ -97,3 +97,10 @@ Phones now [keep to one queue](../crowds-at-the-door.md) on a majority's signed 
 That failure stays. Its relays shake hands with 40 phones each, at 600 ms a time, so no order of service can be done in 15 s.
 
 In [one run on separate machines](../where-the-time-goes.md#a-restart-of-every-relay), all 48 relays restarted in a surge under 300,000 encrypted readers. Nothing was lost and nothing collapsed, but the p99 was 71 s, and 27% of the live notifications missed the 10 s. Phones were current after 14 s as a rule, and 80 s at most.
+
+## With encrypted reads
+
+The default reads make the storm far worse, since each returning phone's question must be opened at two relays. With 18,000 phones on six relays that shared a core, [about 40% of the notifications were late](../checking-0.8.0-scripts.md),
+the worst by 57 s. With light reads under 1% were. That was before phones [went back to the pair that holds their question](../going-back-to-her-pair.md), and it has not been measured since.
+
+`a_crowd_that_reads_encrypted_is_current_within_15_s_of_starved_relays_restarting` is expected to fail. It charges relays only for handshakes, so it shows that the storm has these phones too, and not that it is worse.

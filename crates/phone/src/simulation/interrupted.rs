@@ -489,6 +489,16 @@ fn after_a_crash_the_app_hears_of_no_page_twice_whatever_an_earlier_stop_noted()
 }
 
 #[test]
+#[should_panic(expected = "open bug: crash-skips-page-events")]
+fn after_a_crash_the_app_hears_of_the_pages_that_came_meanwhile() {
+    assert_eq!(
+        pages_told_after(&[false]),
+        Vec::from_iter(10..20),
+        "open bug: crash-skips-page-events"
+    );
+}
+
+#[test]
 fn an_alert_is_told_once_one_copy_holds_it() {
     let mut world = World::new(1, |_| {});
     let id = world.send(100);

@@ -4,6 +4,9 @@
 //! frames as it is of the mesh, and gives whole readers the rest. The clock also hides how long one
 //! share's sums took.
 
+#[cfg(test)]
+mod open;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;

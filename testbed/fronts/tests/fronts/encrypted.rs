@@ -1,5 +1,7 @@
 //! Encrypted reads at a front: answers, questions on their way to partners, faults and limits.
 
+mod open;
+
 use std::ops::Range;
 
 use lantern_fronts::{Archive, Asker, Phone, Simulation};

@@ -1,5 +1,7 @@
 //! Crowds that come faster than relays can take them in.
 
+mod open;
+
 use lantern_fronts::Simulation;
 use lantern_subscription::frames::{Reply, Request};
 

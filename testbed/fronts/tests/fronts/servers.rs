@@ -407,6 +407,33 @@ fn full_relays_pass_on_each_others_word_before_any_handshake() {
     });
 }
 
+/// Only the phone's own socket reads notices, so no simulation can show this.
+#[test]
+#[should_panic(expected = "open bug: forged-notice-turns-away")]
+fn a_phone_does_not_take_a_relay_for_full_on_the_word_of_someone_with_no_key() {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build();
+    let (heard, _) = runtime.unwrap().block_on(async {
+        let on_her_path = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let archive = Archive::new(&Default::default(), 1, 20);
+        let mut relay = archive.local.directory.relays[0].clone();
+        relay.public_address = on_her_path.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let (mut phone, _) = on_her_path.accept().await?;
+            let (words, is_near) = (Vec::new(), false);
+            phone.write_all(&Notice { words, is_near }.encode()).await?;
+            phone.shutdown().await?;
+            tokio::io::copy(&mut phone, &mut tokio::io::sink()).await
+        });
+        dial_as_phone(&relay).await
+    });
+    assert!(
+        !matches!(heard, Err(phone::Trouble::Busy(_))),
+        "open bug: forged-notice-turns-away"
+    );
+}
+
 #[test]
 fn a_phones_handshake_goes_on_after_notices_however_they_are_cut() {
     run(Limits::default(), async |servers| {

@@ -128,7 +128,7 @@ fn a_crowd_adds_little_to_the_work_of_relays_that_are_short_of_processor_time() 
 
 #[test]
 #[should_panic(expected = "open bug: restart-storm")]
-fn it_is_current_within_15_s_of_their_restart_too() {
+pub fn it_is_current_within_15_s_of_their_restart_too() {
     restart_starved_relays(CURRENT_MS).expect("open bug: restart-storm");
 }
 

@@ -7,6 +7,7 @@ mod encrypted;
 mod faults;
 mod history;
 mod late;
+mod open;
 mod paces;
 mod privacy;
 
