@@ -34,3 +34,4 @@ We considered never rewriting a scheduled text, since its snapshot answers to bo
 It is refused if the new name does not come back from the parser as that one field, or if the alert has another column of that name.
 
 **Cost.** With a rule or a token, every import reads its staged people once more, as it already did while an alert to a group was scheduled.
+An import that changed 200,000 people took 20.8 s without a token and 25.0 s with one. That is one run of each, with a development build on two cores of a busy machine.
