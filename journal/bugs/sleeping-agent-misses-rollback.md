@@ -10,3 +10,6 @@ Another model found the same of an agent that was awake, if the relays went on b
 **Cost.** An agent that was cut off for less than eight pages asks for the newest receipt only after that time, so it notices within about 32 s.
 
 **Test.** `a_later_round_under_an_old_number_shows_that_the_disks_went_back`. It was also run on real processes, with a paused agent.
+
+**A bug in the first fix.** It took a receipt only if its round was later than the last. Rounds go back when clocks that were ahead are mended, so the agent then took none, and `send --wait` hung.
+`it_does_although_only_a_replica_that_copied_them_is_left` showed that. Now rounds are compared only with the one that showed a rollback. The test is `rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page`.

@@ -40,8 +40,10 @@ pub struct Follower {
     /// Replicas that have been asked since the last receipt.
     tried: Vec<RelayId>,
     next: Option<PageNumber>,
-    /// That of the last receipt.
-    round: Round,
+    /// The latest round of any receipt. Rounds go back when clocks that were ahead are mended.
+    latest: Round,
+    /// That of the receipt which showed that the disks had gone back. Earlier ones are of lost pages.
+    floor: Round,
     /// The first and the last round that the agent has offered in since it took its place in the log.
     offered: Option<(Round, Round)>,
     /// Whether a receipt has reached the first of those. Until then any later one will do, so that a
@@ -74,7 +76,8 @@ impl Follower {
             sources: Default::default(),
             tried: Vec::new(),
             next: None,
-            round: Round::default(),
+            latest: Round::default(),
+            floor: Round::default(),
             offered: None,
             is_anchored: false,
             heard_ms: 0,
@@ -102,8 +105,9 @@ impl Follower {
             return false;
         };
         let follows = |next| next == receipt.number || (next < receipt.number && !self.is_anchored);
-        let goes_back = self.next > Some(receipt.number) && receipt.round > self.round;
-        let goes_on = |next| follows(next) && receipt.round > self.round;
+        let goes_back = self.next > Some(receipt.number) && receipt.round > self.latest;
+        let is_mended = receipt.round < receipt.previous_round;
+        let goes_on = |next| follows(next) && (receipt.round >= self.floor || is_mended);
         let is_next = (goes_back || self.next.is_none_or(goes_on))
             && is_genuine(certified, directories, &self.key);
         // A second copy is not checked, so a liar can keep its place. It has only one of the three.
@@ -116,10 +120,12 @@ impl Follower {
         }
         if is_next && goes_back {
             self.forget_numbers();
+            self.floor = receipt.round;
         }
         self.reached.insert(from, receipt.number);
         if is_next {
-            self.round = receipt.round;
+            self.latest = self.latest.max(receipt.round);
+            self.floor = self.floor.min(receipt.round);
             (self.next, self.heard_ms) = (Some(receipt.number.next()), now_ms);
             self.is_anchored |= self
                 .offered
@@ -204,6 +210,7 @@ impl Follower {
     /// The federation has voided the end of the shard's log, whose page numbers will come again.
     pub fn handle_repair(&mut self) {
         (self.next, self.offered, self.is_anchored) = (None, None, false);
+        (self.latest, self.floor) = Default::default();
         self.forget_numbers();
         self.sources.iter_mut().for_each(|it| it.expires_ms = 0);
     }

@@ -281,3 +281,25 @@ fn a_later_round_under_an_old_number_shows_that_the_disks_went_back() {
     assert!(!takes(100, 101, 4), "the page that was lost");
     assert!(takes(41, 201, 4));
 }
+
+#[test]
+fn rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page() {
+    let mut relays = Relays::new();
+    let follower = &mut relays.follower();
+    let source = relays.asked(follower, 0)[0].0;
+    let mut takes = |number: u64, previous: u64, round: u64| {
+        let mut receipt = relays.receipt(number, 4).receipt;
+        (receipt.previous_round, receipt.round) = (Round(previous), Round(round));
+        let certified = crate::receipts::certify(&relays.keys, (receipt, None), 4);
+        follower.handle_receipt(&certified, source, &relays.directories, 0)
+    };
+    assert!(takes(100, 1999, 2000));
+    assert!(takes(101, 2000, 200));
+    assert!(!takes(100, 1999, 2000), "an old page of the false time");
+    assert!(takes(102, 200, 201));
+
+    // The disks go back while the clocks are ahead again.
+    assert!(takes(40, 39, 3000));
+    assert!(takes(41, 3000, 300));
+    assert!(takes(42, 300, 301));
+}
