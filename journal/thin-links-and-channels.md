@@ -47,3 +47,43 @@ Without the rule 940 were saved after 133 s, and with it all after 116 s. That i
 - A try that is only just too much is noticed late, and can then cost most of a minute: 3 channels on 200 kbit/s fell from 87% to 12%.
 - An offer that takes over 1.25 s to pass is always late. With six shards and 50 kbit/s, nothing is published.
 - She learns the rate afresh at each start.
+
+## The rule since 0.8.0: only her own queue counts
+
+The rules above took a relay's word that an offer was late. So [a stall of her own computer](bugs/thin-after-a-stall.md) cost her channels for minutes, [her own surge](bugs/busy-host-shows-who-sends.md) could do so in public, and [a slow leader](bugs/slow-relay-starves-thin-agent.md) hid a link that really was thin.
+The new rule times each offer until its link has delivered it, and counts only time in which her thread ran. It replaces halving, tries, their doubling waits, the three special cases for outages, and the input from receipts.
+
+These are the percent of the link that published columns used, in the same model and in spans of 20 s.
+
+| Shards; channels; kbit/s | Before | Now |
+| --- | --- | --- |
+| 48; 74; 1,000 | 0, 29, 59, 68, 71, 91, 84 | 17, 95, 96, 92, 97, 94, 90 |
+| 48; 74; 300 | Nothing for 60 s | 0, 0, 66, 94, 90, 91, 93 |
+| 48; 74; 3,000 | 10, 49, 76, 71, 92 | 48, 98, 92, 97, 92 |
+| 48; 74; 4,000 | 17, 49, 76, 71, 93 | 47, 99, 93, 97, 97 |
+| 48; 74; 5,000 | 21, 50, 77, 72, 93 | 42, 96, 95, 96, 94 |
+| 48; 3; 200 | 87, and 12 after a try | 34, and then 86 to 93 |
+| 48; 1; 64 | 81 | 18, and then 77 to 87 |
+| 6; 1; 50 | Something | 20 to 55 |
+
+What was tried on the way:
+
+| Version | What happened |
+| --- | --- |
+| A jam is when no offer gets through in time | Dropped on paper. A router that drops packets lets many small offers through, however full it is |
+| Judge a rise by the median wait of the whole last page, and double it up to the whole share | 74 channels on 1,000 kbit/s swung between 8% and 78%. The queue was seen a page late, and a look in the millisecond of an offer's leaving took that offer for delivered |
+| The newest nine offers, and steps of up to a half | 99% there, with a queue that stood. But 3 channels on 200 kbit/s swung between 52% and 92% |
+| Also fall to what was delivered when the queue grows | 86 to 95% for those 3, at a cost of about 5 points on the wide ones. One channel on 64 kbit/s still swung between 27% and 83% |
+| Chosen: also round up from three quarters of a part, and rise by one part at most when there are few | The table |
+
+Three things took more than the model showed.
+
+- **TCP hid its queue.** The kernel takes 32 KiB for each link, and a proxy takes more, so a link on TCP seemed to deliver at once. An agent's link now sends an echo after each offer that goes by TCP, and counts the offer as queued until the answer.
+- **One shard has no queue.** Its one offer passes before the next is made, and is late all the same. So each offer must pass in half a round, whatever the link carries in a page.
+- **One slow path** is rightly left out of the judgement of her whole link, and then starved that leader's shards. Each leader's path has the same rule of its own.
+
+What is left:
+
+- Offers to a relay that says it stands still for over 0.8 s are no samples. If every leader says so, she does not find a thin link.
+- The limit of 1.25 s does not shrink with the round. With rounds of a second or less and few shards, an offer can be late and not overdue.
+- An agent that starts with many times what her link carries fills it for 2 s first. On 300 kbit/s, 74 channels then take 40 s to drain.

@@ -39,7 +39,7 @@ struct Lead {
     turns: Turns,
     /// The last round that it began or skipped.
     begun: Option<Round>,
-    /// Offers to a round that has failed are not late: agents would take that for a thin link.
+    /// Offers to a round that has failed are not late, and the agent's status should not say so.
     failed: Option<Round>,
     /// The first round since `begun` for which it had no time.
     skipping_since: Option<Round>,
@@ -86,7 +86,7 @@ impl Rounds {
         let outcome = match (self.open.get_mut(&(shard, round)), self.leads.get(&shard)) {
             (Some(gathering), _) => gathering.handle_offer(agent, offer),
             (None, Some(lead)) if lead.failed == Some(round) => Err(Refusal::Aborted),
-            // It may have been held up here, and she would take that for a thin link.
+            // It may have been held up here, through no fault of hers.
             (None, _) if stretch > Stretch::NONE => Err(Refusal::Overloaded),
             (None, Some(lead)) if lead.begun >= Some(round) => Err(Refusal::Late),
             (None, _) => Err(Refusal::NotInvited),

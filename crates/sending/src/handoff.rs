@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lantern_notification::ColumnId;
@@ -12,8 +11,9 @@ use parking_lot::Mutex;
 
 use crate::{Arrangement, CLOCK_TOLERANCE_MS, Portion};
 
-/// The sender holds a shard's lock only to swap a pointer, but it can lose its core while it does.
-pub(crate) const LOCK_WAIT: Duration = Duration::from_millis(5);
+/// The sender holds a shard's lock only to swap a pointer, which takes fewer tries than this. If it loses its core
+/// meanwhile, the links do not wait for it, and the offer is cover.
+const LOCK_TRIES: usize = 200;
 
 /// A real column.
 pub struct RealColumn {
@@ -137,7 +137,10 @@ impl Handoff {
         portion: Portion,
         column_bytes: u16,
     ) -> Option<Arc<Plan>> {
-        let mut place = self.places[usize::from(shard.0)].try_lock_for(LOCK_WAIT)?;
+        let mut place = (0..LOCK_TRIES).find_map(|_| {
+            std::hint::spin_loop();
+            self.places[usize::from(shard.0)].try_lock()
+        })?;
         let fits =
             |it: &Plan| (it.column_bytes, it.arrangement) == (column_bytes, portion.arrangement);
         let plan = match &*place {

@@ -3,7 +3,7 @@
 //! It has two halves, for two threads. [`Sender`] knows what is real. It keeps a stream
 //! writer for each [`Channel`], and leaves in the [`Handoff`] those that
 //! go in the next offer. [`Links`] does all that a relay can see, and never
-//! waits for the first: [`Invites`] says which rounds to answer and when, [`LaneLimit`] with how many
+//! waits for the first: [`Invites`] says which rounds to answer and when, `LaneLimit` with how many
 //! lanes, and each offer takes whatever is in the handoff and makes up the rest with cover.
 //! [`Followers`] get each shard's receipts.
 
@@ -27,6 +27,7 @@ mod recall;
 mod sender;
 mod shard;
 mod testimony;
+mod throughput;
 mod time;
 mod traffic;
 mod turns;
@@ -38,7 +39,6 @@ pub use follow::Follower;
 pub use followers::Followers;
 pub use handoff::{Handoff, Lanes, Plan, RealColumn};
 pub use invites::{Invites, Rejection};
-pub use lane_limit::LaneLimit;
 pub use links::{LinkState, Links, Notice, Output, Shared, Transport};
 pub use losses::Loss;
 pub use offer::Assignment;

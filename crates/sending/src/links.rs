@@ -54,16 +54,10 @@ pub trait Transport {
 #[derive(Clone, Copy, Default)]
 pub struct LinkState {
     pub round_trip_ms: u64,
+    /// What the relay is not known to have.
     pub queued_bytes: usize,
     /// How slow the relay says that it is.
     pub stretch: Stretch,
-}
-
-impl LinkState {
-    /// What a slow relay has yet to acknowledge says nothing of her connection.
-    fn held_bytes(self) -> usize {
-        self.queued_bytes * usize::from(self.stretch == Stretch::NONE)
-    }
 }
 
 pub enum Output {
@@ -92,6 +86,7 @@ pub struct Shared {
     pub handoff: Arc<Handoff>,
     /// Under a budget, units that the ledger has paid for and the links have yet to collect.
     pub claims: Arc<AtomicU64>,
+    /// As it was at the last tick.
     pub traffic: Mutex<Traffic>,
     /// Set once it is known whether links must go through a proxy.
     pub may_dial: AtomicBool,
@@ -101,6 +96,8 @@ pub struct Links {
     key: PublicKey,
     directories: Directories,
     shared: Arc<Shared>,
+    /// The links' own copy, so that they never wait for a reader of the shared one.
+    traffic: Traffic,
     invites: Invites,
     ration: Ration,
     followers: Followers,
@@ -143,11 +140,12 @@ impl Links {
             shared: Arc::new(Shared {
                 handoff: Handoff::new(settings).into(),
                 claims: Arc::default(),
-                traffic: traffic.into(),
+                traffic: traffic.clone().into(),
                 may_dial: false.into(),
             }),
+            traffic,
             invites: Invites::new(key, settings.shards),
-            ration: Ration::new(settings),
+            ration: Ration::new(settings, now.steady_ms),
             followers: Followers::new(settings, key),
             recalls: Recalls::new(settings, &key),
             testimony: Testimony::default(),
@@ -176,6 +174,10 @@ impl Links {
         &self.shared
     }
 
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
     pub fn directories(&self) -> &Directories {
         &self.directories
     }
@@ -190,13 +192,14 @@ impl Links {
 
     pub fn handle_unlinked(&mut self, relay: RelayId) {
         self.invites.handle_loss(relay);
+        self.ration.limit.handle_unlinked(relay);
         self.testimony.handle_unlinked(relay);
         (self.followers).handle_loss(relay, &self.directories.latest().settings);
     }
 
     /// The relay has taken a newer link with this agent's key, so another copy is running.
     pub fn handle_displaced(&mut self, relay: RelayId, now: Now) {
-        (self.shared.traffic.lock().displaced).insert(relay, now.unix_ms);
+        self.traffic.displaced.insert(relay, now.unix_ms);
     }
 
     pub fn handle_frame(
@@ -228,8 +231,7 @@ impl Links {
             }
             ToAgent::Directory(passed) => self.handle_directory(passed),
             ToAgent::CannotFollow { shard, refusal } => {
-                let refused = &mut self.shared.traffic.lock().receipts_refused;
-                count(refused, refusal.to_string());
+                count(&mut self.traffic.receipts_refused, refusal.to_string());
                 if refusal == Refusal::CatchingUp {
                     self.testimony.handle_catching_up(shard);
                 }
@@ -248,6 +250,7 @@ impl Links {
     pub fn wait_ms(&self, now: Now) -> u64 {
         let making_ms = (self.invites.next_due_ms()).map(|it| it.saturating_sub(now.unix_ms));
         let due_ms = (self.made.front()).map_or(u64::MAX, |it| it.due_ms);
+        let due_ms = due_ms.min(self.ration.limit.look_due_ms());
         let steady_ms = due_ms.min(self.tick_due_ms).saturating_sub(now.steady_ms);
         steady_ms.min(making_ms.unwrap_or(u64::MAX))
     }
@@ -278,6 +281,9 @@ impl Links {
             self.recall(transport, now);
             self.outputs.push_back(Output::Tick);
         }
+        if now.steady_ms >= self.ration.limit.look_due_ms() {
+            (self.ration.limit).look(transport, now.steady_ms, self.tick_due_ms);
+        }
         false
     }
 
@@ -306,20 +312,18 @@ impl Links {
         {
             return;
         }
+        self.invites.set_early(self.ration.early_quarters(from.0));
         let taken = (self.invites).handle_invite(from, invite, &self.directories, now.unix_ms);
         self.timed_ms = now.steady_ms;
         if let Err(rejection) = taken {
-            let mut traffic = self.shared.traffic.lock();
+            let traffic = &mut self.traffic;
             traffic.clock_is_off |= rejection == Rejection::Untimely;
             count(&mut traffic.invites_rejected, rejection.to_string());
         }
     }
 
     fn handle_refusal(&mut self, from: RelayId, (shard, round): (Shard, Round), refusal: Refusal) {
-        if refusal == Refusal::Late {
-            self.ration.limit.handle_late(from, shard, round);
-        }
-        let mut traffic = self.shared.traffic.lock();
+        let traffic = &mut self.traffic;
         if let Some(shard) = traffic.shards.get_mut(usize::from(shard.0)) {
             shard.note_refusal(round, from, refusal.to_string());
         }
@@ -346,9 +350,9 @@ impl Links {
                 Some(Fate::Published(columns)) => (Published(columns), Some(false)),
                 fate => (Published::NOTHING, fate.map(|_| true)),
             };
-            let mut traffic = self.shared.traffic.lock();
-            count(&mut traffic.receipt_sizes, bytes);
             let start_ms = self.settings().round_start_ms(receipt.round);
+            let traffic = &mut self.traffic;
+            count(&mut traffic.receipt_sizes, bytes);
             // Her next turn on a rota may be minutes away.
             traffic.clock_is_off &= start_ms.abs_diff(now.unix_ms) > CLOCK_TOLERANCE_MS;
             self.timed_ms = now.steady_ms;
@@ -429,12 +433,9 @@ impl Links {
         let since_ms = *self.making_since_ms.get_or_insert(now.steady_ms);
         let portion = match assignment.is_trial {
             true => Portion::least(Arrangement::of(&assignment.directory, &self.key)),
-            false => {
-                (self.ration).portion((&assignment.directory, task, assignment.lanes), &self.key)
-            }
+            false => self.ration.portion(&assignment, &self.key),
         };
         self.shared.handoff.set_ration(self.ration.parts());
-        self.invites.set_early(self.ration.early_quarters());
         let offer = assignment.offer(portion, &self.shared.handoff, rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
@@ -476,31 +477,23 @@ impl Links {
         if assignment.is_trial {
             return self.outputs.push_back(Output::Offer(relay, frame));
         }
-        self.ration.limit.handle_offer(shard, round, relay);
         let bytes = serialized_size(&frame).expect("offers have sized parts");
         // Queues are measured in offers, and one for a very thin link may be empty.
         let settings = &directory.settings;
         let least = settings.buckets_of(shard).len() * usize::from(settings.column_bytes);
-        let queues = (directory.relays.iter()).map(|it| transport.state(it.id).held_bytes());
         // A slow relay is late to acknowledge her other frames too.
         let link = transport.state(relay);
-        if link.queued_bytes > QUEUED_OFFERS * link.stretch.factor() as usize * bytes.max(least) {
-            self.ration.limit.handle_late(relay, shard, round);
-        } else {
-            let time = (settings.round_ms.into(), now.steady_ms);
-            self.ration.handle_bytes(bytes, queues.clone(), time);
+        if link.queued_bytes <= QUEUED_OFFERS * link.stretch.factor() as usize * bytes.max(least) {
+            (self.ration.limit).handle_offer((relay, link), bytes, settings, now.steady_ms);
             self.outputs.push_back(Output::Offer(relay, frame));
-        }
-        if self.ration.limit.wants_queues() {
-            self.ration.limit.handle_queues(queues, bytes.max(least));
         }
         if let Some(follower) = self.followers.of(shard) {
             follower.handle_offer(round);
         }
         (self.outputs).push_back(Output::Notice(Notice::Offered(task)));
-        let mut traffic = self.shared.traffic.lock();
+        let traffic = &mut self.traffic;
         traffic.lanes_in_use = self.ration.columns();
-        count(&mut traffic.offer_sizes, bytes);
+        traffic.note_offer_size(shard, bytes);
         traffic.note_shard_offer((shard, round), relay, now.unix_ms);
         let outage = traffic.note_offer(now.unix_ms);
         (self.outputs).extend(outage.map(|it| Output::Notice(Notice::Outage(it))));
@@ -516,23 +509,20 @@ impl Links {
         let shown = (self.testimony).poll(directory, (is_linked, choice), now.steady_ms);
         let losses = self.testimony.take_losses().into_iter();
         (self.outputs).extend(losses.map(|it| Output::Notice(Notice::Loss(it))));
-        if self.followers.is_crowded() {
-            self.ration.limit.handle_crowded();
-        }
-        if transport.counts().0 == 0 {
-            self.ration.limit.handle_cut_off();
-        }
         (self.claimant).add(self.shared.claims.swap(0, Ordering::Relaxed));
         let shares = (self.claimant).poll_shares(&self.directories, now.unix_ms, rng);
         let shares = shares.into_iter().flatten();
         let shares = shares.map(|(relay, share)| (relay, ToRelay::Budget(share.into())));
         let frames = requests.into_iter().chain(shown).chain(shares);
         (self.outputs).extend(frames.map(|(relay, frame)| Output::Frame(relay, frame)));
-        let mut traffic = self.shared.traffic.lock();
+        let traffic = &mut self.traffic;
         traffic.note_links(transport.counts(), now.unix_ms);
         traffic.detours = transport.detours();
         traffic.note_silence(now.steady_ms.saturating_sub(self.timed_ms));
         traffic.follow(directory);
+        if let Some(mut shared) = self.shared.traffic.try_lock() {
+            shared.clone_from(traffic);
+        }
     }
 
     /// Only for what no version may change.

@@ -6,8 +6,7 @@ use lantern_protocol::{Columns, RelayId, SignedDirectory};
 use lantern_round::{Offer, Task};
 use rand::CryptoRng;
 
-use crate::handoff::{Handoff, LOCK_WAIT};
-use crate::{Arrangement, Portion};
+use crate::{Arrangement, Handoff, Portion};
 
 /// A round that the agent answers. Only [`Invites`](crate::Invites) makes one, and but for trials only one
 /// for a shard and round.
@@ -25,7 +24,7 @@ pub struct Assignment {
 impl Assignment {
     /// Longer than making the offers takes. Send them this long after starting, so that their time
     /// does not show what is in them.
-    pub const MAKING: Duration = LOCK_WAIT.saturating_mul(2);
+    pub const MAKING: Duration = Duration::from_millis(10);
 
     pub fn task(&self) -> &Task {
         &self.task

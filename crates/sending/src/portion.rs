@@ -1,11 +1,9 @@
 //! Which of her columns an offer has. That follows from her link alone, and never from what is in them.
 
-use lantern_protocol::{PublicKey, Settings, Shard, Share, SignedDirectory};
-use lantern_round::Task;
+use lantern_protocol::{PublicKey, RelayId, Settings, Shard, Share};
 
-use crate::lane_limit::backlog;
-use crate::traffic::outage_ms;
-use crate::{Arrangement, LaneLimit};
+use crate::lane_limit::LaneLimit;
+use crate::{Arrangement, Assignment};
 
 /// At the light pace a thin link is rationed in *parts*, of which a channel has this many. So an
 /// organizer with one channel can also do with less.
@@ -28,15 +26,8 @@ pub(crate) struct Ration {
     arrangement: Arrangement,
     /// For each shard.
     rotations: Vec<Rotation>,
-    flow: Flow,
-}
-
-/// What her links have been given since their queues were last measured.
-#[derive(Default)]
-struct Flow {
-    since_ms: u64,
-    queued: usize,
-    given: usize,
+    /// The fewest lanes or parts that any leader gets, unless each gets all.
+    in_use: Option<u16>,
 }
 
 /// Whose turn it is among her channels in one shard, on a link that is too thin for them all.
@@ -93,85 +84,57 @@ impl Portion {
 }
 
 impl Ration {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(settings: &Settings, now_ms: u64) -> Self {
         Self {
-            limit: LaneLimit::default(),
+            limit: LaneLimit::new(settings, now_ms),
             arrangement: Arrangement::Whole,
             rotations: settings.all_shards().map(Rotation::new).collect(),
-            flow: Flow::default(),
+            in_use: None,
         }
     }
 
-    /// What the device with this key is to offer, when so many of its lanes are `invited`.
-    pub fn portion(
-        &mut self,
-        (directory, task, invited): (&SignedDirectory, Task, u16),
-        key: &PublicKey,
-    ) -> Portion {
+    /// What the device with this key is to offer.
+    pub fn portion(&mut self, assignment: &Assignment, key: &PublicKey) -> Portion {
+        let (directory, leader) = (&assignment.directory, assignment.inviter);
         let arrangement = Arrangement::of(directory, key);
-        let before = std::mem::replace(&mut self.arrangement, arrangement);
-        // What fitted at one pace is no guide to the other.
-        if (before == Arrangement::Whole) != (arrangement == Arrangement::Whole) {
-            self.limit = LaneLimit::default();
-        }
-        (self.limit).expect_gaps_of(outage_ms(directory) / u64::from(directory.settings.round_ms));
+        let settings = &directory.settings;
+        let lane_bytes = f64::from(settings.buckets) * f64::from(settings.column_bytes)
+            / f64::from(settings.shards);
+        self.arrangement = arrangement;
         if arrangement != Arrangement::Whole {
-            let parts = self.limit.lanes(task.round(), all_parts(arrangement));
-            return self.rotations[usize::from(task.shard().0)].next(arrangement, parts);
+            let (all, part_bytes) = (
+                all_parts(arrangement),
+                lane_bytes / f64::from(CHANNEL_PARTS),
+            );
+            let [parts, fewest] = self.limit.lanes(leader, all, part_bytes);
+            self.in_use = fewest;
+            let rotation = &mut self.rotations[usize::from(assignment.task.shard().0)];
+            return rotation.next(arrangement, parts.unwrap_or(all));
         }
         let listed = directory.organizer_with_key(key);
         let listed = listed.map_or(1, |it| directory.counted_lanes(it.lanes));
-        let lanes = self.limit.lanes(task.round(), listed);
-        Portion::all(arrangement, lanes.min(invited))
-    }
-
-    /// An offer of so many bytes is about to go. `queues` has the bytes that each link has yet to deliver,
-    /// and is read once in `round_ms`.
-    pub fn handle_bytes(
-        &mut self,
-        bytes: usize,
-        queues: impl Iterator<Item = usize>,
-        (round_ms, now_ms): (u64, u64),
-    ) {
-        if self.arrangement == Arrangement::Whole {
-            return;
-        }
-        if now_ms >= self.flow.since_ms + round_ms || self.flow.given == 0 {
-            let (queued, given) = (backlog(queues), self.flow.given);
-            let parts = self.parts().unwrap_or(all_parts(self.arrangement));
-            (self.limit).handle_flow(
-                (self.flow.queued + given).saturating_sub(queued),
-                given,
-                parts,
-            );
-            self.flow = Flow {
-                since_ms: now_ms,
-                queued,
-                given: 0,
-            };
-        }
-        self.flow.given += bytes;
+        let [lanes, fewest] = self.limit.lanes(leader, listed, lane_bytes);
+        self.in_use = fewest;
+        Portion::all(arrangement, lanes.unwrap_or(listed).min(assignment.lanes))
     }
 
     /// `Some` at the light pace while the link is too thin.
     pub fn parts(&self) -> Option<u16> {
-        let is_light = self.arrangement != Arrangement::Whole;
-        (self.limit.limit()).filter(|parts| is_light && *parts < all_parts(self.arrangement))
+        (self.in_use).filter(|_| self.arrangement != Arrangement::Whole)
     }
 
-    /// How many quarters of a round early her offers start. One that cannot be smaller goes as soon as she is invited.
-    pub fn early_quarters(&self) -> u64 {
-        match self.parts() {
-            None => 0,
-            Some(..CHANNEL_PARTS) => 3,
-            Some(_) => 2,
+    /// How many quarters of a round early an offer to the relay starts. One that cannot be smaller goes as soon as she is invited.
+    pub fn early_quarters(&self, relay: RelayId) -> u64 {
+        match (self.limit.early_quarters(relay), self.parts()) {
+            (1.., Some(..CHANNEL_PARTS)) => 3,
+            (quarters, _) => quarters,
         }
     }
 
     /// While the link is too thin, the most columns that an offer has for a bucket.
     pub fn columns(&self) -> Option<u16> {
         match self.arrangement {
-            Arrangement::Whole => self.limit.limit(),
+            Arrangement::Whole => self.in_use,
             Arrangement::Light { .. } => self.parts().map(|it| it.div_ceil(CHANNEL_PARTS)),
         }
     }

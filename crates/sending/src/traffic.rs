@@ -50,6 +50,9 @@ pub struct Traffic {
     pub clock_is_off: bool,
     /// How many there have been of each size in bytes.
     pub offer_sizes: BTreeMap<usize, u64>,
+    /// How many offers had another size than the last for their shard.
+    #[serde(default)]
+    pub offers_resized: u64,
     pub receipt_sizes: BTreeMap<usize, u64>,
     /// Counts by reason.
     pub offers_refused: BTreeMap<String, u64>,
@@ -87,6 +90,8 @@ pub struct Traffic {
 pub struct ShardTraffic {
     pub offer_ms: Option<u64>,
     pub receipt_ms: Option<u64>,
+    #[serde(skip)]
+    offer_bytes: Option<usize>,
     #[serde(skip)]
     pages_since_offer: u64,
     /// When the last of those was counted.
@@ -186,6 +191,12 @@ impl Traffic {
     /// Relays that have long given no time may have had the wrong one themselves.
     pub(crate) fn note_silence(&mut self, for_ms: u64) {
         self.clock_is_off &= for_ms <= self.longest_gap_ms;
+    }
+
+    pub(crate) fn note_offer_size(&mut self, shard: Shard, bytes: usize) {
+        count(&mut self.offer_sizes, bytes);
+        let last = self.shards[usize::from(shard.0)].offer_bytes.replace(bytes);
+        self.offers_resized += u64::from(last.is_some_and(|it| it != bytes));
     }
 
     pub(crate) fn note_shard_offer(&mut self, task: (Shard, Round), to: RelayId, now_ms: u64) {

@@ -83,9 +83,8 @@ pub fn thin_link(dispatch: &Dispatch, columns: u16) -> Finding {
             sender.pace().wait_ms(1).unwrap_or(0).div_ceil(1000)
         ),
     };
-    let text = format!(
-        "Offers reach the relays late: this computer's link is too slow, or its processor too busy. {effect}"
-    );
+    let text =
+        format!("This computer's link is too slow for all that Lantern would upload. {effect}");
     Finding::new(Concern::ThinLink, text)
 }
 

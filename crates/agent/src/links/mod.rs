@@ -189,7 +189,7 @@ impl Links {
     }
 
     fn offered_ms(&self) -> Option<u64> {
-        self.core.shared().traffic.lock().last_offer_ms
+        self.core.traffic().last_offer_ms
     }
 }
 

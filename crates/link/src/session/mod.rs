@@ -44,6 +44,9 @@ pub use uplink::Uplink;
 /// How often a link with bulk to send looks whether its turn has come.
 const TURN_PERIOD: Duration = Duration::from_millis(20);
 
+/// An agent learns when a message of this length has passed over TCP. Offers are longer, and most other frames shorter.
+const CONFIRMED_BYTES: usize = 128;
+
 pub struct Session {
     traffic: Traffic,
     outgoing: Outgoing,
@@ -53,6 +56,9 @@ pub struct Session {
     quic: Option<Box<Quic>>,
     has_begun: bool,
     owes_answer: bool,
+    /// What TCP was given of such messages before the echo that is out, and since. Kernels and proxies take far
+    /// more than they can send, so only the echo's answer shows that it has arrived.
+    unconfirmed_bytes: [usize; 2],
     /// Tickets and abandonments.
     owed: VecDeque<TcpFrame>,
     fault: Option<Fault>,
@@ -74,6 +80,7 @@ impl Session {
             quic: None,
             has_begun: false,
             owes_answer: false,
+            unconfirmed_bytes: [0; 2],
             owed: VecDeque::new(),
             fault: None,
         }
@@ -115,7 +122,8 @@ impl Session {
                 .map(|it| it.round_trip)
                 .or(self.health.tcp_round_trip),
             sent_bytes: 0,
-            queued_bytes: self.outgoing.queued_bytes(),
+            queued_bytes: self.outgoing.queued_bytes()
+                + self.unconfirmed_bytes.iter().sum::<usize>(),
             lost_packets: quic_state.map_or(0, |it| it.tally.lost),
             over_udp: quic_state.is_some(),
             stretch: self.health.stretch,
@@ -196,6 +204,10 @@ impl Session {
             (TcpFrame::Answer(stretch), _) => {
                 self.incoming.stretch = stretch;
                 self.health.handle_answer(now);
+                self.unconfirmed_bytes[0] = 0;
+                if self.unconfirmed_bytes[1] > 0 {
+                    self.health.request_echo(now);
+                }
             }
             (TcpFrame::Displaced, _) => self.fault = Some(Fault::Displaced),
             (TcpFrame::Message(header, bytes), _) => {
@@ -228,12 +240,18 @@ impl Session {
             return Some(TcpFrame::Answer(self.outgoing.stretch));
         }
         if self.health.take_echo() {
+            self.unconfirmed_bytes = [self.unconfirmed_bytes.iter().sum(), 0];
             return Some(TcpFrame::Echo);
         }
         if !self.owed.is_empty() || self.carrier().is_some() {
             return self.owed.pop_front();
         }
         let (header, bytes) = self.outgoing.take_oldest(now)?;
+        let is_agent = self.traffic == Traffic::Agent && self.attempts.side != Side::Acceptor;
+        if is_agent && bytes.len() > CONFIRMED_BYTES {
+            self.unconfirmed_bytes[1] += bytes.len();
+            self.health.request_echo(now);
+        }
         Some(TcpFrame::Message(header, bytes))
     }
 

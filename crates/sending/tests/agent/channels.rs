@@ -6,7 +6,7 @@ use std::ops::Range;
 use lantern_local_federation::founding::{self, Local};
 use lantern_protocol::{
     CertifiedReceipt, Columns, Directories, Offers, OrganizerId, OwnOffer, PaceFor, PageNumber,
-    Receipt, RelayId, Round, Settings, Shard,
+    Receipt, RelayId, Round, Settings, Shard, Stretch,
 };
 use lantern_round::{Invite, Offer, Refusal, Task, ToAgent, ToRelay};
 use lantern_sending::{LinkState, Links, Notice, Now, Output, Transport};
@@ -27,8 +27,14 @@ const CLOSE_MS: u64 = 250;
 struct Uplink {
     /// `None` if it takes no time.
     kbit: Option<u64>,
+    /// Offers to any other relay take no time.
+    only_to: Option<RelayId>,
     /// Each offer, with its bytes that have yet to pass.
     queue: VecDeque<(RelayId, (Shard, Round), Columns, u64)>,
+    /// What these relays are sent passes, and is never acknowledged.
+    unacknowledged: BTreeMap<RelayId, u64>,
+    /// What every relay says of itself.
+    stretch: Stretch,
 }
 
 impl Transport for Uplink {
@@ -41,8 +47,11 @@ impl Transport for Uplink {
         LinkState {
             round_trip_ms: 2 * STEP_MS,
             // A stamp or two are always on their way.
-            queued_bytes: 100 + queued.sum::<u64>() as usize,
-            ..LinkState::default()
+            queued_bytes: 100
+                + queued
+                    .chain(self.unacknowledged.get(&relay).copied())
+                    .sum::<u64>() as usize,
+            stretch: self.stretch,
         }
     }
 
@@ -70,6 +79,8 @@ struct World {
     leader: usize,
     /// New receipts do not reach her.
     is_deaf: bool,
+    /// Her thread does not run.
+    is_stopped: bool,
     receipts: BTreeMap<(Shard, PageNumber), CertifiedReceipt>,
     /// What a relay makes of a receipt that she has recalled.
     recall: fn(RelayId, CertifiedReceipt) -> Option<CertifiedReceipt>,
@@ -79,7 +90,10 @@ struct World {
 
 impl World {
     fn new(relays: u16, channels: u16) -> Self {
-        let mut settings = Settings::sized_for(relays, 600_000);
+        Self::with(Settings::sized_for(relays, 600_000), relays, channels)
+    }
+
+    fn with(mut settings: Settings, relays: u16, channels: u16) -> Self {
         (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
         let mut rng = StdRng::seed_from_u64(1);
         let addresses = (0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2")));
@@ -99,6 +113,7 @@ impl World {
             saw_fakes: false,
             leader: 0,
             is_deaf: false,
+            is_stopped: false,
             receipts: BTreeMap::new(),
             recall: |_, it| Some(it),
             checked: BTreeMap::new(),
@@ -149,6 +164,9 @@ impl World {
 
     fn step(&mut self) {
         self.now_ms += STEP_MS;
+        if self.is_stopped {
+            return;
+        }
         let mut room = self.uplink.kbit.map_or(u64::MAX, |it| it * STEP_MS / 8);
         while let Some((relay, at, columns, bytes)) =
             self.uplink.queue.pop_front_if(|it| it.3 <= room)
@@ -183,9 +201,11 @@ impl World {
                     },
                 ) => {
                     let bytes = 100 + it.bytes.len() as u64;
-                    self.uplink
-                        .queue
-                        .push_back((relay, (shard, round), it, bytes));
+                    (self.uplink.unacknowledged.entry(relay)).and_modify(|it| *it += bytes);
+                    match self.uplink.only_to.is_some_and(|it| it != relay) {
+                        true => (self.uplink.queue).push_front((relay, (shard, round), it, 0)),
+                        false => (self.uplink.queue).push_back((relay, (shard, round), it, bytes)),
+                    }
                 }
                 Output::Notice(Notice::Receipt(outcome)) => {
                     self.reported += outcome.published.0.concat().len();
@@ -253,6 +273,10 @@ impl World {
             it.start == before[shard].start && it.end > before[shard].end + pages + 10
         };
         self.checked.iter().filter(is_checked).count()
+    }
+
+    fn offers_resized(&self) -> u64 {
+        self.links.traffic().offers_resized
     }
 
     /// The fewest and the most columns that any of her channels has published in the time to come.
@@ -343,6 +367,90 @@ fn a_link_with_about_half_the_room_is_well_used_soon_after_her_start() {
         let (used, room) = (world.reported as u64, kbit * 40_000 / 8);
         assert!(fewest > 0 && used > room / 2, "{used} of {room} bytes");
     }
+}
+
+/// While she is stopped, her links neither send nor read their acknowledgements.
+#[test]
+fn a_stall_of_her_own_costs_no_channels_and_all_are_published_in_the_second_page_after_it() {
+    for (stop_ms, run_ms) in [(3000, 100), (1900, 40), (800, 100), (300, 20), (160, 20)] {
+        let mut world = World::new(48, 4);
+        world.run(2 * PAGE_MS);
+        for _ in 0..45_000 / (stop_ms + run_ms) {
+            for (is_stopped, ms) in [(true, stop_ms), (false, run_ms)] {
+                world.is_stopped = is_stopped;
+                world.run(ms);
+            }
+        }
+        world.run(PAGE_MS);
+        assert_eq!(world.columns_in(PAGE_MS), [1, 1]);
+        assert_eq!(world.offers_resized(), 0, "stops of {stop_ms} ms");
+    }
+}
+
+#[test]
+fn relays_that_call_every_offer_late_take_no_channels() {
+    let mut world = World::new(6, 4);
+    for _ in 0..20 {
+        world.run(PAGE_MS / 2);
+        let (directory, refusal) = (world.keys.directory.clone(), Refusal::Late);
+        for shard in directory.settings.all_shards() {
+            let round = directory.next_page_round(shard, world.now_ms - PAGE_MS);
+            let refused = ToAgent::Refused {
+                shard,
+                round,
+                refusal,
+            };
+            world.hear(directory.replicas(shard)[0], refused);
+        }
+    }
+    assert_eq!(world.offers_resized(), 0);
+}
+
+#[test]
+fn a_few_that_acknowledge_nothing_thin_only_the_shards_that_they_lead() {
+    for (relays, deaf) in [(6, 1), (48, 5)] {
+        let mut world = World::new(relays, 4);
+        let directory = world.keys.directory.clone();
+        let leader = |shard| directory.replicas(shard)[0];
+        world.uplink.unacknowledged = (0..deaf).map(|it| (leader(Shard(it)), 0)).collect();
+        world.run(10 * PAGE_MS);
+        world.columns_in(5 * PAGE_MS);
+        let is_deaf = |shard| world.uplink.unacknowledged.contains_key(&leader(shard));
+        for shard in directory.settings.all_shards().filter(|it| !is_deaf(*it)) {
+            assert!((0..4).all(|it| world.published[&(shard, it)].len() == 5));
+        }
+    }
+}
+
+#[test]
+fn a_slow_path_to_one_leader_thins_its_shard_and_does_not_starve_it() {
+    let mut world = World::new(6, 8);
+    let leader = world.keys.directory.replicas(Shard(0))[0];
+    (world.uplink.kbit, world.uplink.only_to) = (Some(200), Some(leader));
+    world.run(5 * PAGE_MS);
+    let [fewest, most] = world.columns_in(10 * PAGE_MS);
+    assert!(fewest >= 2 && most == 10, "{fewest} to {most}");
+}
+
+/// Her one offer in a page has passed before the next, so no queue ever builds up.
+#[test]
+fn with_one_shard_a_thin_link_is_found_though_the_leader_says_that_it_is_slow() {
+    let mut settings = Settings::sized_for(6, 600_000);
+    (settings.buckets, settings.shards) = (1, 1);
+    let mut world = World::with(settings, 6, 625);
+    (world.uplink.kbit, world.uplink.stretch) = (Some(380), Stretch::TWICE);
+    world.run(4 * PAGE_MS);
+    assert!(world.columns_in(4 * PAGE_MS)[0] > 0);
+}
+
+#[test]
+fn all_channels_are_back_within_a_minute_once_a_thin_link_has_room() {
+    let mut world = World::new(48, 24);
+    world.uplink.kbit = Some(300);
+    world.run(40_000);
+    world.uplink.kbit = None;
+    world.run(52_000);
+    assert_eq!(world.columns_in(2 * PAGE_MS), [2, 2]);
 }
 
 #[test]

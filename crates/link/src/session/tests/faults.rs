@@ -72,6 +72,21 @@ fn blocked_udp_delays_nothing_and_is_seldom_tried() {
 }
 
 #[test]
+fn what_an_agent_gives_to_tcp_counts_as_queued_until_it_has_arrived() {
+    let mut path = Path::new(0, Traffic::Agent, wide_area(1.0));
+    let queued = |path: &Path| path.ends[0].session.stats().queued_bytes;
+    path.conditions.holds_tcp = true;
+    for bytes in [2400, 4800] {
+        path.push(Order::Any, vec![0; 2400]);
+        path.run_ms(500);
+        assert_eq!(queued(&path), bytes);
+    }
+    path.conditions.holds_tcp = false;
+    path.run_ms(200);
+    assert_eq!((queued(&path), path.ends[1].delivered.len()), (0, 2));
+}
+
+#[test]
 fn a_short_outage_of_both_paths_leaves_the_link_on_quic() {
     let mut path = Path::new(0, Traffic::Agent, wide_area(0.0));
     (path.conditions.loss, path.conditions.holds_tcp) = (1.0, true);
