@@ -111,6 +111,7 @@ pub fn play(stage: Stage, part: Part, times: Times, scratch: &Path) -> Result<Re
         let offers = rate(&before.offer_sizes, &traffic.offer_sizes);
         let receipts = rate(&before.receipt_sizes, &traffic.receipt_sizes);
         sent.bytes_per_s.push((*id, [offers, receipts]));
+        sent.offers_resized += traffic.offers_resized - before.offers_resized;
         add_counts(&mut sent.offer_bytes, &traffic.offer_sizes);
         add_counts(&mut sent.receipt_bytes, &traffic.receipt_sizes);
     }

@@ -36,6 +36,8 @@ pub struct Sent {
     pub answers: Vec<Answer>,
     /// How many messages had each size in bytes.
     pub offer_bytes: BTreeMap<usize, u64>,
+    /// Offers after the start that had another size than their shard's last.
+    pub offers_resized: u64,
     pub receipt_bytes: BTreeMap<usize, u64>,
     /// Each organizer's bytes a second of offers and of receipts.
     pub bytes_per_s: Vec<(Id, [f64; 2])>,

@@ -58,9 +58,8 @@ impl Handset {
 
     pub fn note(&self, event: &Event) {
         match event {
-            Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
-            // No phone mutes anything, so only a second copy of a desk's alert may be silent.
-            Event::Silent(it) if it.alert.passed_on.is_some() || it.alert.pass_on.is_some() => {
+            // No phone mutes anything, so a silent alert is the second of a desk's alert and its copy, in either order.
+            Event::Shown(it) | Event::Silent(it) => {
                 self.shown.lock().push((unix_ms(), as_shown(&it.alert)));
             }
             Event::Page(page) => self.pass(page.header().round.0),

@@ -184,6 +184,8 @@ impl<'a> Evidence<'a> {
             (id.to_string(), traffic)
         };
         let rates = self.sent.iter().flat_map(|part| &part.bytes_per_s);
+        let has_fixed_sizes = workload.faults.is_empty() && settings.budget.is_none();
+        let resized = self.sent.iter().filter(|_| has_fixed_sizes);
         Summary {
             past_pages: facts.past_pages,
             recovery: Recovery::of(
@@ -262,6 +264,7 @@ impl<'a> Evidence<'a> {
             phone_cores: phone_loads.map(|load| load.cores()).sum(),
             page_bytes: logs.page_bytes,
             offer_bytes: add_up(self.sent.iter().map(|part| &part.offer_bytes)),
+            offers_resized: resized.map(|part| part.offers_resized).sum(),
             receipt_bytes: add_up(self.sent.iter().map(|part| &part.receipt_bytes)),
             settings: settings.clone(),
             lanes: (workload.rosters.keys().map(|id| id.to_string()).zip(lanes)).collect(),

@@ -82,6 +82,8 @@ pub struct Summary {
     pub phone_memory_bytes: u64,
     pub page_bytes: BTreeMap<usize, u64>,
     pub offer_bytes: BTreeMap<usize, u64>,
+    /// Offers that had another size than their shard's last, with no fault or privacy budget to explain it.
+    pub offers_resized: u64,
     pub receipt_bytes: BTreeMap<usize, u64>,
     pub settings: Settings,
     pub lanes: BTreeMap<String, u16>,
@@ -108,11 +110,11 @@ pub struct Counts {
 }
 
 impl Summary {
-    /// Whether no answer was wrong. What was late or is pending breaks a promise, and is no answer.
+    /// Whether no answer was wrong, and no offer's size could show a send. What was late or is pending breaks a promise, and is no answer.
     pub fn is_right(&self) -> bool {
         let counts = &self.counts;
         let wrong = counts.missing + counts.doubled + counts.wrong_text + counts.unasked;
-        wrong + counts.conflicting_pages + self.alarms.len() == 0
+        wrong + counts.conflicting_pages + self.alarms.len() == 0 && self.offers_resized == 0
     }
 
     /// The main figures in one line, which is printed last.
@@ -193,6 +195,9 @@ impl fmt::Display for Summary {
             counts.conflicting_pages,
             self.alarms.len(),
         )?;
+        if let offers @ 1.. = self.offers_resized {
+            writeln!(f, "WRONG: {offers} offers changed size with no fault")?;
+        }
         (self.broken.iter()).try_for_each(|rule| writeln!(f, "BROKEN: {rule}"))?;
         match self.warm_up_ms {
             Some(ms) => writeln!(f, "warm-up: {:.1} s", ms as f64 / 1000.0)?,

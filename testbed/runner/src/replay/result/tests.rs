@@ -223,6 +223,21 @@ fn forks_and_gaps_in_a_log_conflict() {
 }
 
 #[test]
+fn an_offer_may_change_size_only_after_a_fault() {
+    assert!(!verdict(|run| run.sent.offers_resized = 1).0.is_right());
+    let (summary, _) = verdict(|run| {
+        run.sent.offers_resized = 1;
+        run.stage.workload.faults.push(Fault {
+            at_ms: 950,
+            fault: FaultKind::Pause,
+            relays: vec![0],
+            organizers: Vec::new(),
+        });
+    });
+    assert!(summary.is_right());
+}
+
+#[test]
 fn only_an_offline_phone_or_a_lost_majority_excuses_a_missing_notification() {
     let offline = |run: &mut Run| {
         run.stage.workload.phone_events.push(PhoneEvent {
