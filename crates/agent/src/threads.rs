@@ -1,8 +1,12 @@
 //! The threads that every agent in a process shares.
 //!
 //! Whatever relays can time runs on [`links`], and does the same work whether or not anything is
-//! real. Whatever depends on real alerts runs at a lower priority: on [`worker`], and on the
-//! [`signers`], which go by [`SigningPermit`]s.
+//! real. Whatever depends on real alerts runs at a lower priority and keeps to a [`budget`]: on [`worker`],
+//! and on the [`signers`], which go by [`SigningPermit`]s.
+
+mod budget;
+mod gauge;
+mod quota;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{LazyLock, OnceLock};
@@ -12,6 +16,8 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub use budget::{is_short, pace, slice};
 
 /// A third of the links' part of a contended core. At 0 a surge shows in the timing of offers,
 /// and at 10 a busy machine starves express alerts: see journal/offer-timing.md.
@@ -54,12 +60,14 @@ pub fn links() -> &'static Runtime {
         LazyLock::new(|| Vec::from_iter((0..CORES.div_ceil(2)).map(|_| OnceLock::new())));
     static AGENTS: AtomicUsize = AtomicUsize::new(0);
     RUNTIMES[AGENTS.fetch_add(1, Ordering::Relaxed) % RUNTIMES.len()].get_or_init(|| {
-        Builder::new_multi_thread()
+        let runtime = Builder::new_multi_thread()
             .thread_name("agent-links")
             .worker_threads(1)
             .enable_all()
             .build()
-            .expect("threads can be started")
+            .expect("threads can be started");
+        runtime.spawn(async { budget::watch_this_thread() });
+        runtime
     })
 }
 
@@ -69,7 +77,7 @@ pub fn worker() -> &'static Runtime {
             .thread_name("agent-worker")
             .worker_threads(2)
             .max_blocking_threads(QUEUED_PIECES * *SIGNERS + SPARE_WORKER_THREADS)
-            .on_thread_start(lower_priority)
+            .on_thread_start(begin_real_work)
             .enable_all()
             .build()
             .expect("threads can be started")
@@ -82,7 +90,7 @@ pub fn signers() -> &'static ThreadPool {
         ThreadPoolBuilder::new()
             .thread_name(|_| "agent-signer".into())
             .num_threads(*SIGNERS)
-            .start_handler(|_| lower_priority())
+            .start_handler(|_| begin_real_work())
             .build()
             .expect("threads can be started")
     });
@@ -98,6 +106,11 @@ pub fn simulated_uptime_ms() -> Option<u64> {
     return SIMULATED_UPTIME_MS.get();
     #[cfg(not(feature = "simulation"))]
     None
+}
+
+fn begin_real_work() {
+    lower_priority();
+    budget::charge_this_thread();
 }
 
 /// Puts the calling thread below the main one, whatever niceness the process was started with.

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use lantern_agent::http::Problem;
+use lantern_agent::http::{Problem, aside, pace};
 use qrcode::QrCode;
 use qrcode::render::svg;
 
@@ -14,9 +14,11 @@ pub async fn draw(Json(texts): Json<Vec<String>>) -> Result<Json<Vec<String>>, P
     if texts.len() > MAX_CODES {
         return Err(invalid(format!("ask for at most {MAX_CODES} codes")));
     }
-    let picture = |text| QrCode::new(text).map(|code| code.render::<svg::Color>().build());
-    let pictures: Result<_, _> =
-        tokio::task::block_in_place(|| texts.iter().map(picture).collect());
+    let picture = |text| {
+        pace();
+        QrCode::new(text).map(|code| code.render::<svg::Color>().build())
+    };
+    let pictures: Result<_, _> = aside(move || texts.into_iter().map(picture).collect()).await?;
     pictures
         .map(Json)
         .map_err(|error| invalid(error.to_string()))

@@ -16,6 +16,7 @@ use crate::cohorts::{Cohort, Cohorts, Label};
 use crate::roster::rows::LostPhones;
 use crate::roster::{Ratchet, Roster};
 use crate::store::{Store, row};
+use crate::threads::pace;
 use crate::{AudienceKeys, Result};
 
 /// With this bit, a notification's alert is a cohort whose key it delivers.
@@ -157,6 +158,7 @@ impl Keys {
             && let Some((label, audience)) = self.pass.pop()
         {
             for (channel, people) in roster.by_channel(&audience.people(roster, store)?) {
+                pace();
                 (self.cohorts).plan(channel, label, &people, clock.now_ms(), &mut fresh::rng());
             }
         }

@@ -6,6 +6,7 @@ use roaring::RoaringBitmap;
 use super::Dispatch;
 use crate::books::Books;
 use crate::outbox::Stored;
+use crate::threads::pace;
 use crate::{Result, sending};
 
 const LONG_MAILING: u64 = 1_000;
@@ -43,6 +44,7 @@ impl Dispatch {
         (books.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
         let (place, texts_each) = (self.place(number), alert.all_texts().count());
         for (channel, texts) in channels {
+            pace();
             let mut parts = Vec::from_iter(texts);
             // Those who may have a wrong text need it sooner than those who have none.
             // Whole rosters wait behind each following agent.

@@ -5,6 +5,7 @@ use roaring::RoaringBitmap;
 use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::outbox::snapshot::Mending;
+use crate::threads;
 use crate::{AlertId, Error, Result};
 
 /// People whom one step reads: about ten milliseconds' work.
@@ -65,7 +66,7 @@ pub fn release(
         return Ok(None);
     }
     release.people &= checker.awaiting(&alert)?;
-    let slice: RoaringBitmap = release.people.iter().take(SLICE).collect();
+    let slice: RoaringBitmap = release.people.iter().take(threads::slice(SLICE)).collect();
     let fields = Vec::from_iter(alert.merged_fields());
     let mending = checker.mending((number, &fields), &slice, release.replaces)?;
     mend(dispatch, books, number, &mending)?;

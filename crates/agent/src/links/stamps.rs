@@ -30,6 +30,7 @@ pub struct Stamper {
     last: Bound<RelayId>,
     first_linked: Option<Instant>,
     last_answered: Option<Instant>,
+    has_heard_all: bool,
 }
 
 impl Stamper {
@@ -40,6 +41,7 @@ impl Stamper {
             last: Bound::Unbounded,
             first_linked: None,
             last_answered: None,
+            has_heard_all: false,
         }
     }
 
@@ -65,13 +67,14 @@ impl Stamper {
     }
 
     fn note_if_all_heard(&mut self, peers: &impl Transport) {
-        if let (1.., relays) = peers.counts() {
+        if let ((1.., relays), false) = (peers.counts(), self.has_heard_all) {
             let linked = self.first_linked.get_or_insert_with(Instant::now).elapsed();
             let lull = self
                 .last_answered
                 .map(|it| it.elapsed())
                 .unwrap_or_default();
             if has_heard_enough((self.answered.len(), relays), linked, lull) {
+                self.has_heard_all = true;
                 self.stamps.handle_all_heard();
             }
         }

@@ -16,6 +16,7 @@ use super::texts::{self, check_text};
 use super::unreached::Unreached;
 use super::waits::{Basis, Waits};
 use crate::error::{Error, Result};
+use crate::threads;
 
 /// The start of the year 9000. A later time is a mistake, and far later ones cannot be encoded.
 const LATEST_MS: u64 = 221_845_392_000_000;
@@ -140,7 +141,8 @@ impl Checker<'_> {
         let draft = &submission.draft;
         let fields =
             texts::all(draft.texts.as_ref(), &draft.text).map(|it| it.matches("{{").count());
-        let merges = MERGE_SLICE * USUAL_FIELDS / fields.fold(USUAL_FIELDS, usize::max);
+        let merges =
+            threads::slice(MERGE_SLICE) * USUAL_FIELDS / fields.fold(USUAL_FIELDS, usize::max);
         let slice: RoaringBitmap = ahead.iter().take(merges.max(1)).collect();
         let recipients = &slice & self.roster.enrolled();
         let (variants, own) = (self.texts_of(draft), self.text_of(draft, &draft.text));

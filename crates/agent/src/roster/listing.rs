@@ -10,6 +10,7 @@ use super::rows::{self, Record};
 use crate::error::Result;
 use crate::names::{group_key, search_key};
 use crate::store::{Store, unless_damaged};
+use crate::threads;
 
 /// A search reads this many rows before it lets the worker do something else.
 const SEARCH_SLICE: usize = 2_000;
@@ -101,8 +102,9 @@ impl Roster {
     ) -> Result<(u64, Option<u32>)> {
         let matching = self.filtered(query)?;
         let (words, mut wants_more) = (words(query.search.as_deref()), true);
+        let most = threads::slice(SEARCH_SLICE);
         for (read, number) in matching.range(query.from..).enumerate() {
-            if !wants_more || read == SEARCH_SLICE {
+            if !wants_more || read == most {
                 return Ok((matching.len(), Some(number)));
             }
             if let Some(record) = unless_damaged(rows::record(store, number))?

@@ -17,9 +17,10 @@ use super::index::Roster;
 use super::{rows, told};
 use crate::error::Result;
 use crate::store::{Store, row, unless_damaged};
+use crate::threads;
 
 /// Pairs that one step looks at.
-const SLICE: u32 = 500;
+const SLICE: usize = 500;
 
 pub struct Ratchet {
     pub floors: Floors,
@@ -106,7 +107,7 @@ impl Ratchet {
             store.put(0, &self.early)?;
             self.is_unsaved = false;
         }
-        let end = roster.end().min(first + SLICE);
+        let end = roster.end().min(first + threads::slice(SLICE) as u32);
         let mut moved = Vec::new();
         for number in roster.enrolled().range(first..end) {
             if let Some(bucket) = roster.bucket(number).filter(|it| buckets.contains(it))

@@ -16,6 +16,7 @@ use crate::error::Result;
 use crate::names::label::Label;
 use crate::names::{group_key, name_key, search_key, value_key};
 use crate::store::{Store, unless_damaged};
+use crate::threads;
 
 /// More than one alert can name. So many of the fields that were used last keep their indexes.
 const KEPT_FIELDS: usize = 16;
@@ -43,7 +44,7 @@ pub struct Tally {
 impl Roster {
     /// Indexes one more slice of the roster, and returns whether that was the last.
     pub fn index_ahead(&self, store: &Store, field: &str) -> Result<bool> {
-        self.with_field(store, field, SLICE, Field::is_whole)
+        self.with_field(store, field, threads::slice(SLICE), Field::is_whole)
     }
 
     /// The same, but it takes what it reads from `rows`, and reads no more than those.
@@ -67,7 +68,9 @@ impl Roster {
             .rfind(|it| !it.1.is_whole())
             .map(|it| it.0.clone());
         drop(fields);
-        name.map_or(Ok(()), |it| self.with_key(store, it, SLICE, |_| ()))
+        name.map_or(Ok(()), |it| {
+            self.with_key(store, it, threads::slice(SLICE), |_| ())
+        })
     }
 
     /// Whether anyone on the roster has a value for the field.

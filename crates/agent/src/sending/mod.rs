@@ -49,6 +49,7 @@ pub fn recipients(
     for (text, part) in alert.parts(alert.unsaved()).into_iter().enumerate() {
         let has_cohorts = !(alert.merge || alert.is_notice || alert.is_express());
         for (channel, people) in roster.channels_of(&part) {
+            threads::pace();
             let recipients = channels
                 .entry(channel)
                 .or_default()
@@ -116,6 +117,7 @@ pub fn measure(
     let texts = alert.all_texts().count();
     let mut sizes: Vec<_> = (0..texts).map(size).collect::<Result<_>>()?;
     for (part, it) in all {
+        threads::pace();
         let (size, showing) = (&mut sizes[part % texts], it.cohorts.len() + it.others.len());
         it.bytes = [showing, it.members.len()].map(|records| size.bytes(records) as u32);
         it.text_bytes = size.bytes(1) as u32;
@@ -151,17 +153,29 @@ pub fn bytes(texts: &BTreeMap<usize, Recipients>) -> [usize; 2] {
 
 /// Signs for the few channels that can least wait, on up to `threads` threads.
 pub fn refill(sender: &mut Sender, source: &Source, threads: usize, now_ms: u64) -> Result<()> {
-    let channels = (PIECE_COLUMNS / sender.pace().lanes.max(1)).max(2) * threads;
-    let run = |refill: Refill| refill.run(source, &mut fresh::rng());
+    let channels = match threads::is_short() {
+        true => (threads::slice(PIECE_COLUMNS) / sender.pace().lanes.max(1)).max(2),
+        false => (PIECE_COLUMNS / sender.pace().lanes.max(1)).max(2) * threads,
+    };
+    let run = |refill: Refill| seal(refill, source);
+    let is_alone = threads::simulated_uptime_ms().is_some() || threads::is_short();
     sender.refill(channels, now_ms, |refills, priority| {
         let packed: Result<Vec<_>> = match priority {
             // An express alert is signed here, so that it never queues behind another agent's surge.
             Priority::Express => refills.into_iter().map(run).collect(),
-            _ if threads::simulated_uptime_ms().is_some() => refills.into_iter().map(run).collect(),
+            _ if is_alone => refills.into_iter().map(run).collect(),
             _ => run_on_signers(refills, source),
         };
         source.write_ahead(packed?.concat())
     })
+}
+
+fn seal(
+    refill: Refill,
+    source: &impl lantern_sending::Source<Error = Error>,
+) -> Result<Vec<Exposure>> {
+    threads::pace();
+    refill.run(source, &mut fresh::rng())
 }
 
 /// This thread reads each channel's rows while the signers work on the ones before. Signers that read
@@ -172,7 +186,7 @@ fn run_on_signers(refills: Vec<Refill>, source: &Source) -> Result<Vec<Vec<Expos
         refills.into_iter().try_for_each(|refill| {
             let source = source.with_rows_of(refill.upcoming())?;
             scope.spawn(move |_| {
-                let exposures = refill.run(&source, &mut fresh::rng());
+                let exposures = seal(refill, &source);
                 sealed.lock().push(exposures);
             });
             Ok::<_, Error>(())

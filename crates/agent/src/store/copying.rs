@@ -10,6 +10,8 @@ use std::sync::{Arc, Weak};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, params_from_iter};
 
+use crate::threads::pace;
+
 /// About a millisecond's work.
 const SLICE_BYTES: usize = 256 << 10;
 /// What finding a row counts for.
@@ -158,6 +160,7 @@ impl Copy {
             let values = (0..columns).map(|column| row.get(column));
             let values = values.collect::<rusqlite::Result<Vec<Value>>>()?;
             insert.execute(params_from_iter(&values))?;
+            pace();
             let bytes = values.iter().map(|it| match it {
                 Value::Blob(bytes) => bytes.len(),
                 _ => 0,

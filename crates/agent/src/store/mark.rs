@@ -44,6 +44,7 @@ impl Store {
             heard: Default::default(),
             key: self.tag("stamp", &[]).into(),
             veils: self.veils()?.into(),
+            latest: mark.into(),
             history: Mutex::new(History {
                 marks: [mark].into(),
                 lost: None,
@@ -165,7 +166,7 @@ impl Store {
     }
 
     fn history<T>(&self, work: impl FnOnce(&mut History) -> T) -> Option<T> {
-        Some(work(&mut self.stamps.as_ref()?.history.lock()))
+        Some(self.stamps.as_ref()?.with_history(work))
     }
 }
 

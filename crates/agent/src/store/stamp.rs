@@ -9,6 +9,7 @@
 //! too. But it reads only the mark of that change: the later one is under a [`Veil`].
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
@@ -28,7 +29,10 @@ const LAST_MARK: u64 = 1 << 44;
 pub struct Stamps {
     pub(super) key: zeroize::Zeroizing<[u8; 32]>,
     pub(super) veils: Mutex<Vec<Veil>>,
+    /// Change it only through [`Self::with_history`].
     pub(super) history: Mutex<History>,
+    /// Its latest mark, so that no stamp waits for the worker.
+    pub(super) latest: AtomicU64,
     /// Wakes the worker once the relays have had their say.
     pub heard: tokio::sync::Notify,
 }
@@ -55,8 +59,7 @@ pub(super) struct History {
 impl Stamps {
     /// No two look alike, whether or not the mark has moved.
     pub fn seal(&self) -> Stamp {
-        let (mark, mut words): (u64, [u64; 3]) =
-            (self.history.lock().latest(), fresh::rng().random());
+        let (mark, mut words): (u64, [u64; 3]) = (self.latest.load(SeqCst), fresh::rng().random());
         match self.veils.lock().last() {
             None => words[0] = mark,
             Some(veil) => words = [veil.mark, mark ^ veil.mask(words[2]), words[2]],
@@ -70,11 +73,19 @@ impl Stamps {
 
     pub fn handle_stamp(&self, stamp: &Stamp) {
         if let Some(mark) = self.mark_in(stamp) {
-            let mut history = self.history.lock();
-            if mark > history.marks[0] && history.marks.binary_search(&mark).is_err() {
-                (history.lost, history.has_news) = (history.lost.max(Some(mark)), true);
-            }
+            self.with_history(|it| {
+                if mark > it.marks[0] && it.marks.binary_search(&mark).is_err() {
+                    (it.lost, it.has_news) = (it.lost.max(Some(mark)), true);
+                }
+            });
         }
+    }
+
+    pub(super) fn with_history<T>(&self, work: impl FnOnce(&mut History) -> T) -> T {
+        let mut history = self.history.lock();
+        let outcome = work(&mut history);
+        self.latest.store(history.latest(), SeqCst);
+        outcome
     }
 
     /// `None` for a stamp that is forged.

@@ -10,6 +10,7 @@ use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::error::{Error, Result};
+use crate::threads::pace;
 
 /// The second recommended option of RFC 9106, section 4.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
@@ -203,6 +204,7 @@ impl Vault {
 
     /// Encrypts in place. The result opens only at `place`, so rows cannot be swapped.
     pub fn seal(&self, place: &[u8], mut bytes: Vec<u8>) -> Vec<u8> {
+        pace();
         let nonce: [u8; NONCE_LEN] = fresh::rng().random();
         let unique = Nonce::assume_unique_for_key(nonce);
         let tag = self
@@ -214,6 +216,7 @@ impl Vault {
     }
 
     pub fn open(&self, place: &[u8], sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        pace();
         let (sealed, nonce) = sealed.split_last_chunk::<NONCE_LEN>()?;
         let mut bytes = Zeroizing::new(sealed.to_vec());
         let nonce = Nonce::assume_unique_for_key(*nonce);
@@ -230,6 +233,7 @@ impl Vault {
 
     /// What a row adds to its table's sum. Its seal stands for the rest, which opens under no other.
     pub fn term(&self, place: i64, sealed: &[u8]) -> u64 {
+        pace();
         let seal = &sealed[sealed.len().saturating_sub(SEAL_BYTES)..];
         let mut input = [0; size_of::<i64>() + SEAL_BYTES];
         input[..size_of::<i64>()].copy_from_slice(&place.to_be_bytes());

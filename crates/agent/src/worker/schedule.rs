@@ -18,7 +18,7 @@ use crate::duties::intake;
 use crate::links::Notice;
 use crate::outbox::orphans;
 use crate::outbox::submission::Submission;
-use crate::threads::SigningPermit;
+use crate::threads::{SigningPermit, pace};
 
 /// The most prompt jobs in one step, and so the most calls to `send` that share a sync.
 const STEP_JOBS: usize = 256;
@@ -167,6 +167,7 @@ impl Worker {
         if let Some(threads) = signers {
             self.sign_bulk(threads);
         }
+        pace();
     }
 
     /// Keeps back the jobs that must wait, and gives out those that no longer need to.

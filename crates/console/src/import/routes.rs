@@ -11,6 +11,7 @@ use axum::{Json, Router};
 use futures_util::StreamExt;
 use lantern_agent::Agent;
 use lantern_agent::http::Problem;
+use lantern_agent::http::aside;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -70,7 +71,7 @@ impl Importer {
         let file = file.await.map_err(stalled)??;
         let (groups, roles) = (self.agent.groups().await?, self.agent.roles().await?);
         // On a thread of its own, an import also finishes when its caller hangs up.
-        let work = tokio::task::spawn_blocking(move || {
+        let work = aside(move || {
             let (mut previews, mut report) = (lock, Report::new(&options));
             let choices = Choices {
                 options: &options,
@@ -84,7 +85,7 @@ impl Importer {
             });
             (report, outcome)
         });
-        Ok(work.await.or(Err(lantern_agent::Error::Stopped))?)
+        Ok(work.await?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! A sheet's rows, packed into one string: as separate strings they take ten times the memory.
 
 use lantern_agent::EXPORT_HEADINGS;
+use lantern_agent::http::pace;
 use unicode_normalization::UnicodeNormalization;
 
 use super::{Error, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROWS, TOP_ROWS};
@@ -45,6 +46,7 @@ pub struct Row<'a> {
 impl Texts {
     /// For one more text. Memory that cannot be had costs the file, and not the agent.
     pub fn reserve(&mut self, text: &str) -> Result<(), Error> {
+        pace();
         // Composing accents can make a text three times as long.
         self.text.try_reserve(3 * text.len())?;
         Ok(self.ends.try_reserve(1)?)
@@ -115,6 +117,8 @@ impl Table {
     }
 
     pub fn row(&self, index: usize) -> Row<'_> {
+        // Every pass over a list comes by here.
+        pace();
         let (number, end) = self.rows[index];
         let first = index.checked_sub(1).map_or(0, |i| self.rows[i].1) as usize;
         Row {

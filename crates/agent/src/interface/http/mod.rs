@@ -22,6 +22,7 @@ use lantern_process::door;
 use tokio::net::TcpListener;
 
 pub use super::tries::Tries;
+pub use crate::threads::pace;
 use crate::{Agent, Error, Options};
 pub use bodies::MAX_BODY_BYTES;
 pub use client::{Client, ClientError};
@@ -32,6 +33,14 @@ pub use problem::Problem;
 pub use routes::{CutOffs, Erasure, Invitations, OptOuts, routes};
 pub use token::Endpoint;
 use token::{ENDPOINT_FILE, RELEASE, Token};
+
+/// Does a route's long work as the agent does its own: below the links' priority, and within the budget as far as it
+/// calls [`pace`]. It goes on if the caller hangs up.
+pub async fn aside<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    super::aside(|| Ok(work())).await
+}
 
 pub struct Server {
     listener: TcpListener,
