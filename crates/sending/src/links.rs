@@ -493,7 +493,7 @@ impl Links {
         (self.outputs).push_back(Output::Notice(Notice::Offered(task)));
         let traffic = &mut self.traffic;
         traffic.lanes_in_use = self.ration.columns();
-        traffic.note_offer_size(shard, bytes);
+        traffic.note_offer_size((shard, assignment.lanes), bytes);
         traffic.note_shard_offer((shard, round), relay, now.unix_ms);
         let outage = traffic.note_offer(now.unix_ms);
         (self.outputs).extend(outage.map(|it| Output::Notice(Notice::Outage(it))));

@@ -50,7 +50,7 @@ pub struct Traffic {
     pub clock_is_off: bool,
     /// How many there have been of each size in bytes.
     pub offer_sizes: BTreeMap<usize, u64>,
-    /// How many offers had another size than the last for their shard.
+    /// How many offers had another size than the last for their shard that was invited with as many lanes.
     #[serde(default)]
     pub offers_resized: u64,
     pub receipt_sizes: BTreeMap<usize, u64>,
@@ -90,8 +90,9 @@ pub struct Traffic {
 pub struct ShardTraffic {
     pub offer_ms: Option<u64>,
     pub receipt_ms: Option<u64>,
+    /// By the lanes that were invited, since a rota's turns differ.
     #[serde(skip)]
-    offer_bytes: Option<usize>,
+    offer_bytes: BTreeMap<u16, usize>,
     #[serde(skip)]
     pages_since_offer: u64,
     /// When the last of those was counted.
@@ -193,9 +194,11 @@ impl Traffic {
         self.clock_is_off &= for_ms <= self.longest_gap_ms;
     }
 
-    pub(crate) fn note_offer_size(&mut self, shard: Shard, bytes: usize) {
+    pub(crate) fn note_offer_size(&mut self, (shard, lanes): (Shard, u16), bytes: usize) {
         count(&mut self.offer_sizes, bytes);
-        let last = self.shards[usize::from(shard.0)].offer_bytes.replace(bytes);
+        let last = self.shards[usize::from(shard.0)]
+            .offer_bytes
+            .insert(lanes, bytes);
         self.offers_resized += u64::from(last.is_some_and(|it| it != bytes));
     }
 

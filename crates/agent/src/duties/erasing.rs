@@ -9,6 +9,7 @@ use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::following::Follower;
 use crate::outbox::Stored;
+use crate::threads;
 use crate::{AlertId, Error, Result};
 
 const ERASE_INTERVAL: Duration = Duration::from_secs(3600);
@@ -62,8 +63,9 @@ type Slice = (Vec<(u32, Stored)>, Option<u32>);
 fn old_slice(books: &mut Books, before_ms: u64, from: u32) -> Result<Slice> {
     books.flush()?;
     let (mut old, mut read, mut next) = (Vec::new(), 0, None);
+    let most = threads::slice(ERASE_SLICE);
     books.store.scan(from, |number, alert: Option<Stored>| {
-        if read == ERASE_SLICE {
+        if read == most {
             next = Some(number);
             return ControlFlow::Break(());
         }

@@ -10,6 +10,7 @@ use crate::roster::departures::Watched;
 use crate::roster::import::Slice;
 use crate::roster::{Roster, rows};
 use crate::store::unless_damaged;
+use crate::threads;
 use crate::{Answer, Change, Person, Regrouping, Result, Roles, tokens};
 
 /// People whom one step reads: about ten milliseconds' work.
@@ -87,7 +88,9 @@ impl Vetting {
             return Ok(true);
         };
         let (mut others, mut changes) = (roster.present().range(from..), Vec::new());
-        for other in RoaringBitmap::from_iter(others.by_ref().take(OTHERS_SLICE)) - &self.listed {
+        for other in RoaringBitmap::from_iter(others.by_ref().take(threads::slice(OTHERS_SLICE)))
+            - &self.listed
+        {
             if let Some(record) = unless_damaged(rows::record(store, other))? {
                 let mut after = record.person.clone();
                 self.regrouping.follow(&record.person, &mut after)?;

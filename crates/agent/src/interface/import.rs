@@ -11,6 +11,7 @@ use crate::duties::imports;
 use crate::duties::vetting::{self, Vetting};
 use crate::roster::import;
 use crate::roster::renewals::Renewals;
+use crate::threads;
 use crate::worker::Worker;
 use crate::{Answer, Change, Differing, Error, Regrouping, Result, Upserted};
 
@@ -93,7 +94,7 @@ impl Import {
                 person.check()?;
             }
         }
-        for slice in slices(changes, ROW_SLICE) {
+        for slice in slices(changes, threads::slice(ROW_SLICE)) {
             let added = self.added;
             let staged = (self.agent)
                 .perform(move |_, it| import::stage(&it.roster, &it.store, slice, added));
@@ -132,7 +133,7 @@ impl Import {
 
 impl Rehearsal {
     pub async fn push(&mut self, changes: Vec<Change>) -> Result<()> {
-        for mut slice in slices(changes, ROW_SLICE) {
+        for mut slice in slices(changes, threads::slice(ROW_SLICE)) {
             if let Some(mut vetting) = self.vetting.take() {
                 let follow =
                     move |it: &mut Worker| vetting.follow(&it.books, &mut slice).map(|_| vetting);

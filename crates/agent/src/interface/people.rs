@@ -12,6 +12,7 @@ use crate::roster::Edit;
 use crate::roster::person::{check_batch, check_id, check_limit};
 use crate::roster::uid::Uid;
 use crate::roster::upsert::check_distinct;
+use crate::threads;
 use crate::{
     Affected, Answer, Answered, Arrival, Change, Enrolment, Error, Group, Invited, Listed, Named,
     Others, PeoplePage, PeopleQuery, Person, Print, ReplyOutcome, Result, Roles, TakenBack, Tally,
@@ -46,7 +47,7 @@ impl Agent {
         }
         let (mut changes, mut undecided);
         undecided = Affected::default();
-        for slice in slices(people, ROW_SLICE) {
+        for slice in slices(people, threads::slice(ROW_SLICE)) {
             let planned = self.perform(|_, it| {
                 Ok((it.roster.plan(&it.store, slice, &mut undecided)?, undecided))
             });

@@ -94,3 +94,26 @@ pub fn as_shown(alert: &lantern_phone::Alert) -> Alert {
         text_sha256: Sha256::digest(&alert.text).into(),
     }
 }
+
+#[test]
+fn a_silent_alert_counts_as_shown_whichever_twin_it_is() {
+    let desks_own = serde_json::json!({
+        "revision": 0, "outranks": [], "organizer": 1, "organizer_name": "Desk", "enrolment": 1,
+        "id": lantern_notification::AlertId(7), "kind": Kind::Safety, "urgent": false, "sent_ms": 0,
+        "text": "Gas leak", "page": 0,
+    });
+    let handset = Handset::new(Bucket(0), Reads::Stream, Choice::WholePace, 0);
+    handset.note(&Event::Silent(lantern_phone::InboxEntry {
+        alert: serde_json::from_value(desks_own).unwrap(),
+        expired: false,
+        corrected_by: None,
+        original_sent_ms: None,
+        lacks_original: false,
+        original_may_follow: false,
+        shared: false,
+        owner: 1,
+        also_from: Vec::new(),
+        repeat: true,
+    }));
+    assert_eq!(handset.shown.lock().len(), 1);
+}

@@ -1,0 +1,43 @@
+# A budget for real work
+
+## The problem
+
+[Niceness](offer-timing.md) ranks threads within one scheduling group. A container's quota, or a host that shares its cores among services, limits the group as a whole. A surge then uses up the group's time, the links wait with it, and [public pages show who sent](bugs/busy-host-shows-who-sends.md).
+
+## The design
+
+Real work calls `pace` as it goes: for each row that it seals or opens, each channel, and each row of an import. Every 0.25 ms that charges the thread's processor time to one account, and rests if the account is ahead of the budget. With no budget it only reads a clock.
+A thread sets the budget twice a second, from the control group's quota and from the kernel's count of how long the links' thread has waited for a core. [docs/round.md](../docs/round.md#on-a-busy-host) has the rule.
+
+## What was tried
+
+All figures are single runs on one shared machine of 32 virtual cores, with the neighbours and the agent pinned to one core, each in an autogroup.
+
+**How to see that the host is busy, before any work.**
+
+| Sign | With 3, 10, 20 and 45 neighbours | Verdict |
+| --- | --- | --- |
+| How late a sleeping thread wakes, the mean in ms | 0.6, 1.9, 3.5, 3.8 | No. We expected it to grow with the neighbours, but the kernel lets a thread that uses nothing in at once |
+| How long a yield takes | Nothing, at any number | No |
+| A probe that works for 0.4 ms and naps: its waiting over its running | 3, 9, 19, 42 | Built first. Inside an agent with 20 neighbours it gave 8 to 16 while idle, and at times no budget at all |
+| The same ratio for the links' own thread | 21 to 24 with 20 | Chosen. It has 50 turns a second to judge by, and costs nothing |
+
+**Slices alone are not enough.** With 20 neighbours and a budget of 0.9% of a core, no offer was late. But the sender's median offer left 4 ms after her twin's, and her slowest tenth 8 ms after, in 64 offers each. A relay could see that.
+So beside neighbours a thread spends the unused budget on nothing. The links then wait as long in silence as in a surge, and the budget no longer falls when a surge begins. Under a stated quota nothing is throttled, so nothing is burnt.
+
+**Steps had to shrink too.** A lone alert waits for the worker's present step. One step of the ratchet, 500 people, then took so long at 0.7% of a core that the status timed out after 8 s. On a budget, steps are cut down by up to 32 times.
+
+**A cap that is not stated** cannot be told from a quiet machine without running into it. Running into it on purpose would make idle agents late. So the agent reacts at the second stop, and forgets what it learnt when the work ends: otherwise a stall would leave it slow.
+
+**Locks.** The links now keep their own record of traffic and copy it out when the lock is free. They read the store's mark from an atomic, and do not wait for the handoff. They still take the store's lock once for each new link, and the lock of its keys, which the worker holds only at a change of key.
+
+## What it costs
+
+- A quiet machine with no quota has no budget. `city-lists` and `city-one` have not been timed against 0.8.0 yet.
+- A busy host pays for cover work: 0.5% of a core beside 45 neighbours, and 5% at most.
+RESULTS
+- Accepting an alert to 100,000 people is one step of about 0.1 s of processor time, which took 5.6 s beside 20 neighbours. A lone alert that comes just then waits for it.
+
+## What was not tested
+
+The quota of the tests is kept by signals, and stated in a file that the test mounts where a container would. No real control group was used. Little memory means a limit on the data segment, so no run had to swap or drop pages.
