@@ -75,8 +75,8 @@ fn assert_alike(limit: Limit) {
     host.impose();
     sleep(6 * PAGE);
     let directory = &cluster.federation().directory;
-    let relay = &mut Client::new(&directory.relays[0], TIMEOUT);
-    let (firsts, began) = (next_pages(relay), Instant::now());
+    let relay = || Client::new(&directory.relays[0], TIMEOUT);
+    let (firsts, began) = (next_pages(&mut relay()), Instant::now());
     let sizes = twins.each_ref().map(|it| it.status().traffic.offer_sizes);
 
     let surge = twins[0].send(Draft {
@@ -96,7 +96,7 @@ fn assert_alike(limit: Limit) {
         began.elapsed()
     );
 
-    let absent = absent(relay, &firsts);
+    let absent = absent(&mut relay(), &firsts);
     let times_ms = twins.each_ref().map(Twin::offer_times_ms);
     let later_sizes = twins.each_ref().map(|it| it.status().traffic.offer_sizes);
     println!("absent {absent:.3?}, times {times_ms:?} ms, sizes {later_sizes:?}");
