@@ -35,7 +35,7 @@ So beside neighbours a thread spends the unused budget on nothing. The links the
 
 - A quiet machine with no quota has no budget. `city-lists` and `city-one` have not been timed against 0.8.0 yet.
 - A busy host pays for cover work: 0.5% of a core beside 45 neighbours, and 5% at most.
-RESULTS
+- With 12 neighbours, a surge of 100,000 took 129 s to be saved.
 - Accepting an alert to 100,000 people is one step of about 0.1 s of processor time, which took 5.6 s beside 20 neighbours. A lone alert that comes just then waits for it.
 
 ## What was not tested
