@@ -9,10 +9,10 @@ use http_body_util::{BodyExt, Empty, Limited};
 use hyper::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ORIGIN};
 use hyper::{HeaderMap, Request, Response, Uri};
 use hyper_util::rt::TokioIo;
+use lantern_link::dial;
 use lantern_protocol::{Directories, RelayId, SignedDirectory};
 use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore};
 use x509_parser::parse_x509_certificate;
@@ -118,10 +118,8 @@ async fn fetch(
     let host = authority.host().trim_matches(['[', ']']);
     let is_plain = url.scheme_str() == Some("http");
     let port = (authority.port_u16()).unwrap_or(if is_plain { 80 } else { 443 });
-    let socket = match via {
-        Some(address) => TcpStream::connect(address).await?,
-        None => TcpStream::connect((host, port)).await?,
-    };
+    let own = format!("{}:{port}", authority.host());
+    let socket = dial::tcp_afresh(via.unwrap_or(&own), TIMEOUT).await?;
     if is_plain {
         return Ok((
             get(socket, authority.as_str(), url.path(), origin).await?,

@@ -14,10 +14,10 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{HeaderValue, RETRY_AFTER};
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::TokioIo;
+use lantern_link::dial;
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use url::{Host, Position, Url};
 
@@ -128,6 +128,7 @@ impl Service {
         (endpoint.strip_prefix(&self.origin)).filter(|it| it.starts_with('/'))
     }
 
+    /// It has no `Topic`, since Google's service lets only one such push through in three minutes.
     pub async fn push(&self, endpoint: &str, period_s: u32) -> Result<Response<()>> {
         let path = self.path_of(endpoint).context("it is another service's")?;
         let request = Request::post(path)
@@ -136,8 +137,6 @@ impl Service {
             .header("content-length", 0)
             .header("ttl", period_s)
             .header("urgency", "high")
-            // A device that was away gets only the newest.
-            .header("topic", "wake")
             .body(Empty::new())?;
         let answer = tokio::time::timeout(TIMEOUT, async {
             // The service may have just closed it.
@@ -172,10 +171,9 @@ impl Service {
 
     async fn connect(&self) -> Result<Connection> {
         let host = self.url.host_str().context("it has no host")?;
-        let host = host.trim_matches(['[', ']']);
         let port = (self.url.port_or_known_default()).context("it has no port")?;
-        let socket = TcpStream::connect((host, port)).await?;
-        socket.set_nodelay(true)?;
+        let socket = dial::tcp(&format!("{host}:{port}"), None, TIMEOUT).await?;
+        let host = host.trim_matches(['[', ']']);
         match self.url.scheme() {
             "http" => speak_http(socket).await,
             _ => {

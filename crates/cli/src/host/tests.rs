@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use hyper::Response;
+use hyper::{HeaderMap, Response, StatusCode};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::push::{outcome, parse_endpoint, parse_service};
+use super::push::{Service, Signer, outcome, parse_endpoint, parse_service};
 use super::schedule::{Full, Limits, Outcome, Schedule, Subscription};
+use super::wake::last_forwarded;
 
 const fn s(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -171,4 +172,66 @@ fn addresses_are_checked_and_put_in_one_form() {
     }
     let odd = parse_endpoint("HTTPS://Push.example:443/a/../b c\r\n?up=1").unwrap();
     assert_eq!(odd.as_str(), "https://push.example/b%20c?up=1");
+}
+
+#[test]
+fn a_proxy_may_write_a_port_after_the_visitors_address() {
+    for (line, visitor) in [
+        ("10.0.0.1, 192.0.2.7", "192.0.2.7"),
+        ("10.0.0.1, 192.0.2.7:4711", "192.0.2.7"),
+        ("2001:db8::7", "2001:db8::7"),
+        ("[2001:db8::7]", "2001:db8::7"),
+        ("[2001:db8::7]:4711", "2001:db8::7"),
+    ] {
+        assert_eq!(last_forwarded(line), Some(visitor.parse().unwrap()));
+    }
+    assert_eq!(last_forwarded("192.0.2.7, unknown"), None);
+}
+
+fn service(address: &str) -> Option<Service> {
+    let signer = Signer::new(&Signer::new_key().unwrap(), "mailto:a@example.org".into());
+    let tls = lantern_relay::visit::web_connector();
+    let url = parse_service(address).ok()?;
+    Some(Service::new(url, signer.unwrap().into(), tls))
+}
+
+#[tokio::test]
+async fn a_push_has_no_topic_by_which_a_service_would_throttle_it() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let origin = format!("http://{}", listener.local_addr().unwrap());
+    let take = async |headers: HeaderMap| match headers.contains_key("topic") {
+        true => StatusCode::TOO_MANY_REQUESTS,
+        false => StatusCode::CREATED,
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(take)).into_future());
+    let (service, endpoint) = (service(&origin).unwrap(), format!("{origin}/her"));
+    let answer = service.push(&endpoint, 60).await.unwrap();
+    assert_eq!(answer.status(), StatusCode::CREATED);
+}
+
+#[test]
+#[should_panic(expected = "open bug: edge-cannot-be-listed")]
+fn a_service_with_a_host_for_each_region_can_be_listed() {
+    let endpoints = ["north", "south"].map(|it| format!("https://{it}.push.example/w/?token=her"));
+    let serves_all = |it: Service| endpoints.iter().all(|her| it.path_of(her).is_some());
+    let ways = ["https://push.example", "https://*.push.example"];
+    assert!(
+        ways.into_iter().filter_map(service).any(serves_all),
+        "open bug: edge-cannot-be-listed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: stranger-holds-pushes")]
+fn a_strangers_subscriptions_do_not_hold_up_hers_again_and_again() {
+    let all = [
+        ("a", of(0, 60, 0)),
+        ("b", of(0, 60, 1)),
+        ("c", of(0, 60, 1)),
+    ];
+    let [hers, ..] = play(&mut schedule(&all), 0..3_600, |it| match it {
+        "a" => Outcome::Taken,
+        _ => Outcome::ServiceWait(s(300)),
+    });
+    assert!(hers.len() >= 30, "open bug: stranger-holds-pushes");
 }

@@ -1,7 +1,7 @@
 //! Wake-ups: the routes by which the app subscribes, and the tasks that push. See docs/app.md.
 
 use std::mem::take;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -161,6 +161,13 @@ fn restore(store: &Store, services: &[Service], limits: Limits) -> Result<Schedu
     Ok(schedule)
 }
 
+/// The last entry of an `X-Forwarded-For`. Some proxies write a port too.
+pub(super) fn last_forwarded(line: &str) -> Option<IpAddr> {
+    let last = line.rsplit(',').next()?.trim();
+    let with_port = last.parse().map(|it: SocketAddr| it.ip());
+    (with_port.or_else(|_| last.trim_matches(['[', ']']).parse())).ok()
+}
+
 fn service_of(services: &[Service], endpoint: &str) -> Option<usize> {
     (services.iter()).position(|it| it.path_of(endpoint).is_some())
 }
@@ -239,7 +246,7 @@ impl Wake {
         let is_proxy = |it: &IpAddr| it.to_canonical() == peer.to_canonical();
         let forwarded = || -> Option<IpAddr> {
             let line = headers.get_all("x-forwarded-for").iter().next_back()?;
-            line.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
+            last_forwarded(line.to_str().ok()?)
         };
         let visitor = match self.args.proxy.iter().any(is_proxy) {
             true => forwarded().context("the proxy put no address in X-Forwarded-For")?,

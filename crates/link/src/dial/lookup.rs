@@ -18,8 +18,7 @@ const FRESH_FOR: Duration = Duration::from_secs(5);
 pub(super) type Answer = io::Result<Vec<SocketAddr>>;
 type Resolver = dyn Fn(&str) -> Answer + Send + Sync;
 
-pub(super) static SYSTEM: LazyLock<Arc<Names>> =
-    LazyLock::new(|| Names::new(|name| Ok(name.to_socket_addrs()?.collect())));
+pub(super) static SYSTEM: LazyLock<Arc<Names>> = LazyLock::new(Names::of_system);
 
 pub(super) struct Names {
     resolver: Box<Resolver>,
@@ -39,6 +38,10 @@ impl Names {
             resolver: Box::new(resolver),
             entries: Mutex::default(),
         })
+    }
+
+    pub fn of_system() -> Arc<Self> {
+        Self::new(|name| Ok(name.to_socket_addrs()?.collect()))
     }
 
     /// Gives `then` the addresses in the order in which to try them, now or from another thread.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use blocking::{sole_address, tcp_blocking};
 #[cfg(feature = "async")]
-pub use nonblocking::tcp;
+pub use nonblocking::{tcp, tcp_afresh};
 pub use proxy::{BadProxy, Proxy};
 
 /// How long an address has to itself before the next is tried too (RFC 8305, section 5).

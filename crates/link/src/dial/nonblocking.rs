@@ -23,6 +23,11 @@ pub async fn tcp(address: &str, proxy: Option<&Proxy>, limit: Duration) -> io::R
     timeout(PROXY_LIMIT, proxy.open(socket, address)).await?
 }
 
+/// As [`tcp`] with no proxy and no remembered address, for a check that must notice a name that has lapsed.
+pub async fn tcp_afresh(address: &str, limit: Duration) -> io::Result<TcpStream> {
+    direct(&Names::of_system(), address, limit).await
+}
+
 pub(super) async fn direct(
     names: &Arc<Names>,
     address: &str,
