@@ -1,4 +1,4 @@
-# Beside a frozen tab, a notification can stay for good
+# Open: beside a frozen tab, a notification may stay for good, since its fix is unproved
 
 **Found by** a review of [the tabs' lock](notification-forgotten.md).
 

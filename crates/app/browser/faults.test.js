@@ -234,6 +234,6 @@ step("storage that the browser erases never looks like an empty inbox", async ()
   await inspect(page, "evicted");
   await erase("all");
   await page.reload();
-  await see(page, "If you had joined here before, the browser has erased");
+  await see(page, "If you had joined here before, your keys and alerts have been erased");
   assert.equal(await page.locator("#inbox").isVisible(), false);
 });

@@ -193,6 +193,8 @@ step("corrected and expired alerts look spent, and are not counted", async () =>
   await federation.send("", "Ring 212-555-0142.", "--corrects", wrong);
   await card(page, "0141").getByText("Corrected later").waitFor();
   await card(page, "Until soon").getByText("Expired", { exact: true }).waitFor();
+  const isStale = (/** @type {string} */ it) => it.includes("Until soon") && !it.includes("Expired");
+  await until("its notification to go", async () => !(await notified(page)).split(",").some(isStale));
   await counts(page, 1);
   assert.deepEqual(await page.locator(".pressing .message").allTextContents(), ["Ring 212-555-0142."]);
   assert.deepEqual(await page.locator(".past .message").allTextContents(), [

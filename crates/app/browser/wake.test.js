@@ -244,6 +244,35 @@ step("it speaks her language, and a store that cannot be opened does not fail th
   assert.match((await quiet.pushUntil("shows stopped"))[0], /estando cerrado/);
 });
 
+step("open bug: Firefox's allowance of unseen pushes runs out while notifications are paused", async () => {
+  // As Firefox does, it allows a subscription 16 pushes that show nothing.
+  await quiet.worker.evaluate(`{
+    self.allowed = 16;
+    const made = { endpoint: "${ENDPOINT}", options: {}, unsubscribe: async () => true };
+    PushManager.prototype.getSubscription = async () => made;
+    PushManager.prototype.subscribe = async () => ((self.allowed = 16), made);
+    registration.getNotifications = async () => [];
+  }`);
+  let allowed = 16;
+  for (let pushes = 0; pushes < 16 && allowed > 0; pushes++) {
+    await quiet.push();
+    allowed = await quiet.worker.evaluate("--allowed");
+  }
+  assert.throws(() => assert(allowed > 0, "open bug: paused-notifications-end-wake-ups"), /open bug/);
+});
+
+step("open bug: nothing happens when the push service has forgotten her", async () => {
+  const hasReacted = await quiet.worker.evaluate(`{
+    did.length = self.allowed = 0;
+    const work = [];
+    const event = new ExtendableEvent("pushsubscriptionchange");
+    dispatchEvent(Object.assign(event, { waitUntil: (it) => work.push(it) }));
+    Promise.all(work).then(() => allowed > 0 || did.some((it) => it.startsWith("shows")));
+  }`);
+  await quiet.worker.evaluate("delete registration.getNotifications");
+  assert.throws(() => assert(hasReacted, "open bug: push-service-forgets"), /open bug/);
+});
+
 step("once checks are overdue it says so, and she can turn them on again", async () => {
   const page = await open(quiet.phone);
   await press(page, "English");

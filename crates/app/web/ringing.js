@@ -57,10 +57,10 @@ function inTurn(work) {
 /** @param {string} title @param {NotificationOptions} options */
 const notify = (title, options) => inTurn((it) => it.showNotification(title, { dir: "auto", ...options }));
 
-/** @param {(tag: string) => boolean} isStale */
+/** @param {(tag: string, data: unknown) => boolean} isStale */
 export const withdraw = (isStale) =>
   inTurn(async (registration) => {
-    for (const it of await registration.getNotifications()) if (isStale(it.tag)) it.close();
+    for (const it of await registration.getNotifications()) if (isStale(it.tag, it.data)) it.close();
   });
 
 /** @param {News} news */
@@ -68,7 +68,8 @@ function raiseOne(news) {
   if (news.is === "alert" && !news.alert.corrected_by) {
     const { alert } = news;
     const body = [recipient(alert), credit(alert), original(alert), alert.text].filter(Boolean).join("\n");
-    notify(titleOf(alert), { body, tag: tagOf(alert), requireInteraction: alert.urgent && !alert.expired });
+    const requireInteraction = alert.urgent && !alert.expired;
+    notify(titleOf(alert), { body, tag: tagOf(alert), requireInteraction, data: alert.expired });
   } else if (news.is === "enrolment" && ["removed", "replaced"].includes(news.enrolment.state)) {
     const body = words.ended(own(news.organizer), personOf(news.enrolment));
     notify("Lantern", { body, tag: `enrolment ${news.enrolment.number}`, silent: true });
@@ -108,11 +109,12 @@ export const withdrawQuestion = () => withdraw((tag) => tag === QUESTION);
 
 export const tellOfEviction = () => notify(words.evicted, { body: words.evictedText, tag: "evicted" });
 
-/** Takes back the notifications of deleted, corrected and read alerts. Only the tab that raises them does, since
- * another's inbox may be older than they are. @param {Alert[]} standing */
+/** Takes back the notifications of deleted, corrected and read alerts, and of those that have expired since they
+ * rang. Only the tab that raises them does, since another's inbox may be older than they are.
+ * @param {Alert[]} standing */
 export function withdrawAllBut(standing) {
-  const tags = new Set(standing.map(tagOf));
-  return withdraw((tag) => tag.startsWith("alert ") && !tags.has(tag));
+  const isExpired = new Map(standing.map((it) => [tagOf(it), it.expired]));
+  return withdraw((tag, saysExpired) => tag.startsWith("alert ") && isExpired.get(tag) !== !!saysExpired);
 }
 
 /** Browsers end the pushes of a worker that shows nothing. @param {number | undefined} checkedMs */

@@ -10,11 +10,14 @@ const kinds = [...form.querySelectorAll("input")].filter((it) => it.name === "mu
 const saved = $("span", "saved");
 /** What the form was last filled from. A view that repeats it must not undo her typing. */
 let filled = "";
+/** What is saved, whatever the form shows. @type {Preferences} */
+let stored;
 
 /** @param {Preferences} preferences @param {Usage} usage */
 export function showSettings(preferences, { sinceMs, bytes, day, dayBytes }) {
   const today = day === new Date().toDateString() ? dayBytes : 0;
   $("p", "usage").textContent = words.usage(megabytes(today), megabytes(bytes), time(sinceMs));
+  stored = preferences;
   if (filled === JSON.stringify(preferences)) return;
   filled = JSON.stringify(preferences);
   [from.value, until.value] = preferences.quiet_hours?.split("-") ?? ["", ""];
@@ -43,9 +46,12 @@ async function save() {
 
 form.addEventListener("input", () => saved.replaceChildren());
 act(form, save);
-act($("button", "quiet-off"), () => {
+act($("button", "quiet-off"), async () => {
   [from.value, until.value] = ["", ""];
-  return save();
+  await ask({ do: "prefer", muted: stored.muted, quiet_hours: null, keep_ms: stored.keep_ms });
+  // The form must not show unsaved choices beside "Saved".
+  filled = "";
+  saved.textContent = words.saved;
 });
 act($("button", "erase"), async () => {
   const title = $("p", "device-shared").hidden ? words.eraseTitle : words.eraseSharedTitle;

@@ -5,6 +5,8 @@ import { own, personOf, recentTime, time, words, wordsFor } from "./words.js";
 
 /** A view that is older says nothing of now: the device has slept, or the keeper has stopped. */
 const FRESH_MS = 4000;
+/** The standings of an organizer from whom no alert can come. */
+const ENDED = ["removed", "unreadable", "unenrolled", "blocked", "left"];
 
 /** Only "good" says that alerts can reach her, and "wait" is for what passes by itself.
  * @typedef {{tone: "good" | "wait" | "warn" | "bad", lines: string[]}} Standing */
@@ -74,6 +76,8 @@ function ofPhone({ status, has_verdict, postings }, { atMs, cannotStore }) {
     return { tone: isOnlyWaiting ? "wait" : "warn", lines: [words.checking, words.checkingText, ...details] };
   if (status.cut_off) return { tone: "bad", lines: [words.cutOff, words.cutOffText, ...details] };
   if (isOnlyWaiting && troubled.length > 0) return { tone: "wait", lines: [words.joining, ...details] };
+  if (troubled.length > 0 && organizers.every((it) => ENDED.includes(it.standing)))
+    return { tone: "bad", lines: [words.none, ...details] };
   if (isEveryones || troubled.length > 0)
     return {
       tone: "warn",

@@ -23,6 +23,7 @@ export const en = {
   cutOffText: "You may be missing some. Your connection may be down, or Lantern's servers. It keeps trying.",
   tooOld: "Lantern must be updated",
   tooOldText: "No alert can reach you until then. Close all its tabs, and open it again.",
+  none: "No alert can reach you",
   notAll: "Alerts may not reach you",
   /** @type {One} */
   asOf: (time) => `Last checked: ${time}.`,
@@ -31,7 +32,7 @@ export const en = {
   keepOpen: "Keep Lantern open: no alert comes while it is closed or your phone sleeps.",
   notJoined: "This browser gets no alerts",
   notJoinedText:
-    "Scan the slip from your organizer, or open her link. If you had joined here before, the browser has erased your keys and alerts: ask for a new invitation.",
+    "Scan the slip from your organizer, or open her link. If you had joined here before, your keys and alerts have been erased: ask for a new invitation.",
   evicted: "The browser erased your keys and alerts",
   evictedText: "No alert can reach you here. Ask each organizer for a new invitation, and what she sent.",
   stopped: "Lantern is not running",

@@ -24,13 +24,14 @@ export const es = {
     "Puede que le falten algunas. Puede estar fallando su conexión o los servidores de Lantern. Se sigue intentando.",
   tooOld: "Hay que actualizar Lantern",
   tooOldText: "Hasta entonces no puede llegarle ninguna alerta. Cierre todas sus pestañas y ábralo de nuevo.",
+  none: "No puede llegarle ninguna alerta",
   notAll: "Puede que no le lleguen alertas",
   asOf: (time) => `Última revisión: ${stop(time)}`,
   notFor: (people) => `Puede que las alertas no lleguen a ${people}`,
   keepOpen: "Mantenga Lantern abierto: no llegan alertas si está cerrado o el teléfono está en reposo.",
   notJoined: "Este navegador no recibe alertas",
   notJoinedText:
-    "Escanee el papel que le dio su organización o abra su enlace. Si ya se había unido aquí, el navegador borró sus claves y alertas: pida una nueva invitación.",
+    "Escanee el papel que le dio su organización o abra su enlace. Si ya se había unido aquí, sus claves y alertas se han borrado: pida una nueva invitación.",
   evicted: "El navegador borró sus claves y alertas",
   evictedText:
     "Aquí no puede llegarle ninguna alerta. Pida a cada organización una nueva invitación y lo que envió.",
