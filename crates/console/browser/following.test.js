@@ -48,6 +48,17 @@ step("she follows a desk from its invitation, and is told what is wrong with ano
   await page.locator("#desks .tag", { hasText: "Following" }).waitFor({ timeout: 180_000 });
 });
 
+step("open bug: nothing rings when an alert waits for her", async () => {
+  await page.evaluate(`self.rung = 0;
+    self.Notification = class { static permission = "granted"; constructor() { rung++ } }; 0`);
+  warn("--all", "Is anyone there?");
+  await decide("Drop: ").click();
+  const rung = await page.evaluate("rung");
+  await answer("Yes, drop it");
+  await decide("Drop: ").waitFor({ state: "detached" });
+  assert.throws(() => assert(rung, "open bug: waiting-alert-is-silent"), /open bug/);
+});
+
 step("she passes on only what she has read, and drops another", async () => {
   const first = warn("--all", "Smoke on Alder Street");
   await decide("Pass it on: ").click();

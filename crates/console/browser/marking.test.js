@@ -7,6 +7,7 @@ import {
   button,
   card,
   demo,
+  go,
   inspect,
   logIn,
   org,
@@ -68,4 +69,36 @@ step("its correction is marked, and she cannot undo that", async () => {
   await card("The river is rising.").getByRole("button", { name: "Correct" }).click();
   await see("This corrects your alert");
   assert.deepEqual([await choice().isChecked(), await choice().isDisabled()], [true, true]);
+});
+
+step("open bug: she cannot write in a language that none of her own people has", async () => {
+  const { person } = JSON.parse(org("people", "--json").split("\n")[0]);
+  await demo.api("people", [{ ...person, fields: { Language: "English" } }]);
+  await page.reload();
+  await page.locator("#send-texts summary").click();
+  await page.locator("#texts-value option").first().waitFor({ state: "attached" });
+  const ways = page
+    .locator("#send-texts option", { hasText: "Spanish" })
+    .or(page.locator("#send-texts input:visible"));
+  const count = await ways.count();
+  assert.throws(() => assert(count > 0, "open bug: desk-lacks-language"), /open bug/);
+});
+
+step("an alert that has lately ended is listed by the time at which it was sent", async () => {
+  const real = newest();
+  const sent = (/** @type {number} */ day) => ({
+    ...real,
+    alert: `${day}`.repeat(16),
+    text: `Day ${day}`,
+    send_ms: day,
+  });
+  await page.route(/\/console\/alerts\?/, (route) => {
+    const asked = new URL(route.request().url()).searchParams;
+    const days = asked.has("open") ? [] : asked.has("lately") ? [2, 4] : [3, 1];
+    return route.fulfill({ json: { alerts: days.map(sent), next: null } });
+  });
+  await go("Sent");
+  await card("Day 2").waitFor();
+  const listed = await page.locator("#sent-lists .message").allTextContents();
+  assert.deepEqual(listed, ["Day 4", "Day 3", "Day 2", "Day 1"]);
 });

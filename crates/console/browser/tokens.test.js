@@ -51,6 +51,6 @@ step("she makes one that keeps the list", async () => {
   await page.getByLabel("What the script is called").fill("Membership");
   await page.getByLabel("It only").selectOption("roster");
   await button("Make a token").click();
-  await see("Membership keeps the list of people.");
+  await see("Membership keeps the list of people, and can opt people out and back in.");
   assert.equal(await send(await secret.inputValue(), "Harbour"), 403);
 });

@@ -292,8 +292,11 @@ export const showSent = coalesced($("div", "sent-lists"), async () => {
   const lately = await get("alerts", { lately: true });
   // Pages are in the order of making, so one that was made long ago would vanish as it ends.
   const older = lately.alerts.filter((it) => !page.alerts.some(({ alert }) => alert === it.alert));
-  const isNewest = (/** @type {Alert} */ it) => page.alerts.some((other) => other.send_ms < it.send_ms);
-  const all = [...older.filter(isNewest), ...page.alerts, ...older.filter((it) => !isNewest(it))];
+  const all = [...page.alerts];
+  for (const it of older) {
+    const place = all.findIndex((other) => other.send_ms < it.send_ms);
+    all.splice(place < 0 ? all.length : place, 0, it);
+  }
   const ended = all.filter((it) => !isOpen(it));
   const toGo = open.alerts.filter((it) => !ended.some(({ alert }) => alert === it.alert));
   const [kept, listed] = [new Map(), [...toGo, ...ended]];

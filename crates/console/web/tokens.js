@@ -17,7 +17,7 @@ const listed = (/** @type {string[]} */ words) => new Intl.ListFormat("en").form
 
 /** @param {Token["may"]} may */
 function describe(may) {
-  if (may === "roster") return "keeps the list of people";
+  if (may === "roster") return "keeps the list of people, and can opt people out and back in";
   const { groups, everyone, kinds, per_hour, texts_by, pass_on } = may.send;
   const to = listed([...(everyone ? ["everyone"] : []), ...groups.map(isolated)]);
   const parts = [
