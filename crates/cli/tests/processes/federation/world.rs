@@ -14,7 +14,7 @@ use lantern_protocol::{
 };
 use serde_json::Value;
 
-use crate::support::{assert_fails, command, kill, printed, within};
+use crate::support::{assert_fails, command, kill, output, printed, within};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -86,7 +86,7 @@ impl World {
     }
 
     pub fn run(&self, line: &str) -> Output {
-        command(&self.root, line).output().unwrap()
+        output(command(&self.root, line))
     }
 
     #[track_caller]

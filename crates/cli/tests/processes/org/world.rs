@@ -12,7 +12,7 @@ use lantern_cluster::{Cluster, Plan};
 use lantern_protocol::DirectoryStore;
 use tempfile::TempDir;
 
-use crate::support::{LANTERN, command, create_agent, printed, within};
+use crate::support::{LANTERN, command, create_agent, output, printed, within};
 
 pub const LIMIT: Duration = Duration::from_secs(90);
 
@@ -73,7 +73,7 @@ impl World {
     }
 
     pub fn attempt(&self, line: &str, rest: &[&str]) -> Output {
-        self.command(line, rest).output().unwrap()
+        output(self.command(line, rest))
     }
 
     #[track_caller]

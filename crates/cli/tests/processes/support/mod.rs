@@ -6,15 +6,20 @@ pub mod socks;
 
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use lantern_agent::{Agent, Lock};
 use lantern_cluster::Cluster;
 pub use lantern_cluster::within;
 use lantern_protocol::Directories;
 pub use room::folder;
+use rustix::process::{Pid, Signal, kill_process};
 
 pub const LANTERN: &str = env!("CARGO_BIN_EXE_lantern");
 pub const PASSPHRASE: &str = "harbour lights at dusk";
+const HUNG: Duration = Duration::from_secs(300);
 
 /// `lantern` with the words of `line`, to run in `folder`.
 pub fn command(folder: impl AsRef<Path>, line: &str) -> Command {
@@ -24,6 +29,18 @@ pub fn command(folder: impl AsRef<Path>, line: &str) -> Command {
     command.env("LANTERN_PASSPHRASE", PASSPHRASE);
     command.stdin(Stdio::null());
     command
+}
+
+/// Like [`Command::output`]. A command that hangs is killed, so that its test fails and prints its logs.
+pub fn output(mut command: Command) -> Output {
+    let piped = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let child = piped.spawn().unwrap();
+    let (pid, (ended, end)) = (Pid::from_child(&child), mpsc::channel());
+    thread::spawn(move || ended.send(child.wait_with_output().unwrap()));
+    end.recv_timeout(HUNG).unwrap_or_else(|_| {
+        _ = kill_process(pid, Signal::KILL);
+        panic!("{command:?} has not ended")
+    })
 }
 
 /// What a command printed. It must have succeeded.
