@@ -45,3 +45,8 @@ Processes under the checker's own library keep the delay that their test sets.
 
 Each of the 77 that need no real process ran 3 to 100 times, as many as fitted in about 6 s. All failed every time, and 76 with the very same message.
 The other counts calls, and got 10,629 or 10,641 against 216. The three on real processes and the two in browsers were read, and wait for a state or for a generous time.
+
+## Hangs
+
+The first run of the stage with slow syncs hung in `send --wait`, from [a new bug of the agent](bugs/sleeping-agent-misses-rollback.md). A hung test keeps its program from printing any failure.
+So a command that a test's world runs is now killed after five minutes, and a stage fails after 40.
