@@ -35,9 +35,22 @@ So beside neighbours a thread spends the unused budget on nothing. The links the
 
 - A quiet machine with no quota has no budget. `city-lists` and `city-one` have not been timed against 0.8.0 yet.
 - A busy host pays for cover work: 0.5% of a core beside 45 neighbours, and 5% at most.
-- With 12 neighbours, a surge of 100,000 took 129 s to be saved.
+- A surge takes minutes on a small budget, as the table below shows.
 - Accepting an alert to 100,000 people is one step of about 0.1 s of processor time, which took 5.6 s beside 20 neighbours. A lone alert that comes just then waits for it.
+
+## The twins
+
+Each has 100,000 people, and one sends to all. Every pair of figures is the sender's and then her twin's. An offer's time is in milliseconds after it was due.
+
+| Limit | Absent | Median offer | Slowest tenth | Sizes of offer | The surge | A lone alert |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5% of a core, on 0.8.0 | 35%; 0 | Shifted; −11 | Shifted; −6 | 11; 1 | 47 s | 17.7 s |
+| 5% of a core | 0; 0 | −8; −8 | −3; −3 | 1; 1 | 119 s | 3.0 s |
+| 10% of a core, and 192 MiB | 0; 0 | −4; −4 | −2; −2 | 1; 1 | 51 s | 2.2 s |
+| 12 neighbours | 0; 0 | 1; 0 | 10; 8 | 1; 1 | 205 s | 1.8 s |
+
+An earlier run beside 12 neighbours saved the surge in 129 s, and then failed on the test's own idle connection to a relay. The test cannot tell a very early offer from a late one, and 0.8.0 started hers early once it took her link for thin. So that row gives no time for her.
 
 ## What was not tested
 
-The quota of the tests is kept by signals, and stated in a file that the test mounts where a container would. No real control group was used. Little memory means a limit on the data segment, so no run had to swap or drop pages.
+Only the first of the three limits was run on 0.8.0. The quota of the tests is kept by signals, and stated in a file that the test mounts where a container would. No real control group was used. Little memory means a limit on the data segment, so no run had to swap or drop pages.
