@@ -60,6 +60,11 @@ impl SimulatedAgent {
         self.agent.clone()
     }
 
+    /// The agent as the holder of a script's token meets it, but for the limits on routes.
+    pub async fn as_script(agent: Agent, secret: String) -> Result<Agent> {
+        Ok(agent.acting_as(agent.scripts_login(secret.as_bytes()).await?))
+    }
+
     /// One pass of the worker. Returns whether there was anything to do.
     pub fn work(&mut self) -> bool {
         (self.worker).turn(&mut self.queues, self.notices.drain(..))

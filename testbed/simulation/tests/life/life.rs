@@ -5,7 +5,7 @@ use std::future::Future;
 use std::path::Path;
 use std::sync::Arc;
 
-use lantern_agent::{Agent, AlertId, AlertsQuery};
+use lantern_agent::{Agent, AlertId, AlertStatus, AlertsQuery};
 use lantern_phone::{Alert, AlsoFrom, Event};
 use lantern_simulation::{Conditions, Party, Plan, START_MS, STEP_MS};
 use parking_lot::Mutex;
@@ -13,12 +13,12 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
-use crate::acts::{ACTS, Outage};
+use crate::acts::{ACTS, Outage, Scripts};
 use crate::ledger::{Backup, Ledger};
 use crate::system::{self, now_ms};
 use crate::town::Town;
 
-const STEPS: usize = 45;
+const STEPS: usize = 55;
 /// Once the faults are over, the longest time in which nothing is saved or shown, though something is owed.
 const STUCK_LIMIT_MS: u64 = 90_000;
 /// However busy the agents are.
@@ -43,10 +43,12 @@ pub struct Life {
     pub outages: BTreeMap<Outage, u64>,
     /// For each phone that runs and can reach a majority.
     pub unbroken_since_ms: BTreeMap<usize, u64>,
-    /// The organizers who follow the desk.
-    pub followers: BTreeSet<usize>,
-    /// By phone, the versions whose text has made a sound.
-    rung: BTreeSet<(usize, usize)>,
+    /// By organizer.
+    pub scripts: BTreeMap<usize, Scripts>,
+    /// A follower is away for long only once in a life.
+    pub has_stayed_away: bool,
+    /// By phone, the texts that have made a sound.
+    rung: BTreeSet<(usize, String)>,
     counts: Counts,
     serial: usize,
     story: Story,
@@ -67,7 +69,8 @@ impl Life {
             joined: BTreeSet::new(),
             outages: BTreeMap::new(),
             unbroken_since_ms: BTreeMap::new(),
-            followers: BTreeSet::new(),
+            scripts: BTreeMap::new(),
+            has_stayed_away: false,
             rung: BTreeSet::new(),
             counts: Counts::new(),
             serial: 0,
@@ -83,8 +86,13 @@ impl Life {
         life.pass(4_000);
         (0..organizers).for_each(|it| life.move_in(it));
         for follower in 1..organizers {
-            if life.chance(0.5) {
+            if life.chance(0.75) {
                 life.follow(follower);
+            }
+        }
+        for organizer in 0..organizers {
+            if life.chance(0.6) {
+                life.add_tokens(organizer);
             }
         }
         for _ in 0..STEPS {
@@ -160,6 +168,13 @@ impl Life {
             if now_ms().is_multiple_of(200) {
                 self.check_promptness();
             }
+            if now_ms().is_multiple_of(1000) {
+                for organizer in 0..self.town.world.agents.len() {
+                    if self.town.world.is_running(Party::Agent(organizer)) {
+                        self.note_copies(organizer);
+                    }
+                }
+            }
         }
     }
 
@@ -184,6 +199,7 @@ impl Life {
 
     /// Judges what agents and phones have said.
     pub fn listen(&mut self) {
+        self.ledger.expire(now_ms());
         for organizer in 0..self.town.world.agents.len() {
             while let Ok(event) = self.town.world.agents[organizer].events.try_recv() {
                 if let lantern_agent::Event::Saved { alert, people, .. } = event
@@ -201,7 +217,7 @@ impl Life {
                 Event::Shown(entry) | Event::Silent(entry) => {
                     let version = self.judge(phone, &entry.alert);
                     if rings {
-                        self.note_sound(phone, version);
+                        self.note_sound(phone, version, &entry.alert.text);
                     }
                     holds(self.ledger.announce(phone, version));
                     self.count(&format!("shown by {:?}", self.town.phones[phone].choice), 1);
@@ -230,7 +246,7 @@ impl Life {
     }
 
     /// Of an alert that has begun to go, which the ledger may not have noted yet.
-    fn version_of(&mut self, organizer: usize, id: AlertId) -> Option<usize> {
+    pub fn version_of(&mut self, organizer: usize, id: AlertId) -> Option<usize> {
         if self.known(id).is_none() && self.town.world.is_running(Party::Agent(organizer)) {
             self.note_copies(organizer);
         }
@@ -256,15 +272,14 @@ impl Life {
     }
 
     /// The same alert from several organizers rings once, unless a correction comes between.
-    fn note_sound(&mut self, phone: usize, index: usize) {
+    fn note_sound(&mut self, phone: usize, index: usize, text: &str) {
         let original = self.ledger.versions[index].copy_of.unwrap_or(index);
-        let is_corrected = self
-            .ledger
-            .series(self.ledger.versions[original].series)
-            .count()
-            > 1;
+        let mut versions =
+            (0..self.ledger.rosters.len()).filter_map(|it| self.ledger.sent_by(it, original));
+        let is_corrected =
+            versions.any(|it| self.ledger.series(self.ledger.versions[it].series).count() > 1);
         assert!(
-            self.rung.insert((phone, original)) || is_corrected,
+            self.rung.insert((phone, text.into())) || is_corrected,
             "phone {phone} rings twice for #{original}"
         );
     }
@@ -300,7 +315,9 @@ impl Life {
                 entry.corrected_by == corrected_by,
                 "phone {phone} marks #{version} wrongly, where the last version is {last:?}"
             );
-            let is_heard = last.is_some() || self.ledger.announced.contains(&(phone, version));
+            let is_heard = last.is_some()
+                || entry.expired
+                || self.ledger.announced.contains(&(phone, version));
             assert!(
                 is_heard,
                 "phone {phone} lists #{version}, and never announced it"
@@ -323,26 +340,28 @@ impl Life {
         all
     }
 
+    pub fn open_alert(&mut self, organizer: usize) -> Option<AlertStatus> {
+        let query = AlertsQuery {
+            open: true,
+            ..AlertsQuery::default()
+        };
+        let open = self.call(organizer, |it| async move { it.alerts(query).await });
+        open.unwrap().alerts.into_iter().next()
+    }
+
     /// Why the life cannot end yet.
     fn unfinished(&mut self) -> Option<String> {
         for organizer in 0..self.town.world.agents.len() {
             if !self.town.world.is_running(Party::Agent(organizer)) {
                 return Some(format!("organizer {organizer} is away"));
             }
-            self.note_starts(organizer);
-            if let Some(version) = self.ledger.not_passed_on(organizer) {
+            self.decide_as(organizer, 0.0);
+            if let Some(version) = self.ledger.not_passed_on(organizer, now_ms()) {
                 return Some(format!(
                     "organizer {organizer} has not passed on #{version}"
                 ));
             }
-            let query = AlertsQuery {
-                open: true,
-                ..AlertsQuery::default()
-            };
-            let open = self
-                .call(organizer, |it| async move { it.alerts(query).await })
-                .unwrap();
-            if let Some(it) = open.alerts.first() {
+            if let Some(it) = self.open_alert(organizer) {
                 return Some(format!(
                     "\"{:.5}\" is {:?}, and saved for {} of {}",
                     it.text, it.state, it.saved, it.recipients

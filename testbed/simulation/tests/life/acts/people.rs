@@ -11,7 +11,7 @@ use lantern_protocol::OrganizerId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::ledger::{Entry, Roster, Who};
+use crate::ledger::{Entry, Names, Roster, Thing, Who};
 use crate::life::Life;
 use crate::system::now_ms;
 
@@ -20,12 +20,23 @@ const MOST_PHONES: usize = 9;
 /// Of each roster's first people, so many have a phone that is played.
 const FIRST_PHONES: usize = 4;
 
-pub fn person(entry: &Entry) -> Person {
+pub const COOPERATIVE: &str = "Cooperative";
+
+pub fn person(entry: &Entry, names: &Names) -> Person {
+    let language = entry.reads_spanish.map(|it| match it {
+        true => names.of(Thing::Spanish),
+        false => "English".into(),
+    });
+    let fields = [
+        Some((names.of(Thing::CodeField), entry.code.to_string())),
+        language.map(|it| (names.of(Thing::LanguageField), it)),
+        (!entry.is_staff).then(|| (COOPERATIVE.into(), "Elm Street".into())),
+    ];
     Person {
         id: entry.id.clone(),
         name: entry.name.clone(),
-        fields: [("Code".into(), entry.code.to_string())].into(),
-        groups: [entry.group.into()].into(),
+        fields: (fields.into_iter().flatten().chain(names.columns.clone())).collect(),
+        groups: [names.of(Thing::Group(entry.group))].into(),
     }
 }
 
@@ -35,9 +46,12 @@ impl Life {
         let crowd = *[0, 20, 150].choose(&mut self.rng).unwrap();
         let all = Vec::from_iter((0..FIRST_PHONES + 2 + crowd).map(|_| self.newcomer()));
         self.ledger.roster(organizer).extend(all.clone());
+        let names = self.ledger.names(organizer).clone();
         self.apply(
             organizer,
-            all.iter().map(|it| Change::Put(person(&it.1))).collect(),
+            all.iter()
+                .map(|it| Change::Put(person(&it.1, &names)))
+                .collect(),
         );
         self.tell(
             "first list",
@@ -74,6 +88,7 @@ impl Life {
         self.note_starts(organizer);
         let (mut changes, mut gone, has_new_codes) = (Vec::new(), Vec::new(), self.chance(0.7));
         let mut roster = self.ledger.roster(organizer).clone();
+        let names = self.ledger.names(organizer).clone();
         for (who, mut entry) in roster.clone() {
             if entry.follower.is_none() && self.chance(0.04) {
                 gone.push(who);
@@ -84,7 +99,7 @@ impl Life {
                 }
                 let (heir, mut new) = self.newcomer();
                 new.id = entry.id;
-                changes.push(Change::Replace(person(&new)));
+                changes.push(Change::Replace(person(&new, &names)));
                 roster.insert(heir, new);
                 continue;
             }
@@ -94,11 +109,11 @@ impl Life {
             if has_new_codes {
                 entry.code = self.rng.random_range(1000..10_000);
             }
-            changes.push(Change::Put(person(&entry)));
+            changes.push(Change::Put(person(&entry, &names)));
             roster.insert(who, entry);
         }
         let (who, entry) = self.newcomer();
-        changes.push(Change::Put(person(&entry)));
+        changes.push(Change::Put(person(&entry, &names)));
         roster.insert(who, entry);
         let phones = Vec::from_iter(
             gone.iter()
@@ -244,7 +259,8 @@ impl Life {
                 .await
         });
         let has = HashSet::<_>::from_iter(listed.unwrap().people.into_iter().map(|it| it.person));
-        let is = |roster: &Roster| has == roster.values().map(person).collect();
+        let names = self.ledger.names(organizer).clone();
+        let is = |roster: &Roster| has == roster.values().map(|it| person(it, &names)).collect();
         assert!(
             is(list) || is(&self.ledger.rosters[&organizer]),
             "the list is half imported"
@@ -259,6 +275,8 @@ impl Life {
             name: format!("Member {who}"),
             group: GROUPS.choose(&mut self.rng).unwrap(),
             code: self.rng.random_range(1000..10_000),
+            reads_spanish: self.chance(0.8).then(|| self.chance(0.5)),
+            is_staff: self.chance(0.25),
             enrolment: None,
             phone: None,
             opted_out: false,
@@ -290,12 +308,19 @@ impl Life {
 
 /// Whoever has lost a group has left it.
 async fn import(agent: Agent, changes: Vec<Change>) -> Result<Upserted, Error> {
+    let left = Answer {
+        left: true,
+        ..Answer::default()
+    };
+    import_answering(agent, changes, vec![left]).await
+}
+
+pub async fn import_answering(
+    agent: Agent,
+    changes: Vec<Change>,
+    answers: Vec<Answer>,
+) -> Result<Upserted, Error> {
     let mut import = agent.begin_import().await?;
     import.push(changes).await?;
-    import
-        .commit_answering(vec![Answer {
-            left: true,
-            ..Answer::default()
-        }])
-        .await
+    import.commit_answering(answers).await
 }

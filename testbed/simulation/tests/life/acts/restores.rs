@@ -45,10 +45,12 @@ impl Life {
         self.town.world.agents[organizer].restore();
         self.ledger.restore(organizer, &backup, now_ms());
         self.pass(away_ms);
+        self.redo_renamings(organizer, backup.names);
         self.redo(organizer, &backup.roster);
         let thinking_ms = self.rng.random_range(0..4) * 1000;
         self.pass(thinking_ms);
         self.review(organizer);
+        self.renew_tokens(organizer);
         for (who, entry) in lost.iter().filter(|it| it.1.enrolment.is_some()) {
             let is_missing = self.ledger.roster(organizer)[who].enrolment.is_none();
             if let Some(phone) = entry
@@ -78,10 +80,11 @@ impl Life {
                 _ => {}
             }
         }
+        let names = self.ledger.names(organizer).clone();
         for (who, is) in &now {
             changes.push(match !then.contains_key(who) && has_id(then, &is.id) {
-                true => Change::Replace(person(is)),
-                false => Change::Put(person(is)),
+                true => Change::Replace(person(is, &names)),
+                false => Change::Put(person(is, &names)),
             });
             changes.extend(is.opted_out.then(|| Change::OptOut(is.id.clone())));
         }
@@ -107,7 +110,7 @@ impl Life {
             let index = self.ids.iter().position(|it| *it == open.alert).unwrap();
             let version = &mut self.ledger.versions[index];
             // The desk's correction will take a copy's place again.
-            version.stopped_ms.take_if(|_| version.copy_of.is_some());
+            (version.stopped_ms).take_if(|_| version.copy_of.is_some() && !version.is_cancelled);
             if version.stopped_ms.is_some() {
                 version.is_cancelled = true;
                 decisions.cancel.push(open.alert);
@@ -125,5 +128,7 @@ impl Life {
         );
         self.call(organizer, |it| async move { it.confirm(decisions).await })
             .unwrap();
+        let follower = self.ledger.followers.entry(organizer);
+        follower.and_modify(|it| it.decided.reviewed_ms = Some(now_ms()));
     }
 }

@@ -2,7 +2,13 @@
 //!
 //! It uses nothing of the product. An agent's word that something is saved can only add to what is owed.
 
+mod following;
+mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
+
+pub use following::{Decided, Fact, Follower, Wait};
+pub use names::{Names, Thing};
 
 /// One entry of a roster. No two share a number, whatever becomes of their ids.
 pub type Who = usize;
@@ -17,6 +23,10 @@ pub struct Entry {
     pub name: String,
     pub group: &'static str,
     pub code: u32,
+    /// `None` if the roster has no language for her.
+    pub reads_spanish: Option<bool>,
+    /// The staff are those who have no cooperative.
+    pub is_staff: bool,
     /// A number that no other enrolment has.
     pub enrolment: Option<usize>,
     /// Her last, even if it has been cut off. Most people's are not played.
@@ -33,25 +43,62 @@ pub enum Aim {
     These(BTreeSet<Who>),
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Kind {
+    #[default]
+    Safety,
+    Eviction,
+    Vote,
+}
+
+/// A version's texts besides the main one. Each is the main one with an ending.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Others {
+    #[default]
+    None,
+    Spanish,
+    /// That, and one for those who have no language.
+    SpanishAndBlank,
+    Staff,
+}
+
 /// An alert, or an edit or correction of one. Its text begins with `#` and its writer's version's index.
+#[derive(Default)]
 pub struct Version {
     pub organizer: usize,
     /// The index of the first version.
     pub series: usize,
+    /// The last of a series is the right one. Her own correction of a copy ranks just after that copy.
+    pub rank: (usize, usize),
     pub text: String,
-    /// For a merged one, what may follow each person's text. There is a choice only after a cancelled correction.
+    pub others: Others,
+    pub kind: Kind,
+    pub written_ms: u64,
+    /// Both are its expiry, unless it is the copy of a correction.
+    pub due_until_ms: u64,
+    pub may_go_until_ms: u64,
+    /// For a merged one, what may follow each person's text. There is a choice only after a correction that
+    /// was cancelled on its way.
     pub values: Option<BTreeMap<Who, BTreeSet<String>>>,
     /// Whom it will be for, if it was scheduled.
     pub aim: Option<Aim>,
     /// It is one for followers to pass on.
     pub is_marked: bool,
+    /// It is a correction for everyone, whoever had the alert.
+    pub is_wider: bool,
     /// The desk's version that it passes on.
     pub copy_of: Option<usize>,
     pub is_waiting: bool,
     /// It was cancelled, replaced, or forgotten in a restore.
     pub stopped_ms: Option<u64>,
     pub is_cancelled: bool,
+    /// It has ended, and its agent said that nobody can have it.
+    pub never_went: bool,
+    /// The same, and no restore has forgotten that, so it counts for nothing.
+    pub is_void: bool,
     pub is_forgotten: bool,
+    /// It has come back from a backup.
+    pub is_restored: bool,
     /// It waits in the backup, and the lost computer had started it.
     pub went_unrecorded: bool,
     pub claims: BTreeMap<Who, Claim>,
@@ -60,6 +107,8 @@ pub struct Version {
 #[derive(Default)]
 pub struct Claim {
     id: String,
+    /// Of her text.
+    ending: &'static str,
     /// Each with when it was cut off, or `u64::MAX`.
     phones: BTreeMap<usize, u64>,
     /// Nothing has stopped it for her.
@@ -75,7 +124,9 @@ pub struct Claim {
 #[derive(Clone)]
 pub struct Backup {
     pub roster: Roster,
+    pub names: Names,
     versions: usize,
+    void: BTreeSet<usize>,
     waiting: BTreeSet<usize>,
 }
 
@@ -83,6 +134,9 @@ pub struct Backup {
 pub struct Ledger {
     pub rosters: BTreeMap<usize, Roster>,
     pub versions: Vec<Version>,
+    /// The organizers who follow the desk.
+    pub followers: BTreeMap<usize, Follower>,
+    names: BTreeMap<usize, Names>,
     /// By phone and version.
     pub announced: BTreeSet<(usize, usize)>,
     in_doubt: BTreeSet<usize>,
@@ -91,7 +145,7 @@ pub struct Ledger {
 }
 
 impl Entry {
-    /// What `Version::MERGED` becomes.
+    /// What a merged text ends with.
     pub fn values(&self) -> BTreeSet<String> {
         [format!(" {}, your code is {}", self.name, self.code)].into()
     }
@@ -105,42 +159,74 @@ impl Entry {
     }
 }
 
-impl Version {
-    pub const MERGED: &str = " {{name}}, your code is {{Code}}";
+impl Others {
+    pub const IN_SPANISH: &str = " (in Spanish)";
+    pub const PRIVATE: &str = " (private)";
 
-    pub fn new(organizer: usize, series: usize, text: String) -> Self {
+    /// Only languages leave the desk.
+    pub fn passed_on(self) -> Self {
+        match self {
+            Self::Spanish | Self::SpanishAndBlank => Self::Spanish,
+            Self::None | Self::Staff => Self::None,
+        }
+    }
+
+    fn ending(self, entry: &Entry) -> &'static str {
+        match (self, entry.reads_spanish) {
+            (Self::Spanish | Self::SpanishAndBlank, Some(true)) => Self::IN_SPANISH,
+            (Self::SpanishAndBlank, None) => Self::PRIVATE,
+            (Self::Staff, _) if entry.is_staff => Self::PRIVATE,
+            _ => "",
+        }
+    }
+}
+
+impl Claim {
+    /// She has it or will get it, and the agent knows that.
+    fn is_sure(&self) -> bool {
+        !self.is_dropped && (self.is_due || self.saved_ms.is_some())
+    }
+}
+
+impl Version {
+    pub fn new(
+        organizer: usize,
+        (series, index): (usize, usize),
+        text: String,
+        now_ms: u64,
+    ) -> Self {
         Self {
             organizer,
             series,
+            rank: (index, 0),
             text,
-            values: None,
-            aim: None,
-            is_marked: false,
-            copy_of: None,
-            is_waiting: false,
-            stopped_ms: None,
-            is_cancelled: false,
-            is_forgotten: false,
-            went_unrecorded: false,
-            claims: BTreeMap::new(),
+            written_ms: now_ms,
+            due_until_ms: u64::MAX,
+            may_go_until_ms: u64::MAX,
+            ..Self::default()
         }
     }
 
     pub fn stop(&mut self, now_ms: u64) {
         self.stopped_ms.get_or_insert(now_ms);
         self.is_waiting = false;
+        self.owe_no_more();
+    }
+
+    fn owe_no_more(&mut self) {
         (self.claims.values_mut()).for_each(|it| (it.is_due, it.follows_earlier) = (false, false));
     }
 
     fn claim(&mut self, who: Who, entry: &Entry) -> &mut Claim {
         let claim = self.claims.entry(who).or_default();
         claim.id.clone_from(&entry.id);
+        claim.ending = self.others.ending(entry);
         claim.phones.extend(entry.phone.map(|it| (it, u64::MAX)));
         claim
     }
 
     fn reads(&self, who: Who, text: &str) -> bool {
-        let rest = text.strip_prefix(&self.text);
+        let rest = text.strip_prefix(&(self.text.clone() + self.claims[&who].ending));
         match &self.values {
             None => rest == Some(""),
             Some(all) => rest
@@ -153,6 +239,10 @@ impl Version {
 impl Ledger {
     pub fn roster(&mut self, organizer: usize) -> &mut Roster {
         self.rosters.entry(organizer).or_default()
+    }
+
+    pub fn names(&mut self, organizer: usize) -> &mut Names {
+        self.names.entry(organizer).or_default()
     }
 
     /// Those who have enrolled.
@@ -174,7 +264,7 @@ impl Ledger {
         for version in self
             .series(series)
             .map(|it| it.1)
-            .filter(|it| !it.is_forgotten)
+            .filter(|it| !it.is_forgotten && (!it.is_void || it.aim.is_some()))
         {
             for (who, values) in version.values.iter().flatten() {
                 let hers = all.entry(*who).or_default();
@@ -198,8 +288,13 @@ impl Ledger {
         let version = &self.versions[index];
         let aim = version.aim.as_ref().filter(|_| version.is_waiting);
         aim.is_some_and(|it| self.audience(version.organizer, it).next().is_some())
-            || (version.claims.values())
-                .any(|it| !it.is_dropped && (it.is_due || it.saved_ms.is_some()))
+            || version.claims.values().any(Claim::is_sure)
+    }
+
+    /// What has expired is owed only to those for whom it is saved.
+    pub fn expire(&mut self, now_ms: u64) {
+        let expired = (self.versions.iter_mut()).filter(|it| it.due_until_ms <= now_ms);
+        expired.for_each(Version::owe_no_more);
     }
 
     /// It is for those who are in the audience now.
@@ -222,7 +317,7 @@ impl Ledger {
                 self.doubt(earlier);
             }
             let [earlier, new] = self.versions.get_disjoint_mut([earlier, index]).unwrap();
-            for (who, had) in &earlier.claims {
+            for (who, had) in earlier.claims.iter().filter(|_| !earlier.is_void) {
                 let entry = self.rosters[&organizer].get(who);
                 if let Some(entry) = entry.filter(|it| it.enrolment.is_some()) {
                     let is_kept = !earlier.is_forgotten && !had.is_dropped;
@@ -238,19 +333,23 @@ impl Ledger {
     /// A restored agent cannot know that this scheduled version never went, so a correction may go to its audience.
     pub fn doubt(&mut self, index: usize) {
         self.in_doubt.insert(index);
-        let (organizer, aim) = (
-            self.versions[index].organizer,
-            self.versions[index].aim.clone(),
-        );
-        let audience = aim.iter().flat_map(|it| self.audience(organizer, it));
+        if let Some(aim) = self.versions[index].aim.clone() {
+            self.allow(index, &aim);
+            (self.versions[index].claims.values_mut()).for_each(|it| it.is_dropped = true);
+        }
+    }
+
+    /// It may go to those who are in the audience now, but need not.
+    fn allow(&mut self, index: usize, aim: &Aim) {
+        let audience = self.audience(self.versions[index].organizer, aim);
         for (who, entry) in Vec::from_iter(audience.map(|(who, it)| (who, it.clone()))) {
-            self.versions[index].claim(who, &entry).is_dropped = true;
+            self.versions[index].claim(who, &entry);
         }
     }
 
     /// The versions of its series that were written before it.
     pub fn before(&self, index: usize) -> Vec<usize> {
-        let rank = |index: usize| self.versions[index].copy_of.unwrap_or(index);
+        let rank = |index: usize| self.versions[index].rank;
         let series = self.series(self.versions[index].series).map(|it| it.0);
         series.filter(|it| rank(*it) < rank(index)).collect()
     }
@@ -260,61 +359,6 @@ impl Ledger {
         let mut hers = (self.versions.iter().enumerate()).filter(|it| it.1.organizer == organizer);
         hers.find(|it| it.1.copy_of.unwrap_or(it.0) == original)
             .map(|it| it.0)
-    }
-
-    /// A follower's agent has made its copy, or has made it again after a restore. Returns the copy's index.
-    pub fn pass_on(&mut self, follower: usize, original: usize) -> Result<usize, String> {
-        let source = &self.versions[original];
-        if !source.is_marked || self.claim_of_follower(follower, source).is_none() {
-            return Err(format!(
-                "organizer {follower} passes on #{original}, which is not for that"
-            ));
-        }
-        let index = self
-            .sent_by(follower, original)
-            .unwrap_or(self.versions.len());
-        if index == self.versions.len() {
-            let other = self
-                .series(source.series)
-                .find_map(|it| self.sent_by(follower, it.0));
-            let series = other.map_or(index, |it| self.versions[it].series);
-            let mut copy = Version::new(follower, series, source.text.clone());
-            copy.copy_of = Some(original);
-            self.versions.push(copy);
-        }
-        let copy = &mut self.versions[index];
-        (copy.is_forgotten, copy.stopped_ms) = (false, None);
-        copy.claims.values_mut().for_each(|it| it.is_dropped = true);
-        Ok(index)
-    }
-
-    /// A marked version that the follower is sure to get, and has passed on neither as it is nor as corrected.
-    pub fn not_passed_on(&self, follower: usize) -> Option<usize> {
-        self.audience(follower, &Aim::Everyone).next()?;
-        let copy = |it| {
-            self.sent_by(follower, it)
-                .filter(|it| !self.versions[*it].is_forgotten)
-        };
-        (0..self.versions.len()).find(|&index| {
-            let (version, series) = (
-                &self.versions[index],
-                self.series(self.versions[index].series),
-            );
-            let claim = self.claim_of_follower(follower, version);
-            // A correction of a copy that reached nobody is for nobody.
-            let mut copies = series.filter_map(|it| Some((it.0, copy(it.0)?)));
-            let is_settled = copies.any(|(of, copy)| of >= index || !self.is_needed(copy));
-            version.is_marked
-                && claim.is_some_and(|it| it.is_due || it.saved_ms.is_some())
-                && !is_settled
-        })
-    }
-
-    fn claim_of_follower<'a>(&self, follower: usize, version: &'a Version) -> Option<&'a Claim> {
-        let mut roster = self.rosters[&version.organizer].iter();
-        version
-            .claims
-            .get(roster.find(|it| it.1.follower == Some(follower))?.0)
     }
 
     /// What is still to go reaches her on this phone, in place of any other.
@@ -350,7 +394,10 @@ impl Ledger {
     pub fn back_up(&self, organizer: usize) -> Backup {
         let versions = self.versions.iter().enumerate();
         let waiting = versions.filter(|it| it.1.organizer == organizer && it.1.is_waiting);
+        let void = (0..self.versions.len()).filter(|it| self.versions[*it].is_void);
         Backup {
+            names: self.names[&organizer].clone(),
+            void: void.collect(),
             roster: self.rosters[&organizer].clone(),
             versions: self.versions.len(),
             waiting: waiting.map(|it| it.0).collect(),
@@ -360,6 +407,9 @@ impl Ledger {
     /// Later alerts and enrolments are forgotten, and what was scheduled then starts again.
     pub fn restore(&mut self, organizer: usize, backup: &Backup, now_ms: u64) {
         for (index, version) in self.versions.iter_mut().enumerate() {
+            if version.organizer == organizer {
+                (version.is_restored, version.is_void) = (true, backup.void.contains(&index));
+            }
             if version.organizer == organizer && index >= backup.versions {
                 version.is_forgotten = true;
                 version.stop(now_ms);
@@ -376,6 +426,7 @@ impl Ledger {
                     .for_each(|it| it.is_dropped = true);
             }
         }
+        (self.followers.entry(organizer)).and_modify(|it| it.decided.approved.clear());
         for (who, entry) in self.rosters[&organizer].clone() {
             if backup.roster.get(&who).and_then(|it| it.enrolment) != entry.enrolment {
                 self.cut_off((organizer, who), now_ms);
@@ -410,6 +461,8 @@ impl Ledger {
         let stopped_ms = version.stopped_ms.unwrap_or(u64::MAX);
         match published_ms.saturating_sub(OFFERED_MS) {
             _ if !version.reads(who, text) => Err(breach("which is not her text")),
+            _ if version.never_went => Err(breach("which was said to have reached nobody")),
+            ms if ms > version.may_go_until_ms => Err(breach("which went after it had expired")),
             ms if ms > cut_off_ms => Err(breach("which went after she was cut off")),
             ms if ms > stopped_ms => Err(breach("which went after it was stopped")),
             _ => Ok(index.unwrap()),
