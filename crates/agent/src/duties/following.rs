@@ -186,14 +186,11 @@ fn pass_on(
     series: &Series,
 ) -> Result<AlertId> {
     let (heard, rule) = (&thread.newest, facts.rule);
-    let rows = series
-        .versions
-        .iter()
-        .filter(|it| it.row.is_some() && facts.is_with_members);
+    let rows = series.versions.iter().filter(|it| it.row.is_some());
     let corrects = rows
         .max_by_key(|it| !it.trace.is_void())
         .map(|it| it.trace.id);
-    let held = corrects.or(thread.copy.filter(|_| facts.is_with_members));
+    let held = corrects.or(thread.copy).filter(|_| facts.is_with_members);
     let group = (rule.group.clone()).map_or(Audience::Everyone, Audience::Group);
     let field = languages_by(books, rule).filter(|_| !heard.variants.is_empty());
     let texts = field.map(|it| texts::for_roster(&heard.variants, it, &books.roster, &books.store));

@@ -74,6 +74,18 @@ impl Checker<'_> {
         Ok(())
     }
 
+    /// Nobody has a version, so the copy corrects nothing. It joins their series all the same, since phones rank
+    /// it with any correction that she writes of them. Returns its audience.
+    pub(super) fn begin_again(
+        &self,
+        alert: &mut Stored,
+        series: &Series,
+        to: &Audience,
+    ) -> Result<RoaringBitmap> {
+        (alert.place.series, alert.left_out) = (Some(series.number), Default::default());
+        self.audience(to, &alert.left_out)
+    }
+
     /// Makes a copy the correction of a whole series, of which some are still `due` a version. Returns its audience.
     pub(super) fn correct_all(
         &self,

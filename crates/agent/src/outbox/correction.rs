@@ -28,6 +28,9 @@ impl Checker<'_> {
         let series = self.outbox.series(self.store, number, original)?;
         check_correctable(&series, original, submission)?;
         if let Some(copy) = &submission.copy {
+            if !matches!(submission.draft.to, Audience::RecipientsOf(_)) {
+                return self.begin_again(alert, &series, &submission.draft.to);
+            }
             let due = self.still_due(&series)?;
             return Ok(self.correct_all(alert, (&series, original.id), copy, due));
         }

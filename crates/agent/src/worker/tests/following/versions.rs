@@ -209,6 +209,29 @@ fn the_correction_of_a_copy_that_she_cancelled_waits_and_goes_if_she_approves() 
 }
 
 #[test]
+fn her_correction_of_a_copy_that_never_went_is_in_one_series_with_the_later_copy() {
+    let mut bench = bench(3, for_north());
+    bench.reads(0, 0);
+    let first = bench.copies()[0].alert;
+    bench.worker().cancel(first).unwrap();
+    bench.drain();
+    bench.reads(0, 1);
+    bench.decide(0, 1, true).unwrap();
+    bench.drain();
+    let hers = Draft {
+        corrects: Some(first),
+        seen: Some(bench.copies()[0].alert),
+        ..to_all("hers")
+    };
+    bench.sent(hers);
+    bench.drain();
+    assert_eq!([bench.unmarked("0"), bench.unmarked("2")], [["hers"]; 2]);
+    bench.reads(0, 2);
+    bench.drain();
+    assert_eq!([bench.unmarked("0"), bench.unmarked("2")], [["en 0.2"]; 2]);
+}
+
+#[test]
 fn a_drop_outlasts_the_text_that_she_dropped() {
     let mut bench = bench(
         1,
