@@ -20,6 +20,8 @@ use life::{Counts, Life, Story};
 use tempfile::TempDir;
 
 const PASSED: &str = "passed with ";
+/// Each fails on the agent of release 0.8.0, as journal/one-world.md records. Choose them anew when the acts change.
+const SUITE: [u64; 6] = [0, 1, 39, 65, 247, 252];
 
 /// On a new thread, whose clock and entropy it takes over.
 #[test]
@@ -59,10 +61,12 @@ fn play(seed: u64) -> Result<(Counts, u64), String> {
 
 #[test]
 fn each_member_gets_exactly_what_was_confirmed_for_her_once() {
-    let seeds = std::env::var("LANTERN_SEEDS").unwrap_or("0..6".into());
-    let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
+    let seeds = std::env::var("LANTERN_SEEDS").map_or(SUITE.into(), |seeds| {
+        let (first, end) = seeds.split_once("..").expect("LANTERN_SEEDS is FIRST..END");
+        Vec::from_iter(first.parse().unwrap()..end.parse().unwrap())
+    });
     let (mut totals, mut failed) = (Counts::new(), Vec::new());
-    for seed in first.parse().unwrap()..end.parse::<u64>().unwrap() {
+    for seed in seeds {
         match play(seed) {
             Ok((counts, fingerprint)) => {
                 println!("seed {seed} passes, with the fingerprint {fingerprint:016x}");

@@ -18,7 +18,7 @@ impl Life {
 
     pub(super) fn correct_as(&mut self, organizer: usize) -> Option<()> {
         let chosen = self.recent_version(organizer, |it| it.copy_of.is_none())?;
-        let earlier = self.to_correct(chosen)?;
+        let earlier = self.version_to_correct(chosen)?;
         self.write_after(earlier).map(drop)
     }
 
@@ -29,7 +29,7 @@ impl Life {
         if self.chance(0.5) && self.cancel_version(chosen).is_some() {
             return Some(());
         }
-        let earlier = self.to_correct(chosen)?;
+        let earlier = self.version_to_correct(chosen)?;
         let marked = Draft {
             text: "Pass this on again".into(),
             pass_on: true,
@@ -47,7 +47,7 @@ impl Life {
     pub fn think_again(&mut self) -> Option<()> {
         let organizer = self.writer()?;
         let chosen = self.recent_version(organizer, |it| it.copy_of.is_none() && !it.is_waiting)?;
-        let earlier = self.to_correct(chosen)?;
+        let earlier = self.version_to_correct(chosen)?;
         let series = self.ledger.versions[earlier].series;
         let known = self.ledger.series(series).filter(|it| !it.1.is_forgotten);
         let known = Vec::from_iter(known.map(|it| it.0));
@@ -212,7 +212,7 @@ impl Life {
 
     /// The version that her agent offers for a correction. Where the versions are for different people or by
     /// different writers, she starts from the last that counts, since she means it for all of them.
-    fn to_correct(&mut self, mut chosen: usize) -> Option<usize> {
+    fn version_to_correct(&mut self, mut chosen: usize) -> Option<usize> {
         let series = || self.ledger.series(self.ledger.versions[chosen].series);
         if series().any(|it| it.1.is_wider || it.1.copy_of.is_some()) {
             let counting = series().filter(|it| !it.1.is_forgotten && !it.1.is_void);

@@ -348,3 +348,29 @@ fn a_correction_of_another_kind_follows_an_alert_that_went_after_the_backup() {
     bench.drain();
     assert_eq!(bench.unmarked("0"), ["en 0.1"]);
 }
+
+#[test]
+#[should_panic(expected = "open bug: lost-correction-outranks-desk")]
+fn a_desks_correction_takes_the_place_of_hers_that_a_restore_has_lost() {
+    let mut bench = bench(1, Rule::default());
+    bench.reads(0, 0);
+    bench.drain();
+    let backup = bench.backup().unwrap();
+    // The desk wrote its correction a second after the alert, and her agent has yet to read it.
+    sleep(&mut bench, MINUTE_MS);
+    widen(&mut bench, 0);
+    bench.drain();
+    assert_eq!(bench.unmarked("0"), ["hers"]);
+
+    restore(&mut bench, &backup, None);
+    bench.reads(0, 1);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    bench.catch_up();
+    bench.drain();
+    assert!(bench.texts("0").contains(&"en 0.1"));
+    assert_eq!(
+        bench.unmarked("0"),
+        ["en 0.1"],
+        "open bug: lost-correction-outranks-desk"
+    );
+}
