@@ -44,6 +44,39 @@ In all, 360 seeds between 0 and 361 have run, over two builds. Seeds 233 and 347
 
 Seeds 362 to 1,001 then ran on c2221247, which makes 1,000 over three builds. All passed but 714. There a restored agent refuses a new version of an alert that may have gone out from the lost device, and tells her to cancel and correct it. The world allowed no refusal of a version that someone needs. The agent was right: the alert was still scheduled in the backup, the lost computer had sent it, and an edit would have hidden that members hold the old text. The ledger now allows that refusal only where the lost computer had really started the alert, and the seed passes.
 
+## Rules, marks, names and tokens
+
+Release 0.8.0 had some thirty faults in which the wrong words went out, or went to the wrong people, and this world had found none of them. Its followers took everything and decided nothing, and no name ever changed. So it gained the events in `corrections.rs`, `passing.rs`, `names.rs` and `scripts.rs`. The ledger's part was written from the stated rules, before its author had read the code that passes alerts on.
+
+The ledger sees no pages, so it cannot always tell whether a member holds a copy, or which of two alerts was published first. Such a fact is *sure*, *possible* or *impossible*. It takes two more things from an agent: that an ended version reached nobody, which any phone can disprove, and whether a correction is marked, where that is only possible.
+
+**On the agent of 0.8.0,** 218 of the seeds 0 to 260 fail. That was `crates/agent` of de0294d4 among today's other crates, without the check of the answer's new fields. The suite now plays the first six of these:
+
+| Seed | What 0.8.0 did |
+| --- | --- |
+| 0 | It asked nothing when a list renamed a group that a rule or a token names |
+| 1 | A follower's member got a text that was for the desk's own roster |
+| 39 | A follower passed on a private version |
+| 65 | A restored follower passed on what came before her review |
+| 247 | After an absence, the oldest alert was held for the rate |
+| 252 | A correction had the codes of one that was cancelled |
+| 3 | A token stored an invitation in the roster |
+| 84 | A member who reads `es` missed the text for `Spanish` |
+
+A story is drawn from the seed alone, but which acts can happen depends on timing. So a change to the product can move these seeds off their faults.
+
+**On the mended agent,** seeds 0 to 399 found [one fault](bugs/later-copy-leaves-series.md). Of the new seeds 1,000 to 1,999, 993 passed. They had 10,264 sends, 6,627 corrections, 3,908 copies, 2,257 renamings, 521 restores and 48,415 deliveries that were owed. Four of the others show two open bugs of a restored follower: [1073, 1711 and 1805](bugs/lost-correction-outranks-desk.md), and [1650](bugs/remade-copy-ends-doubt.md).
+
+The ledger was wrong in these, which now pass:
+
+| Seed | It had not allowed that |
+| --- | --- |
+| 9 | An expired correction stays expired, although she writes a lasting text later |
+| 59 | An alert that could not be sent waits for her, even once it could be |
+| 1883 | A correction that was replaced before it reached anyone gives no values |
+| 1901 | A folded copy rings after all when its twin is corrected |
+| 1943 | A restored agent cannot know who has a version that it has lost |
+
 ## Planted bugs
 
 The patches are in `testbed/simulation/planted/`. Seeds were tried from 0 up, with all four bugs in one build and one switched on at a time. `planted/run` gave the same answers for the agent's and the relay's.
@@ -55,7 +88,7 @@ The patches are in `testbed/simulation/planted/`. Seeds were tried from 0 up, wi
 | Relay | A front or partner learns no new layout | 2 | An alert is late |
 | Phone | An alert that is sent again counts as new | 0 | It rings twice |
 
-The suite's seeds are 0 to 6, so they alone would miss both of the agent's. The relay's shows only as lateness, since phones check all that relays send and go elsewhere.
+These seeds are from before the acts above. The suite's were then 0 to 6, and alone would have missed both of the agent's. The relay's shows only as lateness, since phones check all that relays send and go elsewhere.
 
 ## The other worlds
 

@@ -1,6 +1,6 @@
 # A correction that a restore lost outranks the desk's (open)
 
-**Found by** the one simulated world, in seed 1073.
+**Found by** the one simulated world, in seeds 1073, 1711 and 1805.
 
 **How it shows.** The desk writes a correction. Before a follower's agent has passed that on, she corrects her copy herself. Her computer is then lost, and the backup has neither. The restored agent passes the desk's correction on, and phones that did not have it yet mark it as corrected by hers.
 

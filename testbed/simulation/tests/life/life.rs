@@ -49,6 +49,8 @@ pub struct Life {
     pub has_stayed_away: bool,
     /// By phone, the texts that have made a sound.
     rung: BTreeSet<(usize, String)>,
+    /// By phone, the versions that came with no sound, and have made none since.
+    silent: BTreeSet<(usize, usize)>,
     counts: Counts,
     serial: usize,
     story: Story,
@@ -72,6 +74,7 @@ impl Life {
             scripts: BTreeMap::new(),
             has_stayed_away: false,
             rung: BTreeSet::new(),
+            silent: BTreeSet::new(),
             counts: Counts::new(),
             serial: 0,
             story,
@@ -219,7 +222,13 @@ impl Life {
                     if rings {
                         self.note_sound(phone, version, &entry.alert.text);
                     }
+                    // One that was folded into its twin rings after all when that is corrected.
+                    if rings && self.silent.remove(&(phone, version)) && self.is_corrected(version)
+                    {
+                        continue;
+                    }
                     holds(self.ledger.announce(phone, version));
+                    self.silent.extend((!rings).then_some((phone, version)));
                     self.count(&format!("shown by {:?}", self.town.phones[phone].choice), 1);
                 }
                 Event::Switched { from, trouble } => {
@@ -273,15 +282,18 @@ impl Life {
 
     /// The same alert from several organizers rings once, unless a correction comes between.
     fn note_sound(&mut self, phone: usize, index: usize, text: &str) {
-        let original = self.ledger.versions[index].copy_of.unwrap_or(index);
-        let mut versions =
-            (0..self.ledger.rosters.len()).filter_map(|it| self.ledger.sent_by(it, original));
-        let is_corrected =
-            versions.any(|it| self.ledger.series(self.ledger.versions[it].series).count() > 1);
         assert!(
-            self.rung.insert((phone, text.into())) || is_corrected,
-            "phone {phone} rings twice for #{original}"
+            self.rung.insert((phone, text.into())) || self.is_corrected(index),
+            "phone {phone} rings twice for #{index}"
         );
+    }
+
+    /// Whether it has other versions, with any organizer who sent it.
+    fn is_corrected(&self, index: usize) -> bool {
+        let ledger = &self.ledger;
+        let original = ledger.versions[index].copy_of.unwrap_or(index);
+        let mut twins = (0..ledger.rosters.len()).filter_map(|it| ledger.sent_by(it, original));
+        twins.any(|it| ledger.series(ledger.versions[it].series).count() > 1)
     }
 
     fn count(&mut self, kind: &str, more: usize) {

@@ -118,7 +118,7 @@ impl Ledger {
         }
         let copy = &mut self.versions[index];
         (copy.is_forgotten, copy.is_cancelled, copy.stopped_ms) = (false, false, None);
-        (copy.is_void, copy.never_went) = (false, false);
+        (copy.is_void, copy.never_went, copy.forgotten_ms) = (false, false, None);
         (copy.due_until_ms, copy.may_go_until_ms) = (due_until_ms, may_go_until_ms);
         copy.claims.values_mut().for_each(|it| it.is_dropped = true);
         self.correct(index, now_ms);

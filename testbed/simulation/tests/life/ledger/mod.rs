@@ -78,7 +78,7 @@ pub struct Version {
     pub due_until_ms: u64,
     pub may_go_until_ms: u64,
     /// For a merged one, what may follow each person's text. There is a choice only after a correction that
-    /// was cancelled on its way.
+    /// was stopped on its way.
     pub values: Option<BTreeMap<Who, BTreeSet<String>>>,
     /// Whom it will be for, if it was scheduled.
     pub aim: Option<Aim>,
@@ -97,6 +97,7 @@ pub struct Version {
     /// The same, and no restore has forgotten that, so it counts for nothing.
     pub is_void: bool,
     pub is_forgotten: bool,
+    forgotten_ms: Option<u64>,
     /// It has come back from a backup.
     pub is_restored: bool,
     /// It waits in the backup, and the lost computer had started it.
@@ -266,9 +267,12 @@ impl Ledger {
             .map(|it| it.1)
             .filter(|it| !it.is_forgotten && (!it.is_void || it.aim.is_some()))
         {
+            let is_saved = version.claims.values().any(|it| it.saved_ms.is_some());
+            let may_be_void = version.stopped_ms.is_some() && version.aim.is_none() && !is_saved;
             for (who, values) in version.values.iter().flatten() {
                 let hers = all.entry(*who).or_default();
                 if !version.is_cancelled
+                    && !may_be_void
                     && (version.aim.is_some() || version.claims.contains_key(who))
                 {
                     hers.clear();
@@ -412,6 +416,7 @@ impl Ledger {
             }
             if version.organizer == organizer && index >= backup.versions {
                 version.is_forgotten = true;
+                version.forgotten_ms.get_or_insert(now_ms);
                 version.stop(now_ms);
             } else if backup.waiting.contains(&index) && version.stopped_ms.is_none() {
                 version.went_unrecorded |= !version.is_waiting;
@@ -491,7 +496,13 @@ impl Ledger {
             for claim in version.claims.values() {
                 let phones = Vec::from_iter(claim.phones.keys().copied());
                 let has = |version| phones.iter().any(|it| inboxes.contains(&(*it, version)));
-                let has_earlier = self.before(index).into_iter().any(has);
+                // An agent cannot know who has a version that it had lost before it wrote this one.
+                let is_known = |it: &usize| {
+                    self.versions[*it]
+                        .forgotten_ms
+                        .is_none_or(|ms| ms > version.written_ms)
+                };
+                let has_earlier = self.before(index).into_iter().filter(is_known).any(has);
                 let has_left = phones
                     .iter()
                     .any(|it| self.left.contains(&(*it, version.organizer)));

@@ -374,3 +374,35 @@ fn a_desks_correction_takes_the_place_of_hers_that_a_restore_has_lost() {
         "open bug: lost-correction-outranks-desk"
     );
 }
+
+#[test]
+#[should_panic(expected = "open bug: remade-copy-ends-doubt")]
+fn a_correction_reaches_those_who_had_a_copy_only_before_a_restore() {
+    let mut bench = bench(1, for_north());
+    for id in ["one", "other"] {
+        bench.put(id, "", &["North"]);
+        bench.enrol(id, id);
+    }
+    let backup = bench.backup().unwrap();
+    bench.reads(0, 0);
+    bench.drain();
+    assert_eq!(bench.unmarked("other"), ["en 0.0"]);
+
+    restore(&mut bench, &backup, None);
+    bench.reads(0, 0);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    bench.catch_up();
+    // So the copy that is made again misses her, as it would if it were cancelled on its way.
+    bench.put("other", "", &["South"]);
+    bench.decide(0, 0, true).unwrap();
+    bench.drain();
+    bench.put("other", "", &["North"]);
+    bench.reads(0, 1);
+    bench.drain();
+    assert_eq!(bench.unmarked("one"), ["en 0.1"]);
+    assert_eq!(
+        bench.unmarked("other"),
+        ["en 0.1"],
+        "open bug: remade-copy-ends-doubt"
+    );
+}
