@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 
 const DAY_MS: u64 = 86_400_000;
 
-#[test]
-fn the_holders_of_a_code_from_before_a_federation_grew_are_waited_for() {
+/// Whether the agent acts on that day without the dead. Three relays become seven on day 100.
+fn is_covered(day: u64, dead: &[u16]) -> bool {
     let found = |relays: u16, seed| {
         let addresses = Vec::from_iter((0..relays).map(|it| {
             (
@@ -32,10 +32,22 @@ fn the_holders_of_a_code_from_before_a_federation_grew_are_waited_for() {
         .add(next.sign(&small.federation).unwrap())
         .unwrap();
 
-    let is_covered = |day, dead: &[u16]| {
-        let read = BTreeSet::from_iter((0..7).filter(|it| !dead.contains(it)).map(RelayId));
-        Relays::at(&directories, day * DAY_MS).are_covered_by(&read)
-    };
+    let read = BTreeSet::from_iter((0..7).filter(|it| !dead.contains(it)).map(RelayId));
+    Relays::at(&directories, day * DAY_MS).are_covered_by(&read)
+}
+
+#[test]
+fn the_holders_of_a_code_from_before_a_federation_grew_are_waited_for() {
     assert!(!is_covered(100, &[0, 1]) && !is_covered(107, &[0, 1]));
     assert!(is_covered(100, &[0, 3, 4]) && is_covered(108, &[0, 1, 2]));
+}
+
+#[test]
+#[should_panic(expected = "open bug: old-code-has-too-few-copies")]
+fn so_are_they_by_an_agent_that_was_off_for_the_next_nine_days() {
+    assert!(!is_covered(107, &[0, 1]));
+    assert!(
+        !is_covered(109, &[0, 1]),
+        "open bug: old-code-has-too-few-copies"
+    );
 }

@@ -330,4 +330,17 @@ mod tests {
         let cells = sheet.rows().skip(1).map(|row| row[0].clone());
         assert!(cells.eq(texts.map(|text| Data::String(text.into()))));
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "open bug: export-spooled-in-the-clear")]
+    async fn the_file_that_an_export_waits_in_shows_no_link() {
+        let link = "https://app.example/#secret";
+        let page = async |_: Option<()>| Ok((vec![cells([link.to_owned()])], None));
+        let file = export(vec![INVITATION_HEADING.into()], page).await.unwrap();
+        let shows_it = Xlsx::new(std::io::BufReader::new(file)).is_ok_and(|mut it| {
+            let sheet = it.worksheet_range("Sheet1").unwrap();
+            sheet.get((1, 0)) == Some(&Data::String(link.into()))
+        });
+        assert!(!shows_it, "open bug: export-spooled-in-the-clear");
+    }
 }

@@ -108,4 +108,11 @@ mod tests {
         assert!(!cased("003xabcdefghij").contains("003xAbCdEfGhIj"));
         assert!(cased("noor.al.din.khan.junior@mail.example.org").len() < 300);
     }
+
+    #[test]
+    #[should_panic(expected = "open bug: old-opt-out-in-other-capitals")]
+    fn an_old_opt_out_is_found_under_any_capitals_of_a_long_id() {
+        let is_tried = cased("003xabcdefghij").contains("003xAbCdEfGhIj");
+        assert!(is_tried, "open bug: old-opt-out-in-other-capitals");
+    }
 }

@@ -339,3 +339,12 @@ fn tags_are_searched_although_another_column_gives_the_groups() {
     assert_stops(file, "groups=Block", "“Tags” may say");
     assert_eq!(opted_out(file, "groups=Block&field=Tags"), [false; 2]);
 }
+
+#[test]
+#[should_panic(expected = "open bug: one-date-opts-out-all")]
+fn an_answer_that_names_one_date_opts_out_nobody_with_another() {
+    let file = "id,Paid until\n1,2024-01-01\n2,2030-06-01\n3,\n";
+    let found = opted_out(file, "opt_out_if=Paid until%3D2024-01-01");
+    assert!(found[0] && !found[2]);
+    assert!(!found[1], "open bug: one-date-opts-out-all");
+}

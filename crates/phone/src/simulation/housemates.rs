@@ -337,3 +337,13 @@ fn alerts_have_one_owner_for_each_person_even_if_two_have_one_name() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: same-id-as-deleted")]
+fn a_later_version_with_both_tags_of_a_deleted_one_is_shown() {
+    let mut phone = ana_and_ben(SOMEONE_ELSE);
+    assert_eq!(phone.read(ANA, version(10, "At six")).len(), 1);
+    phone.state.delete(&[AlertId(5)]).unwrap();
+    let told = phone.read(ANA, version(10 + 256, "At seven"));
+    assert_eq!(told.len(), 1, "open bug: same-id-as-deleted");
+}

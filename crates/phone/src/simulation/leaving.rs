@@ -124,3 +124,18 @@ fn a_leave_posts_as_a_join_does_before_any_notice_has_come() {
     phone.state.postbag.set_by_hand(false);
     assert_leaves_as_she_joined(phone);
 }
+
+/// Every relay says that it has taken the code, and the organizer never gets it.
+#[test]
+#[should_panic(expected = "open bug: discarded-leave-goes-unnoticed")]
+fn she_is_told_of_a_leave_that_never_arrives() {
+    let mut phone = enrolled(&[7]);
+    phone.state.leave(ORGANIZER, None).unwrap();
+    assert_eq!(posts(&mut phone, 1).len(), 4);
+    let is_told = (1..200).any(|day| {
+        posts(&mut phone, day * 24 * 60);
+        let postings = phone.state.postings();
+        postings.iter().any(|it| it.state != PostingState::Posted)
+    });
+    assert!(is_told, "open bug: discarded-leave-goes-unnoticed");
+}

@@ -264,3 +264,21 @@ fn in_growth_a_restarted_replica_waits_for_the_newcomer_that_may_have_signed_wit
     assert_eq!(world.status(0).unwrap().role, Role::Recovering);
     world.settle()
 }
+
+#[test]
+#[should_panic(expected = "open bug: lone-replica-old-disk")]
+fn a_replica_with_no_peer_notices_an_old_disk_though_no_relay_saw_its_last_pages() {
+    let mut world = started(1);
+    world.back_up(0);
+    world.publish(10, 30_000).unwrap();
+    world.kill(world.machines.len() - 1);
+    world.damage(0, Damage::Rollback);
+    world.start(0);
+    let outcome = world.run_for(20_000);
+    let has_forked = matches!(
+        outcome,
+        Err(super::checker::Violation::Fork(_) | super::checker::Violation::LostRound(_))
+    );
+    assert!(!has_forked, "open bug: lone-replica-old-disk");
+    outcome.unwrap();
+}

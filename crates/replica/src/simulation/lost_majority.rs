@@ -356,3 +356,37 @@ fn an_old_repair_does_not_cover_disks_that_were_lost_after_it() -> Outcome {
     }
     Ok(())
 }
+
+/// All three are copied, and the first passes the gate before the others.
+fn after_an_uneven_move(restarts: bool) -> World {
+    let mut world = running_among(3, 1);
+    for index in 0..3 {
+        world.kill(index);
+        world.back_up(index);
+        world.damage(index, Restore);
+    }
+    world.run_for(10_000).unwrap();
+    // The other two have yet to reach each other.
+    super::stars::cut(&mut world, 1, 2);
+    world.start_all();
+    world.run_for(5_000).unwrap();
+    let is_waiting = |index| world.status(index).unwrap().role == crate::Role::Recovering;
+    assert_eq!([0, 1, 2].map(is_waiting), [false, true, true]);
+    if restarts {
+        world.kill(0);
+        world.start(0);
+    }
+    world.run_for(2_000).unwrap();
+    world.network.heal();
+    world.run_for(45_000).unwrap();
+    world
+}
+
+#[test]
+#[should_panic(expected = "open bug: whole-move-awaits-repair")]
+fn a_move_goes_on_though_the_first_replica_to_pass_the_gate_is_restarted() {
+    assert!(!after_an_uneven_move(false).awaits_repair());
+    let mut world = after_an_uneven_move(true);
+    assert!(!world.awaits_repair(), "open bug: whole-move-awaits-repair");
+    world.settle().unwrap();
+}

@@ -188,3 +188,22 @@ fn a_search_ends_at_pruned_pages() {
         assert_eq!(bench.answer_for_ten_minutes(), 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: lost-receipts-hide-a-rollback")]
+fn a_loss_is_found_though_a_power_cut_took_her_last_receipts() {
+    let losses = [true, false].map(|is_synced| {
+        let mut bench = Bench::new();
+        let older = bench.testimony.take_evidence().unwrap();
+        bench.rounds.extend([101, 102]);
+        (100..102).for_each(|number| bench.hear(number));
+        let newest = bench.testimony.take_evidence().unwrap();
+        let on_disk = if is_synced { newest } else { older };
+        bench.testimony = Testimony::starting_from(on_disk, &bench.directories);
+        bench.go_on_from(100, 8);
+        bench.answer_for_ten_minutes();
+        bench.testimony.take_losses().len()
+    });
+    assert_eq!(losses[0], 1);
+    assert_eq!(losses[1], 1, "open bug: lost-receipts-hide-a-rollback");
+}

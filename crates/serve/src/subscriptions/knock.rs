@@ -152,3 +152,18 @@ fn nor_does_any_whatever_its_clock_has_done_since() {
         assert_eq!(fresh.try_recv(), Err(oneshot::error::TryRecvError::Empty));
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug: future-knock-holds-place")]
+fn nor_do_more_recorded_knocks_than_a_front_remembers() {
+    let (mut doorsteps, partner) = (Doorsteps::default(), RelayId(1));
+    let recorded_ms = (0..=REMEMBERED_KNOCKS as u64).map(|it| 3_600_000 + it);
+    let _held = Vec::from_iter(recorded_ms.clone().map(|ms| doorsteps.take(partner, ms)));
+    // Its clock has been set back.
+    let has_lasted = (0..3).zip(recorded_ms).any(|(now_ms, recorded_ms)| {
+        let mut fresh = doorsteps.take(partner, now_ms).unwrap();
+        let _copy = doorsteps.take(partner, recorded_ms);
+        fresh.try_recv() == Err(oneshot::error::TryRecvError::Empty)
+    });
+    assert!(has_lasted, "open bug: future-knock-holds-place");
+}

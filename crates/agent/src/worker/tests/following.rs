@@ -541,3 +541,26 @@ fn the_followers_secrets_are_sealed_and_restored_and_a_leave_outlasts_a_crash() 
             .has_posts_left()
     );
 }
+
+#[test]
+#[should_panic(expected = "open bug: new-key-keeps-followers-secrets")]
+fn a_new_device_key_ends_the_enrolment_that_a_stolen_store_reads_the_desk_with() {
+    let mut bench = Bench::among(1, &[LANES, 1], |_| {});
+    let federation = bench.local.directory.federation.0;
+    let secret = InvitationSecret::generate(DESK, federation, now_ms(), &mut bench.rng);
+    let (invitation, it) = (secret.invitation().clone(), bench.worker());
+    let (books, follower) = (&mut it.books, &mut it.follower);
+    following::follow(&mut it.dispatch, books, follower, invitation, approving()).unwrap();
+    let stolen = bench.following().desks[0].reply.clone();
+    assert!(stolen.is_some());
+
+    let (backup, device) = (bench.backup().unwrap(), Identity::generate(&mut bench.rng));
+    restore(&mut bench, &backup, Some(&device));
+    bench.worker().confirm(Decisions::default()).unwrap();
+    let mut next = bench.local.directory.successor(Round(1));
+    next.organizers[0].card = device.card();
+    bench.publish_directory(next);
+    bench.catch_up();
+    let is_kept = bench.following().desks.iter().any(|it| it.reply == stolen);
+    assert!(!is_kept, "open bug: new-key-keeps-followers-secrets");
+}

@@ -422,3 +422,53 @@ fn a_restore_is_marked_again_after_a_repair() {
     bench.repair(&shards);
     assert_eq!(marks(&mut bench), first);
 }
+
+#[test]
+#[should_panic(expected = "open bug: restore-forgets-member-unwarned")]
+fn a_phone_whose_notices_are_older_than_marks_gets_alerts_or_a_warning_after_a_restore() {
+    let mut bench = with_ana();
+    let backup = bench.backup().unwrap();
+    bench.put("bo", "Bo", &[]);
+    bench.enrol("bo", "bo");
+    bench.drain();
+    // Notices had no standing before release 0.6.0.
+    let notices = &mut bench.phones.get_mut("bo").unwrap().notices;
+    notices.iter_mut().for_each(|it| it.standing = None);
+    let heard = notices.len();
+    review_by(&mut bench, &backup, 0, |_| {});
+    bench.sent(to_all("hall"));
+    bench.drain();
+    assert_eq!(bench.texts("ana"), ["hall"]);
+    let is_warned = bench.forgotten() == ["bo"] || bench.phones["bo"].notices.len() > heard;
+    assert!(
+        is_warned || bench.texts("bo") == ["hall"],
+        "open bug: restore-forgets-member-unwarned"
+    );
+}
+
+#[test]
+#[should_panic(expected = "open bug: alert-waits-behind-notices")]
+fn an_alert_is_as_prompt_after_a_restore_as_before_it() {
+    let rounds_for = |bench: &mut Bench, text: &str| {
+        bench.work();
+        bench.sent(to_all(text));
+        let has_come = |_: &u32| {
+            bench.round(|_| true);
+            bench.phones_with(text) == 200
+        };
+        (1..500).find(has_come).unwrap()
+    };
+    let mut bench = Bench::light(200, 1);
+    bench.drain();
+    let before = rounds_for(&mut bench, "before");
+    bench.drain();
+    let backup = bench.backup().unwrap();
+    bench.go_back_to(&backup);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    (0..3).for_each(|_| bench.round(|_| true));
+    let after = rounds_for(&mut bench, "after");
+    assert!(
+        after <= before + 2,
+        "open bug: alert-waits-behind-notices: {after} rounds, and not {before}"
+    );
+}

@@ -282,3 +282,17 @@ fn an_edit_of_an_alert_whose_only_recipient_was_removed_is_told_that_it_is_for_n
     let refusal = bench.worker().accept(vec![edit]).remove(0).unwrap_err();
     assert!(refusal.to_string().contains("is for nobody"), "{refusal}");
 }
+
+#[test]
+#[should_panic(expected = "open bug: repeat-calls-removed-unknown")]
+fn a_repeat_tells_an_id_that_was_never_known_from_a_recipient_who_has_been_removed() {
+    let to = json!({"people": ["0", "1", "nobody"]});
+    let (mut bench, draft) = (bench(), keyed("k", draft(to, "Hearing")));
+    let first = names(&bench.send(draft.clone()).unwrap().unreached);
+    assert_eq!(first, [(Miss::UnknownPerson, "nobody".into())]);
+    bench.drain();
+    assert_eq!(bench.texts("0"), ["Hearing"]);
+    bench.worker().remove(vec!["0".into()]).unwrap();
+    let again = names(&bench.send(draft).unwrap().unreached);
+    assert_eq!(again, first, "open bug: repeat-calls-removed-unknown");
+}
