@@ -17,6 +17,7 @@ That also parts two versions of one store which a restart gives the same time, s
 
 **Cost.** That can now happen within a quarter of a second. A deleted correction that 0.6.0 sent [can come back once](deleted-correction-returns.md), if it is dated again.
 
-**What is left.** Both tags agree once in 16.8 million. No id of fixed length makes that zero.
+**Open.** Both tags agree once in 16.8 million, and the later version is then dropped. No id of fixed length makes that zero, but a longer tag in a field of its own would make it negligible. That was not tried, as it changes the alert's format.
+`a_later_version_with_both_tags_of_a_deleted_one_is_shown` is expected to fail.
 
 **Tests.** `a_later_version_with_the_id_of_a_deleted_one_is_shown` and `two_versions_keep_their_order_and_last_bytes_however_they_are_dated`.

@@ -7,6 +7,7 @@ The simulated move missed it, because it started all the replicas at the moment 
 
 **Fix.** A replica reports that it began as a copy until it has had a leader, and counts as one in a move until then.
 
-**What it leaves.** If that first replica's process is restarted before the others have passed, they still wait for a repair.
+**Open.** If that first replica's process is restarted before the others have passed, they still wait for a repair, because it remembers only in memory that it began as a copy. Keeping that on its disk until it has had a leader was not tried.
+`a_move_goes_on_though_the_first_replica_to_pass_the_gate_is_restarted` is expected to fail.
 
 **Tests.** `so_do_replicas_that_are_stopped_and_started_one_by_one` in the simulation, and `relays_that_are_all_stopped_and_copied_go_on` on real processes.
