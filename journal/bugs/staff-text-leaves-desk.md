@@ -9,3 +9,6 @@
 **Cost.** A marked alert with texts by a field that nobody has, and whose name does not say that it holds languages, is refused.
 
 **Test.** `only_languages_leave_the_desk_and_the_preview_and_the_answer_say_which` and `a_marked_alert_goes_on_carrying_only_languages`.
+
+**A renaming still could,** as a model that tested this fix found. A roster token renamed `Role` to `Role lang` and `Staff` to `English`, and the owner's next edit or send let the staff's text out. Renaming `Language` to `Speaks` dropped every language in the same way. The field was judged by today's name, and afresh at each edit.
+It is now judged by the name in her draft, and a later version with the same field keeps what was settled. The test is `no_renaming_changes_which_texts_leave_the_desk`.

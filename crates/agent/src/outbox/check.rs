@@ -215,7 +215,7 @@ impl Checker<'_> {
             self.revise(&mut alert, &series, draft.written_ms)?;
             self.inherit_left_out(&mut alert, earlier);
         }
-        alert.authorship = self.authorship((&alert, &series), submission)?;
+        alert.authorship = self.authorship(&series, submission)?;
         if let Some(copy) = &submission.copy {
             self.make_copy(&mut alert, &series, copy)?;
         }

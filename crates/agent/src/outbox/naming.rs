@@ -56,7 +56,8 @@ impl Stored {
         new.left_out.follow(renamings);
         new.keep_values(self.texts.as_ref());
         let checked = (new.texts.iter().try_for_each(Texts::check_limits))
-            .and_then(|()| check_text("the text", &new.text));
+            .and_then(|()| check_text("the text", &new.text))
+            .and_then(|()| new.check_mark());
         checked.map_err(|why| {
             let id = self.id;
             Error::Conflict(format!(

@@ -9,32 +9,30 @@ use lantern_notification::{MAX_TEXT_BYTES, Variant};
 use roaring::RoaringBitmap;
 
 use super::checker::Checker;
-use super::series::{Series, Version};
+use super::series::{Series, Travels};
 use super::stored::{Authorship, Stored};
 use super::submission::Submission;
 use super::texts::Texts;
 use crate::error::{Error, Result};
 use crate::names::languages::names_languages;
-use crate::names::value_key;
+use crate::names::{group_key, value_key};
 
 impl Checker<'_> {
     /// Whose words a new version has, and whether followers are to pass them on.
     pub(super) fn authorship(
         &self,
-        (alert, series): (&Stored, &Series),
+        series: &Series,
         submission: &Submission,
     ) -> Result<Authorship> {
         let (draft, is_bound) = (&submission.draft, self.is_with_followers(series));
-        let mut rows = series.versions.iter().flat_map(|it| &it.row);
-        let is_anothers = draft.passes_on.is_some() || rows.any(|it| it.credit().is_some());
+        let is_anothers = draft.passes_on.is_some() || self.travels(series).is_anothers;
         Err(Error::Invalid(match (draft.pass_on, draft.passes_on) {
             (false, Some(credit)) => return Ok(Authorship::PassedOn(credit)),
             (true, credit) if credit.is_some() || (is_anothers && !is_bound) => "an alert that has been passed on is never passed on again, and nor is your correction of it; write a new alert for those who follow you",
             (false, None) if !is_bound => return Ok(Authorship::Own),
             (false, None) if submission.edits.is_some() => "followers may have passed an earlier version on, so its corrections are passed on too; keep the mark, or cancel this and write a new alert",
             _ => {
-                let is_by_language = alert.texts.iter().all(|it| names_languages(&it.field));
-                return Ok(match is_by_language {
+                return Ok(match is_by_language(series, submission) {
                     true => Authorship::Marked,
                     false => Authorship::MarkedAlone,
                 });
@@ -44,20 +42,32 @@ impl Checker<'_> {
 
     /// Whether a follower may hold a marked version, so that a correction must reach her members too.
     pub(super) fn is_with_followers(&self, series: &Series) -> bool {
-        let is_held = |Version { row, trace, .. }: &Version| {
-            let Some((row, text)) = row.as_ref().and_then(|it| Some((it, it.followers_text()?)))
-            else {
-                return false;
-            };
-            let mut followers = row
-                .readers()
-                .0
-                .get(text)
-                .into_iter()
-                .chain([self.roster.followers()]);
-            followers.any(|it| !it.is_disjoint(&trace.holders))
-        };
-        series.versions.iter().any(is_held)
+        self.travels(series).is_with_followers
+    }
+
+    fn travels(&self, series: &Series) -> Travels {
+        let rows = (series.versions.iter()).filter_map(|it| Some((it.row.as_ref()?, &it.trace)));
+        rows.fold(series.erased, |all, (row, trace)| {
+            all.with(row, &trace.holders, self.roster.followers())
+        })
+    }
+}
+
+/// Whether the draft's other texts are languages. That goes by the name that she gave their field, since
+/// whoever keeps the roster can rename it. An edit has today's name, and so keeps what was settled before.
+fn is_by_language(series: &Series, submission: &Submission) -> bool {
+    let Some(Texts { field, .. }) = &submission.draft.texts else {
+        return true;
+    };
+    let has_it = |it: &&Stored| {
+        it.texts
+            .iter()
+            .any(|it| group_key(&it.field) == group_key(field))
+    };
+    let rows = series.versions.iter().flat_map(|it| &it.row);
+    match rows.filter(has_it).rfind(|it| it.is_marked()) {
+        Some(earlier) => earlier.carries_languages(),
+        None => names_languages(field),
     }
 }
 

@@ -19,6 +19,17 @@ struct Versions(Vec<(u32, Option<Trace>)>);
 
 row!(Versions, Series);
 
+/// Where a series' words have been, under its number. The row has only what its erased versions showed.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Travels {
+    /// A follower may hold a marked version.
+    pub is_with_followers: bool,
+    /// A version is a copy of a desk's alert.
+    pub is_anothers: bool,
+}
+
+row!(Travels, Travels);
+
 /// What later versions need to know of one. It has no text.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Trace {
@@ -48,6 +59,21 @@ pub struct Version {
 pub struct Series {
     pub number: u32,
     pub versions: Vec<Version>,
+    pub(super) erased: Travels,
+}
+
+impl Travels {
+    /// With this version too, which `holders` may have. It counts those who `follow` now.
+    pub fn with(self, row: &Stored, holders: &RoaringBitmap, follow: &RoaringBitmap) -> Self {
+        let is_held = row.followers_text().is_some_and(|text| {
+            let mut followers = row.readers().0.get(text).into_iter().chain([follow]);
+            followers.any(|it| !it.is_disjoint(holders))
+        });
+        Self {
+            is_with_followers: self.is_with_followers || is_held,
+            is_anothers: self.is_anothers || row.credit().is_some(),
+        }
+    }
 }
 
 impl Trace {
@@ -117,9 +143,14 @@ impl Series {
                 None => row(number)?.map(|it| Version::of(number, it)),
             });
         }
+        let has_erased = found.iter().any(|it| it.row.is_none());
         Ok(Self {
             number: series,
             versions: found,
+            erased: match has_erased {
+                true => store.sound_or_default(series)?,
+                false => Travels::default(),
+            },
         })
     }
 
@@ -271,8 +302,18 @@ pub(super) fn keep_trace(store: &Store, number: u32, alert: &Stored) -> Result<(
         version.1 = Some(Trace::of(number, alert));
     }
     match versions.0.iter().all(|it| it.1.is_some()) {
-        true => store.delete::<Versions>(series..=series),
-        false => store.put(series, &versions),
+        true => {
+            store.delete::<Travels>(series..=series)?;
+            store.delete::<Versions>(series..=series)
+        }
+        false => {
+            let before: Travels = store.sound_or_default(series)?;
+            let after = before.with(alert, &alert.reached(), &RoaringBitmap::new());
+            if after != before {
+                store.put(series, &after)?;
+            }
+            store.put(series, &versions)
+        }
     }
 }
 

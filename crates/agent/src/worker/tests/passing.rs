@@ -336,3 +336,107 @@ fn a_copy_says_whose_it_is_is_never_marked_and_her_own_correction_of_it_is_hers(
     assert_eq!(last(&bench, "1"), ("Not our street".into(), Passing::Own));
     assert!(serde_json::from_str::<Draft>(r#"{"passes_on": {"writer": 7, "serial": 1}}"#).is_err());
 }
+
+fn rename(bench: &mut Bench, answers: serde_json::Value) -> Result<(), Error> {
+    let answers = answers.as_array().unwrap().clone();
+    bench.import(Vec::new(), answers.into()).map(drop)
+}
+
+#[test]
+fn no_renaming_changes_which_texts_leave_the_desk() {
+    for (field, value, renamed, leaves) in [
+        ("Role", "Staff", "Role lang", 0),
+        ("language", "es", "Speaks", 1),
+    ] {
+        let mut bench = desk();
+        let staff = Person {
+            fields: [("Role".into(), "Staff".into())].into(),
+            ..Person::with_id("1".into())
+        };
+        bench.worker().upsert(vec![same(staff)]).unwrap();
+        let scheduled = bench.sent(later(by(field, &[value]), 3_600_000));
+        rename(
+            &mut bench,
+            serde_json::json!([{"field": field, "renamed_to": renamed}]),
+        )
+        .unwrap();
+        let moved = edit(&mut bench, scheduled, later(by(renamed, &[value]), 60_000));
+        for accepted in [moved, bench.send(by(field, &[value]))] {
+            assert_eq!(
+                accepted.unwrap().languages_passed_on.len(),
+                leaves,
+                "{field}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_renaming_that_would_make_a_marked_alert_too_long_is_refused() {
+    let mut bench = desk();
+    let scheduled = bench.sent(later(marked("Fire", &"n".repeat(4_000)), 3_600_000));
+    let answer =
+        serde_json::json!([{"field": "language", "value": "es", "renamed_to": "e".repeat(200)}]);
+    assert!(matches!(
+        rename(&mut bench, answer),
+        Err(Error::Conflict(_))
+    ));
+    bench.drain_after(scheduled);
+    assert_eq!(bench.texts("east"), ["Fire"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: queued-mark-is-inherited")]
+fn a_mark_that_was_only_queued_is_not_inherited() {
+    let mut bench = desk();
+    let warning = bench.sent(marked("Fire", "Incendio"));
+    _ = bench.send(correction(warning, "The porter told us"));
+    bench.drain();
+    let (text, passing) = last(&bench, "east");
+    assert!(
+        text == "Fire" || passing == Passing::Own,
+        "open bug: queued-mark-is-inherited"
+    );
+}
+
+#[test]
+fn erasing_a_version_changes_nothing_about_the_next_ones_mark() {
+    let mut bench = desk();
+    let first = bench.sent(to_all("Shelter soon"));
+    bench.drain();
+    let wrong = bench.sent(to_pass_on(correction(first, "Shelter at the school")));
+    bench.drain();
+    bench.worker().erase(&[wrong]).unwrap();
+    bench.restart();
+    assert!(
+        bench
+            .send(correction(first, "The school has flooded"))
+            .unwrap()
+            .pass_on
+    );
+
+    let copy = bench.sent(Draft {
+        passes_on: Credit::of(OrganizerId(7), AlertId(99)),
+        ..to_all("Flood")
+    });
+    bench.drain();
+    let hers = bench.sent(correction(copy, "Not our street"));
+    bench.drain();
+    bench.worker().erase(&[copy]).unwrap();
+    let again = to_pass_on(correction(hers, "Nor the next"));
+    assert!(refusal(&mut bench, again).contains("never passed on again"));
+}
+
+#[test]
+#[should_panic(expected = "open bug: renamed-language-misleads-followers")]
+fn a_renaming_gives_followers_readers_no_other_languages_text() {
+    let mut bench = desk();
+    let scheduled = bench.sent(later(marked("Fire", "Incendio"), 3_600_000));
+    let answer = serde_json::json!([{"field": "language", "value": "es", "renamed_to": "English"}]);
+    _ = rename(&mut bench, answer);
+    bench.drain_after(scheduled);
+    assert!(
+        carried(&bench)[0].values == ["es"],
+        "open bug: renamed-language-misleads-followers"
+    );
+}

@@ -76,3 +76,26 @@ fn a_field_and_a_value_can_be_renamed_to_another_spelling() {
     let heading = her.import("id,NAME\n1,Ana\n", "--rename-field Name NAME");
     assert!(heading.unwrap_err().contains("stands for"));
 }
+
+#[test]
+#[should_panic(expected = "open bug: second-sheet-outdates-first")]
+fn codes_that_come_in_two_sheets_are_all_new() {
+    let her = Organizer::start();
+    let import = |ids: &[u32], vote: &str| {
+        let rows = ids.iter().map(|id| format!("{id},{vote}-{id}\n"));
+        her.import(&format!("ID,Code\n{}", String::from_iter(rows)), "")
+            .unwrap();
+    };
+    let is_refused = || {
+        let draft = serde_json::json!({"to": "everyone", "text": "{{Code}}", "merge": true});
+        her.client
+            .post::<serde_json::Value>("alerts", &draft)
+            .is_err()
+    };
+    import(&[1, 2, 3], "LAST");
+    her.enrol("1");
+    assert!(!is_refused());
+    import(&[1], "NEXT");
+    import(&[2, 3], "NEXT");
+    assert!(!is_refused(), "open bug: second-sheet-outdates-first");
+}
